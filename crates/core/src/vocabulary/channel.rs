@@ -1,0 +1,194 @@
+//! What a process and its node say to each other, in order, over one local channel.
+//!
+//! Every live handle object in a process is one hold. The first holds on a result come with `Submit`
+//! or `Put`, all others with `Hold`, and each ends with one `Release`. A request names only results
+//! that the process holds, and it keeps holding them until the reply, if there is one.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Blob, Extent, Failure, Job, NodeId, OwnerId, RequestId, Resources, ResultId, Sealed, Seq, StoreFull,
+    Template, TemplateId, View,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Request {
+    /// Comes before the first `Submit` that names it.
+    Define(Arc<Template>),
+    /// The process will define it again if it needs it again.
+    Undefine(TemplateId),
+    Submit(Call),
+    /// Asks for room to write a value in. Answered by `Created`.
+    Create {
+        request: RequestId,
+        size: u64,
+    },
+    /// Gives back an extent from `Create` that will not be used after all.
+    Discard(Extent),
+    Put {
+        seq: Seq,
+        value: Sealed,
+    },
+    /// Handles were unpickled. With a `request`, it is answered by `Held` once the node is listed.
+    Hold {
+        request: Option<RequestId>,
+        results: Vec<ResultId>,
+        cover: Cover,
+    },
+    Release(Vec<ResultId>),
+    /// Ends one pin for each extent.
+    Unpin(Vec<Extent>),
+    /// Answered by `Got`.
+    Get {
+        request: RequestId,
+        results: Vec<ResultId>,
+    },
+    /// Answered by `Waited`.
+    Wait {
+        request: RequestId,
+        results: Vec<ResultId>,
+        enough: u32,
+        fetch: bool,
+    },
+    /// Makes the node answer this `Get`, `Wait` or `Create` now, unless it has already.
+    Expire(RequestId),
+    Cancel {
+        result: ResultId,
+        force: bool,
+        recursive: bool,
+    },
+    /// The worker has finished the oldest assignment that it claimed. It first releases the handles
+    /// and views that the task no longer uses, except those inside the outputs.
+    Done(Ending),
+    /// What a worker printed, for its driver.
+    Print(Printed),
+    /// Answers `Retire`: a thread of the user's is still running.
+    Stay,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Call {
+    /// The first of `template.returns` unused numbers. The process holds each of those results once.
+    pub seq: Seq,
+    pub template: TemplateId,
+    /// Only Python reads it.
+    pub args: Blob,
+    /// The handles to be replaced by their values. One may appear more than once.
+    pub inputs: Vec<ResultId>,
+    /// The live handles inside `args` and inside the template's code.
+    pub carried: Vec<ResultId>,
+}
+
+/// What kept a handle alive on its way into a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Cover {
+    /// The running task: it was in the code, the arguments or the value of an input.
+    Attempt,
+    /// This result, from whose value it came. A driver waits for `Held` before it returns the value.
+    Value(ResultId),
+    /// Nothing: it was pickled outside the runtime. Every process waits for `Held`.
+    Name,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ending {
+    /// One output for each of `template.returns`.
+    Returned { outputs: Vec<Sealed>, loaded_names: bool },
+    /// `retry` is whether `retry_exceptions` asks for another try.
+    Raised { exception: Blob, retry: bool },
+    /// `Create` was refused for an output.
+    NoRoom(StoreFull),
+    /// It was interrupted, or it needed an [`Argument::Previous`] that does not exist.
+    Abandoned,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Printed {
+    pub pid: u32,
+    pub task: String,
+    pub to_stderr: bool,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    /// The first thing that a worker hears.
+    Welcome {
+        owner: OwnerId,
+        job: Arc<Job>,
+    },
+    /// Comes before the first `Run` that names it.
+    Define(Arc<Template>),
+    /// Forget every template. It takes effect in order with the `Run`s around it.
+    UndefineAll,
+    Run(Assignment),
+    /// Raise an exception in this assignment's task, if it is still running.
+    Interrupt {
+        turn: u64,
+    },
+    /// Exit, or say `Stay`.
+    Retire,
+    /// `None` if it expired. Until it is sealed or discarded, the extent is the process's to write.
+    Created {
+        request: RequestId,
+        extent: Option<Result<Extent, StoreFull>>,
+    },
+    /// The refused results had been freed. Those holds are void, and must not be released.
+    Held {
+        request: RequestId,
+        refused: Vec<ResultId>,
+    },
+    Got {
+        request: RequestId,
+        got: Got,
+    },
+    /// The indexes of the ready results, ascending. There may be more than enough.
+    Waited {
+        request: RequestId,
+        ready: Vec<u32>,
+    },
+    /// For the driver to show.
+    Print {
+        node: NodeId,
+        printed: Printed,
+    },
+    /// For the driver to show: no live node can fit this task, which waits for one.
+    Unplaceable {
+        task: String,
+        needs: Resources,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Got {
+    /// One for each result asked for.
+    Values(Vec<View>),
+    Failed(Arc<Failure>),
+    Expired,
+}
+
+/// A task for a worker, which runs them in order.
+///
+/// A worker may be sent more while it is busy, and the node may take those back. So the two share one
+/// atomic counter, the *turnstile*, which starts at 0. The worker claims an assignment by moving the
+/// counter from `turn` to `turn + 1`. If that fails, it ignores the assignment and its views entirely.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Assignment {
+    pub turn: u64,
+    pub task: ResultId,
+    pub template: TemplateId,
+    pub args: Blob,
+    /// One for each of the call's inputs.
+    pub inputs: Vec<Argument>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Argument {
+    View(View),
+    /// This output of turn `turn - 1`, so that a chain advances without waiting for the node. It exists
+    /// if that turn returned, with no handle in any output and no name loaded. The worker reads it from
+    /// the payload that it sent. A written one is pinned for it, once for each such argument.
+    Previous(u32),
+}

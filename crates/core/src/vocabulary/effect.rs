@@ -1,0 +1,124 @@
+//! The boundary of a node's core: what the shell tells it, and what it tells the shell to do.
+
+use std::sync::Arc;
+
+use crate::{
+    Blob, Checksum, CopyId, Exit, Extent, FromHead, Incarnation, Job, Message, Peer, ProcessId, Reply,
+    Request, ToHead, TransferId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// `to` is the incarnation of this node that the sender meant.
+    Received {
+        from: Peer,
+        to: Incarnation,
+        messages: Vec<Message>,
+    },
+    /// A connection to this peer was reset or refused. It is only a hint, and the link keeps trying.
+    LinkBroke(Incarnation),
+
+    /// There is a new connection to the head. The shell makes one whenever it has none.
+    HeadConnected,
+    FromHead(FromHead),
+
+    Request(ProcessId, Request),
+    /// The worker is ready for `Welcome`.
+    Spawned(ProcessId),
+    /// Ends every `Spawn`, once the process can write no more and its last request has been passed on.
+    /// `claimed` is where its turnstile stopped.
+    Exited {
+        process: ProcessId,
+        exit: Exit,
+        claimed: u64,
+    },
+    /// Answers `Revoke`. `claimed` is where the turnstile stood, so earlier turns were not revoked.
+    Revoked {
+        process: ProcessId,
+        claimed: u64,
+    },
+    /// The machine is nearly out of memory. These are the bytes that each worker has to itself.
+    MemoryLow(Vec<(ProcessId, u64)>),
+
+    /// Ends every `Download`, once nothing will write to its extent any more.
+    Downloaded(TransferId, Result<(), DownloadError>),
+    /// A peer asks for a copy. Answered by `Upload`.
+    UploadWanted(TransferId, CopyId),
+    /// Ends every `Upload` of an extent, once nothing will read it any more.
+    Uploaded(TransferId),
+
+    /// Ends every `Disk` effect but `Trim`. They end in the order that they were asked for.
+    DiskDone {
+        ok: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DownloadError {
+    /// The source has no such copy.
+    Missing,
+    /// The bytes failed the checksum.
+    Corrupt,
+    /// The connection failed, or the download was aborted.
+    Broken,
+}
+
+/// The shell starts effects in the order given.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Effect {
+    /// To be delivered in order and exactly once, for as long as both incarnations live.
+    Send {
+        from: Incarnation,
+        to: Peer,
+        messages: Vec<Message>,
+    },
+    /// The incarnation is dead: close its links, and drop what was queued for it. If it is this node's
+    /// own, that is every link.
+    Forget(Incarnation),
+    /// Dropped if there is no connection.
+    ToHead(ToHead),
+    /// Drop the connection to the head, and make another.
+    RedialHead,
+    /// The head has admitted this incarnation of the node.
+    Joined(Incarnation),
+
+    /// Dropped if the process has exited.
+    Reply(ProcessId, Reply),
+    Spawn(ProcessId, Arc<Job>),
+    Kill(ProcessId),
+    /// Swap the worker's turnstile to `turn`, and answer with `Revoked` unless it has exited.
+    Revoke {
+        process: ProcessId,
+        turn: u64,
+    },
+
+    /// Fill an extent of shared memory, before starting the next effect.
+    Write(Extent, Blob),
+    /// Give these pages of shared memory back to the system, before starting the next effect.
+    Trim(Extent),
+    Disk(DiskOp),
+
+    Download {
+        transfer: TransferId,
+        from: Peer,
+        copy: CopyId,
+        into: Extent,
+    },
+    /// Does nothing if the download has ended.
+    Abort(TransferId),
+    /// `None` if there is no such copy.
+    Upload(TransferId, Option<Extent>),
+}
+
+/// Work for the disk, done one at a time and in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DiskOp {
+    /// Copy from shared memory to the spill file. It fails if the disk is full.
+    Spill { from: Extent, to: Extent },
+    /// Allocate blocks, so that writing through a mapping cannot fail.
+    Reserve(Extent),
+    /// Read an extent of either tier. It fails if the bytes are missing or differ.
+    Verify(Extent, Checksum),
+    /// Give these blocks of the spill file back.
+    Trim(Extent),
+}

@@ -1,0 +1,59 @@
+//! Why a result has no value. A dependent task fails with the very same failure.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, NodeId, ResultId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Failure {
+    /// Where it began, which may be an ancestor of the result that was read.
+    pub result: ResultId,
+    /// The name of that result's task, where it is known.
+    pub task: Option<String>,
+    /// Where it happened.
+    pub node: NodeId,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Cause {
+    /// The task raised this exception. Only Python reads it.
+    Raised(Blob),
+    OwnerLost,
+    Freed,
+    Nondeterministic,
+    /// A value with no recipe failed its checksum, and there is no other copy.
+    Corrupt,
+    /// Its worker died this many times, the last of them so.
+    WorkerDied {
+        times: u32,
+        exit: Exit,
+    },
+    StoreFull(StoreFull),
+    Cancelled,
+}
+
+/// How a worker ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Exit {
+    Code(i32),
+    Signal(i32),
+    /// Its node killed it to save the machine.
+    OutOfMemory,
+    /// It could not be started, or nobody saw how it ended.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoreFull {
+    /// If this exceeds the capacity, the value can never fit. Otherwise the disk is full too.
+    pub size: u64,
+    pub capacity: u64,
+}
+
+impl Failure {
+    /// A failure that the result's own node is the place of, and no task the cause.
+    pub fn of(result: ResultId, cause: Cause) -> Self {
+        Self { result, task: None, node: result.owner.node, cause }
+    }
+}

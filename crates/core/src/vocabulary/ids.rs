@@ -1,0 +1,129 @@
+//! Names. None is ever reused, so a late message cannot be taken for a new one.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+    };
+}
+
+id! {
+    /// A node, drawn at random when its process starts. It outlasts the node's incarnations.
+    NodeId(u64)
+}
+id! {
+    /// A driver or a worker, numbered by its node.
+    ProcessId(u32)
+}
+id! {
+    /// A result's number, chosen by its owner. A task is named by that of its first result.
+    Seq(u64)
+}
+id! {
+    /// One try at running a task, numbered by the node of the task's owner.
+    AttemptId(u64)
+}
+id! {
+    /// Pairs a reply with its request. Chosen by the process that asks.
+    RequestId(u64)
+}
+id! {
+    /// A download, numbered by the core, or an upload, numbered by the shell.
+    TransferId(u64)
+}
+id! {
+    /// A hash of everything in a [`Template`](crate::Template).
+    TemplateId(u128)
+}
+id! {
+    /// One connection to the head, numbered by the shell.
+    ConnectionId(u64)
+}
+
+impl ProcessId {
+    /// The process that embeds the node. Workers count from 1.
+    pub const DRIVER: Self = Self(0);
+}
+
+/// One life of a node. A verdict ends it for good, and the node may rejoin as the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub node: NodeId,
+    pub number: u32,
+}
+
+/// The process that created a handle. It names no incarnation, because a driver outlives its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OwnerId {
+    pub node: NodeId,
+    pub process: ProcessId,
+}
+
+impl OwnerId {
+    pub fn result(self, seq: Seq) -> ResultId {
+        ResultId { owner: self, seq }
+    }
+}
+
+/// What a handle names.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ResultId {
+    pub owner: OwnerId,
+    pub seq: Seq,
+}
+
+impl Seq {
+    /// The number of a task's `index`th result.
+    pub fn nth(self, index: usize) -> Self {
+        Self(self.0 + index as u64)
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Forty hex digits, which is what `ObjectRef.hex()` shows.
+impl fmt::Display for ResultId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}{:08x}{:016x}", self.owner.node, self.owner.process.0, self.seq.0)
+    }
+}
+
+impl fmt::Debug for ResultId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:x}.{}#{}", self.owner.node.0, self.owner.process.0, self.seq.0)
+    }
+}
+
+/// A reading of one machine's monotonic clock. It never crosses the network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time {
+    pub micros: u64,
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self { micros: self.micros + span.as_micros() as u64 }
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+
+    /// Zero if `earlier` is not.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.micros.saturating_sub(earlier.micros))
+    }
+}

@@ -1,0 +1,183 @@
+//! What nodes say to each other. Between two incarnations, messages arrive in order, exactly once.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, OwnerId, Printed, Resources,
+    ResultId, StoreFull, Template, TemplateId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Message {
+    // A borrower and an owner
+    /// List the sender as a holder. Each is answered by one `Listed`.
+    Hold(Vec<ResultId>),
+    Listed {
+        refused: Vec<(ResultId, Refusal)>,
+    },
+    Release(Vec<ResultId>),
+    /// Answered once, by `Located`, when the result has got as far as `need`.
+    Locate {
+        result: ResultId,
+        need: Need,
+    },
+    Located {
+        result: ResultId,
+        need: Need,
+        answer: Answer,
+    },
+    Cancel {
+        result: ResultId,
+        force: bool,
+        recursive: bool,
+    },
+
+    // An owner and a runner
+    Define(Arc<Template>),
+    UndefineAll,
+    /// Each is answered by exactly one `Ended`.
+    Run(Attempt),
+    Ended {
+        attempt: AttemptId,
+        outcome: Outcome,
+    },
+    /// The owner's node is listed for the handles in this attempt's outputs, or does not want them.
+    Settled(AttemptId),
+    Stop {
+        attempt: AttemptId,
+        how: Stop,
+    },
+    /// Hand back this much CPU's worth of attempts that have not started. Answered by `Load`.
+    Recall {
+        cpu: u64,
+    },
+    /// The CPU that others want of the sender, and how much of the receiver's there is stalled.
+    Load {
+        others: u64,
+        stalled: u64,
+    },
+
+    // An owner and a store
+    Copied(CopyId),
+    Dropped(CopyId),
+    Free(CopyId),
+    /// To a source: what it sent failed the checksum.
+    Doubt(CopyId),
+    /// The owner's process has died, and its node has not.
+    OwnerGone(OwnerId),
+
+    // Anybody
+    Ping,
+    Pong,
+    Print(Printed),
+    Unplaceable {
+        task: String,
+        needs: Resources,
+    },
+}
+
+/// Why an owner's node will not list a holder or locate a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Refusal {
+    Freed,
+    /// Freed, but perhaps only because its owner was once declared dead.
+    Lapsed,
+    OwnerLost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Need {
+    /// Its task has ended once. Nothing is rebuilt for this.
+    Finished,
+    Value,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Answer {
+    Finished,
+    Inline(Blob),
+    Stored(Location),
+    Failed(Arc<Failure>),
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    pub id: AttemptId,
+    pub task: ResultId,
+    pub template: TemplateId,
+    pub args: Blob,
+    pub inputs: Vec<Input>,
+    /// The attempt on the same node whose outputs this one waits for. No other follows that one.
+    pub follows: Option<AttemptId>,
+    pub rank: Rank,
+}
+
+/// The order in which a job's attempts start: the greatest first, and among equals the oldest task.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Rank {
+    /// How many tasks lie between the driver and this one. Parents wait for their children.
+    pub depth: u16,
+    /// Somebody waits for every rebuild.
+    pub rebuild: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Input {
+    Inline(Blob),
+    Stored(Location),
+    /// This output of the attempt that it follows.
+    Followed(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    Returned {
+        outputs: SmallVec<[Output; 1]>,
+        loaded_names: bool,
+        ran_us: u32,
+    },
+    Raised {
+        exception: Blob,
+        retry: bool,
+    },
+    WorkerDied(Exit),
+    NoRoom(StoreFull),
+    /// It did not start, or it ended through no fault of its own. This uses up no retry.
+    HandedBack,
+    /// No source would give it an input.
+    InputMissing,
+    /// Its worker was killed so that it would not see that a handle had been freed.
+    TooLate(ResultId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Output {
+    pub body: Body,
+    pub digest: Digest,
+    /// The runner holds these until `Settled`.
+    pub inner: Vec<ResultId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Body {
+    Inline(Blob),
+    /// In the sender's store.
+    Stored {
+        checksum: Checksum,
+        size: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stop {
+    /// It has been superseded. If it has started, it may as well finish.
+    IfQueued,
+    Cancel {
+        force: bool,
+        recursive: bool,
+    },
+}

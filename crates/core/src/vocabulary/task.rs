@@ -1,0 +1,82 @@
+//! What a task is: the part that many calls share, and what each needs of a node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, NodeId, TemplateId};
+
+/// A driver, and all the tasks that descend from it. A worker serves one job.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Job {
+    /// The node that the driver embeds, which is also the job's name.
+    pub driver: NodeId,
+    /// Its share of a contended node, relative to other jobs. [`UNIT`] is the default.
+    pub weight: u64,
+    /// How to prepare a worker. Only Python reads it.
+    pub setup: Blob,
+}
+
+/// A function and its options. It is sent once to each node and worker that needs it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Template {
+    pub id: TemplateId,
+    pub job: Arc<Job>,
+    pub name: String,
+    /// The function, and the options that concern only the worker. Only Python reads it.
+    pub code: Blob,
+    /// At least 1. A task that returns nothing has one result, which nobody holds.
+    pub returns: u32,
+    pub needs: Resources,
+    /// `None` is no limit.
+    pub max_retries: Option<u32>,
+    pub spread: bool,
+    pub verify: bool,
+}
+
+/// One whole CPU, or one of any other resource. Amounts are integers so that they add up exactly.
+pub const UNIT: u64 = 10_000;
+
+/// What a node offers or a task needs, in [`UNIT`]s.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Resources {
+    pub cpu: u64,
+    /// Everything else, by name and never zero. Memory is `"memory"`, and a unit of it is a byte.
+    pub named: BTreeMap<String, u64>,
+}
+
+impl Resources {
+    pub fn cpus(count: u64) -> Self {
+        Self { cpu: count * UNIT, named: BTreeMap::new() }
+    }
+
+    /// Whether a node that offers these could ever run a task. One with no CPUs runs none.
+    pub fn can_run(&self, needs: &Self) -> bool {
+        self.cpu > 0 && self.cpu >= needs.cpu && self.has_named(needs, &Self::default())
+    }
+
+    /// Whether the named resources suffice for `needs` on top of `used`.
+    pub(crate) fn has_named(&self, needs: &Self, used: &Self) -> bool {
+        needs.named.iter().all(|(name, need)| need.saturating_add(used.amount(name)) <= self.amount(name))
+    }
+
+    pub(crate) fn add_named(&mut self, other: &Self) {
+        for (name, amount) in &other.named {
+            match self.named.get_mut(name) {
+                Some(total) => *total += amount,
+                None => drop(self.named.insert(name.clone(), *amount)),
+            }
+        }
+    }
+
+    pub(crate) fn subtract_named(&mut self, other: &Self) {
+        for (name, amount) in &other.named {
+            *self.named.get_mut(name).expect("it was added before") -= amount;
+        }
+    }
+
+    fn amount(&self, name: &str) -> u64 {
+        self.named.get(name).copied().unwrap_or(0)
+    }
+}

@@ -1,0 +1,136 @@
+//! Values as the core sees them: opaque bytes, with a size and two hashes.
+
+use std::fmt;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
+
+use crate::{NodeId, ResultId};
+
+/// A value smaller than this lives in its owner's table and rides in messages. It is never stored.
+pub const INLINE_BYTES: u64 = 1024;
+
+/// A task's output up to this size goes to the node in [`Payload::Bytes`], to save a round trip.
+pub const CARRIED_BYTES: u64 = 64 * 1024;
+
+/// Every extent starts at a multiple of this, so that arrays can be aligned within it.
+pub const ALIGNMENT_BYTES: u64 = 64;
+
+/// A node's store is one address space of two tiers. Shared memory is `0..DISK_BASE`, and the spill
+/// file is the `DISK_BYTES` that follow. Both are sparse, and every process maps both.
+pub const DISK_BASE: u64 = 1 << 41;
+pub const DISK_BYTES: u64 = 1 << 41;
+
+/// A range of the store. While it is allocated, its offset also serves as its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub len: u64,
+}
+
+impl Extent {
+    pub fn is_on_disk(self) -> bool {
+        self.offset >= DISK_BASE
+    }
+}
+
+/// The XXH3-64 of a value's bytes. It checks transfers and the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Checksum(pub u64);
+
+/// A hash of what a value means, the same however it was pickled. It checks rebuilds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub u64);
+
+/// Names exact bytes, so the output of a superseded attempt is never taken for the accepted one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CopyId {
+    pub result: ResultId,
+    pub checksum: Checksum,
+}
+
+/// Where to get a stored value, best source first.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub copy: CopyId,
+    pub size: u64,
+    pub sources: SmallVec<[NodeId; 2]>,
+}
+
+/// A serialised value on its way from a process to its node.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sealed {
+    pub payload: Payload,
+    pub checksum: Checksum,
+    pub digest: Digest,
+    /// The live handles inside it. The process still holds them when it sends this.
+    pub inner: Vec<ResultId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Payload {
+    /// At most [`CARRIED_BYTES`] for a task's output, and under [`INLINE_BYTES`] for a `put`.
+    Bytes(Blob),
+    /// An extent from [`Request::Create`](crate::Request::Create), now filled. It passes to the node.
+    Written(Extent),
+}
+
+/// A value on its way from a node to a process.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum View {
+    Inline(Blob),
+    /// Pinned until the process sends [`Request::Unpin`](crate::Request::Unpin), or dies.
+    Mapped(Extent),
+}
+
+/// Immutable bytes that are cheap to clone.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Blob(Arc<[u8]>);
+
+impl<T: Into<Arc<[u8]>>> From<T> for Blob {
+    fn from(bytes: T) -> Self {
+        Self(bytes.into())
+    }
+}
+
+impl Deref for Blob {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Blob {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "<{} bytes>", self.len())
+    }
+}
+
+impl Serialize for Blob {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Blob {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Visitor;
+
+        impl de::Visitor<'_> for Visitor {
+            type Value = Blob;
+
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("bytes")
+            }
+
+            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Blob, E> {
+                Ok(bytes.into())
+            }
+        }
+
+        deserializer.deserialize_bytes(Visitor)
+    }
+}
