@@ -1,0 +1,96 @@
+# `make demo` and `make test` need only Rust and Python. They build into $(VENV), and nowhere else but target/.
+
+PYTHON ?= python3
+VENV ?= .venv
+BIN := $(VENV)/bin
+PIP := $(BIN)/python -m pip --quiet --disable-pip-version-check
+LOCK := requirements-dev.txt
+
+SEEDS ?= 4000
+CHAOS_SEED ?= 1
+# A fault scenario takes about three cores, and its time limits assume that it has them.
+JOBS ?= $(shell n=$$(( $$(nproc) / 3 )); echo $$(( n < 1 ? 1 : n > 8 ? 8 : n )))
+
+# Folders are listed too, so that removing a file also rebuilds.
+SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name __pycache__ -prune -o -print)
+
+# Fault tests measure promised time limits, so nothing may run beside them.
+.NOTPARALLEL:
+.PHONY: help install demo test lint test-rust test-sim test-python test-acceptance \
+	test-saturation test-chaos test-sim-long format lock clean
+
+help: ## List these targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s%s\n", $$1, $$2 }' Makefile
+
+install: $(VENV)/.tenure ## Build the wheel, and install it in the virtual environment
+
+demo: install ## Run a value-at-risk job on a local cluster, and kill a node under it
+	$(BIN)/python examples/value_at_risk.py
+
+test: lint test-rust test-sim test-python test-acceptance ## Everything that CI runs
+
+lint: install $(VENV)/.tools ## Formatters, linters and type checks
+	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+	$(BIN)/python -m mypy.stubtest tenure._native
+
+test-rust: $(VENV)/.build-tools ## Each crate's own tests
+	cargo test --locked --workspace
+
+test-sim: ## The core in the simulator, for SEEDS seeds
+	cargo run --locked --release --package tenure-sim -- --seeds $(SEEDS)
+
+test-python: install $(VENV)/.tools ## The contract, against real processes
+	$(BIN)/pytest --numprocesses=auto --maxprocesses=16
+
+test-acceptance: install $(VENV)/.tools ## The 34 fault scenarios, and one short chaos run (needs root)
+	$(BIN)/python acceptance/history_selftest.py
+	@$(PRIVILEGED) $(BIN)/python acceptance/promises.py --jobs $(JOBS)
+	@$(PRIVILEGED) $(BIN)/python acceptance/chaos.py --seconds 45 --seed $(CHAOS_SEED)
+
+test-saturation: install $(VENV)/.tools ## Long: five minutes of full cores and 200 MB transfers
+	$(BIN)/pytest -m saturation
+
+test-chaos: install $(VENV)/.tools ## Long: 20 chaos runs of 120 s, from CHAOS_SEED on (needs root)
+	@for seed in $$(seq $(CHAOS_SEED) $$(( $(CHAOS_SEED) + 19 ))); do \
+		$(PRIVILEGED) $(BIN)/python acceptance/chaos.py --seconds 120 --seed $$seed || exit; \
+	done
+
+test-sim-long: ## Long: a million simulator seeds
+	$(MAKE) test-sim SEEDS=1000000
+
+format: $(VENV)/.tools ## Format the Rust and the Python
+	cargo fmt --all
+	$(BIN)/ruff format
+
+lock: $(VENV)/.build-tools ## Pin the Python dependencies again, after a change to pyproject.toml
+	$(PIP) install uv
+	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \
+		--group dev --output-file $(LOCK) pyproject.toml
+
+clean: ## Remove all that was built
+	cargo clean
+	rm -rf $(VENV)
+
+PRIVILEGED := $(BIN)/python tests/support/privileges.py
+export PYO3_PYTHON := $(abspath $(BIN)/python)
+
+$(VENV)/.build-tools: $(LOCK)
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "tenure needs Python 3.11 or later: set PYTHON")'
+	$(PYTHON) -m venv $(VENV)
+	$(PIP) install --constraint $(LOCK) maturin numpy cloudpickle tblib
+	@touch $@
+
+$(VENV)/.tools: $(VENV)/.build-tools
+	$(PIP) install --requirement $(LOCK)
+	@touch $@
+
+$(VENV)/.tenure: $(VENV)/.build-tools $(SOURCES)
+	rm -rf $(VENV)/wheel
+	$(BIN)/maturin build --locked --release --interpreter $(BIN)/python --out $(VENV)/wheel
+	$(PIP) install --force-reinstall --no-deps $(VENV)/wheel/*.whl
+	@touch $@
