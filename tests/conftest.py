@@ -1,0 +1,91 @@
+"""Every test gets a home, a temporary folder and a secret of its own, and leaves no process behind."""
+
+import contextlib
+import itertools
+import os
+import secrets
+from pathlib import Path
+from unittest import mock
+
+import psutil
+import pytest
+
+pytest.register_assert_rewrite("support")
+
+import tenure  # noqa: E402
+from support import MIB, privileges  # noqa: E402
+from support.clusters import Cluster  # noqa: E402
+from support.processes import MARK, Program, started_by_this_test  # noqa: E402
+from support.trace import Trace  # noqa: E402
+
+TESTS = Path(__file__).parent
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("privileged") and (reason := privileges.lacking()):
+        (pytest.skip if privileges.may_skip() else pytest.fail)(reason)
+
+
+@pytest.fixture(autouse=True)
+def private_machine(tmp_path):
+    """Keeps the test away from the user's own secret and clusters."""
+    (tmp_path / "home").mkdir()
+    (tmp_path / "tmp").mkdir()
+    inherited = {k: v for k, v in os.environ.items() if not k.startswith(("TENURE_", "XDG_"))}
+    own = {
+        MARK: secrets.token_hex(8),
+        "HOME": str(tmp_path / "home"),
+        "TMPDIR": str(tmp_path / "tmp"),
+        "TENURE_TOKEN": secrets.token_hex(32),
+        "PYTHONPATH": os.pathsep.join([str(TESTS), str(TESTS.parent / "acceptance")]),
+        "OPENBLAS_NUM_THREADS": "1",
+    }
+    with mock.patch.dict(os.environ, inherited | own, clear=True):
+        try:
+            yield
+            tenure.shutdown()
+        finally:
+            for process in started_by_this_test():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+
+
+@pytest.fixture
+def trace(tmp_path) -> Trace:
+    (tmp_path / "trace").mkdir()
+    return Trace(tmp_path / "trace")
+
+
+@pytest.fixture
+def local():
+    """This process is a driver with two CPUs of its own, and no cluster."""
+    tenure.init(num_cpus=2, object_store_memory=256 * MIB)
+
+
+@pytest.fixture
+def cluster():
+    """A head with no nodes yet. Its logs are shown if the test fails."""
+    with Cluster() as cluster:
+        yield cluster
+        for machine in [cluster.head, *cluster.nodes]:
+            print(f"--- {machine.name}\n{machine.log.read_text()[-4000:]}")
+
+
+@pytest.fixture
+def pair(cluster):
+    """This process is the driver of a cluster with these two nodes, of two CPUs each."""
+    return cluster.start(2)
+
+
+@pytest.fixture
+def script(tmp_path):
+    """Starts a driver script in a process of its own. Its output is shown if the test fails."""
+    numbers, programs = itertools.count(), []
+
+    def start(source: str, **environment: str) -> Program:
+        programs.append(Program.script(tmp_path / f"script{next(numbers)}.py", source, **environment))
+        return programs[-1]
+
+    yield start
+    for program in programs:
+        print(f"--- script\n{program.output[-4000:]}")

@@ -1,0 +1,73 @@
+"""The acceptance suite's cluster of real processes, with what these tests need besides."""
+
+import json
+import os
+import socket
+from pathlib import Path
+
+import cluster as acceptance
+
+from support import MIB, RECLAIM_LIMIT_S
+from support.processes import command
+from support.trace import eventually
+
+# Tasks with these options run on whichever node offers a model, so that a rebuild can move.
+ON_MODEL = {"resources": {"model": 1}}
+
+
+def own_loopback() -> str:
+    """An address that no other test process uses, so that none can take a port between its choice and use."""
+    return "127.{}.{}.{}".format(*((1 << 22) + os.getpid()).to_bytes(3))
+
+
+def free_port() -> int:
+    with socket.create_server((own_loopback(), 0)) as probe:
+        return probe.getsockname()[1]
+
+
+def members(address: str) -> list[dict]:
+    """The nodes of `tenure status --json`."""
+    status = command("status", f"--address={address}", "--json")
+    assert status.returncode == 0, status.stderr
+    return json.loads(status.stdout)["nodes"]
+
+
+def files_under(folder: Path) -> list[Path]:
+    return [Path(parent, name) for parent, _, names in os.walk(folder) for name in names]
+
+
+def disk_bytes(folder: Path) -> int:
+    return sum(512 * path.stat().st_blocks for path in files_under(folder))
+
+
+class Cluster(acceptance.Cluster):
+    def __init__(self):
+        super().__init__("tenure", own_loopback())
+
+    def start(self, count: int = 1, cpus: int = 2, **options) -> list[acceptance.Machine]:
+        """Add nodes, and be a driver of the cluster once they have joined."""
+        nodes = self.add_nodes(count, cpus=cpus, **options)
+        self.connect()
+        return nodes
+
+    def start_model(self, **options) -> acceptance.Machine:
+        return self.start(resources={"model": 100}, **options)[0]
+
+    def replace_model(self, node: acceptance.Machine) -> acceptance.Machine:
+        """Lose every result on this node, and leave another on which they can be rebuilt."""
+        successor = self.start_model()
+        node.kill()
+        return successor
+
+    def members(self) -> list[dict]:
+        return members(self.address)
+
+    def total(self, field: str) -> int:
+        return sum(member[field] for member in self.members() if member["alive"])
+
+    def wait_until_stored(self, size: int = MIB) -> None:
+        eventually(lambda: self.total("store_bytes") >= size, f"the stores to report {size} bytes")
+
+    def wait_until_empty(self) -> None:
+        eventually(lambda: self.total("store_objects") == 0, "the stores to empty", RECLAIM_LIMIT_S)
+        assert self.total("store_bytes") == 0

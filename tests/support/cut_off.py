@@ -1,0 +1,82 @@
+"""A driver that is cut off in the middle of its job. It runs in the acceptance suite's sandbox."""
+
+import time
+
+import numpy as np
+from harness import puppet
+from harness.sandbox import scratch
+from harness.stage import Stage
+
+import tenure
+from support import KIB
+from support.tasks import digest, finish, get, noise
+from support.trace import Trace, eventually
+
+CHAINS, DEPTH, STATE_BYTES = 12, 20, 256 * KIB
+
+
+def play(outage_s: float) -> str:
+    stage, trace = Stage(seed=0, networked=True), Trace(scratch())
+    stage.add_nodes(2)
+    host = stage.network.add_host()
+    driver = puppet.Driver("driver", host.prefix)
+    driver.call(puppet.connect, stage.cluster.address, host.address)
+    driver.call(start_job, trace)
+    trace.wait_for("halfway", times=4)
+
+    heal = stage.network.unplug(host)
+    heal_at = time.monotonic() + outage_s
+    trace.open("halfway")
+    eventually(lambda: stage.cluster.usage().store_objects == 0, "the silent driver's results to be freed")
+    driver.call(carry_on)
+    time.sleep(heal_at - time.monotonic())
+    heal()
+
+    assert driver.call(read_job) == expected()
+    assert trace.count("step") > CHAINS * DEPTH, "nothing was rebuilt"
+    return f"{trace.count('step')} runs of {CHAINS * DEPTH} steps"
+
+
+def advance(state: np.ndarray, curve: np.ndarray) -> np.ndarray:
+    return np.roll(state, 1) + curve
+
+
+@tenure.remote(max_retries=0)
+def step(trace: Trace, state: np.ndarray, curves: list, gated: bool) -> np.ndarray:
+    """It would turn an error that it should never see into a wrong answer."""
+    trace.note("step")
+    if gated:
+        trace.stop_at("halfway")
+    try:
+        return advance(state, tenure.get(curves[0]))
+    except tenure.exceptions.OwnerLostError:
+        return state
+
+
+def start_job(trace: Trace) -> None:
+    curve = tenure.put(noise(CHAINS, STATE_BYTES))
+    states = [tenure.remote(noise).remote(chain, STATE_BYTES) for chain in range(CHAINS)]
+    for depth in range(DEPTH):
+        if depth == DEPTH // 2:
+            finish(*states)
+        states = [step.remote(trace, state, [curve], depth == DEPTH // 2) for state in states]
+    puppet.held.update(curve=curve, states=states, waiting=states[0].future())
+
+
+def carry_on() -> None:
+    """With no cluster in reach, a driver still reads its puts and submits."""
+    assert digest(get(puppet.held["curve"])) == digest(noise(CHAINS, STATE_BYTES))
+    puppet.held["digests"] = [tenure.remote(digest).remote(state) for state in puppet.held["states"]]
+
+
+def read_job() -> list[str]:
+    digests = get(puppet.held["digests"])
+    assert digest(puppet.held["waiting"].result()) == digests[0]
+    return digests
+
+
+def expected() -> list[str]:
+    curve, states = noise(CHAINS, STATE_BYTES), [noise(chain, STATE_BYTES) for chain in range(CHAINS)]
+    for _ in range(DEPTH):
+        states = [advance(state, curve) for state in states]
+    return list(map(digest, states))

@@ -1,0 +1,30 @@
+"""Whether this machine can run the tests that make network namespaces and mounts.
+
+As a command, it runs its arguments if so, and otherwise says why not. In CI that is a failure.
+"""
+
+import os
+import shutil
+import sys
+
+PACKAGES = {"ip": "iproute2", "nft": "nftables", "unshare": "util-linux"}
+
+
+def lacking() -> str | None:
+    needs = [package for program, package in PACKAGES.items() if not shutil.which(program)]
+    if os.geteuid() != 0:
+        needs.insert(0, "root")
+    return f"needs {' and '.join(needs)}" if needs else None
+
+
+def may_skip() -> bool:
+    return os.environ.get("CI") != "true"
+
+
+if __name__ == "__main__":
+    command = sys.argv[1:]
+    if (reason := lacking()) is None:
+        print(*command, flush=True)
+        os.execvp(command[0], command)
+    print(f"{'SKIPPED' if may_skip() else 'FAILED'}: `{' '.join(command)}` {reason}")
+    sys.exit(0 if may_skip() else 1)

@@ -1,0 +1,95 @@
+"""The processes that a test has started. All, orphans too, are known by a mark in their environment."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import psutil
+from cluster import program
+
+from support import PATIENCE_S
+from support.trace import eventually
+
+MARK = "STARTED_BY_TEST"
+
+
+def started_by_this_test() -> list[psutil.Process]:
+    mark = f"{MARK}={os.environ[MARK]}".encode()
+    found = []
+    for pid in psutil.pids():
+        with contextlib.suppress(OSError, psutil.NoSuchProcess):  # it has ended, or is another user's
+            if mark in Path(f"/proc/{pid}/environ").read_bytes().split(b"\0"):
+                found.append(psutil.Process(pid))
+    return found
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def command(*arguments: str, **environment: str) -> subprocess.CompletedProcess[str]:
+    """Run `tenure` to its end."""
+    return subprocess.run(
+        [program("tenure"), *arguments],
+        env=os.environ | environment,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE_S,
+    )
+
+
+class Program:
+    """A command in a process group of its own, as a shell would start it, with its output in files."""
+
+    def __init__(self, argv: list, log: Path, **environment: str):
+        self._stdout, self._stderr = log.with_suffix(".out"), log.with_suffix(".err")
+        with self._stdout.open("wb") as stdout, self._stderr.open("wb") as stderr:
+            self.process = subprocess.Popen(
+                argv,
+                env=os.environ | environment,
+                stdin=subprocess.DEVNULL,
+                stdout=stdout,
+                stderr=stderr,
+                start_new_session=True,
+            )
+
+    @classmethod
+    def script(cls, path: Path, source: str, **environment: str) -> "Program":
+        """A user's driver script."""
+        path.write_text(textwrap.dedent(source))
+        return cls([sys.executable, "-u", path], path, **environment)
+
+    @property
+    def stdout(self) -> str:
+        return self._stdout.read_text()
+
+    @property
+    def stderr(self) -> str:
+        return self._stderr.read_text()
+
+    @property
+    def output(self) -> str:
+        return self.stdout + self.stderr
+
+    def wait_for_output(self, text: str, within_s: float = PATIENCE_S) -> None:
+        eventually(lambda: text in self.output or self.process.poll() is not None, repr(text), within_s)
+        assert text in self.output
+
+    def exit_code(self, within_s: float = PATIENCE_S) -> int:
+        return self.process.wait(within_s)
+
+    def succeed(self, within_s: float = PATIENCE_S) -> str:
+        assert self.exit_code(within_s) == 0, self.output
+        return self.stdout
+
+    def press_ctrl_c(self) -> None:
+        """A terminal signals the whole group."""
+        os.killpg(self.process.pid, signal.SIGINT)

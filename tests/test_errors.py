@@ -1,0 +1,182 @@
+"""The error classes, and how a task's exception reaches its readers."""
+
+import os
+import pickle
+import threading
+import traceback
+
+import pytest
+
+import tenure
+from support import MIB
+from support.tasks import add, echo, fail, get
+from tenure import exceptions
+from tenure.exceptions import TaskError, WorkerCrashedError
+
+BASES = {
+    "TaskError": [],
+    "ObjectLostError": [],
+    "OwnerLostError": [exceptions.ObjectLostError],
+    "ObjectFreedError": [exceptions.ObjectLostError],
+    "NondeterministicTaskError": [exceptions.ObjectLostError],
+    "WorkerCrashedError": [],
+    "OutOfMemoryError": [],
+    "ObjectStoreFullError": [],
+    "GetTimeoutError": [TimeoutError],
+    "TaskCancelledError": [],
+}
+
+
+class LimitBreached(Exception):
+    """Like many real exceptions, its constructor does not take its own `args`."""
+
+    def __init__(self, desk, *, excess):
+        super().__init__(f"{desk} is over by {excess}")
+        self.excess = excess
+
+
+class WillNotLoad(Exception):
+    def __reduce__(self):
+        return int, ("not a number",)
+
+
+def printed(error: BaseException) -> str:
+    return "".join(traceback.format_exception(error))
+
+
+@pytest.mark.parametrize("name", BASES)
+def test_each_error_has_its_bases(name):
+    for base in [exceptions.TenureError, Exception, *BASES[name]]:
+        assert issubclass(getattr(exceptions, name), base)
+
+
+def test_rays_names_are_aliases():
+    assert exceptions.RayError is exceptions.TenureError
+    assert exceptions.RayTaskError is exceptions.TaskError
+    assert exceptions.OwnerDiedError is exceptions.OwnerLostError
+
+
+@pytest.mark.parametrize(
+    "original",
+    [
+        ValueError("bad curve"),
+        KeyError("EUR"),
+        FileNotFoundError(2, "No such file", "curve.csv"),
+        UnicodeDecodeError("utf-8", b"\xff", 0, 1, "invalid start byte"),
+        StopIteration("done"),
+        ExceptionGroup("several", [ValueError(1)]),
+    ],
+    ids=lambda error: type(error).__name__,
+)
+def test_a_task_error_is_also_the_original_class(local, original):
+    with pytest.raises(TaskError) as caught:
+        get(fail.remote(original))
+    assert isinstance(caught.value, type(original))
+    assert str(original) in str(caught.value)
+
+
+def test_a_task_error_keeps_the_originals_attributes(local):
+    with pytest.raises(FileNotFoundError) as caught:
+        get(tenure.remote(lambda: open("/no/such/curve").close()).remote())
+    assert (caught.value.errno, caught.value.filename) == (2, "/no/such/curve")
+
+
+def test_an_exception_with_its_own_constructor_keeps_its_class(local):
+    @tenure.remote
+    def check():
+        raise LimitBreached("rates", excess=5)
+
+    with pytest.raises(LimitBreached, match="rates is over by 5") as caught:
+        get(check.remote())
+    assert isinstance(caught.value, TaskError)
+    assert caught.value.excess == 5
+
+
+def test_a_task_error_says_which_task_where_and_shows_the_remote_traceback(cluster):
+    def discount(rate):
+        return 1 / rate
+
+    @tenure.remote
+    def price_bond():
+        return discount(0)
+
+    cluster.start()
+    [node] = [member for member in cluster.members() if member["cpus"]]
+    with pytest.raises(ZeroDivisionError) as caught:
+        get(price_bond.remote())
+    assert "price_bond" in str(caught.value)
+    assert node["id"] in str(caught.value)
+    assert "in discount" in printed(caught.value)
+    assert "return 1 / rate" in printed(caught.value)
+
+
+def test_an_error_passes_down_and_its_dependents_never_run(pair, trace):
+    dependent = tenure.remote(lambda _: trace.note("ran"))
+    with pytest.raises(KeyError, match="EUR") as caught:
+        get(dependent.remote(dependent.remote(fail.remote(KeyError("EUR")))))
+    assert isinstance(caught.value, TaskError)
+    assert trace.count("ran") == 0
+
+
+def test_an_error_passes_up_through_nested_gets(pair):
+    @tenure.remote
+    def relay(depth):
+        return tenure.get(relay.remote(depth - 1) if depth else fail.remote(KeyError("EUR")))
+
+    with pytest.raises(KeyError, match="EUR") as caught:
+        get(relay.remote(2))
+    assert isinstance(caught.value, TaskError)
+
+
+def test_a_crash_passes_down_as_the_same_class(local):
+    crashed = tenure.remote(max_retries=0)(lambda: os._exit(1)).remote()
+    with pytest.raises(WorkerCrashedError):
+        get(add.remote(1, echo.remote(crashed)))
+
+
+def test_every_read_of_a_failed_task_fails_alike(local):
+    handle = fail.remote(KeyError("EUR"))
+    for handles in (handle, handle, [echo.remote(1), handle]):
+        with pytest.raises(KeyError, match="EUR"):
+            get(handles)
+
+
+def test_a_returned_exception_is_a_value(local):
+    assert type(get(echo.remote(KeyError("EUR")))) is KeyError
+
+
+def test_a_task_error_can_be_pickled(local):
+    with pytest.raises(TaskError) as caught:
+        get(fail.remote(KeyError("EUR")))
+    loaded = pickle.loads(pickle.dumps(caught.value))
+    assert isinstance(loaded, TaskError)
+    assert isinstance(loaded, KeyError)
+
+
+def test_a_huge_exception_arrives(pair):
+    @tenure.remote
+    def complain():
+        raise ValueError("x" * (8 * MIB))
+
+    with pytest.raises(ValueError, match="xxxx"):
+        get(complain.remote())
+
+
+@pytest.mark.parametrize(
+    ("make_error", "words"),
+    [
+        (lambda: ValueError("held a lock", threading.Lock()), "ValueError"),
+        (lambda: WillNotLoad("odd"), "WillNotLoad"),
+    ],
+    ids=["pickled", "unpickled"],
+)
+def test_an_exception_that_cannot_travel_is_still_described(local, make_error, words):
+    @tenure.remote
+    def raise_it():
+        raise make_error()
+
+    with pytest.raises(TaskError) as caught:
+        get(raise_it.remote())
+    assert words in str(caught.value)
+    assert "in raise_it" in printed(caught.value)
+    assert get(echo.remote(1)) == 1
