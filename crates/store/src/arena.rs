@@ -1,0 +1,105 @@
+//! Shared memory and the spill file, as the one address space that extents refer to.
+//!
+//! The memory has no name, so the system takes it back when its last user dies, however that happens.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+use tenure_core::{DISK_BASE, DISK_BYTES, Extent};
+
+use crate::Filler;
+use crate::tier::Tier;
+
+/// One process's mappings of a store. Clones share them, and they last until the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct Arena(Arc<Tiers>);
+
+#[derive(Debug)]
+struct Tiers {
+    memory: Tier,
+    disk: Tier,
+}
+
+impl Arena {
+    /// Makes an empty store, which takes no memory or disk until it is written to.
+    pub fn create(spill_path: &Path) -> io::Result<Self> {
+        let memory = sealed_memory("tenure-store", DISK_BASE)?;
+        let spill = File::options().read(true).write(true).create_new(true).mode(0o600).open(spill_path)?;
+        Self::from_descriptors([memory.into(), spill.into()])
+    }
+
+    /// Maps the store whose [`descriptors`](Self::descriptors) another process has sent.
+    pub fn from_descriptors([memory, spill]: [OwnedFd; 2]) -> io::Result<Self> {
+        let memory = Tier::map(memory.into(), DISK_BASE)?;
+        let disk = Tier::map(spill.into(), DISK_BYTES)?;
+        Ok(Self(Arc::new(Tiers { memory, disk })))
+    }
+
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
+        [self.0.memory.file.as_fd(), self.0.disk.file.as_fd()]
+    }
+
+    /// A sealed extent in place, mapped read-only. The caller must keep it pinned while it looks.
+    pub fn view(&self, extent: Extent) -> &[u8] {
+        let (tier, offset) = self.locate(extent);
+        tier.bytes(offset, extent.len as usize)
+    }
+
+    /// Copies out the part of a sealed extent that starts `at` bytes into it.
+    ///
+    /// A damaged spill file is an error here, where touching a [`view`](Self::view) would be a `SIGBUS`.
+    pub fn read(&self, extent: Extent, at: u64, into: &mut [u8]) -> io::Result<()> {
+        assert!(at + into.len() as u64 <= extent.len, "a read runs past the end of {extent:?}");
+        let (tier, offset) = self.locate(extent);
+        tier.file.read_exact_at(into, offset + at)
+    }
+
+    /// Starts to fill an extent that is the caller's to write.
+    pub fn fill(&self, extent: Extent) -> Filler {
+        Filler::new(self.clone(), extent)
+    }
+
+    /// Fills an extent whose checksum is already known. Only the disk tier can fail.
+    pub fn write(&self, extent: Extent, bytes: &[u8]) -> io::Result<()> {
+        assert!(bytes.len() as u64 <= extent.len, "a write runs past the end of {extent:?}");
+        let (tier, offset) = self.locate(extent);
+        if extent.is_on_disk() {
+            // Through the mapping, a full or failing disk would be a `SIGBUS`.
+            return tier.file.write_all_at(bytes, offset);
+        }
+        tier.prepare_to_write(offset, bytes.len());
+        tier.copy_in(offset, bytes);
+        Ok(())
+    }
+
+    /// Gives an unused extent's pages or blocks back to the system.
+    pub fn trim(&self, extent: Extent) -> io::Result<()> {
+        let (tier, offset) = self.locate(extent);
+        match tier.punch_hole(offset, extent.len) {
+            // Such a file system keeps the blocks, and later extents use them again.
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// The extent's tier, and its offset there.
+    pub(crate) fn locate(&self, extent: Extent) -> (&Tier, u64) {
+        match extent.offset.checked_sub(DISK_BASE) {
+            Some(offset) => (&self.0.disk, offset),
+            None => (&self.0.memory, extent.offset),
+        }
+    }
+}
+
+/// Nameless memory that no process can shrink under another's mapping.
+pub(crate) fn sealed_memory(label: &str, len: u64) -> io::Result<File> {
+    let file = File::from(memfd_create(label, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    file.set_len(len)?;
+    fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    Ok(file)
+}

@@ -1,0 +1,21 @@
+//! The memory that a node shares with its processes: the [`Arena`] of values, and each worker's
+//! [`Turnstile`].
+//!
+//! Nothing here allocates. The core hands out extents, and its rule is what makes sharing them sound:
+//! **an extent has one writer and no readers until it is sealed, and is not reused while it is pinned.**
+
+mod arena;
+mod disk;
+mod filler;
+mod tier;
+mod turnstile;
+
+pub use arena::Arena;
+pub use filler::Filler;
+pub use turnstile::Turnstile;
+
+use tenure_core::Checksum;
+
+pub fn checksum(bytes: &[u8]) -> Checksum {
+    Checksum(xxhash_rust::xxh3::xxh3_64(bytes))
+}

@@ -1,0 +1,74 @@
+//! One sparse file, mapped whole, twice: read-only for views, and writable for fillers.
+//!
+//! Every access is checked to lie within the mappings, and only read-only addresses leave this module.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+use std::{ptr, slice};
+
+use memmap2::{Advice, MmapOptions, MmapRaw};
+use rustix::fs::{FallocateFlags, fallocate};
+
+/// Below this, a call to map pages in bulk costs more than the faults that it might save.
+const BULK_BYTES: usize = 64 * 1024;
+
+#[derive(Debug)]
+pub(crate) struct Tier {
+    pub(crate) file: File,
+    readable: MmapRaw,
+    writable: MmapRaw,
+}
+
+impl Tier {
+    /// The file may be shorter than `len`, and grow later.
+    pub(crate) fn map(file: File, len: u64) -> io::Result<Self> {
+        let mut options = MmapOptions::new();
+        options.len(len as usize).no_reserve_swap();
+        let readable = options.map_raw_read_only(&file)?;
+        let writable = options.map_raw(&file)?;
+        // A core dump would otherwise commit every page of both.
+        readable.advise(Advice::DontDump)?;
+        writable.advise(Advice::DontDump)?;
+        Ok(Self { file, readable, writable })
+    }
+
+    pub(crate) fn bytes(&self, offset: u64, len: usize) -> &[u8] {
+        let start = self.check(offset, len);
+        // SAFETY: the range is within a mapping that lives as long as `self`, and the core lets nobody
+        // write to an extent while it is being read.
+        unsafe { slice::from_raw_parts(self.readable.as_ptr().add(start), len) }
+    }
+
+    pub(crate) fn copy_in(&self, offset: u64, bytes: &[u8]) {
+        let start = self.check(offset, bytes.len());
+        // SAFETY: the range is within the writable mapping. No reference into that mapping is ever made,
+        // so `bytes` cannot overlap it, and the core gives an unsealed extent to one writer only.
+        unsafe {
+            ptr::copy_nonoverlapping(bytes.as_ptr(), self.writable.as_mut_ptr().add(start), bytes.len())
+        }
+    }
+
+    /// Maps the pages in one call, instead of one fault each. It is only a hint: old kernels refuse it.
+    pub(crate) fn prepare_to_write(&self, offset: u64, len: usize) {
+        if len >= BULK_BYTES {
+            let _ = self.writable.advise_range(Advice::PopulateRead, self.check(offset, len), len);
+        }
+    }
+
+    pub(crate) fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
+        if len > 0 {
+            fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len)?;
+        }
+        Ok(())
+    }
+
+    fn check(&self, offset: u64, len: usize) -> usize {
+        let start = offset as usize;
+        assert!(
+            start.checked_add(len).is_some_and(|end| end <= self.readable.len()),
+            "{len} bytes at {offset} lie outside the store"
+        );
+        start
+    }
+}

@@ -1,0 +1,75 @@
+//! The store through its public face, on real memory and a real file.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+
+use tempfile::TempDir;
+use tenure_core::{DISK_BASE, DiskOp, Extent};
+use tenure_store::{Arena, checksum};
+
+const LEN: u64 = 1_000_003;
+const IN_MEMORY: Extent = Extent { offset: 4160, len: LEN };
+const ON_DISK: Extent = Extent { offset: DISK_BASE + 8192, len: LEN };
+
+fn store() -> (Arena, PathBuf, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let spill = dir.path().join("spill");
+    (Arena::create(&spill).unwrap(), spill, dir)
+}
+
+fn value() -> Vec<u8> {
+    (0..LEN).map(|index| (index % 251) as u8).collect()
+}
+
+#[test]
+fn what_is_filled_in_pieces_is_seen_through_another_mapping() {
+    let (arena, _, _dir) = store();
+    let other =
+        Arena::from_descriptors(arena.descriptors().map(|fd| fd.try_clone_to_owned().unwrap())).unwrap();
+    for extent in [IN_MEMORY, ON_DISK] {
+        let mut filler = arena.fill(extent);
+        value().chunks(300_001).for_each(|piece| filler.append(piece).unwrap());
+        assert_eq!(filler.finish(), checksum(&value()));
+        assert!(other.view(extent) == value());
+    }
+}
+
+#[test]
+fn a_spilled_value_outlives_the_trim_of_its_memory() {
+    let (arena, _, _dir) = store();
+    let memory = File::from(arena.descriptors()[0].try_clone_to_owned().unwrap());
+    arena.write(IN_MEMORY, &value()).unwrap();
+    arena.perform(DiskOp::Spill { from: IN_MEMORY, to: ON_DISK }).unwrap();
+    assert!(memory.metadata().unwrap().blocks() > 0);
+    arena.trim(Extent { offset: 0, len: 2 << 20 }).unwrap();
+    assert_eq!(memory.metadata().unwrap().blocks(), 0);
+    arena.perform(DiskOp::Verify(ON_DISK, checksum(&value()))).unwrap();
+    assert!(arena.view(ON_DISK) == value());
+}
+
+#[test]
+fn a_damaged_or_truncated_spill_file_fails_verification() {
+    let (arena, spill, _dir) = store();
+    let verify = DiskOp::Verify(ON_DISK, checksum(&value()));
+    arena.write(ON_DISK, &value()).unwrap();
+    let file = File::options().write(true).open(spill).unwrap();
+    file.write_all_at(&[255], 500_000).unwrap();
+    assert!(arena.perform(verify).is_err());
+    file.set_len(0).unwrap();
+    assert!(arena.perform(verify).is_err());
+}
+
+#[test]
+fn a_reservation_takes_blocks() {
+    let (arena, spill, _dir) = store();
+    arena.perform(DiskOp::Reserve(ON_DISK)).unwrap();
+    assert!(fs::metadata(spill).unwrap().blocks() * 512 >= LEN);
+}
+
+#[test]
+#[should_panic(expected = "past the end")]
+fn a_filler_cannot_run_into_its_neighbour() {
+    let (arena, _, _dir) = store();
+    let _ = arena.fill(Extent { offset: 0, len: 64 }).append(&[0; 65]);
+}
