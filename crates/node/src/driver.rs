@@ -1,0 +1,156 @@
+//! The channel between a driver and the node that it embeds. Nothing on it is serialised.
+//!
+//! Requests queue under a lock, and only one that finds the loop asleep makes a system call. Replies are
+//! handed over on the node's own thread, so the thread that waits for one is the only one to be woken.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use tenure_core::{Event, ProcessId, Reply, Request};
+
+use crate::Stopped;
+
+/// The most requests that one turn of the loop takes, so that a flood cannot starve sockets and timers.
+const BITE: usize = 512;
+/// A sender is asked to wait from this many queued requests, until half of them have been taken.
+const LONG_BACKLOG: usize = 16 * BITE;
+
+/// The driver's side of the channel. It is called on the node's thread, and so must never block.
+pub trait Driver: Send + 'static {
+    /// One turn's replies, in order. Whatever is left in the vector is dropped.
+    fn deliver(&mut self, replies: &mut Vec<Reply>);
+    /// The last call: no request will be answered any more.
+    fn closed(&mut self, why: &Stopped);
+}
+
+/// How far the node is behind its driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backlog {
+    Short,
+    /// A caller that makes new work should now [`wait_for_room`](Requests::wait_for_room).
+    Long,
+}
+
+/// Sends the driver's requests, from any thread.
+#[derive(Clone, Debug, Default)]
+pub struct Requests(Arc<Shared>);
+
+#[derive(Debug, Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    room: Condvar,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    requests: VecDeque<Request>,
+    /// Present only while the loop sleeps.
+    sleeper: Option<Waker>,
+    closed: Option<Stopped>,
+}
+
+impl Requests {
+    /// Never waits for the node, since handles are released by destructors, which must not.
+    pub fn send(&self, request: Request) -> Result<Backlog, Stopped> {
+        self.send_all([request])
+    }
+
+    pub fn send_all(&self, requests: impl IntoIterator<Item = Request>) -> Result<Backlog, Stopped> {
+        let mut queue = self.0.queue.lock();
+        if let Some(why) = &queue.closed {
+            return Err(why.clone());
+        }
+        queue.requests.extend(requests);
+        let (backlog, sleeper) = (queue.backlog(), queue.sleeper.take());
+        drop(queue);
+        if let Some(sleeper) = sleeper {
+            sleeper.wake();
+        }
+        Ok(backlog)
+    }
+
+    /// Waits until the node has caught up or stopped, or the time is up.
+    pub fn wait_for_room(&self, timeout: Duration) -> Backlog {
+        let mut queue = self.0.queue.lock();
+        self.0.room.wait_while_for(&mut queue, |queue| !queue.has_room(), timeout);
+        queue.backlog()
+    }
+
+    /// Takes a bite for the loop, which is awake from now on.
+    pub(crate) fn take(&self, events: &mut Vec<Event>) {
+        let mut queue = self.0.queue.lock();
+        queue.sleeper = None;
+        let bite = queue.requests.len().min(BITE);
+        events.extend(queue.requests.drain(..bite).map(|request| Event::Request(ProcessId::DRIVER, request)));
+        if queue.has_room() {
+            self.0.room.notify_all();
+        }
+    }
+
+    /// Has the loop woken as soon as there is a request, which may be now.
+    pub(crate) fn wake_when_ready(&self, cx: &Context) {
+        let mut queue = self.0.queue.lock();
+        if queue.requests.is_empty() {
+            queue.sleeper = Some(cx.waker().clone());
+        } else {
+            drop(queue);
+            cx.waker().wake_by_ref();
+        }
+    }
+
+    pub(crate) fn close(&self, why: Stopped) {
+        *self.0.queue.lock() = Queue { closed: Some(why), ..Queue::default() };
+        self.0.room.notify_all();
+    }
+}
+
+impl Queue {
+    fn backlog(&self) -> Backlog {
+        if self.requests.len() < LONG_BACKLOG { Backlog::Short } else { Backlog::Long }
+    }
+
+    fn has_room(&self) -> bool {
+        self.requests.len() <= LONG_BACKLOG / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{iter, thread};
+
+    use super::*;
+
+    fn flooded() -> Requests {
+        let requests = Requests::default();
+        assert_eq!(requests.send_all(iter::repeat_n(Request::Stay, LONG_BACKLOG)).unwrap(), Backlog::Long);
+        requests
+    }
+
+    #[test]
+    fn a_flood_is_taken_in_bites_and_its_sender_waits_for_them() {
+        let requests = flooded();
+        assert_eq!(requests.wait_for_room(Duration::ZERO), Backlog::Long);
+        thread::scope(|scope| {
+            let sender = scope.spawn(|| requests.wait_for_room(Duration::MAX));
+            for _ in 0..LONG_BACKLOG / BITE {
+                let mut events = Vec::new();
+                requests.take(&mut events);
+                assert_eq!(events.len(), BITE);
+            }
+            assert_eq!(sender.join().unwrap(), Backlog::Short);
+        });
+    }
+
+    #[test]
+    fn closing_frees_a_waiting_sender_and_fails_later_ones() {
+        let requests = flooded();
+        thread::scope(|scope| {
+            scope.spawn(|| requests.wait_for_room(Duration::MAX));
+            requests.close(Stopped::Asked);
+        });
+        assert!(matches!(requests.send(Request::Stay), Err(Stopped::Asked)));
+    }
+}

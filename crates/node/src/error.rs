@@ -1,0 +1,38 @@
+//! Why a node did not start, and why it is no longer running.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tenure_link::{BindError, HeadError, Heads};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("a node cannot have {amount} of {name}; give a number from 0 to {limit}")]
+    Amount { name: String, amount: f64, limit: u64 },
+    #[error("a store cannot have {bytes} bytes; give a size from 1 to {limit}")]
+    StoreSize { bytes: u64, limit: u64 },
+    #[error("cannot use {} as the node's folder: {source}; name another with --dir or TMPDIR", path.display())]
+    Folder { path: PathBuf, source: io::Error },
+    #[error("cannot make the store: {0}; it takes address space but no memory, so lift `ulimit -v` and `-f`")]
+    Store(#[source] io::Error),
+    #[error(transparent)]
+    Bind(#[from] BindError),
+    #[error("cannot start the node: {0}; check that /proc is mounted, and the limits on files and threads")]
+    System(#[from] io::Error),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Stopped {
+    #[error("the node was shut down")]
+    Asked,
+    #[error(
+        "no head answered at {heads} within {waited:?} ({trouble}); check the address, and that it is up"
+    )]
+    NoHead { heads: Heads, waited: Duration, trouble: String },
+    #[error(transparent)]
+    Refused(Arc<HeadError>),
+    #[error("the node stopped on an internal error: {0}; this is a bug in tenure, please report it")]
+    Panicked(String),
+}

@@ -1,0 +1,177 @@
+//! The node's folder, which holds its spill file.
+//!
+//! A live node holds a lock on its folder, and the kernel drops the lock when the node dies. So a default
+//! folder that can be locked is stale, and whoever starts next removes it.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, io, thread};
+
+use rustix::fs::{FlockOperation, FsWord, flock, statfs};
+use rustix::io::Errno;
+use tenure_core::NodeId;
+
+const SPILL_FILE: &str = "tenure.spill";
+const DEFAULT_PREFIX: &str = "node-";
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
+/// A node that was killed a moment ago keeps its lock until the kernel has taken back its memory.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Dropping it removes what the node put there.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    origin: Origin,
+    _lock: File,
+}
+
+#[derive(Debug)]
+enum Origin {
+    Default,
+    /// It may hold other files too.
+    Given,
+}
+
+impl Folder {
+    /// Takes the folder that the user named, and clears what an earlier node left there.
+    pub fn given(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        let lock = File::open(&path)?;
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        while try_lock(&lock) == Err(Errno::WOULDBLOCK) {
+            if Instant::now() > deadline {
+                return Err(io::Error::new(io::ErrorKind::ResourceBusy, "another node is using it"));
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+        let folder = Self { path, origin: Origin::Given, _lock: lock };
+        match fs::remove_file(folder.spill_path()) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(folder),
+        }
+    }
+
+    /// Makes a new folder under `root`, and removes those of dead nodes.
+    pub fn under(root: &Path, node: NodeId) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        make_private(&root)?;
+        remove_stale(&root)?;
+        let path = root.join(format!("{DEFAULT_PREFIX}{node}"));
+        // Until it is locked it looks stale, so another node that is starting may remove it.
+        loop {
+            DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+            let lock = match File::open(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                opened => opened?,
+            };
+            if try_lock(&lock) != Err(Errno::WOULDBLOCK) && is_still_at(&lock, &path) {
+                return Ok(Self { path, origin: Origin::Default, _lock: lock });
+            }
+            thread::yield_now();
+        }
+    }
+
+    pub fn spill_path(&self) -> PathBuf {
+        self.path.join(SPILL_FILE)
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        // What cannot be removed now is removed at the next start.
+        let _ = match self.origin {
+            Origin::Default => fs::remove_dir_all(&self.path),
+            Origin::Given => fs::remove_file(self.spill_path()),
+        };
+    }
+}
+
+/// This user's place for default folders. Spilling to a tmpfs would free no memory, so it prefers a disk.
+pub fn default_root() -> PathBuf {
+    let is_on_disk = |path: &&str| statfs(*path).is_ok_and(|stats| stats.f_type != TMPFS_MAGIC);
+    let is_writable = |path: &&str| rustix::fs::access(*path, rustix::fs::Access::WRITE_OK).is_ok();
+    let temp = match env::var_os("TMPDIR").filter(|path| !path.is_empty()) {
+        Some(path) => PathBuf::from(path),
+        None => {
+            ["/tmp", "/var/tmp"].into_iter().filter(is_writable).find(is_on_disk).unwrap_or("/tmp").into()
+        }
+    };
+    temp.join(format!("tenure-{}", rustix::process::geteuid().as_raw()))
+}
+
+/// Anybody can make a name in the temporary folder, so one that is already there has to be ours.
+fn make_private(root: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(root)?;
+    let found = fs::symlink_metadata(root)?;
+    if !found.is_dir() || found.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it is a link, or another user's"));
+    }
+    Ok(())
+}
+
+fn remove_stale(root: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(root)?.flatten() {
+        let path = entry.path();
+        if entry.file_name().to_string_lossy().starts_with(DEFAULT_PREFIX)
+            && let Ok(lock) = File::open(&path)
+            && try_lock(&lock).is_ok()
+            && is_still_at(&lock, &path)
+            && let Err(error) = fs::remove_dir_all(&path)
+        {
+            tracing::warn!(%error, path = %path.display(), "cannot remove a dead node's folder");
+        }
+    }
+    Ok(())
+}
+
+/// Any error but `WOULDBLOCK` means a file system without locks. Nodes run there, and nothing looks stale.
+fn try_lock(folder: &File) -> Result<(), Errno> {
+    flock(folder, FlockOperation::NonBlockingLockExclusive)
+}
+
+fn is_still_at(folder: &File, path: &Path) -> bool {
+    matches!((folder.metadata(), fs::metadata(path)), (Ok(open), Ok(named)) if open.ino() == named.ino())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_removes_the_folders_of_dead_nodes_only() {
+        let root = tempfile::tempdir().unwrap();
+        let live = Folder::under(root.path(), NodeId(1)).unwrap();
+        let (dead, unrelated) = (root.path().join("node-dead"), root.path().join("notes"));
+        for path in [&dead, &unrelated] {
+            fs::create_dir(path).unwrap();
+            fs::write(path.join(SPILL_FILE), "bytes").unwrap();
+        }
+        let next = Folder::under(root.path(), NodeId(2)).unwrap();
+        assert!(live.path.exists() && unrelated.exists() && !dead.exists());
+        drop((live, next));
+        assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_given_folder_loses_nothing_but_the_spill_file() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(SPILL_FILE), "old").unwrap();
+        fs::write(dir.path().join("notes"), "mine").unwrap();
+        let folder = Folder::given(dir.path()).unwrap();
+        File::create_new(folder.spill_path()).unwrap();
+        drop(folder);
+        assert!(!dir.path().join(SPILL_FILE).exists() && dir.path().join("notes").exists());
+    }
+
+    #[test]
+    fn two_nodes_cannot_share_a_folder() {
+        let dir = tempfile::tempdir().unwrap();
+        let first = Folder::given(dir.path()).unwrap();
+        File::create_new(first.spill_path()).unwrap();
+        assert_eq!(Folder::given(dir.path()).unwrap_err().kind(), io::ErrorKind::ResourceBusy);
+        assert!(first.spill_path().exists());
+    }
+}

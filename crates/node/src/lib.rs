@@ -1,0 +1,27 @@
+//! The shell round a node's core. It decides nothing: it turns the world into [`Event`]s, and
+//! [`Effect`]s into system calls.
+//!
+//! One thread runs the core, its control links and its workers' channels, so no message changes threads
+//! between a socket and the core. Whatever may block for long is elsewhere: the disk has a thread,
+//! transfers have theirs, and workers are forked by a template process.
+//!
+//! [`Event`]: tenure_core::Event
+//! [`Effect`]: tenure_core::Effect
+
+mod alarm;
+mod disk;
+mod driver;
+mod error;
+mod folder;
+mod memory;
+mod options;
+mod phase;
+mod running;
+mod shell;
+pub mod wire;
+mod workers;
+
+pub use driver::{Backlog, Driver, Requests};
+pub use error::{StartError, Stopped};
+pub use options::NodeOptions;
+pub use running::{RunningNode, start};

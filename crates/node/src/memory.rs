@@ -1,0 +1,153 @@
+//! How much memory there is: the machine's, or that of any control group that limits this process.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
+    pub total_bytes: u64,
+    /// What is free, or only caches files.
+    pub available_bytes: u64,
+}
+
+#[derive(Debug)]
+pub struct Memory {
+    groups: Vec<Group>,
+}
+
+/// A control group with a memory limit.
+#[derive(Debug)]
+struct Group {
+    path: PathBuf,
+    layout: &'static Layout,
+}
+
+/// Where one version of control groups keeps its figures.
+#[derive(Debug)]
+struct Layout {
+    controller: &'static str,
+    limit: &'static str,
+    usage: &'static str,
+    caches: [&'static str; 2],
+}
+
+const LAYOUTS: [Layout; 2] = [
+    Layout {
+        controller: "",
+        limit: "memory.max",
+        usage: "memory.current",
+        caches: ["inactive_file", "active_file"],
+    },
+    Layout {
+        controller: "memory",
+        limit: "memory.limit_in_bytes",
+        usage: "memory.usage_in_bytes",
+        caches: ["total_inactive_file", "total_active_file"],
+    },
+];
+
+impl Memory {
+    pub fn discover() -> Self {
+        let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+        let machine_bytes = machine().map_or(u64::MAX, |reading| reading.total_bytes);
+        Self { groups: limiting_groups(Path::new("/sys/fs/cgroup"), &memberships, machine_bytes) }
+    }
+
+    /// One reading for the machine, and one for each limit within it.
+    pub fn readings(&self) -> impl Iterator<Item = Reading> {
+        machine().into_iter().chain(self.groups.iter().filter_map(Group::read))
+    }
+
+    /// The tightest limit. `None` without `/proc`.
+    pub fn total_bytes(&self) -> Option<u64> {
+        self.readings().map(|reading| reading.total_bytes).min()
+    }
+}
+
+impl Group {
+    fn read(&self) -> Option<Reading> {
+        let number = |file| fs::read_to_string(self.path.join(file)).ok()?.trim().parse::<u64>().ok();
+        let total_bytes = number(self.layout.limit)?;
+        let stat = fs::read_to_string(self.path.join("memory.stat")).ok()?;
+        let cached: u64 = self.layout.caches.iter().filter_map(|name| field(&stat, name)).sum();
+        let used = number(self.layout.usage)?.saturating_sub(cached);
+        Some(Reading { total_bytes, available_bytes: total_bytes.saturating_sub(used) })
+    }
+}
+
+/// The bytes that a process has to itself: what is resident, less files and shared memory.
+pub fn private_bytes(pid: u32) -> Option<u64> {
+    Some(field(&fs::read_to_string(format!("/proc/{pid}/status")).ok()?, "RssAnon:")? * 1024)
+}
+
+fn machine() -> Option<Reading> {
+    let info = fs::read_to_string("/proc/meminfo").ok()?;
+    let bytes = |name| Some(field(&info, name)? * 1024);
+    Some(Reading { total_bytes: bytes("MemTotal:")?, available_bytes: bytes("MemAvailable:")? })
+}
+
+/// A limit may be on any ancestor. In a container only the top one is mounted, which this finds too.
+fn limiting_groups(mount: &Path, memberships: &str, machine_bytes: u64) -> Vec<Group> {
+    let mut groups = Vec::new();
+    for line in memberships.lines() {
+        let [_, controllers, path] = line.splitn(3, ':').collect::<Vec<_>>()[..] else { continue };
+        let is_named = |layout: &&Layout| controllers.split(',').any(|name| name == layout.controller);
+        let Some(layout) = LAYOUTS.iter().find(is_named) else { continue };
+        for ancestor in Path::new(path.trim_start_matches('/')).ancestors() {
+            groups.push(Group { path: mount.join(layout.controller).join(ancestor), layout });
+        }
+    }
+    groups.retain(|group| group.read().is_some_and(|reading| reading.total_bytes < machine_bytes));
+    groups
+}
+
+/// The number that follows `name` at the start of a line.
+fn field(text: &str, name: &str) -> Option<u64> {
+    text.lines().find_map(|line| {
+        let mut words = line.split_whitespace();
+        if words.next()? == name { words.next()?.parse().ok() } else { None }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn readings(memberships: &str, files: &[(&str, &str)]) -> Vec<Reading> {
+        let mount = tempfile::tempdir().unwrap();
+        for (name, text) in files {
+            let path = mount.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        limiting_groups(mount.path(), memberships, 1 << 40).iter().filter_map(Group::read).collect()
+    }
+
+    #[test]
+    fn an_ancestors_limit_counts_and_its_file_cache_is_available() {
+        let files = [
+            ("pod/app/memory.max", "max\n"),
+            ("pod/memory.max", "1000\n"),
+            ("pod/memory.current", "900\n"),
+            ("pod/memory.stat", "anon 600\ninactive_file 200\nactive_file 100\n"),
+        ];
+        assert_eq!(readings("0::/pod/app\n", &files), [Reading { total_bytes: 1000, available_bytes: 400 }]);
+    }
+
+    #[test]
+    fn a_version_1_container_finds_its_limit_at_the_top() {
+        let files = [
+            ("memory/memory.limit_in_bytes", "1000\n"),
+            ("memory/memory.usage_in_bytes", "500\n"),
+            ("memory/memory.stat", "total_inactive_file 50\n"),
+        ];
+        let found = readings("5:cpu,cpuacct:/docker/a\n4:memory:/docker/a\n", &files);
+        assert_eq!(found, [Reading { total_bytes: 1000, available_bytes: 550 }]);
+    }
+
+    #[test]
+    fn this_process_has_private_memory_within_the_total() {
+        let private = private_bytes(std::process::id()).unwrap();
+        assert!(0 < private && private < Memory::discover().total_bytes().unwrap());
+    }
+}

@@ -1,0 +1,101 @@
+//! What a node is started with, and the defaults that come from the machine.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{io, thread};
+
+use tenure_core::{DISK_BASE, Profile, Resources, UNIT};
+use tenure_link::{Credentials, Heads};
+
+use crate::memory::Memory;
+use crate::{Driver, StartError};
+
+const DEFAULT_STORE_PERCENT: u64 = 30;
+/// Leaves most of the arena's address space spare, since views cannot be moved to make room.
+const STORE_LIMIT_BYTES: u64 = DISK_BASE / 2;
+/// Small enough that an amount in [`UNIT`]s can be added to a hundred others.
+const AMOUNT_LIMIT: u64 = 1 << 44;
+
+pub struct NodeOptions {
+    pub heads: Heads,
+    pub credentials: Credentials,
+    /// The Python that runs the workers.
+    pub interpreter: PathBuf,
+    /// By default loopback if the head is on loopback, and otherwise the interface that reaches it.
+    pub host: Option<IpAddr>,
+    /// 0 is any free port.
+    pub port: u16,
+    /// By default a new folder in the temporary one.
+    pub dir: Option<PathBuf>,
+    /// By default as many as this process may use. A node with none runs no tasks.
+    pub cpus: Option<f64>,
+    /// Other resources. `"memory"` is in bytes, and is by default all that the store leaves.
+    pub resources: BTreeMap<String, f64>,
+    /// By default 30% of the memory that this process may use.
+    pub store_bytes: Option<u64>,
+    /// How long to wait to join for the first time. By default, for ever.
+    pub head_patience: Option<Duration>,
+    /// The driver that embeds this node, if any.
+    pub driver: Option<Box<dyn Driver>>,
+}
+
+impl NodeOptions {
+    /// A node with every default.
+    pub fn new(heads: Heads, credentials: Credentials, interpreter: PathBuf) -> Self {
+        Self {
+            heads,
+            credentials,
+            interpreter,
+            host: None,
+            port: 0,
+            dir: None,
+            cpus: None,
+            resources: BTreeMap::new(),
+            store_bytes: None,
+            head_patience: None,
+            driver: None,
+        }
+    }
+
+    pub(crate) fn profile(&self, memory: &Memory) -> Result<Profile, StartError> {
+        let memory_bytes =
+            memory.total_bytes().ok_or_else(|| io::Error::other("/proc/meminfo is unreadable"))?;
+        let default_store_bytes = (memory_bytes / 100 * DEFAULT_STORE_PERCENT).min(STORE_LIMIT_BYTES);
+        let store_bytes = self.store_bytes.unwrap_or(default_store_bytes);
+        if !(1..=STORE_LIMIT_BYTES).contains(&store_bytes) {
+            return Err(StartError::StoreSize { bytes: store_bytes, limit: STORE_LIMIT_BYTES });
+        }
+        Ok(Profile {
+            hostname: rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            pid: std::process::id(),
+            has_driver: self.driver.is_some(),
+            resources: self.offer(memory_bytes.saturating_sub(store_bytes))?,
+            store_bytes,
+        })
+    }
+
+    fn offer(&self, spare_memory_bytes: u64) -> Result<Resources, StartError> {
+        let cpu = match self.cpus {
+            Some(cpus) => units("CPU", cpus)?,
+            None => thread::available_parallelism()?.get() as u64 * UNIT,
+        };
+        let mut named = BTreeMap::new();
+        if cpu > 0 {
+            named.insert("memory".to_owned(), spare_memory_bytes.min(AMOUNT_LIMIT) * UNIT);
+        }
+        for (name, &amount) in &self.resources {
+            named.insert(name.clone(), units(name, amount)?);
+        }
+        named.retain(|_, amount| *amount > 0);
+        Ok(Resources { cpu, named })
+    }
+}
+
+fn units(name: &str, amount: f64) -> Result<u64, StartError> {
+    if !(0.0..=AMOUNT_LIMIT as f64).contains(&amount) {
+        return Err(StartError::Amount { name: name.to_owned(), amount, limit: AMOUNT_LIMIT });
+    }
+    Ok((amount * UNIT as f64).round() as u64)
+}

@@ -1,0 +1,167 @@
+//! Starting a node on a thread of its own, and the handle by which it is watched and stopped.
+//!
+//! However that thread ends, even by a panic, the node's workers and files go first, and then everybody
+//! who waits on it is told why.
+
+use std::any::Any;
+use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use std::{io, mem, process};
+
+use parking_lot::Mutex;
+use rustix::rand::{GetRandomFlags, getrandom};
+use tenure_core::NodeId;
+use tenure_store::Arena;
+use tokio::sync::oneshot;
+
+use crate::folder::{self, Folder};
+use crate::phase::{Phase, SharedPhase};
+use crate::shell::{Shell, Tether};
+use crate::{NodeOptions, Requests, StartError, Stopped};
+
+/// Dropping it stops the node. In a forked child there is no node, and dropping it does nothing.
+#[derive(Debug)]
+pub struct RunningNode {
+    id: NodeId,
+    address: SocketAddr,
+    arena: Arena,
+    requests: Requests,
+    phase: Arc<SharedPhase>,
+    pid: u32,
+    thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+}
+
+/// Returns once the node listens. It joins the cluster in the background.
+pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
+    let id = random_id()?;
+    let folder = claim_folder(options.dir.as_deref(), id)?;
+    let arena = Arena::create(&folder.spill_path()).map_err(StartError::Store)?;
+    let (requests, phase) = (Requests::default(), Arc::<SharedPhase>::default());
+    let (stop, stop_wanted) = oneshot::channel();
+    let tether =
+        Tether { id, arena: arena.clone(), requests: requests.clone(), phase: phase.clone(), stop_wanted };
+
+    let (started, outcome) = mpsc::sync_channel(1);
+    let thread = thread::Builder::new()
+        .name("tenure-node".into())
+        .spawn(move || live(options, tether, folder, &started))?;
+    match outcome.recv().unwrap_or_else(|_| Err(io::Error::other("its thread panicked").into())) {
+        Ok(address) => {
+            let thread = Mutex::new(Some((stop, thread)));
+            Ok(RunningNode { id, address, arena, requests, phase, pid: process::id(), thread })
+        }
+        Err(error) => {
+            let _ = thread.join();
+            Err(error)
+        }
+    }
+}
+
+impl RunningNode {
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// A clone keeps its views readable after the node has stopped.
+    pub fn arena(&self) -> &Arena {
+        &self.arena
+    }
+
+    /// Only for a node that has a driver. Requests may be sent before the node has joined.
+    pub fn requests(&self) -> &Requests {
+        &self.requests
+    }
+
+    /// Whether the head admitted the node in time.
+    pub fn wait_until_joined(&self, timeout: Duration) -> Result<bool, Stopped> {
+        match self.phase.wait(timeout, |phase| !matches!(phase, Phase::Joining)) {
+            Phase::Joining => Ok(false),
+            Phase::Joined => Ok(true),
+            Phase::Stopped(why) => Err(why),
+        }
+    }
+
+    /// Why the node stopped, or `None` if it is still running when the time is up.
+    pub fn wait_until_stopped(&self, timeout: Duration) -> Option<Stopped> {
+        match self.phase.wait(timeout, |phase| matches!(phase, Phase::Stopped(_))) {
+            Phase::Stopped(why) => Some(why),
+            Phase::Joining | Phase::Joined => None,
+        }
+    }
+
+    /// Leaves the cluster, and returns once the workers are dead and the files are gone.
+    pub fn stop(&self) {
+        if process::id() != self.pid {
+            return;
+        }
+        // The lock is held throughout, so that a second caller waits too.
+        let mut thread = self.thread.lock();
+        if let Some((stop, thread)) = thread.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for RunningNode {
+    fn drop(&mut self) {
+        self.stop();
+        // In a forked child these still name the parent's thread and its wake-up descriptor.
+        mem::forget(self.thread.get_mut().take());
+    }
+}
+
+/// The whole of the node's thread.
+fn live(
+    mut options: NodeOptions,
+    tether: Tether,
+    folder: Folder,
+    started: &mpsc::SyncSender<Result<SocketAddr, StartError>>,
+) {
+    let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+        Ok(runtime) => runtime,
+        Err(error) => return drop(started.send(Err(error.into()))),
+    };
+    let (requests, phase) = (tether.requests.clone(), tether.phase.clone());
+    let shell = match runtime.block_on(async { Shell::new(&options, tether) }) {
+        Ok(shell) => shell,
+        Err(error) => return drop(started.send(Err(error))),
+    };
+    let _ = started.send(Ok(shell.address()));
+
+    let why = catch_unwind(AssertUnwindSafe(|| runtime.block_on(shell.run(options.driver.as_deref_mut()))))
+        .unwrap_or_else(|panic| Stopped::Panicked(describe(&*panic)));
+    // A name lookup cannot be interrupted, so it is not waited for.
+    runtime.shutdown_background();
+    drop(folder);
+    requests.close(why.clone());
+    phase.set(Phase::Stopped(why.clone()));
+    if let Some(driver) = &mut options.driver {
+        driver.closed(&why);
+    }
+}
+
+fn claim_folder(given: Option<&Path>, id: NodeId) -> Result<Folder, StartError> {
+    let path = given.map_or_else(folder::default_root, Path::to_owned);
+    let claimed = if given.is_some() { Folder::given(&path) } else { Folder::under(&path, id) };
+    claimed.map_err(|source| StartError::Folder { path, source })
+}
+
+fn random_id() -> io::Result<NodeId> {
+    let mut bytes = [0; 8];
+    getrandom(&mut bytes, GetRandomFlags::empty())?;
+    Ok(NodeId(u64::from_le_bytes(bytes)))
+}
+
+fn describe(panic: &(dyn Any + Send)) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    text.unwrap_or("a panic with no message").to_owned()
+}

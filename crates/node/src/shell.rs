@@ -1,0 +1,231 @@
+//! The loop. Each turn gathers the events at hand, gives them to the core, and starts its effects.
+//!
+//! Every source gives a bounded bite a turn, and sockets and timers are served between any two turns, so
+//! no flood starves anything. A source that has more to give wakes the loop again.
+
+use std::future::poll_fn;
+use std::mem;
+use std::net::SocketAddr;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use tenure_core::{Effect, Event, Node, NodeConfig, NodeId, ProcessId, Reply, Time};
+use tenure_link::{Heads, Network, NetworkOptions, Notice};
+use tenure_store::Arena;
+use tokio::sync::oneshot;
+
+use crate::alarm::Alarm;
+use crate::disk::Disk;
+use crate::memory::Memory;
+use crate::phase::{Phase, SharedPhase};
+use crate::workers::{Launch, Workers};
+use crate::{Driver, NodeOptions, Requests, StartError, Stopped};
+
+/// The most notices that one turn takes from the network. Each may be a batch of messages.
+const NETWORK_BITE: usize = 64;
+
+/// What the loop shares with its [`RunningNode`](crate::RunningNode).
+pub struct Tether {
+    pub id: NodeId,
+    pub arena: Arena,
+    pub requests: Requests,
+    pub phase: Arc<SharedPhase>,
+    pub stop_wanted: oneshot::Receiver<()>,
+}
+
+pub struct Shell {
+    core: Node,
+    /// The core's time 0.
+    born: Instant,
+    tether: Tether,
+    network: Network,
+    workers: Workers,
+    disk: Disk,
+    alarm: Alarm,
+    /// Present until the node first joins, if it is not to wait for ever.
+    patience: Option<(Heads, Duration)>,
+    /// The notice that ended the last rest.
+    notice: Option<Notice>,
+    // These three are kept from turn to turn for their capacity.
+    events: Vec<Event>,
+    effects: Vec<Effect>,
+    replies: Vec<Reply>,
+}
+
+impl Shell {
+    /// Call it inside the runtime that will run it.
+    pub fn new(options: &NodeOptions, tether: Tether) -> Result<Self, StartError> {
+        let memory = Memory::discover();
+        let profile = options.profile(&memory)?;
+        tenure_link::raise_descriptor_limit();
+        let network = Network::bind(NetworkOptions {
+            id: tether.id,
+            host: options.host,
+            port: options.port,
+            heads: options.heads.clone(),
+            credentials: options.credentials.clone(),
+            arena: tether.arena.clone(),
+        })?;
+        let launch = Launch { interpreter: options.interpreter.clone(), cluster: options.heads.to_string() };
+        let mut workers = Workers::new(launch, tether.arena.clone(), memory);
+        if profile.resources.cpu > 0 {
+            workers.warm_up();
+        }
+        Ok(Self {
+            core: Node::new(
+                NodeConfig { id: tether.id, address: network.address(), profile },
+                Time::default(),
+            ),
+            born: Instant::now(),
+            disk: Disk::new(tether.arena.clone())?,
+            tether,
+            network,
+            workers,
+            alarm: Alarm::new(),
+            patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
+            notice: None,
+            events: Vec::new(),
+            effects: Vec::new(),
+            replies: Vec::new(),
+        })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.network.address()
+    }
+
+    pub async fn run(mut self, mut driver: Option<&mut dyn Driver>) -> Stopped {
+        let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+        let why = loop {
+            if let Err(why) = self.gather(&mut Context::from_waker(&waker)) {
+                break why;
+            }
+            let deadline = self.turn(&mut driver);
+            self.rest(deadline).await;
+        };
+        // The core hears nothing after this, so it cannot take the killing of its workers for crashes.
+        self.events.clear();
+        self.core.leave(self.time(Instant::now()));
+        self.turn(&mut driver);
+        self.network.close().await;
+        drop(self.workers);
+        why
+    }
+
+    fn gather(&mut self, cx: &mut Context) -> Result<(), Stopped> {
+        if Pin::new(&mut self.tether.stop_wanted).poll(cx).is_ready() {
+            return Err(Stopped::Asked);
+        }
+        for _ in 0..NETWORK_BITE {
+            match self.notice.take().or_else(|| self.network.try_recv()) {
+                Some(Notice::Event(event)) => self.events.push(event),
+                Some(Notice::RelaysWanted) => self.network.set_relays(self.core.relays()),
+                Some(Notice::Fatal(error)) => return Err(Stopped::Refused(Arc::new(error))),
+                None => break,
+            }
+        }
+        self.workers.gather(cx, &mut self.events);
+        self.disk.gather(cx, &mut self.events);
+        self.tether.requests.take(&mut self.events);
+        self.check_patience()
+    }
+
+    fn check_patience(&mut self) -> Result<(), Stopped> {
+        match self.patience.take_if(|(_, patience)| self.born.elapsed() >= *patience) {
+            Some((heads, waited)) => {
+                let trouble = self.network.head_trouble().unwrap_or_else(|| "it is silent".into());
+                Err(Stopped::NoHead { heads, waited, trouble })
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns when the next turn is due at the latest.
+    fn turn(&mut self, driver: &mut Option<&mut dyn Driver>) -> Instant {
+        let now = self.time(Instant::now());
+        for event in self.events.drain(..) {
+            self.core.handle(now, event);
+        }
+        let mut effects = mem::take(&mut self.effects);
+        let due = self.core.poll(now, &mut effects);
+        effects.drain(..).for_each(|effect| self.start(effect));
+        self.effects = effects;
+
+        self.workers.flush();
+        if let Some(driver) = driver
+            && !self.replies.is_empty()
+        {
+            driver.deliver(&mut self.replies);
+        }
+        self.replies.clear();
+
+        let patience = self.patience.as_ref().map_or(Duration::MAX, |(_, patience)| *patience);
+        let due = self.born + Duration::from_micros(due.micros).min(patience);
+        self.workers.deadline().map_or(due, |deadline| deadline.min(due))
+    }
+
+    fn start(&mut self, effect: Effect) {
+        match effect {
+            Effect::Send { from, to, messages } => self.network.send(from, to, &messages),
+            Effect::Forget(dead) => self.network.forget(dead),
+            Effect::ToHead(message) => self.network.to_head(message),
+            Effect::RedialHead => self.network.redial_head(),
+            Effect::Joined(incarnation) => {
+                tracing::info!(node = %incarnation.node, incarnation = incarnation.number, "joined the cluster");
+                self.patience = None;
+                self.tether.phase.set(Phase::Joined);
+            }
+
+            Effect::Reply(ProcessId::DRIVER, reply) => self.replies.push(reply),
+            Effect::Reply(process, reply) => self.workers.reply(process, &reply),
+            // The worker learns its job from `Welcome`.
+            Effect::Spawn(process, _) => self.workers.spawn(process),
+            Effect::Kill(process) => self.workers.kill(process, &mut self.events),
+            Effect::Revoke { process, turn } => self.workers.revoke(process, turn, &mut self.events),
+
+            Effect::Write(extent, bytes) => {
+                self.tether.arena.write(extent, &bytes).expect("a write to shared memory cannot fail");
+            }
+            Effect::Trim(extent) => {
+                if let Err(error) = self.tether.arena.trim(extent) {
+                    tracing::warn!(%error, "cannot give shared memory back to the system");
+                }
+            }
+            Effect::Disk(op) => self.disk.start(op),
+
+            Effect::Download { transfer, from, copy, into } => {
+                self.network.download(transfer, from, copy, into)
+            }
+            Effect::Abort(transfer) => self.network.abort(transfer),
+            Effect::Upload(transfer, extent) => self.network.upload(transfer, extent),
+        }
+    }
+
+    /// Hands the thread to the runtime exactly once, until anything at all wakes the loop. That is when
+    /// links write, and sockets are polled. With work left over, the loop is woken at once.
+    async fn rest(&mut self, deadline: Instant) {
+        let mut next_notice = pin!(self.network.recv());
+        let mut has_rested = false;
+        poll_fn(|cx| {
+            if mem::replace(&mut has_rested, true) {
+                return Poll::Ready(());
+            }
+            if let Poll::Ready(notice) = next_notice.as_mut().poll(cx) {
+                self.notice = Some(notice);
+            }
+            if self.notice.is_some() || !self.events.is_empty() {
+                cx.waker().wake_by_ref();
+            }
+            self.tether.requests.wake_when_ready(cx);
+            self.alarm.wake_by(deadline, cx);
+            Poll::Pending
+        })
+        .await;
+    }
+
+    fn time(&self, instant: Instant) -> Time {
+        Time::default() + (instant - self.born)
+    }
+}

@@ -1,0 +1,203 @@
+//! The template's end: fork a worker for each request, and report how each one ended.
+//!
+//! Nothing outlives the node. The template watches the node's process, a worker is killed by the kernel
+//! when the template dies, and whatever a task started is killed with its worker's process group.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitOptions, getpid, getppid, kill_process, kill_process_group, nice,
+    pidfd_open, set_parent_process_death_signal, setpgid, waitpid,
+};
+use tenure_core::{Exit, ProcessId};
+use tenure_store::{Arena, Turnstile};
+
+use super::packets::{self, Fork, Report};
+
+/// With every core busy, the node still gets one promptly, to feed its workers and send heartbeats.
+const WORKER_NICENESS: i32 = 5;
+/// If memory runs out before the node can act, the kernel takes a worker and not the node.
+const WORKER_OOM_SCORE: &str = "1000";
+
+/// All that a worker has of its node. The channel blocks, and `Welcome` is the first thing on it.
+#[derive(Debug)]
+pub struct WorkerKit {
+    pub channel: UnixStream,
+    pub arena: Arena,
+    pub turnstile: Turnstile,
+}
+
+/// Serves the node that started this process, whose socket is the standard input.
+///
+/// `fork` forks this process, and returns the child's pid in the parent and 0 in the child. This then
+/// returns a kit in each child, and `None` in the template once the node has gone. Call it on the main
+/// thread, because workers die with the thread that forked them.
+pub fn serve_template(mut fork: impl FnMut() -> io::Result<u32>) -> io::Result<Option<WorkerKit>> {
+    let mut template = Template::attach()?;
+    loop {
+        let served = match template.wait()? {
+            Wakeup::NodeDied => break,
+            Wakeup::WorkerDied(index) => {
+                let child = template.children.swap_remove(index);
+                template.report_end(child.process, bury(child.pid))
+            }
+            Wakeup::Asked => {
+                let Ok((Fork(process), store)) = packets::receive(&template.socket) else { break };
+                match Birth::attempt(&mut fork) {
+                    Ok(Birth::InWorker(newborn)) => return newborn.settle(store).map(Some),
+                    Ok(Birth::InTemplate(forked)) => template.adopt(process, forked),
+                    Err(error) => {
+                        eprintln!("tenure: cannot fork a worker: {error}");
+                        template.report_end(process, Exit::Unknown)
+                    }
+                }
+            }
+        };
+        if served.is_err() {
+            break;
+        }
+    }
+    template.bury_all();
+    Ok(None)
+}
+
+struct Template {
+    socket: OwnedFd,
+    /// The socket alone would not tell of the node's death, since a driver's forked child keeps it open.
+    node: OwnedFd,
+    children: Vec<Child>,
+}
+
+struct Child {
+    process: ProcessId,
+    pid: Pid,
+    pidfd: OwnedFd,
+}
+
+enum Wakeup {
+    NodeDied,
+    WorkerDied(usize),
+    Asked,
+}
+
+impl Template {
+    fn attach() -> io::Result<Self> {
+        let socket = io::stdin().as_fd().try_clone_to_owned()?;
+        rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+        // A template that was paused along with its node must wake up to see it die.
+        set_parent_process_death_signal(Some(Signal::CONT))?;
+        let node = pidfd_open(socket_peercred(&socket)?.pid, PidfdFlags::empty())?;
+        Ok(Self { socket, node, children: Vec::new() })
+    }
+
+    fn wait(&self) -> io::Result<Wakeup> {
+        let pidfds = self.children.iter().map(|child| &child.pidfd);
+        let watched = [&self.node].into_iter().chain(pidfds).chain([&self.socket]);
+        let mut watched: Vec<_> = watched.map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
+        retry_on_intr(|| poll(&mut watched, None))?;
+        Ok(match watched.iter().position(|fd| !fd.revents().is_empty()) {
+            Some(0) => Wakeup::NodeDied,
+            Some(place) if place <= self.children.len() => Wakeup::WorkerDied(place - 1),
+            _ => Wakeup::Asked,
+        })
+    }
+
+    fn adopt(&mut self, process: ProcessId, forked: Forked) -> io::Result<()> {
+        let report = Report::Forked { process, pid: forked.pid.as_raw_pid().cast_unsigned() };
+        let attached = [forked.channel.as_fd(), forked.turnstile.as_fd(), forked.pidfd.as_fd()];
+        let sent = packets::send(&self.socket, &report, &attached);
+        self.children.push(Child { process, pid: forked.pid, pidfd: forked.pidfd });
+        sent
+    }
+
+    fn report_end(&self, process: ProcessId, exit: Exit) -> io::Result<()> {
+        packets::send(&self.socket, &Report::Ended { process, exit }, &[])
+    }
+
+    fn bury_all(self) {
+        // They die side by side if all are killed before any is waited for.
+        self.children.iter().for_each(|child| kill(child.pid));
+        for child in &self.children {
+            bury(child.pid);
+        }
+    }
+}
+
+/// The two ways in which a fork returns.
+enum Birth {
+    InTemplate(Forked),
+    InWorker(Newborn),
+}
+
+struct Forked {
+    pid: Pid,
+    pidfd: OwnedFd,
+    channel: UnixStream,
+    turnstile: OwnedFd,
+}
+
+struct Newborn {
+    template: Pid,
+    channel: UnixStream,
+    turnstile: Turnstile,
+}
+
+impl Birth {
+    fn attempt(fork: impl FnOnce() -> io::Result<u32>) -> io::Result<Self> {
+        let (node_end, worker_end) = UnixStream::pair()?;
+        let (turnstile, turnstile_fd) = Turnstile::create()?;
+        let template = getpid();
+        let Some(pid) = Pid::from_raw(fork()?.cast_signed()) else {
+            return Ok(Self::InWorker(Newborn { template, channel: worker_end, turnstile }));
+        };
+        let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
+            bury(pid);
+        })?;
+        Ok(Self::InTemplate(Forked { pid, pidfd, channel: node_end, turnstile: turnstile_fd }))
+    }
+}
+
+impl Newborn {
+    fn settle(self, store: Vec<OwnedFd>) -> io::Result<WorkerKit> {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        if getppid() != Some(self.template) {
+            return Err(io::Error::other("the template died while it forked this worker"));
+        }
+        setpgid(None, None)?;
+        // A sandbox may refuse either, and a worker does its job without them.
+        let _ = nice(WORKER_NICENESS);
+        let _ = fs::write("/proc/self/oom_score_adj", WORKER_OOM_SCORE);
+        let store = store.try_into().map_err(|_| io::Error::other("too many open files to map the store"))?;
+        Ok(WorkerKit {
+            channel: self.channel,
+            arena: Arena::from_descriptors(store)?,
+            turnstile: self.turnstile,
+        })
+    }
+}
+
+/// Kills a worker and its process group. It has not been waited for, so its pid is still its own.
+fn kill(pid: Pid) {
+    // There is no such group if the worker has yet to make it, and then it has started nothing either.
+    let _ = kill_process(pid, Signal::KILL);
+    let _ = kill_process_group(pid, Signal::KILL);
+}
+
+/// Kills whatever is left of a worker, and says how it ended.
+fn bury(pid: Pid) -> Exit {
+    kill(pid);
+    let Ok(Some((_, status))) = retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty())) else {
+        return Exit::Unknown;
+    };
+    status
+        .exit_status()
+        .map(Exit::Code)
+        .or(status.terminating_signal().map(Exit::Signal))
+        .unwrap_or(Exit::Unknown)
+}

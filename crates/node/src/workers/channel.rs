@@ -1,0 +1,130 @@
+//! The node's end of one worker's socket. It never blocks, and takes one read's worth at a time.
+
+use std::io::{self, Write};
+use std::os::fd::OwnedFd;
+use std::task::{Context, Poll};
+
+use rustix::net::{RecvFlags, SendFlags, Shutdown};
+use tenure_core::{Reply, Request};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use super::watch;
+use crate::wire::{FrameError, Inbox, Outbox, READ_BYTES};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Broken {
+    #[error("it closed its channel")]
+    Closed,
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for Broken {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => Self::Closed,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+pub struct Channel {
+    socket: AsyncFd<OwnedFd>,
+    /// The socket again, watched for room, but only while it is full: otherwise each read by the worker
+    /// would wake the node for nothing.
+    full_socket: Option<AsyncFd<OwnedFd>>,
+    inbox: Inbox<Request>,
+    pub outbox: Outbox<Reply>,
+}
+
+impl Channel {
+    pub fn new(socket: OwnedFd) -> io::Result<Self> {
+        let socket = watch(socket, Interest::READABLE)?;
+        Ok(Self { socket, full_socket: None, inbox: Inbox::default(), outbox: Outbox::default() })
+    }
+
+    /// Passes on a bite of requests, and has the caller woken when there are more.
+    pub fn read(&mut self, cx: &mut Context, mut pass_on: impl FnMut(Request)) -> Result<(), Broken> {
+        while let Poll::Ready(readiness) = self.socket.poll_read_ready(cx) {
+            let mut readiness = readiness?;
+            if read_once(&mut self.inbox, self.socket.get_ref(), &mut pass_on)? == Read::Part {
+                cx.waker().wake_by_ref();
+                break;
+            }
+            readiness.clear_ready();
+        }
+        Ok(())
+    }
+
+    /// Passes on every whole request that a dead worker left behind.
+    pub fn drain(mut self, mut pass_on: impl FnMut(Request)) {
+        // A process that the task forked could otherwise go on writing for ever.
+        let _ = rustix::net::shutdown(&self.socket, Shutdown::Both);
+        while let Ok(Read::Part) = read_once(&mut self.inbox, self.socket.get_ref(), &mut pass_on) {}
+    }
+
+    /// Writes what fits, and has the caller woken when there is room for the rest.
+    pub fn flush(&mut self, cx: &mut Context) -> Result<(), Broken> {
+        match self.outbox.flush(Socket(self.socket.get_ref())) {
+            Ok(()) => self.full_socket = None,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                let watched = match self.full_socket.take() {
+                    Some(watched) => watched,
+                    None => watch(self.socket.get_ref().try_clone()?, Interest::WRITABLE)?,
+                };
+                if let Poll::Ready(readiness) = self.full_socket.insert(watched).poll_write_ready(cx) {
+                    readiness?.clear_ready();
+                    cx.waker().wake_by_ref();
+                }
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+}
+
+/// How much of what had arrived a read took.
+#[derive(PartialEq, Eq)]
+enum Read {
+    All,
+    Part,
+}
+
+fn read_once(
+    inbox: &mut Inbox<Request>,
+    socket: &OwnedFd,
+    pass_on: &mut impl FnMut(Request),
+) -> Result<Read, Broken> {
+    let count = match inbox.fill(Socket(socket)) {
+        Ok(0) => return Err(Broken::Closed),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(Read::All),
+        outcome => outcome?,
+    };
+    while let Some(request) = inbox.pop()? {
+        pass_on(request);
+    }
+    // A short read has emptied the socket, which saves the call that would say so.
+    Ok(if count == READ_BYTES { Read::Part } else { Read::All })
+}
+
+/// Never blocks, and raises no `SIGPIPE`, which the program that embeds this node may not be ignoring.
+struct Socket<'a>(&'a OwnedFd);
+
+impl io::Read for Socket<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::net::recv(self.0, into, RecvFlags::DONTWAIT)?.0)
+    }
+}
+
+impl Write for Socket<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(rustix::net::send(self.0, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! The node's worker processes.
+//!
+//! Every `Spawn` ends in exactly one `Exited`, which comes only when the process is really dead, and
+//! after its last whole request. Nothing here ever waits for a worker.
+
+mod bells;
+mod channel;
+mod nursery;
+mod pressure;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::task::Context;
+use std::time::Instant;
+
+use rustc_hash::FxHashMap;
+use tenure_core::{Event, Exit, ProcessId, Reply};
+use tenure_store::Arena;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use self::bells::Bells;
+pub use self::nursery::Launch;
+use self::nursery::{News, Nursery};
+use self::pressure::PressureWatch;
+use self::worker::Worker;
+use crate::memory::{self, Memory};
+
+/// Dropping it kills them all.
+pub struct Workers {
+    nursery: Nursery,
+    live: FxHashMap<ProcessId, Worker>,
+    bells: Bells,
+    /// Those that have been sent replies in this turn.
+    unflushed: Vec<ProcessId>,
+    pressure: PressureWatch,
+}
+
+impl Workers {
+    pub fn new(launch: Launch, arena: Arena, memory: Memory) -> Self {
+        Self {
+            nursery: Nursery::new(launch, arena),
+            live: FxHashMap::default(),
+            bells: Bells::default(),
+            unflushed: Vec::new(),
+            pressure: PressureWatch::new(memory),
+        }
+    }
+
+    /// Starts the template now, so that the first worker need not wait for an interpreter.
+    pub fn warm_up(&mut self) {
+        self.nursery.start_template();
+    }
+
+    pub fn spawn(&mut self, process: ProcessId) {
+        self.nursery.order(process);
+    }
+
+    pub fn kill(&mut self, process: ProcessId, events: &mut Vec<Event>) {
+        if let Some(worker) = self.live.get_mut(&process) {
+            worker.kill();
+        } else if self.nursery.cancel(process) {
+            events.push(never_ran(process, Exit::Unknown));
+        }
+    }
+
+    pub fn revoke(&mut self, process: ProcessId, turn: u64, events: &mut Vec<Event>) {
+        events.extend(self.live.get(&process).map(|worker| worker.revoke(turn)));
+    }
+
+    /// It is written by the next [`flush`](Self::flush).
+    pub fn reply(&mut self, process: ProcessId, reply: &Reply) {
+        let Some(worker) = self.live.get_mut(&process) else { return };
+        if worker.is_flushed() {
+            self.unflushed.push(process);
+        }
+        worker.reply(reply);
+    }
+
+    /// One write for each worker that has replies.
+    pub fn flush(&mut self) {
+        for process in self.unflushed.drain(..) {
+            if let Some(worker) = self.live.get_mut(&process) {
+                worker.flush();
+            }
+        }
+    }
+
+    pub fn gather(&mut self, cx: &mut Context, events: &mut Vec<Event>) {
+        let now = Instant::now();
+        for news in self.nursery.gather(now, cx) {
+            self.hear(news, events);
+        }
+        for process in self.bells.take_rung(cx) {
+            if self.live.get_mut(&process).is_some_and(|worker| worker.serve(events).is_break()) {
+                self.hear(News::Ended(process, Exit::Unknown), events);
+            }
+        }
+        if !self.live.is_empty() && self.pressure.is_low(now) {
+            events.extend(self.memory_low());
+        }
+    }
+
+    /// When [`gather`](Self::gather) has timed work to do.
+    pub fn deadline(&self) -> Option<Instant> {
+        let reading = (!self.live.is_empty()).then(|| self.pressure.deadline());
+        reading.into_iter().chain(self.nursery.deadline()).min()
+    }
+
+    fn hear(&mut self, news: News, events: &mut Vec<Event>) {
+        match news {
+            News::Born { process, pid, descriptors } => {
+                match Worker::adopt(process, pid, descriptors, self.bells.bell(process)) {
+                    Ok(worker) => {
+                        self.live.insert(process, worker);
+                        events.push(Event::Spawned(process));
+                    }
+                    // Its channel is now closed, so it exits, and the template reports that.
+                    Err(error) => tracing::error!(%error, "cannot take on a new worker"),
+                }
+            }
+            News::Ended(process, exit) => match self.live.remove(&process) {
+                Some(worker) => worker.bury(exit, events),
+                None => events.push(never_ran(process, exit)),
+            },
+            News::Orphaned(process) => match self.live.get_mut(&process) {
+                Some(worker) => worker.orphan(),
+                None => events.push(never_ran(process, Exit::Unknown)),
+            },
+        }
+    }
+
+    fn memory_low(&self) -> Option<Event> {
+        // A dying worker's memory is on its way back, and to raise the alarm again would cost another.
+        if self.live.values().any(Worker::is_dying) {
+            return None;
+        }
+        let measure =
+            |(&process, worker): (_, &Worker)| Some((process, memory::private_bytes(worker.pid())?));
+        Some(Event::MemoryLow(self.live.iter().filter_map(measure).collect()))
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.live.values_mut().for_each(Worker::kill);
+    }
+}
+
+#[expect(
+    deprecated,
+    reason = "it is unsound only for a descriptor that may be closed under it; this is owned"
+)]
+fn watch(descriptor: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
+    AsyncFd::with_interest(descriptor, interest)
+}
+
+fn never_ran(process: ProcessId, exit: Exit) -> Event {
+    Event::Exited { process, exit, claimed: 0 }
+}

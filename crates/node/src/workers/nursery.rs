@@ -1,0 +1,206 @@
+//! The node's end of the template: it starts one, asks it for workers, and starts another if it dies.
+//!
+//! Each order that is not cancelled in the queue ends in exactly one `Ended` or `Orphaned`.
+
+use std::collections::VecDeque;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::net::Shutdown;
+use rustix::process::{Signal, pidfd_send_signal};
+use tenure_core::{Exit, ProcessId};
+use tenure_store::Arena;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use super::watch;
+use crate::wire::packets::{self, Fork, Report};
+
+/// Few enough that the template's socket always has room for them.
+const FORKS_IN_FLIGHT: usize = 32;
+/// A template that cannot start is not tried again any faster than this.
+const RESTART_GAP: Duration = Duration::from_secs(1);
+/// How long a stopping node gives its template to see the workers dead.
+const EXIT_PATIENCE: Duration = Duration::from_secs(2);
+
+pub enum News {
+    Born {
+        process: ProcessId,
+        pid: u32,
+        descriptors: Vec<OwnedFd>,
+    },
+    /// It is dead, or was never forked.
+    Ended(ProcessId, Exit),
+    /// Its template has died, and cannot say when it does.
+    Orphaned(ProcessId),
+}
+
+/// How to start a template.
+pub struct Launch {
+    pub interpreter: PathBuf,
+    /// The heads' addresses, for tasks that ask about their cluster.
+    pub cluster: String,
+}
+
+pub struct Nursery {
+    launch: Launch,
+    arena: Arena,
+    template: Option<Template>,
+    earliest_start: Instant,
+    /// Orders that no template has been sent.
+    queued: VecDeque<ProcessId>,
+}
+
+impl Nursery {
+    pub fn new(launch: Launch, arena: Arena) -> Self {
+        Self { launch, arena, template: None, earliest_start: Instant::now(), queued: VecDeque::new() }
+    }
+
+    pub fn start_template(&mut self) {
+        self.earliest_start = Instant::now() + RESTART_GAP;
+        match Template::start(&self.launch) {
+            Ok(template) => self.template = Some(template),
+            Err(error) => {
+                tracing::error!(%error, interpreter = %self.launch.interpreter.display(), "cannot start workers");
+            }
+        }
+    }
+
+    pub fn order(&mut self, process: ProcessId) {
+        self.queued.push_back(process);
+    }
+
+    /// True if the order was still queued, and so there will be no news of it. Otherwise a worker that is
+    /// not yet born will be killed at birth.
+    pub fn cancel(&mut self, process: ProcessId) -> bool {
+        if let Some(order) = self.template.as_mut().and_then(|template| template.unborn.get_mut(&process)) {
+            *order = Order::Cancelled;
+        }
+        let place = self.queued.iter().position(|&queued| queued == process);
+        place.and_then(|place| self.queued.remove(place)).is_some()
+    }
+
+    /// When [`gather`](Self::gather) can next do something about the queue.
+    pub fn deadline(&self) -> Option<Instant> {
+        match &self.template {
+            _ if self.queued.is_empty() => None,
+            Some(template) => template.has_room().then(Instant::now),
+            None => Some(self.earliest_start),
+        }
+    }
+
+    pub fn gather(&mut self, now: Instant, cx: &mut Context) -> Vec<News> {
+        if self.template.is_none() && !self.queued.is_empty() && now >= self.earliest_start {
+            self.start_template();
+            if self.template.is_none() {
+                return self.queued.drain(..).map(|process| News::Ended(process, Exit::Unknown)).collect();
+            }
+        }
+        let mut news = Vec::new();
+        let Some(template) = &mut self.template else { return news };
+        let outcome =
+            template.listen(cx, &mut news).and_then(|()| template.ask(&mut self.queued, &self.arena));
+        if let Err(error) = outcome {
+            news.extend(template.unborn.drain().map(|(process, _)| News::Ended(process, Exit::Unknown)));
+            news.extend(template.children.drain().map(News::Orphaned));
+            let status = template.kill().map_or_else(|error| error.to_string(), |status| status.to_string());
+            tracing::error!(%error, status, "the workers' template has died; another starts when needed");
+            self.template = None;
+        }
+        news
+    }
+}
+
+struct Template {
+    process: Child,
+    socket: AsyncFd<OwnedFd>,
+    unborn: FxHashMap<ProcessId, Order>,
+    children: FxHashSet<ProcessId>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Order {
+    Wanted,
+    Cancelled,
+}
+
+impl Template {
+    fn start(launch: &Launch) -> io::Result<Self> {
+        let (ours, theirs) = packets::pair()?;
+        rustix::io::ioctl_fionbio(&ours, true)?;
+        let socket = watch(ours, Interest::READABLE)?;
+        let process = Command::new(&launch.interpreter)
+            // `-P` keeps files in the working directory from shadowing modules.
+            .args(["-P", "-m", "tenure._template"])
+            .env("TENURE_ADDRESS", &launch.cluster)
+            // A rebuild on another node must walk its sets in the same order.
+            .env("PYTHONHASHSEED", "0")
+            .stdin(theirs)
+            // Out of the terminal's foreground group, so Ctrl-C reaches the node alone.
+            .process_group(0)
+            .spawn()?;
+        Ok(Self { process, socket, unborn: FxHashMap::default(), children: FxHashSet::default() })
+    }
+
+    fn has_room(&self) -> bool {
+        self.unborn.len() < FORKS_IN_FLIGHT
+    }
+
+    fn ask(&mut self, queued: &mut VecDeque<ProcessId>, arena: &Arena) -> io::Result<()> {
+        while self.has_room()
+            && let Some(process) = queued.pop_front()
+        {
+            self.unborn.insert(process, Order::Wanted);
+            packets::send(&self.socket, &Fork(process), &arena.descriptors())?;
+        }
+        Ok(())
+    }
+
+    fn listen(&mut self, cx: &mut Context, news: &mut Vec<News>) -> io::Result<()> {
+        while let Poll::Ready(readiness) = self.socket.poll_read_ready(cx) {
+            let Ok(packet) = readiness?.try_io(packets::receive) else { continue };
+            match packet? {
+                (Report::Forked { process, pid }, descriptors) => {
+                    self.children.insert(process);
+                    if self.unborn.remove(&process) == Some(Order::Wanted) {
+                        news.push(News::Born { process, pid, descriptors });
+                    } else if let [_, _, pidfd] = &descriptors[..] {
+                        let _ = pidfd_send_signal(pidfd, Signal::KILL);
+                    }
+                }
+                (Report::Ended { process, exit }, _) => {
+                    self.unborn.remove(&process);
+                    self.children.remove(&process);
+                    news.push(News::Ended(process, exit));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn kill(&mut self) -> io::Result<ExitStatus> {
+        self.process.kill()?;
+        self.process.wait()
+    }
+}
+
+impl Drop for Template {
+    /// A template with children is left to clear them away, with all that their tasks started.
+    fn drop(&mut self) {
+        let _ = rustix::net::shutdown(&self.socket, Shutdown::Both);
+        let deadline = Instant::now() + EXIT_PATIENCE;
+        while !self.children.is_empty()
+            && matches!(self.process.try_wait(), Ok(None))
+            && Instant::now() < deadline
+        {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let _ = self.kill();
+    }
+}

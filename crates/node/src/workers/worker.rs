@@ -1,0 +1,144 @@
+//! One worker that has been forked, and whose death the core has yet to hear of.
+//!
+//! A closed channel does not prove it dead, nor an open one alive, since a task may close or fork anything.
+
+use std::io;
+use std::ops::ControlFlow;
+use std::os::fd::OwnedFd;
+use std::task::{Context, Waker};
+
+use rustix::process::{Signal, pidfd_send_signal};
+use tenure_core::{Event, Exit, ProcessId, Reply};
+use tenure_store::Turnstile;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use super::channel::{Broken, Channel};
+use super::watch;
+
+pub struct Worker {
+    process: ProcessId,
+    pid: u32,
+    /// Signals through it cannot reach a later process with the same pid.
+    pidfd: AsyncFd<OwnedFd>,
+    turnstile: Turnstile,
+    channel: Channel,
+    bell: Waker,
+    life: Life,
+    /// An `Interrupt` is in the outbox. A busy worker looks for it only when it is signalled.
+    owes_signal: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Running,
+    /// Killed. The template will say when it is dead.
+    Dying,
+    /// Killed, and its template is dead, so only the pidfd will tell.
+    Orphaned,
+}
+
+impl Worker {
+    pub fn adopt(process: ProcessId, pid: u32, descriptors: Vec<OwnedFd>, bell: Waker) -> io::Result<Self> {
+        let [socket, turnstile, pidfd] =
+            descriptors.try_into().map_err(|_| io::Error::other("too many open files; raise `ulimit -n`"))?;
+        bell.wake_by_ref();
+        Ok(Self {
+            process,
+            pid,
+            pidfd: watch(pidfd, Interest::READABLE)?,
+            turnstile: Turnstile::open(turnstile)?,
+            channel: Channel::new(socket)?,
+            bell,
+            life: Life::Running,
+            owes_signal: false,
+        })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    pub fn is_dying(&self) -> bool {
+        self.life != Life::Running
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.channel.outbox.is_empty()
+    }
+
+    /// Answers its bell. Breaks if it was an orphan, and is now dead.
+    pub fn serve(&mut self, events: &mut Vec<Event>) -> ControlFlow<()> {
+        let mut cx = Context::from_waker(&self.bell);
+        match self.life {
+            Life::Running => {
+                let process = self.process;
+                let outcome =
+                    self.channel.read(&mut cx, |request| events.push(Event::Request(process, request)));
+                self.kill_if_broken(outcome);
+                self.flush();
+            }
+            Life::Orphaned if self.pidfd.poll_read_ready(&mut cx).is_ready() => return ControlFlow::Break(()),
+            // What it has still to say is read when it is buried.
+            Life::Dying | Life::Orphaned => {}
+        }
+        ControlFlow::Continue(())
+    }
+
+    pub fn reply(&mut self, reply: &Reply) {
+        if self.life == Life::Running {
+            self.owes_signal |= matches!(reply, Reply::Interrupt { .. });
+            let outcome = self.channel.outbox.push(reply);
+            self.kill_if_broken(outcome.map_err(Broken::from));
+        }
+    }
+
+    pub fn flush(&mut self) {
+        if self.life == Life::Running && !self.is_flushed() {
+            let outcome = self.channel.flush(&mut Context::from_waker(&self.bell));
+            self.kill_if_broken(outcome);
+            if self.owes_signal {
+                self.signal(Signal::INT);
+                self.owes_signal = !self.is_flushed();
+            }
+        }
+    }
+
+    pub fn revoke(&self, turn: u64) -> Event {
+        Event::Revoked { process: self.process, claimed: self.turnstile.swap(turn) }
+    }
+
+    pub fn kill(&mut self) {
+        if self.life == Life::Running {
+            self.signal(Signal::KILL);
+            self.life = Life::Dying;
+        }
+    }
+
+    pub fn orphan(&mut self) {
+        self.kill();
+        self.life = Life::Orphaned;
+        self.bell.wake_by_ref();
+    }
+
+    /// Only for a process that is dead.
+    pub fn bury(self, exit: Exit, events: &mut Vec<Event>) {
+        let process = self.process;
+        self.channel.drain(|request| events.push(Event::Request(process, request)));
+        events.push(Event::Exited { process, exit, claimed: self.turnstile.position() });
+    }
+
+    fn signal(&self, signal: Signal) {
+        // It fails only if the process is dead already.
+        let _ = pidfd_send_signal(&self.pidfd, signal);
+    }
+
+    fn kill_if_broken(&mut self, outcome: Result<(), Broken>) {
+        let Err(broken) = outcome else { return };
+        // Every worker that exits closes its channel on the way.
+        if !matches!(broken, Broken::Closed) {
+            tracing::warn!(pid = self.pid, %broken, "killing a worker whose channel is broken");
+        }
+        self.kill();
+    }
+}
