@@ -72,7 +72,6 @@ impl Arena {
             // Through the mapping, a full or failing disk would be a `SIGBUS`.
             return tier.file.write_all_at(bytes, offset);
         }
-        tier.prepare_to_write(offset, bytes.len());
         tier.copy_in(offset, bytes);
         Ok(())
     }

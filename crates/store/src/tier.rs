@@ -10,8 +10,8 @@ use std::{ptr, slice};
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, fallocate};
 
-/// Below this, a call to map pages in bulk costs more than the faults that it might save.
-const BULK_BYTES: usize = 64 * 1024;
+/// How much of a file Linux maps on one read fault.
+const FAULT_AROUND_BYTES: usize = 64 * 1024;
 
 #[derive(Debug)]
 pub(crate) struct Tier {
@@ -40,20 +40,21 @@ impl Tier {
         unsafe { slice::from_raw_parts(self.readable.as_ptr().add(start), len) }
     }
 
+    /// Only for a file that is as long as its mappings.
     pub(crate) fn copy_in(&self, offset: u64, bytes: &[u8]) {
         let start = self.check(offset, bytes.len());
+        let base = self.writable.as_mut_ptr();
+        // A write fault maps one page, but a read fault maps all its warm neighbours too, and writable.
+        // Where they are mapped already, as they mostly are, the read is free. See journal/filling-the-store.md.
+        let mut probe = start;
+        while probe < start + bytes.len() {
+            // SAFETY: the byte is within the range that is about to be written.
+            unsafe { base.add(probe).read_volatile() };
+            probe = (probe + 1).next_multiple_of(FAULT_AROUND_BYTES);
+        }
         // SAFETY: the range is within the writable mapping. No reference into that mapping is ever made,
         // so `bytes` cannot overlap it, and the core gives an unsealed extent to one writer only.
-        unsafe {
-            ptr::copy_nonoverlapping(bytes.as_ptr(), self.writable.as_mut_ptr().add(start), bytes.len())
-        }
-    }
-
-    /// Maps the pages in one call, instead of one fault each. It is only a hint: old kernels refuse it.
-    pub(crate) fn prepare_to_write(&self, offset: u64, len: usize) {
-        if len >= BULK_BYTES {
-            let _ = self.writable.advise_range(Advice::PopulateRead, self.check(offset, len), len);
-        }
+        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), base.add(start), bytes.len()) }
     }
 
     pub(crate) fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
