@@ -1,0 +1,123 @@
+//! Moving copies between stores, on threads and connections of their own, so that no control message
+//! waits behind them.
+//!
+//! A `download` is cut into pieces, which a few `lane`s to its source fetch side by side, and which the
+//! source's `upload` task serves. Small copies have a lane to themselves.
+
+mod download;
+mod lane;
+mod upload;
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{array, io};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tenure_core::{CopyId, Event, Extent, Incarnation, Peer, TransferId};
+use tenure_store::Arena;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+use self::download::{Download, Piece};
+use self::lane::Lane;
+pub(crate) use self::upload::{Grants, Uploader};
+use crate::route::Router;
+use crate::wire::Gauge;
+
+/// The most bytes in one frame. Few enough to stay in the cache from one copy to the next.
+const CHUNK_BYTES: usize = 128 * 1024;
+const GAUGE: Gauge = Gauge { frame_limit_bytes: CHUNK_BYTES + 64, buffer_bytes: CHUNK_BYTES };
+/// The most requests that may be unanswered on one connection.
+const WINDOW_REQUESTS: usize = 4096;
+/// A downloader closes a connection that has been idle this long.
+const IDLE: Duration = Duration::from_secs(30);
+/// One stream is as fast as one core can encrypt, so a large copy takes several.
+const WIDE_LANES: usize = 4;
+
+/// Asks for `len` bytes of a copy, from `at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub number: u64,
+    pub copy: CopyId,
+    pub at: u64,
+    pub len: u64,
+}
+
+/// Requests are answered in any order, so one that the source's core holds back delays no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// The payload is the next bytes for this request.
+    Chunk(u64),
+    Missing(u64),
+    /// The source lives, and has not forgotten what it was asked.
+    Working,
+}
+
+/// The lanes to one source.
+struct Road {
+    small: mpsc::UnboundedSender<Piece>,
+    wide: [mpsc::UnboundedSender<Piece>; WIDE_LANES],
+}
+
+/// Every download of one node. The core bounds how many there are.
+pub(crate) struct Downloads {
+    runtime: Handle,
+    router: Arc<Router>,
+    arena: Arena,
+    roads: FxHashMap<Incarnation, (Arc<Road>, Vec<JoinHandle<()>>)>,
+    /// Dropping one of these aborts its download.
+    running: FxHashMap<TransferId, oneshot::Sender<()>>,
+}
+
+impl Downloads {
+    pub(crate) fn new(runtime: Handle, router: Arc<Router>, arena: Arena) -> Self {
+        Self { runtime, router, arena, roads: FxHashMap::default(), running: FxHashMap::default() }
+    }
+
+    pub(crate) fn start(&mut self, transfer: TransferId, from: Peer, copy: CopyId, into: Extent) {
+        let download = Download::new(self.road_to(from), self.arena.clone(), copy, into);
+        let (abort, aborted) = oneshot::channel();
+        self.running.insert(transfer, abort);
+        let post = self.router.post.clone();
+        self.runtime
+            .spawn(async move { post.event(Event::Downloaded(transfer, download.run(aborted).await)).await });
+    }
+
+    /// Aborts the download, unless it has ended.
+    pub(crate) fn end(&mut self, transfer: TransferId) {
+        self.running.remove(&transfer);
+    }
+
+    /// Downloads from these sources end as broken.
+    pub(crate) fn forget(&mut self, is_dead: impl Fn(Incarnation) -> bool) {
+        for (_, (_, lanes)) in self.roads.extract_if(|&source, _| is_dead(source)) {
+            lanes.iter().for_each(JoinHandle::abort);
+        }
+    }
+
+    fn road_to(&mut self, source: Peer) -> Arc<Road> {
+        let (road, _) = self.roads.entry(source.incarnation).or_insert_with(|| {
+            let mut tasks = Vec::new();
+            let mut lane = || {
+                let (sender, queue) = mpsc::unbounded_channel();
+                tasks.push(self.runtime.spawn(Lane::new(source, self.router.clone(), queue).run()));
+                sender
+            };
+            let road = Road { small: lane(), wide: array::from_fn(|_| lane()) };
+            (Arc::new(road), tasks)
+        });
+        road.clone()
+    }
+}
+
+/// Shows `look` the bytes of an extent: in place, unless they are on a disk, which may fail.
+fn read<T>(arena: &Arena, extent: Extent, look: impl FnOnce(&[u8]) -> T) -> io::Result<T> {
+    if !extent.is_on_disk() {
+        return Ok(look(arena.view(extent)));
+    }
+    let mut bytes = vec![0; extent.len as usize];
+    arena.read(extent, 0, &mut bytes)?;
+    Ok(look(&bytes))
+}

@@ -1,0 +1,175 @@
+//! The source's end of a lane: it asks the core for each copy that is wanted, and sends what it grants.
+//!
+//! A granted extent is pinned until it is reported as uploaded. So each is reported exactly once,
+//! however the connection ends, and a downloader that stops reading is dropped.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tenure_core::{Event, Extent, TransferId};
+use tenure_store::Arena;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tracing::{debug, warn};
+
+use super::{CHUNK_BYTES, GAUGE, IDLE, Request, Response, WINDOW_REQUESTS};
+use crate::alarm::Alarm;
+use crate::frame::{self, Violation};
+use crate::inbox::{Inbound, Post};
+use crate::wire::{Turn, Wire};
+
+/// How often a downloader is reassured while the core holds its requests back.
+const REASSURE: Duration = Duration::from_millis(400);
+const STALL: Duration = Duration::from_secs(10);
+
+/// Carries the core's answers. There are no more of them than the window has requests.
+pub(crate) type Grants = mpsc::UnboundedSender<(TransferId, Option<Extent>)>;
+
+/// What all of a node's uploads share.
+#[derive(Clone)]
+pub(crate) struct Uploader {
+    arena: Arena,
+    post: Post,
+    next_transfer: Arc<AtomicU64>,
+}
+
+impl Uploader {
+    pub(crate) fn new(arena: Arena, post: Post) -> Self {
+        Self { arena, post, next_transfer: Arc::default() }
+    }
+
+    pub(crate) async fn serve(self, wire: Wire) {
+        let (grants, granted) = mpsc::unbounded_channel();
+        let mut session = Session {
+            uploader: self,
+            grants,
+            granted,
+            waiting: FxHashMap::default(),
+            sending: VecDeque::new(),
+        };
+        if let Err(error) = session.run(wire).await {
+            debug!("an upload connection failed: {error}");
+        }
+        session.release_all().await;
+    }
+}
+
+struct Session {
+    uploader: Uploader,
+    grants: Grants,
+    granted: mpsc::UnboundedReceiver<(TransferId, Option<Extent>)>,
+    /// For the core to answer.
+    waiting: FxHashMap<TransferId, Request>,
+    sending: VecDeque<Upload>,
+}
+
+struct Upload {
+    transfer: TransferId,
+    number: u64,
+    rest: Extent,
+}
+
+impl Session {
+    async fn run(&mut self, wire: Wire) -> io::Result<()> {
+        let mut wire = wire.settle(GAUGE)?;
+        let mut alarm = Alarm::new();
+        // When the downloader last had reason to think that all is well.
+        let mut reassured = Instant::now();
+        loop {
+            self.fill(&mut wire).await;
+            let deadline = match wire.blocked_since() {
+                Some(since) => since + STALL,
+                None if self.waiting.is_empty() => reassured + 2 * IDLE,
+                None => reassured + REASSURE,
+            };
+            tokio::select! {
+                biased;
+                Some((transfer, extent)) = self.granted.recv() => self.on_grant(transfer, extent, &mut wire).await,
+                turn = wire.turn() => match turn? {
+                    Turn::Frame(body) => {
+                        if self.waiting.is_empty() {
+                            reassured = Instant::now();
+                        }
+                        self.on_request(frame::decode(&body)?.0).await?;
+                    }
+                    Turn::Drained => reassured = Instant::now(),
+                    Turn::Closed => return Ok(()),
+                },
+                () = alarm.at(Some(deadline)) => match wire.blocked_since() {
+                    Some(since) if since + STALL > deadline => {}
+                    None if !self.waiting.is_empty() => wire.queue(&Response::Working),
+                    _ => return Err(io::ErrorKind::TimedOut.into()),
+                },
+            }
+        }
+    }
+
+    async fn on_request(&mut self, request: Request) -> Result<(), Violation> {
+        if self.waiting.len() + self.sending.len() >= WINDOW_REQUESTS {
+            return Err(Violation::Unexpected("more was asked than the window allows"));
+        }
+        let transfer = TransferId(self.uploader.next_transfer.fetch_add(1, Ordering::Relaxed));
+        self.waiting.insert(transfer, request);
+        self.uploader.post.send(Inbound::UploadWanted(transfer, request.copy, self.grants.clone())).await;
+        Ok(())
+    }
+
+    async fn on_grant(&mut self, transfer: TransferId, extent: Option<Extent>, wire: &mut Wire) {
+        let Request { number, at, len, .. } = self.waiting.remove(&transfer).expect("each is answered once");
+        match extent {
+            Some(whole) if at.checked_add(len).is_some_and(|end| end <= whole.len) => {
+                self.sending.push_back(Upload {
+                    transfer,
+                    number,
+                    rest: Extent { offset: whole.offset + at, len },
+                });
+            }
+            Some(_) => {
+                wire.queue(&Response::Missing(number));
+                self.release(transfer).await;
+            }
+            None => wire.queue(&Response::Missing(number)),
+        }
+    }
+
+    async fn fill(&mut self, wire: &mut Wire) {
+        while wire.has_room()
+            && let Some(mut upload) = self.sending.pop_front()
+        {
+            let chunk = Extent { len: upload.rest.len.min(CHUNK_BYTES as u64), ..upload.rest };
+            upload.rest = Extent { offset: chunk.offset + chunk.len, len: upload.rest.len - chunk.len };
+            let header = Response::Chunk(upload.number);
+            let queue = |bytes: &[u8]| wire.queue_with(&header, |out| out.extend_from_slice(bytes));
+            match super::read(&self.uploader.arena, chunk, queue) {
+                Ok(()) if upload.rest.len > 0 => self.sending.push_front(upload),
+                Ok(()) => self.release(upload.transfer).await,
+                Err(error) => {
+                    warn!("cannot read a copy from the spill file: {error}");
+                    wire.queue(&Response::Missing(upload.number));
+                    self.release(upload.transfer).await;
+                }
+            }
+        }
+    }
+
+    async fn release(&self, transfer: TransferId) {
+        self.uploader.post.event(Event::Uploaded(transfer)).await;
+    }
+
+    /// A grant that comes after this is refused by the closed queue, and released by its sender.
+    async fn release_all(mut self) {
+        self.granted.close();
+        while let Some((transfer, extent)) = self.granted.recv().await {
+            if extent.is_some() {
+                self.release(transfer).await;
+            }
+        }
+        for upload in &self.sending {
+            self.release(upload.transfer).await;
+        }
+    }
+}

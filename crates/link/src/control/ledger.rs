@@ -1,0 +1,219 @@
+//! Numbering, acknowledging and resending, with no sockets or clock.
+//!
+//! Batches are cut into numbered segments, which are kept until acknowledged and sent again from the
+//! oldest on each new connection. The receiver takes only the number that it expects. So however
+//! connections come and go, each batch is delivered once, whole and in order.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::Violation;
+
+/// Small, so that acknowledgements show progress even through a huge batch on a slow network.
+pub const SEGMENT_BYTES: usize = 64 * 1024;
+const BATCH_LIMIT_BYTES: usize = 4 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// How many segments the sender has received.
+    pub ack: u64,
+    /// What the payload is, unless this only acknowledges.
+    pub segment: Option<Segment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub number: u64,
+    pub ends_batch: bool,
+}
+
+/// One end's books for one link.
+#[derive(Debug, Default)]
+pub struct Ledger {
+    unacked: VecDeque<(Segment, Bytes)>,
+    /// How many of `unacked` have gone out on the current connection.
+    sent: usize,
+    acked: u64,
+    received: u64,
+    /// The start of a batch whose end has yet to come.
+    partial: Vec<u8>,
+    /// What has arrived since an acknowledgement last went out.
+    owed_bytes: Option<usize>,
+}
+
+impl Ledger {
+    pub fn push(&mut self, mut batch: Bytes) {
+        loop {
+            let bytes = batch.split_to(batch.len().min(SEGMENT_BYTES));
+            let number = self.acked + self.unacked.len() as u64;
+            self.unacked.push_back((Segment { number, ends_batch: batch.is_empty() }, bytes));
+            if batch.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// There is a new connection, and whatever went out on the last may have been lost.
+    pub fn rewind(&mut self) {
+        self.sent = 0;
+    }
+
+    /// The next segment to send. It carries an acknowledgement too.
+    pub fn next_segment(&mut self) -> Option<(Header, &[u8])> {
+        let (segment, bytes) = self.unacked.get(self.sent)?;
+        self.sent += 1;
+        self.owed_bytes = None;
+        Some((Header { ack: self.received, segment: Some(*segment) }, bytes))
+    }
+
+    pub fn bare_ack(&mut self) -> Header {
+        self.owed_bytes = None;
+        Header { ack: self.received, segment: None }
+    }
+
+    /// Takes a frame from any connection, old or new, and returns the batch that it completes.
+    pub fn receive(&mut self, header: Header, payload: Bytes) -> Result<Option<Bytes>, Violation> {
+        self.strike_acked(header.ack)?;
+        let Some(segment) = header.segment else { return Ok(None) };
+        if segment.number > self.received {
+            return Err(Violation::Unexpected("a segment was skipped"));
+        }
+        // A repeat is owed an acknowledgement too, since the first may have been lost.
+        *self.owed_bytes.get_or_insert(0) += payload.len();
+        if segment.number < self.received {
+            return Ok(None);
+        }
+        if self.partial.len() + payload.len() > BATCH_LIMIT_BYTES {
+            return Err(Violation::TooLong(self.partial.len() + payload.len()));
+        }
+        self.received += 1;
+        if segment.ends_batch && self.partial.is_empty() {
+            return Ok(Some(payload));
+        }
+        self.partial.extend_from_slice(&payload);
+        Ok(segment.ends_batch.then(|| mem::take(&mut self.partial).into()))
+    }
+
+    pub fn acked(&self) -> u64 {
+        self.acked
+    }
+
+    pub fn awaits_ack(&self) -> bool {
+        !self.unacked.is_empty()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.sent < self.unacked.len()
+    }
+
+    /// `None` if no acknowledgement is owed.
+    pub fn owed_bytes(&self) -> Option<usize> {
+        self.owed_bytes
+    }
+
+    fn strike_acked(&mut self, ack: u64) -> Result<(), Violation> {
+        let newly = ack.saturating_sub(self.acked);
+        if newly > self.unacked.len() as u64 {
+            return Err(Violation::Unexpected("a segment was acknowledged before it was sent"));
+        }
+        self.unacked.drain(..newly as usize);
+        self.sent = self.sent.saturating_sub(newly as usize);
+        self.acked += newly;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[derive(Clone, Copy, Debug)]
+    enum Step {
+        Push(usize),
+        Send,
+        Ack,
+        /// Hands the other end the next frame on one of this end's connections, however old.
+        Deliver(usize),
+        Reconnect,
+    }
+
+    #[derive(Default)]
+    struct End {
+        ledger: Ledger,
+        /// What it has written to each connection that it has had. What is never delivered is lost.
+        connections: Vec<VecDeque<(Header, Bytes)>>,
+        pushed: Vec<Bytes>,
+        delivered: Vec<Bytes>,
+    }
+
+    impl End {
+        fn take(&mut self, step: Step, other: &mut Self) {
+            let newest = self.connections.len().saturating_sub(1);
+            match step {
+                Step::Push(len) => {
+                    self.pushed.push((0..len).map(|at| (at / 251 + self.pushed.len()) as u8).collect());
+                    self.ledger.push(self.pushed.last().unwrap().clone());
+                }
+                Step::Send => {
+                    let frame =
+                        self.ledger.next_segment().map(|(header, bytes)| (header, bytes.to_vec().into()));
+                    self.connections[newest].extend(frame);
+                }
+                Step::Ack if self.ledger.owed_bytes().is_none() => {}
+                Step::Ack => self.connections[newest].push_back((self.ledger.bare_ack(), Bytes::new())),
+                Step::Deliver(age) => {
+                    if let Some((header, bytes)) = self.connections[newest.saturating_sub(age)].pop_front() {
+                        other.delivered.extend(other.ledger.receive(header, bytes).unwrap());
+                    }
+                }
+                Step::Reconnect => {
+                    self.connections.push(VecDeque::new());
+                    self.ledger.rewind();
+                }
+            }
+        }
+    }
+
+    fn step() -> impl Strategy<Value = Step> {
+        prop_oneof![
+            2 => prop_oneof![0..9usize, Just(SEGMENT_BYTES), Just(2 * SEGMENT_BYTES + 1)].prop_map(Step::Push),
+            5 => Just(Step::Send),
+            1 => Just(Step::Ack),
+            4 => Just(Step::Deliver(0)),
+            2 => (1..3usize).prop_map(Step::Deliver),
+            1 => Just(Step::Reconnect),
+        ]
+    }
+
+    proptest! {
+        #[test]
+        fn batches_arrive_once_and_in_order_across_any_reconnects(
+            steps in prop::collection::vec((any::<bool>(), step()), 0..200),
+        ) {
+            let (mut a, mut b) = (End::default(), End::default());
+            let both = |step| [(true, step), (false, step)];
+            let healing = [Step::Send, Step::Ack, Step::Deliver(0), Step::Deliver(0)].repeat(600);
+            let script = (both(Step::Reconnect).into_iter().chain(steps))
+                .chain(both(Step::Reconnect))
+                .chain(healing.into_iter().flat_map(both));
+            for (by_a, step) in script {
+                if by_a { a.take(step, &mut b) } else { b.take(step, &mut a) }
+            }
+            prop_assert!(a.pushed == b.delivered && b.pushed == a.delivered);
+            prop_assert!(!a.ledger.awaits_ack() && !b.ledger.awaits_ack());
+        }
+    }
+
+    #[test]
+    fn numbers_from_the_future_are_refused() {
+        let segment = Some(Segment { number: 1, ends_batch: true });
+        for header in [Header { ack: 0, segment }, Header { ack: u64::MAX, segment: None }] {
+            assert!(Ledger::default().receive(header, Bytes::new()).is_err());
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Making one connection, and telling apart the ways in which that fails.
+//!
+//! The difference matters. A refusal means that the process is gone, a failure to connect that the
+//! path may be cut, and silence after connecting that the path is fine and the process is paused.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use socket2::SockRef;
+use tenure_core::Peer;
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+use crate::greeting::{self, Answer, Greeting, Purpose, Rebuff};
+use crate::transport::{self, Transport};
+use crate::wire::Wire;
+use crate::{Credentials, Versions};
+
+/// Long enough for the kernel to repeat a lost SYN once. A new dial then beats its back-off.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one of several ways to the same place is tried alone, before the next is tried too.
+const STAGGER: Duration = Duration::from_millis(250);
+const PROBE_TRIES: u32 = 3;
+const PROBE_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Debug, thiserror::Error)]
+pub enum DialError {
+    #[error(
+        "nothing listens there; check the address, or start the cluster with `tenure head` or `tenure up`"
+    )]
+    Refused,
+    #[error("{0}; check the address, the network and any firewall")]
+    Unreachable(io::Error),
+    #[error("it does not answer; it may be paused or overloaded")]
+    Silent,
+    #[error("the connection broke: {0}")]
+    Broke(io::Error),
+    #[error("what listens there is not tenure; check the port")]
+    Foreign,
+    #[error(
+        "it has a different secret token; give every machine the same TENURE_TOKEN, \
+         or the same ~/.config/tenure/token"
+    )]
+    WrongSecret,
+    #[error("it runs {theirs}, and this is {ours}; install the same versions on every machine")]
+    OtherVersions { theirs: Versions, ours: Versions },
+    #[error(transparent)]
+    Rebuffed(#[from] Rebuff),
+}
+
+impl DialError {
+    /// Whether something answered, and is not what was dialled.
+    pub(crate) fn is_mismatch(&self) -> bool {
+        matches!(self, Self::Foreign | Self::WrongSecret | Self::OtherVersions { .. } | Self::Rebuffed(_))
+    }
+}
+
+impl From<io::Error> for DialError {
+    fn from(error: io::Error) -> Self {
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(_)) => Self::WrongSecret,
+            Some(rustls::Error::InvalidMessage(_)) => Self::Foreign,
+            _ => Self::Broke(error),
+        }
+    }
+}
+
+pub(crate) async fn connect(address: SocketAddr) -> Result<TcpStream, DialError> {
+    let socket = match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+        Ok(Ok(socket)) => socket,
+        Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => return Err(DialError::Refused),
+        Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => {
+            return Err(DialError::Broke(error));
+        }
+        Ok(Err(error)) => return Err(DialError::Unreachable(error)),
+        Err(elapsed) => return Err(DialError::Unreachable(elapsed.into())),
+    };
+    if socket.local_addr()? == address {
+        // Dialling a free local port can connect a socket to itself. Leave the port free for its owner.
+        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        return Err(DialError::Refused);
+    }
+    transport::tune(&socket)?;
+    Ok(socket)
+}
+
+/// Proves both ends, and has the call accepted.
+pub(crate) async fn greet(over: Transport, purpose: Purpose, us: &Credentials) -> Result<Wire, DialError> {
+    let greeting = async {
+        // The key is the identity. An address stands in for the name, and is not sent.
+        let connector = TlsConnector::from(us.client.clone());
+        let mut wire = Wire::new(Box::pin(connector.connect(Ipv4Addr::UNSPECIFIED.into(), over)).await?);
+        wire.queue(&(&us.versions, purpose));
+        let body = wire.expect_frame().await?;
+        match greeting::decode::<Answer>(&body, &us.versions).map_err(io::Error::from)? {
+            Greeting::Understood(answer) => Ok(answer.map(|()| wire)?),
+            Greeting::OtherVersions(theirs) => {
+                Err(DialError::OtherVersions { theirs, ours: Versions::clone(&us.versions) })
+            }
+        }
+    };
+    timeout(ANSWER_TIMEOUT, greeting).await.unwrap_or(Err(DialError::Silent))
+}
+
+pub(crate) async fn direct(
+    address: SocketAddr,
+    purpose: Purpose,
+    us: &Credentials,
+) -> Result<Wire, DialError> {
+    greet(Transport::direct(connect(address).await?), purpose, us).await
+}
+
+/// The first dial to succeed, else the most telling failure. Each starts when one fails or is slow.
+pub(crate) async fn first_of<Dial>(dials: impl IntoIterator<Item = Dial>) -> Result<Wire, DialError>
+where
+    Dial: Future<Output = Result<Wire, DialError>> + Send + 'static,
+{
+    let mut waiting = dials.into_iter();
+    let mut running = JoinSet::new();
+    let mut failure = DialError::Refused;
+    loop {
+        running.extend(waiting.next());
+        match timeout(STAGGER, running.join_next()).await {
+            Ok(None) => return Err(failure),
+            Ok(Some(Ok(Ok(wire)))) => return Ok(wire),
+            Ok(Some(Ok(Err(error)))) if !failure.is_mismatch() => failure = error,
+            _ => {}
+        }
+    }
+}
+
+/// Whether a node's process is plainly gone: its port refuses, or has passed to another. Silence is
+/// not enough.
+pub async fn is_gone(peer: Peer, credentials: &Credentials) -> bool {
+    for _ in 0..PROBE_TRIES {
+        match direct(peer.address, Purpose::Probe(peer.incarnation.node), credentials).await {
+            Ok(_) => return false,
+            // A dying process resets the calls that it had not yet taken, and refuses the next.
+            Err(DialError::Broke(_)) => sleep(PROBE_PAUSE).await,
+            Err(error) => return matches!(error, DialError::Refused) || error.is_mismatch(),
+        }
+    }
+    false
+}

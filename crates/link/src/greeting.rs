@@ -1,0 +1,58 @@
+//! The first frame each way, after TLS has proven both ends: what the caller wants, and the answer.
+//!
+//! Each starts with its sender's [`Versions`], and the rest is read only if they agree.
+
+use std::net::SocketAddr;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tenure_core::{Incarnation, NodeId, Peer};
+
+use crate::Versions;
+use crate::frame::{self, Violation};
+
+/// A call names the node that it means, so a new process on the same port is not taken for the old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Head,
+    /// Of two connections for one link, both ends keep that of the later `generation`.
+    Control {
+        from: Peer,
+        to: Incarnation,
+        generation: u64,
+    },
+    Bulk(NodeId),
+    /// Join this connection to a new one to that address, and pass bytes unread.
+    Tunnel(SocketAddr),
+    /// Only to hear that the node is there.
+    Probe(NodeId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rebuff {
+    #[error("it is a node, not a head; use the address that `tenure head` or `tenure up` printed")]
+    NotAHead,
+    #[error("another process has that port now")]
+    SomebodyElse,
+    #[error("one of the two incarnations is dead")]
+    Dead,
+    #[error("the relay cannot reach the node either")]
+    NoWayThrough,
+}
+
+pub type Answer = Result<(), Rebuff>;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Greeting<T> {
+    Understood(T),
+    OtherVersions(Versions),
+}
+
+/// Reads a [`Purpose`] or an [`Answer`].
+pub fn decode<T: DeserializeOwned>(body: &[u8], ours: &Versions) -> Result<Greeting<T>, Violation> {
+    let (theirs, rest) = frame::decode::<Versions>(body)?;
+    if theirs != *ours {
+        return Ok(Greeting::OtherVersions(theirs));
+    }
+    Ok(Greeting::Understood(frame::decode(rest)?.0))
+}

@@ -1,0 +1,142 @@
+//! Both ends of the connection between a node and the head.
+//!
+//! Nothing is numbered or resent here: when a connection breaks, the two cores start again at `Hello`.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tenure_core::{Event, FromHead, ToHead};
+use tokio::net::lookup_host;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+use tracing::debug;
+
+use crate::dial::{self, DialError};
+use crate::greeting::{Purpose, Rebuff};
+use crate::inbox::Inbound;
+use crate::listener::Call;
+use crate::route::Router;
+use crate::wire::{Gauge, Turn, Wire};
+use crate::{Credentials, Heads, Listener, frame, tunnel};
+
+/// The largest frame is a whole roster.
+pub(crate) const GAUGE: Gauge = Gauge { frame_limit_bytes: 64 << 20, buffer_bytes: 4096 };
+const QUEUE_MESSAGES: usize = 256;
+/// How often a connection that takes no more bytes looks whether it is still wanted.
+const STUCK_RECHECK: Duration = Duration::from_millis(200);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot connect to the head at {heads}: {cause}")]
+pub struct HeadError {
+    pub heads: Heads,
+    pub cause: DialError,
+}
+
+pub(crate) async fn dial_any(heads: &Heads, purpose: Purpose, us: &Credentials) -> Result<Wire, DialError> {
+    let dial_named = |name: String, us: Credentials| async move {
+        let addresses = lookup_host(name).await.map_err(DialError::Unreachable)?;
+        let dial = |address, us: Credentials| async move { dial::direct(address, purpose, &us).await };
+        dial::first_of(addresses.map(|address| dial(address, us.clone())).collect::<Vec<_>>()).await
+    };
+    dial::first_of(heads.iter().map(|name| dial_named(name.to_owned(), us.clone())).collect::<Vec<_>>()).await
+}
+
+/// Makes a connection whenever the node has none, until the sender of `stop` is dropped.
+pub(crate) async fn stay_connected(router: Arc<Router>, mut stop: oneshot::Receiver<()>) {
+    let Router { credentials, heads, post, .. } = &*router;
+    let mut pause = Duration::ZERO;
+    loop {
+        let dialling = async {
+            // A whole fleet loses its head at the same moment, and should not come back in step.
+            sleep(pause.mul_f32(0.5 + fastrand::f32() / 2.0)).await;
+            dial_any(heads, Purpose::Head, credentials).await
+        };
+        let dialled = tokio::select! {
+            biased;
+            _ = &mut stop => return,
+            dialled = dialling => dialled,
+        };
+        match dialled {
+            Ok(wire) => {
+                let (sender, outgoing) = mpsc::channel::<ToHead>(QUEUE_MESSAGES);
+                post.send(Inbound::HeadConnected(sender)).await;
+                let outcome = converse(wire, outgoing, |word| post.event(Event::FromHead(word))).await;
+                debug!(?outcome, "the connection to the head ended");
+                pause = SHORTEST_PAUSE;
+            }
+            Err(cause) => {
+                post.send(Inbound::HeadMissed(HeadError { heads: heads.clone(), cause })).await;
+                pause = (2 * pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+            }
+        }
+    }
+}
+
+/// For ever, gives each connection to the head a task of its own, and relays for whoever asks.
+pub async fn serve_as_head<Serving>(
+    listener: Listener,
+    credentials: Credentials,
+    serve: impl Fn(NodeCall) -> Serving + Clone + Send + 'static,
+) where
+    Serving: Future<Output = ()> + Send + 'static,
+{
+    let answer = move |call: Call| {
+        let serve = serve.clone();
+        async move {
+            match call.purpose {
+                Purpose::Head => serve(NodeCall(call.accept())).await,
+                Purpose::Tunnel(to) => tunnel::relay(call, to).await,
+                _ => call.rebuff(Rebuff::SomebodyElse).await,
+            }
+        }
+    };
+    listener.serve(credentials, answer).await;
+}
+
+/// The head's end of a proven connection.
+pub struct NodeCall(Wire);
+
+impl NodeCall {
+    /// Carries messages both ways, until the node closes or `outgoing` does.
+    pub async fn converse<Delivery: Future<Output = ()>>(
+        self,
+        outgoing: mpsc::Receiver<FromHead>,
+        deliver: impl Fn(ToHead) -> Delivery,
+    ) -> io::Result<()> {
+        converse(self.0, outgoing, deliver).await
+    }
+}
+
+async fn converse<In: DeserializeOwned, Delivery: Future<Output = ()>>(
+    wire: Wire,
+    mut outgoing: mpsc::Receiver<impl Serialize>,
+    deliver: impl Fn(In) -> Delivery,
+) -> io::Result<()> {
+    let mut wire = wire.settle(GAUGE)?;
+    loop {
+        tokio::select! {
+            biased;
+            // A closed queue is emptied without regard to room, so that a stuck wire is let go.
+            message = outgoing.recv(), if wire.has_room() || outgoing.is_closed() => match message {
+                Some(message) => wire.queue(&message),
+                None => break,
+            },
+            turn = wire.turn() => match turn? {
+                Turn::Frame(body) => {
+                    let delivery = deliver(frame::decode(&body)?.0);
+                    delivery.await;
+                }
+                Turn::Drained => {}
+                Turn::Closed => return Ok(()),
+            },
+            () = sleep(STUCK_RECHECK), if !wire.has_room() => {}
+        }
+    }
+    wire.close().await;
+    Ok(())
+}

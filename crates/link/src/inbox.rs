@@ -1,0 +1,47 @@
+//! The one queue by which the network's tasks reach the node's loop.
+//!
+//! It is bounded: when the loop falls behind, tasks stop reading, and TCP slows the senders.
+
+use tenure_core::{CopyId, Event, Incarnation, Peer, ToHead, TransferId};
+use tokio::sync::mpsc;
+
+use crate::HeadError;
+use crate::bulk::Grants;
+use crate::listener::Call;
+
+const CAPACITY: usize = 1024;
+
+pub(crate) enum Inbound {
+    Event(Event),
+    RelaysWanted,
+    /// Only the loop knows which incarnations are dead, so it answers these calls.
+    ControlCall {
+        call: Box<Call>,
+        from: Peer,
+        to: Incarnation,
+        generation: u64,
+    },
+    UploadWanted(TransferId, CopyId, Grants),
+    /// The way to write travels with the news, so nothing meant for an older connection gets onto it.
+    HeadConnected(mpsc::Sender<ToHead>),
+    HeadMissed(HeadError),
+}
+
+#[derive(Clone)]
+pub(crate) struct Post(mpsc::Sender<Inbound>);
+
+pub(crate) fn channel() -> (Post, mpsc::Receiver<Inbound>) {
+    let (sender, receiver) = mpsc::channel(CAPACITY);
+    (Post(sender), receiver)
+}
+
+impl Post {
+    /// Once the node is stopping nobody listens, and that is no error.
+    pub(crate) async fn send(&self, inbound: Inbound) {
+        let _ = self.0.send(inbound).await;
+    }
+
+    pub(crate) async fn event(&self, event: Event) {
+        self.send(Inbound::Event(event)).await;
+    }
+}

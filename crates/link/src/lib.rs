@@ -1,0 +1,37 @@
+//! How nodes reach each other and the head. Every connection is TLS 1.3, with both ends proven by the
+//! cluster's [`Secret`], and arrives on a process's one listening port.
+//!
+//! | Layer | Modules |
+//! |---|---|
+//! | A proven, framed connection | `secret`, `credentials`, `transport`, [`frame`], `wire`, [`greeting`] |
+//! | Making and taking them | `dial`, `route`, `listener`, `tunnel` |
+//! | What they carry | [`control`] messages, [`bulk`] bytes, and talk with the `head` |
+//! | A node's handle on it all | [`Network`] |
+
+mod address;
+mod alarm;
+pub mod bulk;
+pub mod control;
+mod credentials;
+mod dial;
+pub mod frame;
+pub mod greeting;
+mod head;
+mod inbox;
+mod listener;
+mod network;
+mod route;
+mod secret;
+mod status;
+mod transport;
+mod tunnel;
+mod wire;
+
+pub use address::{AddressError, Heads};
+pub use credentials::{Credentials, PythonVersion, Versions};
+pub use dial::{DialError, is_gone};
+pub use head::{HeadError, NodeCall, serve_as_head};
+pub use listener::{BindError, Listener, raise_descriptor_limit};
+pub use network::{Network, NetworkOptions, Notice};
+pub use secret::{Secret, SecretError};
+pub use status::{Amount, NodeStatus, Status, status};

@@ -1,0 +1,147 @@
+//! A process's one port, and the porch where callers wait until they have proven themselves.
+//!
+//! A stranger costs a bounded buffer for a bounded time. When the porch is full the caller that has
+//! waited longest is put out, so silent connections cannot keep a member from getting in.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tracing::{debug, warn};
+
+use crate::greeting::{self, Answer, Greeting, Purpose, Rebuff};
+use crate::transport::{self, Transport};
+use crate::wire::Wire;
+use crate::{Credentials, Heads, Versions};
+
+const BACKLOG: i32 = 4096;
+const PORCH_PLACES: usize = 512;
+const PORCH_TIMEOUT: Duration = Duration::from_secs(10);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+pub enum BindError {
+    #[error("cannot listen on {address}: {error}; {}", remedy(error))]
+    Listen { address: SocketAddr, error: io::Error },
+    #[error("cannot find a way from this machine to {heads}: {error}; check the address")]
+    NoRoute { heads: Heads, error: io::Error },
+    #[error("cannot start the network's threads: {0}; {remedy}", remedy = remedy(.0))]
+    Threads(io::Error),
+}
+
+fn remedy(error: &io::Error) -> &'static str {
+    match error.kind() {
+        io::ErrorKind::AddrInUse => "stop what has the port, or choose another (--port, or TENURE_PORT)",
+        io::ErrorKind::AddrNotAvailable => "give --host one of this machine's own addresses",
+        io::ErrorKind::PermissionDenied => "choose a port above 1023",
+        _ => "check the limits on file descriptors and threads (`ulimit -n`, `ulimit -u`)",
+    }
+}
+
+/// Raises the soft limit on file descriptors as far as it will go, and returns it.
+pub fn raise_descriptor_limit() -> u64 {
+    let limit = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    raised.map_or(limit.current, |()| limit.maximum).unwrap_or(u64::MAX)
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    address: SocketAddr,
+}
+
+impl Listener {
+    /// Listens on the current runtime. Port 0 is any free one.
+    pub fn bind(host: IpAddr, port: u16) -> Result<Self, BindError> {
+        let address = SocketAddr::new(host, port);
+        let listen = || {
+            let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+            socket.set_reuse_address(true)?;
+            socket.bind(&address.into())?;
+            socket.listen(BACKLOG)?;
+            let socket = TcpListener::from_std(socket.into())?;
+            Ok(Self { address: socket.local_addr()?, socket })
+        };
+        listen().map_err(|error| BindError::Listen { address, error })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// For ever, gives each proven call a task of its own.
+    pub(crate) async fn serve<Answering>(
+        self,
+        credentials: Credentials,
+        answer: impl Fn(Call) -> Answering + Clone + Send + 'static,
+    ) where
+        Answering: Future<Output = ()> + Send + 'static,
+    {
+        let mut porch = VecDeque::<JoinHandle<()>>::new();
+        loop {
+            let (socket, from) = match self.socket.accept().await {
+                Ok(caller) => caller,
+                Err(error) => {
+                    warn!("cannot take a connection: {error}; {}", remedy(&error));
+                    porch.drain(..porch.len().div_ceil(2)).for_each(|caller| caller.abort());
+                    sleep(PAUSE_AFTER_ERROR).await;
+                    continue;
+                }
+            };
+            porch.retain(|caller| !caller.is_finished());
+            porch.drain(..porch.len().saturating_sub(PORCH_PLACES - 1)).for_each(|caller| caller.abort());
+            let (credentials, answer) = (credentials.clone(), answer.clone());
+            porch.push_back(tokio::spawn(async move {
+                match timeout(PORCH_TIMEOUT, Call::prove(socket, credentials)).await {
+                    Ok(Ok(call)) => drop(tokio::spawn(answer(call))),
+                    Ok(Err(error)) => debug!(%from, "turned a caller away: {error}"),
+                    Err(_) => debug!(%from, "turned a silent caller away"),
+                }
+            }));
+        }
+    }
+}
+
+/// A caller that knows the secret and runs the same versions, and waits for an answer.
+pub(crate) struct Call {
+    pub(crate) purpose: Purpose,
+    wire: Wire,
+    versions: Arc<Versions>,
+}
+
+impl Call {
+    async fn prove(socket: TcpStream, us: Credentials) -> io::Result<Self> {
+        transport::tune(&socket)?;
+        let mut wire = Wire::new(TlsAcceptor::from(us.server).accept(Transport::direct(socket)).await?);
+        match greeting::decode(&wire.expect_frame().await?, &us.versions)? {
+            Greeting::Understood(purpose) => Ok(Self { purpose, wire, versions: us.versions }),
+            Greeting::OtherVersions(theirs) => {
+                wire.queue(&us.versions);
+                wire.close().await;
+                Err(io::Error::other(format!("it runs {theirs}")))
+            }
+        }
+    }
+
+    /// The answer goes out with the wire's first turn.
+    pub(crate) fn accept(self) -> Wire {
+        self.answer(Ok(()))
+    }
+
+    pub(crate) async fn rebuff(self, why: Rebuff) {
+        self.answer(Err(why)).close().await;
+    }
+
+    fn answer(mut self, answer: Answer) -> Wire {
+        self.wire.queue(&(&self.versions, answer));
+        self.wire
+    }
+}

@@ -1,0 +1,307 @@
+//! A node's handle on the network: it carries out the core's network effects, and yields their events.
+//!
+//! Control links and the head's connection are tasks on the runtime of the node's loop, so a message
+//! passes between the core and the socket on one thread. Strangers, tunnels and bulk bytes are kept
+//! off that thread. No method here waits, so the loop must yield to its runtime for links to move.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tenure_core::{
+    CopyId, DownloadError, Event, Extent, Incarnation, Message, NodeId, Peer, ToHead, TransferId,
+};
+use tenure_store::Arena;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tracing::{info, warn};
+
+use crate::bulk::{Downloads, Grants, Uploader};
+use crate::control::Links;
+use crate::greeting::{Purpose, Rebuff};
+use crate::inbox::{self, Inbound, Post};
+use crate::listener::Call;
+use crate::route::Router;
+use crate::{BindError, Credentials, HeadError, Heads, Listener, head, tunnel};
+
+/// How long a stopping node waits for its goodbyes to go out.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct NetworkOptions {
+    pub id: NodeId,
+    /// What to listen on and advertise. `None` is the interface that reaches the head.
+    pub host: Option<IpAddr>,
+    /// 0 is any free one.
+    pub port: u16,
+    pub heads: Heads,
+    pub credentials: Credentials,
+    pub arena: Arena,
+}
+
+#[derive(Debug)]
+pub enum Notice {
+    Event(Event),
+    /// A link looks for a way round a cut. Answer with [`Network::set_relays`].
+    RelaysWanted,
+    /// This node cannot join: what is at the head's address has another secret or version, or is no head.
+    Fatal(HeadError),
+}
+
+pub struct Network {
+    id: NodeId,
+    address: SocketAddr,
+    router: Arc<Router>,
+    inbox: mpsc::Receiver<Inbound>,
+    /// The ends of transfers that never began.
+    refused: VecDeque<Event>,
+    /// The latest incarnation of each node that is known to be dead. The earlier ones are too.
+    dead: FxHashMap<NodeId, u32>,
+    links: Links,
+    downloads: Downloads,
+    uploads: FxHashMap<TransferId, Grants>,
+    head: HeadLine,
+    _background: Background,
+}
+
+struct HeadLine {
+    sender: Option<mpsc::Sender<ToHead>>,
+    trouble: Option<String>,
+    ever_connected: bool,
+    task: JoinHandle<()>,
+    _stop: oneshot::Sender<()>,
+}
+
+impl Network {
+    /// Starts to listen, and to dial the head. Call it within the runtime of the node's loop.
+    pub fn bind(options: NetworkOptions) -> Result<Self, BindError> {
+        let NetworkOptions { id, host, port, heads, credentials, arena } = options;
+        let advertised = match host.filter(|host| !host.is_unspecified()) {
+            Some(host) => host,
+            None => {
+                heads.facing_host().map_err(|error| BindError::NoRoute { heads: heads.clone(), error })?
+            }
+        };
+        let background = Background::start().map_err(BindError::Threads)?;
+        let listener = {
+            let _within = background.handle().enter();
+            Listener::bind(host.unwrap_or(advertised), port)?
+        };
+        let address = SocketAddr::new(advertised, listener.address().port());
+
+        let (post, inbox) = inbox::channel();
+        let (uploader, calls) = (Uploader::new(arena.clone(), post.clone()), post.clone());
+        let answer = move |call| answer(call, id, uploader.clone(), calls.clone());
+        background.handle().spawn(listener.serve(credentials.clone(), answer));
+
+        let router = Arc::new(Router { credentials, heads, relays: watch::Sender::default(), post });
+        let (_stop, stopped) = oneshot::channel();
+        let task = tokio::spawn(head::stay_connected(router.clone(), stopped));
+        Ok(Self {
+            id,
+            address,
+            inbox,
+            refused: VecDeque::new(),
+            dead: FxHashMap::default(),
+            links: Links::new(address, router.clone()),
+            downloads: Downloads::new(background.handle().clone(), router.clone(), arena),
+            uploads: FxHashMap::default(),
+            head: HeadLine { sender: None, trouble: None, ever_connected: false, task, _stop },
+            router,
+            _background: background,
+        })
+    }
+
+    /// Where other nodes reach this one.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn send(&mut self, from: Incarnation, to: Peer, messages: &[Message]) {
+        if !self.is_dead(from) && !self.is_dead(to.incarnation) {
+            self.links.send(from, to, messages);
+        }
+    }
+
+    pub fn forget(&mut self, dead: Incarnation) {
+        let latest = self.dead.entry(dead.node).or_insert(dead.number);
+        *latest = dead.number.max(*latest);
+        let is_dead = |other: Incarnation| other.node == dead.node && other.number <= dead.number;
+        self.links.forget(is_dead);
+        self.downloads.forget(|source| is_dead(source) || dead.node == self.id);
+    }
+
+    pub fn to_head(&mut self, message: ToHead) {
+        // A head that has read nothing for so long is better dialled again than given a gap.
+        self.head.sender.take_if(|sender| sender.try_send(message).is_err());
+    }
+
+    pub fn redial_head(&mut self) {
+        self.head.sender = None;
+    }
+
+    /// Why the last dial to the head failed, unless one has succeeded since.
+    pub fn head_trouble(&self) -> Option<String> {
+        self.head.trouble.clone()
+    }
+
+    pub fn download(&mut self, transfer: TransferId, from: Peer, copy: CopyId, into: Extent) {
+        if self.is_dead(from.incarnation) {
+            self.refused.push_back(Event::Downloaded(transfer, Err(DownloadError::Broken)));
+        } else {
+            self.downloads.start(transfer, from, copy, into);
+        }
+    }
+
+    pub fn abort(&mut self, transfer: TransferId) {
+        self.downloads.end(transfer);
+    }
+
+    pub fn upload(&mut self, transfer: TransferId, extent: Option<Extent>) {
+        let grants = self.uploads.remove(&transfer).expect("each upload is asked for, and answered once");
+        if grants.send((transfer, extent)).is_err() && extent.is_some() {
+            self.refused.push_back(Event::Uploaded(transfer));
+        }
+    }
+
+    pub fn set_relays(&mut self, relays: Vec<Peer>) {
+        self.router.relays.send_replace(relays);
+    }
+
+    /// The next notice. Nothing is lost if the wait is abandoned.
+    pub async fn recv(&mut self) -> Notice {
+        if let Some(event) = self.refused.pop_front() {
+            return Notice::Event(event);
+        }
+        loop {
+            let inbound = self.inbox.recv().await.expect("the router holds a sender");
+            if let Some(notice) = self.sort(inbound) {
+                return notice;
+            }
+        }
+    }
+
+    pub fn try_recv(&mut self) -> Option<Notice> {
+        if let Some(event) = self.refused.pop_front() {
+            return Some(Notice::Event(event));
+        }
+        loop {
+            let inbound = self.inbox.try_recv().ok()?;
+            if let Some(notice) = self.sort(inbound) {
+                return Some(notice);
+            }
+        }
+    }
+
+    /// Gives what has been sent a moment to go out, and then stops.
+    pub async fn close(self) {
+        let Self { links, inbox, head: HeadLine { task, sender, _stop, .. }, .. } = self;
+        drop((inbox, sender, _stop));
+        let mut tasks = links.close();
+        tasks.push(task);
+        let finishing = async {
+            for task in &mut tasks {
+                let _ = task.await;
+            }
+        };
+        let _ = timeout(CLOSE_TIMEOUT, finishing).await;
+        tasks.iter().for_each(JoinHandle::abort);
+    }
+
+    fn is_dead(&self, incarnation: Incarnation) -> bool {
+        self.dead.get(&incarnation.node).is_some_and(|&latest| incarnation.number <= latest)
+    }
+
+    fn sort(&mut self, inbound: Inbound) -> Option<Notice> {
+        let event = match inbound {
+            Inbound::Event(event) => event,
+            Inbound::RelaysWanted => return Some(Notice::RelaysWanted),
+            Inbound::ControlCall { call, from, to, generation } => {
+                if self.is_dead(from.incarnation) || self.is_dead(to) {
+                    tokio::spawn(call.rebuff(Rebuff::Dead));
+                } else {
+                    self.links.answer(call, from, to, generation);
+                }
+                return None;
+            }
+            Inbound::UploadWanted(transfer, copy, grants) => {
+                self.uploads.insert(transfer, grants);
+                Event::UploadWanted(transfer, copy)
+            }
+            Inbound::HeadConnected(sender) => self.head.connected(sender),
+            Inbound::HeadMissed(error) => return self.head.missed(error),
+        };
+        if let Event::Downloaded(transfer, _) = event {
+            self.downloads.end(transfer);
+        }
+        Some(Notice::Event(event))
+    }
+}
+
+impl HeadLine {
+    fn connected(&mut self, sender: mpsc::Sender<ToHead>) -> Event {
+        if self.trouble.take().is_some() {
+            info!("reached the head");
+        }
+        self.sender = Some(sender);
+        self.ever_connected = true;
+        Event::HeadConnected
+    }
+
+    /// Running jobs go on without a head, so a wrong one stops only a node that has never had the right one.
+    fn missed(&mut self, error: HeadError) -> Option<Notice> {
+        if error.cause.is_mismatch() && !self.ever_connected {
+            return Some(Notice::Fatal(error));
+        }
+        let trouble = Some(error.to_string());
+        if self.trouble != trouble {
+            warn!("{error} (still trying)");
+            self.trouble = trouble;
+        }
+        None
+    }
+}
+
+async fn answer(call: Call, us: NodeId, uploader: Uploader, post: Post) {
+    match call.purpose {
+        Purpose::Control { from, to, generation } if to.node == us => {
+            post.send(Inbound::ControlCall { call: Box::new(call), from, to, generation }).await;
+        }
+        Purpose::Bulk(node) if node == us => uploader.serve(call.accept()).await,
+        Purpose::Probe(node) if node == us => call.accept().close().await,
+        Purpose::Tunnel(to) => tunnel::relay(call, to).await,
+        Purpose::Head => call.rebuff(Rebuff::NotAHead).await,
+        Purpose::Control { .. } | Purpose::Bulk(_) | Purpose::Probe(_) => {
+            call.rebuff(Rebuff::SomebodyElse).await
+        }
+    }
+}
+
+/// The threads for all that must not delay the node's loop.
+struct Background(Option<Runtime>);
+
+impl Background {
+    fn start() -> std::io::Result<Self> {
+        let cores = thread::available_parallelism()?.get();
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads((cores / 4).clamp(2, 6)).thread_name("tenure-bulk").enable_all();
+        Ok(Self(Some(builder.build()?)))
+    }
+
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("it is taken only when dropped").handle()
+    }
+}
+
+impl Drop for Background {
+    /// Dropping a runtime blocks, which is not allowed within another.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

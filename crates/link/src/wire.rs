@@ -1,0 +1,204 @@
+//! Frames over one TLS connection, in both directions at once.
+//!
+//! All progress is kept in the wire, so a [`turn`](Wire::turn) may be abandoned at any point. Writing
+//! never waits for reading or the reverse, so two ends that both send a lot cannot deadlock.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use serde::Serialize;
+use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsStream;
+
+use crate::frame;
+use crate::transport::Transport;
+
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The sizes that suit one kind of traffic.
+#[derive(Clone, Copy)]
+pub(crate) struct Gauge {
+    pub(crate) frame_limit_bytes: usize,
+    /// How much to read, and to queue, at once.
+    pub(crate) buffer_bytes: usize,
+}
+
+const GREETING: Gauge = Gauge { frame_limit_bytes: 1024, buffer_bytes: 1024 };
+
+pub(crate) enum Turn {
+    Frame(Bytes),
+    /// All that was queued is with the kernel.
+    Drained,
+    /// The other end closed on purpose. Any other end is an error.
+    Closed,
+}
+
+pub(crate) struct Wire {
+    stream: Box<TlsStream<Transport>>,
+    gauge: Gauge,
+    incoming: BytesMut,
+    outgoing: Vec<u8>,
+    /// How much of `outgoing` TLS has taken.
+    written: usize,
+    writes_first: bool,
+    last_read: Instant,
+    last_written: Instant,
+}
+
+impl Wire {
+    pub(crate) fn new(stream: impl Into<TlsStream<Transport>>) -> Self {
+        let now = Instant::now();
+        Self {
+            stream: Box::new(stream.into()),
+            gauge: GREETING,
+            incoming: BytesMut::new(),
+            outgoing: Vec::new(),
+            written: 0,
+            writes_first: false,
+            last_read: now,
+            last_written: now,
+        }
+    }
+
+    /// Readies it, after the greeting, for the traffic that it will carry on the current runtime.
+    pub(crate) fn settle(mut self, gauge: Gauge) -> io::Result<Self> {
+        match &mut *self.stream {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(2 * gauge.buffer_bytes)),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(2 * gauge.buffer_bytes)),
+        }
+        self.stream.get_mut().0.settle(gauge.buffer_bytes)?;
+        Ok(Self { gauge, ..self })
+    }
+
+    pub(crate) fn is_tunnelled(&self) -> bool {
+        matches!(self.stream.get_ref().0, Transport::Tunnel(_))
+    }
+
+    pub(crate) fn last_read(&self) -> Instant {
+        self.last_read
+    }
+
+    /// Since when nothing could be written, if anything is waiting to be.
+    pub(crate) fn blocked_since(&self) -> Option<Instant> {
+        (!self.outgoing.is_empty()).then_some(self.last_written)
+    }
+
+    /// Callers queue only while there is room, which is what bounds the queue.
+    pub(crate) fn has_room(&self) -> bool {
+        self.outgoing.len() < self.gauge.buffer_bytes
+    }
+
+    pub(crate) fn queue(&mut self, header: &impl Serialize) {
+        self.queue_with(header, |_| ());
+    }
+
+    pub(crate) fn queue_with<T>(
+        &mut self,
+        header: &impl Serialize,
+        payload: impl FnOnce(&mut Vec<u8>) -> T,
+    ) -> T {
+        if self.outgoing.is_empty() {
+            self.last_written = Instant::now();
+        }
+        frame::encode(&mut self.outgoing, header, payload)
+    }
+
+    /// Writes and reads until there is something to tell.
+    pub(crate) async fn turn(&mut self) -> io::Result<Turn> {
+        poll_fn(|cx| {
+            // Writing and reading take turns to go first, so that a flood either way cannot shut out the other.
+            self.writes_first = !self.writes_first;
+            if self.writes_first && self.poll_drained(cx)? {
+                return Poll::Ready(Ok(Turn::Drained));
+            }
+            if let Poll::Ready(turn) = self.poll_read(cx)? {
+                return Poll::Ready(Ok(turn));
+            }
+            if !self.writes_first && self.poll_drained(cx)? {
+                return Poll::Ready(Ok(Turn::Drained));
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// The next frame, where one is due.
+    pub(crate) async fn expect_frame(&mut self) -> io::Result<Bytes> {
+        loop {
+            match self.turn().await? {
+                Turn::Frame(frame) => return Ok(frame),
+                Turn::Drained => {}
+                Turn::Closed => return Err(io::ErrorKind::UnexpectedEof.into()),
+            }
+        }
+    }
+
+    /// Gives up framing, once all that is queued has been written.
+    pub(crate) async fn into_stream(mut self) -> io::Result<Box<TlsStream<Transport>>> {
+        poll_fn(|cx| self.poll_drain(cx)).await?;
+        if !self.incoming.is_empty() {
+            return Err(frame::Violation::Unexpected("bytes came before the tunnel was open").into());
+        }
+        Ok(self.stream)
+    }
+
+    /// Sends what is queued and says goodbye, as far as the other end allows.
+    pub(crate) async fn close(mut self) {
+        let closing = async {
+            poll_fn(|cx| self.poll_drain(cx)).await?;
+            self.stream.shutdown().await?;
+            // Closing a socket with bytes unread resets it, which could lose what was just sent.
+            tokio::io::copy_buf(&mut self.stream, &mut tokio::io::sink()).await
+        };
+        let _ = timeout(CLOSE_TIMEOUT, closing).await;
+    }
+
+    fn take_frame(&mut self) -> io::Result<Option<Bytes>> {
+        let Some(len) = frame::first(&self.incoming, self.gauge.frame_limit_bytes)?.map(<[u8]>::len) else {
+            return Ok(None);
+        };
+        self.incoming.advance(frame::PREFIX_BYTES);
+        Ok(Some(self.incoming.split_to(len).freeze()))
+    }
+
+    fn poll_read(&mut self, cx: &mut Context) -> Poll<io::Result<Turn>> {
+        loop {
+            if let Some(frame) = self.take_frame()? {
+                return Poll::Ready(Ok(Turn::Frame(frame)));
+            }
+            let record = ready!(Pin::new(&mut self.stream).poll_fill_buf(cx))?;
+            let len = record.len();
+            if len == 0 {
+                return Poll::Ready(Ok(Turn::Closed));
+            }
+            self.incoming.extend_from_slice(record);
+            Pin::new(&mut self.stream).consume(len);
+            self.last_read = Instant::now();
+        }
+    }
+
+    /// Whether there was something to write, and now all of it is written.
+    fn poll_drained(&mut self, cx: &mut Context) -> io::Result<bool> {
+        Ok(!self.outgoing.is_empty() && self.poll_drain(cx)?.is_ready())
+    }
+
+    fn poll_drain(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        while self.written < self.outgoing.len() {
+            match ready!(Pin::new(&mut self.stream).poll_write(cx, &self.outgoing[self.written..]))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                len => self.written += len,
+            }
+            self.last_written = Instant::now();
+        }
+        ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
+        self.written = 0;
+        self.outgoing.clear();
+        self.outgoing.shrink_to(4 * self.gauge.buffer_bytes);
+        Poll::Ready(Ok(()))
+    }
+}
