@@ -1,0 +1,147 @@
+//! The command line. The comments on its fields are its `--help`.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use clap::{Args, Parser, Subcommand, value_parser};
+use tenure_link::Heads;
+
+/// Run and inspect a tenure cluster.
+#[derive(Debug, Parser)]
+#[command(name = "tenure", bin_name = "tenure", version)]
+#[command(
+    after_help = "Every process needs the cluster's secret: TENURE_TOKEN, else ~/.config/tenure/token."
+)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    pub(crate) command: Command,
+    /// Leave the terminal's session. This is how `up` detaches what it starts.
+    #[arg(long, hide = true, global = true)]
+    pub(crate) new_session: bool,
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Start a whole cluster on this machine, in the background, and print its address
+    Up(Up),
+    /// Stop the cluster that `up` started
+    Down,
+    /// Run the head, which says which nodes are alive
+    Head(Head),
+    /// Run one node, which runs tasks and stores their results
+    Node(Node),
+    /// Show a cluster's nodes
+    Status(Status),
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Up {
+    /// How many nodes to start
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) nodes: u32,
+    /// CPUs of each node [default: an equal share of this machine's]
+    #[arg(long, value_parser = cpus)]
+    pub(crate) cpus: Option<f64>,
+    /// Shared memory of each node, in bytes or as in 4GiB [default: an equal share of 30% of memory]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub(crate) store_memory: Option<u64>,
+    /// The head's port [default: any free one]
+    #[arg(long)]
+    pub(crate) port: Option<u16>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Head {
+    /// The address to listen on
+    #[arg(long, default_value = "127.0.0.1", value_parser = host)]
+    pub(crate) host: IpAddr,
+    /// The port to listen on, or 0 for any free one
+    #[arg(long, default_value_t = 7411)]
+    pub(crate) port: u16,
+    /// Where to save the roster [default: nowhere; a new head learns it from the nodes]
+    #[arg(long)]
+    pub(crate) dir: Option<PathBuf>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Node {
+    /// The head's HOST:PORT, or several with commas between
+    #[arg(long, env = "TENURE_ADDRESS")]
+    pub(crate) address: Heads,
+    /// The address to listen on and advertise [default: that of the interface that reaches the head]
+    #[arg(long, value_parser = host)]
+    pub(crate) host: Option<IpAddr>,
+    /// The port to listen on [default: any free one]
+    #[arg(long)]
+    pub(crate) port: Option<u16>,
+    /// Where to spill results [default: a temporary folder]
+    #[arg(long)]
+    pub(crate) dir: Option<PathBuf>,
+    /// How many CPUs to offer [default: all]
+    #[arg(long, value_parser = cpus)]
+    pub(crate) cpus: Option<f64>,
+    /// Shared memory for results, in bytes or as in 4GiB [default: 30% of memory]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub(crate) store_memory: Option<u64>,
+    /// Other resources to offer, as in '{"licence": 2}'
+    #[arg(long, value_name = "JSON", value_parser = resources)]
+    pub(crate) resources: Option<BTreeMap<String, f64>>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Status {
+    /// The head's HOST:PORT, or several with commas between [default: the cluster of `up`]
+    #[arg(long, env = "TENURE_ADDRESS")]
+    pub(crate) address: Option<Heads>,
+    /// Print JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+fn host(text: &str) -> Result<IpAddr, String> {
+    let found = (text, 0).to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
+    found
+        .map(|address| address.ip())
+        .ok_or("give an IP address or a name of this machine, with no port".into())
+}
+
+fn cpus(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|&cpus: &f64| cpus >= 0.0 && cpus.is_finite()).ok_or("give a number, 0 or more")
+}
+
+fn size(text: &str) -> Result<u64, &'static str> {
+    let bytes = text.parse().ok().map(|ByteSize(bytes)| bytes);
+    bytes.filter(|&bytes| bytes > 0).ok_or("give a positive number of bytes, or a size such as 512MiB or 4GB")
+}
+
+fn resources(text: &str) -> Result<BTreeMap<String, f64>, String> {
+    let named: BTreeMap<String, f64> = serde_json::from_str(text)
+        .map_err(|error| format!(r#"{error}; give names and numbers, as in '{{"licence": 2}}'"#))?;
+    if named.contains_key("CPU") { Err("give CPUs with --cpus".into()) } else { Ok(named) }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn the_command_line_is_consistent() {
+        Arguments::command().debug_assert();
+    }
+
+    #[test]
+    fn a_size_is_bytes_or_has_a_unit() {
+        assert_eq!(["1000", "4GiB", "1.5 MB"].map(size), [Ok(1000), Ok(4 << 30), Ok(1_500_000)]);
+        assert!(["", "0", "-1", "4 apples"].map(size).iter().all(Result::is_err));
+    }
+
+    #[test]
+    fn resources_are_names_and_numbers() {
+        assert_eq!(resources(r#"{"a": 1, "b": 0.5}"#).unwrap()["b"], 0.5);
+        assert!(["a=1", "[1]", r#"{"a": "1"}"#, r#"{"CPU": 1}"#].map(resources).iter().all(Result::is_err));
+    }
+}

@@ -1,0 +1,68 @@
+//! The `tenure` command. It is a library, so that one wheel can hold it and the Python package.
+//!
+//! Results go to stdout, and logs and hints to stderr. `TENURE_LOG` sets what is logged.
+
+mod arguments;
+mod local;
+mod serve;
+mod status;
+
+use std::ffi::OsString;
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Parser;
+use tenure_link::{Credentials, PythonVersion, Secret};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+use crate::arguments::{Arguments, Command};
+
+/// Runs the command, and returns its exit code. `interpreter` is the Python that this process runs in.
+pub fn run(argv: Vec<OsString>, interpreter: PathBuf, python: PythonVersion) -> i32 {
+    let arguments = match Arguments::try_parse_from(argv) {
+        Ok(arguments) => arguments,
+        Err(error) => {
+            let _ = error.print();
+            return error.exit_code();
+        }
+    };
+    start_logging();
+    match dispatch(arguments, interpreter, python) {
+        Ok(()) => 0,
+        // Whoever reads the output, such as `head`, has had enough.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => 0,
+        Err(error) => {
+            eprintln!("error: {error}");
+            1
+        }
+    }
+}
+
+fn dispatch(arguments: Arguments, interpreter: PathBuf, python: PythonVersion) -> Result<()> {
+    if arguments.new_session {
+        rustix::process::setsid()?;
+    }
+    let credentials = || Secret::load().map(|secret| Credentials::new(&secret, python));
+    match arguments.command {
+        Command::Head(options) => serve::head(options, credentials()?),
+        Command::Node(options) => serve::node(options, credentials()?, interpreter),
+        Command::Status(options) => status::show(options, &credentials()?),
+        Command::Up(options) => local::up(&options, &credentials()?, &interpreter),
+        Command::Down => local::down(),
+    }
+}
+
+fn start_logging() {
+    let filter =
+        EnvFilter::builder().with_env_var("TENURE_LOG").with_default_directive(LevelFilter::INFO.into());
+    // It fails only if the process has a logger already, and then that one is used.
+    let _ = tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env_lossy())
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false)
+        .try_init();
+}

@@ -1,0 +1,82 @@
+//! The folder in which `up` records what it started, beside those processes' logs and folders.
+//!
+//! Each process is added as soon as it exists, so `down` can clear up after an `up` that was killed.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow};
+use rustix::fs::{FlockOperation, flock};
+use serde::{Deserialize, Serialize};
+
+use super::process::Process;
+
+const PROCESSES: &str = "processes.jsonl";
+const ADDRESS: &str = "address";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Role {
+    Head,
+    Node,
+}
+
+/// While it lives, no other `up` or `down` of this user runs.
+pub(super) struct Record {
+    folder: PathBuf,
+    _lock: File,
+}
+
+/// That of the cluster of `up`, if there is one.
+pub(crate) fn address() -> Result<Option<SocketAddr>> {
+    Ok(fs::read_to_string(folder()?.join(ADDRESS)).ok().and_then(|text| text.trim().parse().ok()))
+}
+
+fn folder() -> Result<PathBuf> {
+    let root = tenure_node::private_root();
+    Ok(root.map_err(|error| anyhow!("cannot use the temporary folder: {error}; set TMPDIR"))?.join("up"))
+}
+
+impl Record {
+    pub(super) fn lock() -> Result<Self> {
+        let folder = folder()?;
+        let _lock = File::create(folder.with_extension("lock"))?;
+        flock(&_lock, FlockOperation::LockExclusive)?;
+        Ok(Self { folder, _lock })
+    }
+
+    pub(super) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub(super) fn start_afresh(&self) -> io::Result<()> {
+        self.remove()?;
+        fs::create_dir(&self.folder)
+    }
+
+    pub(super) fn remove(&self) -> io::Result<()> {
+        match fs::remove_dir_all(&self.folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    pub(super) fn set_address(&self, address: SocketAddr) -> io::Result<()> {
+        fs::write(self.folder.join(ADDRESS), format!("{address}\n"))
+    }
+
+    pub(super) fn add(&self, role: Role, process: Process) -> io::Result<()> {
+        let line = serde_json::to_string(&(role, process))? + "\n";
+        File::options()
+            .create(true)
+            .append(true)
+            .open(self.folder.join(PROCESSES))?
+            .write_all(line.as_bytes())
+    }
+
+    pub(super) fn processes(&self) -> Vec<(Role, Process)> {
+        let lines = fs::read_to_string(self.folder.join(PROCESSES)).unwrap_or_default();
+        lines.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+    }
+}

@@ -1,0 +1,86 @@
+//! `tenure head` and `tenure node`: each stays in the foreground until it is told to stop, or fails.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tenure_head::{HeadOptions, HeadServer};
+use tenure_link::Credentials;
+use tenure_node::{NodeOptions, Stopped};
+use tracing::{info, warn};
+
+use crate::arguments;
+
+const FEWEST_DESCRIPTORS: u64 = 256;
+/// Enough for the connections of a fleet of a thousand.
+const AMPLE_DESCRIPTORS: u64 = 4096;
+const LONG_WAIT: Duration = Duration::from_secs(24 * 3600);
+
+pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Result<()> {
+    let arguments::Head { host, port, dir } = arguments;
+    let mut signals = prepare()?;
+    let server = HeadServer::start(HeadOptions { host, port, dir, credentials })?;
+    info!(address = %server.address(), "the head is listening");
+    // A head is still of use when nobody reads its output.
+    let _ = writeln!(io::stdout(), "{}", server.address());
+
+    let (ended, waiting) = (server.end_waiter(), signals.handle());
+    thread::spawn(move || {
+        ended();
+        waiting.close();
+    });
+    if signals.forever().next().is_none() {
+        bail!("the head stopped on an internal error; this is a bug in tenure, please report it");
+    }
+    info!("stopping");
+    Ok(())
+}
+
+pub(crate) fn node(arguments: arguments::Node, credentials: Credentials, interpreter: PathBuf) -> Result<()> {
+    let mut signals = prepare()?;
+    let node = tenure_node::start(NodeOptions {
+        host: arguments.host,
+        port: arguments.port.unwrap_or(0),
+        dir: arguments.dir,
+        cpus: arguments.cpus,
+        resources: arguments.resources.unwrap_or_default(),
+        store_bytes: arguments.store_memory,
+        ..NodeOptions::new(arguments.address, credentials, interpreter)
+    })?;
+    info!(node = %node.id(), address = %node.address(), "the node is listening");
+
+    let waiting = signals.handle();
+    let why = thread::scope(|scope| {
+        scope.spawn(|| {
+            if signals.forever().next().is_some() {
+                info!("stopping");
+                node.stop();
+            }
+        });
+        loop {
+            if let Some(why) = node.wait_until_stopped(LONG_WAIT) {
+                waiting.close();
+                return why;
+            }
+        }
+    });
+    match why {
+        Stopped::Asked => Ok(()),
+        failure => Err(failure.into()),
+    }
+}
+
+/// Signals are caught from before anything is made, so that whatever is made is cleared away.
+fn prepare() -> Result<Signals> {
+    const REMEDY: &str = "raise the hard limit (`ulimit -Hn`, or LimitNOFILE in a systemd unit)";
+    let limit = tenure_link::raise_descriptor_limit();
+    ensure!(limit >= FEWEST_DESCRIPTORS, "only {limit} file descriptors are allowed; {REMEDY}");
+    if limit < AMPLE_DESCRIPTORS {
+        warn!("{limit} file descriptors are too few for a large cluster; {REMEDY}");
+    }
+    Ok(Signals::new([SIGINT, SIGTERM])?)
+}

@@ -1,0 +1,71 @@
+//! `tenure status`, as JSON or as a table.
+
+use std::io::{self, Write};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use tenure_link::{Amount, Credentials, NodeStatus};
+
+use crate::{arguments, local};
+
+const HEADINGS: [&str; 9] =
+    ["NODE", "KIND", "ADDRESS", "CPUS", "QUEUED", "STORE", "RESULTS", "DISK", "RESOURCES"];
+
+pub(crate) fn show(arguments: arguments::Status, credentials: &Credentials) -> Result<()> {
+    let heads = match arguments.address {
+        Some(heads) => heads,
+        None => local::address()?
+            .context(
+                "no cluster was named; give --address, set TENURE_ADDRESS, or start one with `tenure up`",
+            )?
+            .into(),
+    };
+    let status = tenure_link::status(&heads, credentials)?;
+    let text = if arguments.json { serde_json::to_string(&status)? } else { describe(&status.nodes) };
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+fn describe(nodes: &[NodeStatus]) -> String {
+    let mut alive: Vec<_> = nodes.iter().filter(|node| node.alive).collect();
+    alive.sort_by_key(|node| (node.has_driver, node.address));
+    let total = |of: fn(&NodeStatus) -> u64| alive.iter().map(|node| of(node)).sum::<u64>();
+    let summary = format!(
+        "{} alive, {} dead; {} of {} CPUs in use; {} of {} stored",
+        alive.len(),
+        nodes.len() - alive.len(),
+        Amount(total(|node| node.cpus_in_use.0)),
+        Amount(total(|node| node.cpus.0)),
+        ByteSize(total(|node| node.store_bytes)),
+        ByteSize(total(|node| node.store_capacity_bytes)),
+    );
+    if alive.is_empty() {
+        return summary;
+    }
+    let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(alive.into_iter().map(row)).collect();
+    format!("{}\n\n{summary}", align(&rows))
+}
+
+fn row(node: &NodeStatus) -> [String; HEADINGS.len()] {
+    let resources = node.resources.iter().filter(|(name, _)| *name != "memory");
+    [
+        node.id.clone(),
+        if node.has_driver { "driver" } else { "node" }.to_owned(),
+        node.address.to_string(),
+        format!("{} / {}", node.cpus_in_use, node.cpus),
+        node.attempts_queued.to_string(),
+        format!("{} / {}", ByteSize(node.store_bytes), ByteSize(node.store_capacity_bytes)),
+        node.store_objects.to_string(),
+        ByteSize(node.disk_bytes).to_string(),
+        resources.map(|(name, amount)| format!("{name}={amount}")).collect::<Vec<_>>().join(" "),
+    ]
+}
+
+fn align<const COLUMNS: usize>(rows: &[[String; COLUMNS]]) -> String {
+    let widths: [_; COLUMNS] =
+        std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).max().unwrap_or(0));
+    let line = |row: &[String; COLUMNS]| {
+        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+        cells.join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}
