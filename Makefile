@@ -42,7 +42,7 @@ test-rust: $(VENV)/.build-tools ## Each crate's own tests
 	cargo test --locked --workspace
 
 test-sim: ## The core in the simulator, for SEEDS seeds
-	cargo run --locked --release --package tenure-sim -- --seeds $(SEEDS)
+	cargo run --locked --release --package tenure-sim -- run --seeds $(SEEDS)
 
 test-python: install $(VENV)/.tools ## The contract, against real processes
 	$(BIN)/pytest --numprocesses=auto --maxprocesses=16

@@ -1,0 +1,54 @@
+//! Counts of what happened, to show that the paths worth testing were reached.
+
+use std::fmt;
+
+use rustc_hash::FxHashMap;
+use tenure_core::{Message, Outcome};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(FxHashMap<&'static str, u64>);
+
+impl Coverage {
+    pub fn count(&mut self, what: &'static str) {
+        self.add(what, 1);
+    }
+
+    pub fn add(&mut self, what: &'static str, times: u64) {
+        *self.0.entry(what).or_default() += times;
+    }
+
+    /// Counts the messages that mark a rare path.
+    pub(crate) fn count_message(&mut self, message: &Message) {
+        self.count(match message {
+            Message::Hold(_) => "message: hold",
+            Message::Listed { refused } if !refused.is_empty() => "message: refused",
+            Message::Ended { outcome: Outcome::TooLate(_), .. } => "message: holder killed as too late",
+            Message::Ended { outcome: Outcome::InputMissing, .. } => "message: input missing",
+            Message::Ended { outcome: Outcome::HandedBack, .. } => "message: handed back",
+            Message::Settled(_) => "message: settled",
+            Message::Recall { .. } => "message: recall",
+            Message::Doubt(_) => "message: doubt",
+            Message::OwnerGone(_) => "message: owner gone",
+            _ => "message: other",
+        });
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (what, times) in &other.0 {
+            self.add(what, *times);
+        }
+    }
+
+    /// The sum of the counts whose names start so.
+    pub fn total(&self, prefix: &str) -> u64 {
+        self.0.iter().filter(|(what, _)| what.starts_with(prefix)).map(|(_, times)| times).sum()
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut counts: Vec<_> = self.0.iter().collect();
+        counts.sort();
+        counts.iter().try_for_each(|(what, times)| writeln!(f, "{times:>14}  {what}"))
+    }
+}

@@ -1,0 +1,59 @@
+//! What every part of the simulation shares: the clock, the dice, the troubles and the record.
+
+use std::fmt;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tenure_core::Time;
+
+use crate::agenda::{Action, Agenda};
+use crate::coverage::Coverage;
+use crate::plan::Pace;
+use crate::story::Story;
+use crate::troubles::{Site, Troubles};
+
+pub struct Env {
+    pub agenda: Agenda,
+    pub rng: Rng,
+    pub pace: Pace,
+    pub troubles: Troubles,
+    pub coverage: Coverage,
+    /// Only a replay pays for one.
+    pub story: Option<Story>,
+}
+
+impl Env {
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    /// About `usual`, and now and then many times that.
+    pub fn jitter(&mut self, usual: Duration) -> Duration {
+        let usual_us = usual.as_micros() as u64;
+        let most_us = if self.rng.u8(..) < 4 { usual_us * 20 } else { usual_us * 2 };
+        Duration::from_micros(self.rng.u64(0..=most_us))
+    }
+
+    pub fn soon(&mut self, usual: Duration, action: Action) {
+        let delay = self.jitter(usual);
+        self.agenda.after(delay, action);
+    }
+
+    pub fn chance(&mut self, probability: f32) -> bool {
+        probability > 0.0 && self.rng.f32() < probability
+    }
+
+    /// Records something that concerns only the results that it names.
+    pub fn note(&mut self, site: Site, text: fmt::Arguments) {
+        if let Some(story) = &mut self.story {
+            story.note(self.agenda.now(), site, text.to_string());
+        }
+    }
+
+    /// Records something that is part of every result's story.
+    pub fn announce(&mut self, site: Site, text: fmt::Arguments) {
+        if let Some(story) = &mut self.story {
+            story.announce(self.agenda.now(), site, text.to_string());
+        }
+    }
+}

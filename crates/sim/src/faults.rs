@@ -1,0 +1,92 @@
+//! Strikes the cluster with a plan's faults. One whose target is down does nothing.
+
+use std::time::Duration;
+
+use tenure_core::{Event, NodeId, OwnerId};
+
+use crate::agenda::Action;
+use crate::plan::{Fault, Manner, Place, Slot};
+use crate::process::Death;
+use crate::troubles::{Site, Trouble};
+use crate::violation::Checked;
+use crate::world::World;
+
+pub fn inject(fault: Fault, world: &mut World) -> Checked {
+    world.oracle.history.has_been_shaken = true;
+    match fault {
+        Fault::CrashWorker(slot) => {
+            strike(slot, "fault: worker crash", world).map(|node| crash_worker(node, world))
+        }
+        Fault::CrashNode { slot, manner, restart_after } => {
+            return crash_node(slot, manner, restart_after, world);
+        }
+        Fault::CrashHead { manner, restart_after, folder } => world.head.is_running().then(|| {
+            begin(Trouble::HeadDown, "fault: head crash", restart_after, world);
+            world.head.crash(manner, &mut world.env);
+            world.env.agenda.after(restart_after, Action::StartHead(folder));
+        }),
+        Fault::Pause(place, span) => {
+            site(place, world).map(|it| begin(Trouble::Paused(it), "fault: pause", span, world))
+        }
+        Fault::Cut { from, to, span } => {
+            let end = |place: Option<Place>| place.map_or(Some(None), |place| site(place, world).map(Some));
+            end(from)
+                .zip(end(to))
+                .map(|(from, to)| begin(Trouble::Cut { from, to }, "fault: cut", span, world))
+        }
+        Fault::Reconnect(slot) => strike(slot, "fault: reconnect", world).map(|node| {
+            world.network.reset(node, &mut world.env);
+            world.head.redial(node, &mut world.env);
+        }),
+        Fault::FillDisk(slot, span) => world
+            .machines
+            .running_in(slot)
+            .map(|node| begin(Trouble::DiskFull(node), "fault: full disk", span, world)),
+        Fault::MemoryLow(slot) => strike(slot, "fault: low memory", world).map(|node| run_low(node, world)),
+    };
+    Ok(())
+}
+
+fn site(place: Place, world: &World) -> Option<Site> {
+    match place {
+        Place::Head => Some(Site::Head),
+        Place::Node(slot) => world.machines.running_in(slot).map(Site::Node),
+    }
+}
+
+fn strike(slot: Slot, name: &'static str, world: &mut World) -> Option<NodeId> {
+    let node = world.machines.running_in(slot)?;
+    world.env.coverage.count(name);
+    world.env.announce(Site::Node(node), format_args!("{name}"));
+    Some(node)
+}
+
+fn begin(trouble: Trouble, name: &'static str, span: Duration, world: &mut World) {
+    let env = &mut world.env;
+    env.coverage.count(name);
+    env.announce(Site::Head, format_args!("fault: {trouble:?} for {span:?}"));
+    env.troubles.add(trouble, env.now(), span);
+}
+
+fn crash_worker(node: NodeId, world: &mut World) {
+    let workers: Vec<_> = world.machines.get(node).iter().flat_map(|machine| machine.workers()).collect();
+    if let Some(process) = world.env.rng.choice(workers) {
+        world.env.agenda.after(Duration::ZERO, Action::Die(OwnerId { node, process }, Death::Crashed));
+    }
+}
+
+fn crash_node(slot: Slot, manner: Manner, restart_after: Duration, world: &mut World) -> Checked {
+    let name = if manner == Manner::Plain { "fault: node crash" } else { "fault: silent node crash" };
+    let Some(node) = strike(slot, name, world) else { return Ok(()) };
+    if world.plan.nodes[slot].driver.is_none() {
+        world.env.agenda.after(restart_after, Action::StartNode(slot));
+    }
+    world.stop_node(node, manner)
+}
+
+fn run_low(node: NodeId, world: &mut World) {
+    let (machine, env) = (world.machines.get(node), &mut world.env);
+    let sizes =
+        machine.iter().flat_map(|it| it.workers()).map(|worker| (worker, env.rng.u64(..1 << 32))).collect();
+    env.agenda.after(Duration::ZERO, Action::Tell(node, Event::MemoryLow(sizes)));
+}

@@ -1,0 +1,91 @@
+//! `tenure-sim`: runs seeds, or replays one and tells the story of the result at fault.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use tenure_sim::{Plan, replay, sweep};
+
+#[derive(Parser)]
+#[command(about = "Runs tenure's core on a simulated cluster, and checks the five promises")]
+enum Command {
+    /// Run a range of seeds, and print the failures and what was covered.
+    Run {
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+        /// By default, one for each core.
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Stop after this many failures.
+        #[arg(long, default_value_t = 10)]
+        failures: usize,
+    },
+    /// Run one seed, and tell the story of the result at fault.
+    Replay {
+        seed: u64,
+        /// Print every event and effect instead.
+        #[arg(long)]
+        all: bool,
+    },
+}
+
+fn main() -> io::Result<ExitCode> {
+    let out = &mut io::BufWriter::new(io::stdout().lock());
+    let has_passed = match Command::parse() {
+        Command::Run { from, seeds, threads, failures } => {
+            let threads =
+                threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
+            run_seeds(from..from + seeds, threads, failures, out)?
+        }
+        Command::Replay { seed, all } => replay_seed(seed, all, out)?,
+    };
+    out.flush()?;
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_seeds(
+    seeds: std::ops::Range<u64>,
+    threads: usize,
+    failures: usize,
+    out: &mut impl Write,
+) -> io::Result<bool> {
+    let began = Instant::now();
+    let sweep = sweep(seeds, threads, failures);
+    writeln!(out, "{}", sweep.coverage)?;
+    for (seed, violation) in &sweep.failures {
+        writeln!(out, "seed {seed}: {violation}")?;
+    }
+    let (run, failed) = (sweep.seeds_run, sweep.failures.len());
+    writeln!(out, "{run} seeds, {failed} failed, in {:.1?} on {threads} threads", began.elapsed())?;
+    if let Some((seed, _)) = sweep.failures.first() {
+        writeln!(out, "See why with `tenure-sim replay {seed}`.")?;
+    }
+    Ok(failed == 0)
+}
+
+fn replay_seed(seed: u64, all: bool, out: &mut impl Write) -> io::Result<bool> {
+    let plan = Plan::from_seed(seed);
+    for (slot, node) in plan.nodes.iter().enumerate() {
+        let role = if node.driver.is_some() { "driver" } else { "node" };
+        writeln!(out, "slot {slot}: {role}, {:?}, store {}", node.resources, node.store_bytes)?;
+    }
+    writeln!(out, "{:?}\n", plan.pace)?;
+
+    let report = replay(&plan);
+    if all {
+        report.story.all().try_for_each(|line| writeln!(out, "{line}"))?;
+    } else {
+        let result = report.violation.as_ref().and_then(|violation| violation.result);
+        report.story.of(result).try_for_each(|line| writeln!(out, "{line}"))?;
+    }
+    writeln!(out)?;
+    report.explanation.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    match &report.violation {
+        Some(violation) => writeln!(out, "seed {seed}: {violation}")?,
+        None => writeln!(out, "seed {seed} keeps every promise")?,
+    }
+    Ok(report.violation.is_none())
+}

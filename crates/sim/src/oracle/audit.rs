@@ -1,0 +1,128 @@
+//! The checks that look at the whole cluster as time passes: promises 2, 3 and 4.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use tenure_core::{OwnerId, ResultId, Time};
+
+use super::holds::Hold;
+use super::{Oracle, Read};
+use crate::env::Env;
+use crate::is_driver;
+use crate::shell::Machines;
+use crate::troubles::{Site, Trouble};
+use crate::violation::{Checked, ensure};
+
+const RECLAIM_LIMIT: Duration = Duration::from_secs(30);
+const OWNER_LOST_LIMIT: Duration = Duration::from_secs(10);
+
+/// How long a hold that began in troubled times may take to come right, or to be ended by a kill.
+const AFTERMATH: Duration = Duration::from_secs(10);
+
+impl Oracle {
+    pub fn audit(&mut self, machines: &Machines, env: &mut Env) -> Checked {
+        self.holds.held().try_for_each(|result| self.check_held(result, machines, env))?;
+        self.reads.iter().try_for_each(|(&(reader, _), read)| self.check_deadline(reader, read, env))?;
+        if self.running > 0 || !self.reads.is_empty() {
+            self.active_at = env.now();
+        }
+        self.check_reclaimed(machines, env)
+    }
+
+    /// Promise 2: while a live process has a handle, the owner's node counts the result as held.
+    pub fn check_held(&self, result: ResultId, machines: &Machines, env: &Env) -> Checked {
+        let is_held = machines.get(result.owner.node).is_some_and(|machine| machine.core.is_held(result));
+        let holds = self.holds.on(result);
+        ensure!(
+            is_held || !self.is_owed(result, env),
+            NeverFreedWhileHeld,
+            result,
+            "it is freed under {holds:?}"
+        );
+        Ok(())
+    }
+
+    /// Whether somebody has a hold that the protocol must honour.
+    pub(super) fn is_owed(&self, result: ResultId, env: &Env) -> bool {
+        self.results[&result].is_announced
+            && self.holds.on(result).iter().any(|&hold| !self.is_excused(result, hold, env))
+    }
+
+    /// The exceptions in `docs/protocol.md`. A worker that is excused must still never see the gap.
+    pub(super) fn is_excused(&self, result: ResultId, hold: Hold, env: &Env) -> bool {
+        let (owner, holder) = (result.owner, hold.process);
+        let is_recent = |end: Time| end + AFTERMATH > hold.since;
+        let was_outlawed =
+            |process: OwnerId| self.history.outlawed_until(process.node).is_some_and(is_recent);
+        if self.history.is_dead(owner) {
+            return true;
+        }
+        if holder == owner {
+            return !is_driver(owner) && was_outlawed(owner);
+        }
+        let (here, there) = (Site::Node(holder.node), Site::Node(owner.node));
+        let was_apart = |other| {
+            let until = env.troubles.parted_until(here, other);
+            until.micros > 0 && is_recent(until)
+        };
+        let may_be_late = !is_driver(holder) && (was_apart(there) || was_apart(Site::Head));
+        was_outlawed(owner) || was_outlawed(holder) || may_be_late
+    }
+
+    /// Promise 4: a read does not outlast its result's owner by more than the limit.
+    pub(super) fn check_deadline(&self, reader: OwnerId, read: &Read, env: &Env) -> Checked {
+        for &result in &read.results {
+            let Some(died) = self.history.life(result.owner).died else { continue };
+            let (here, there) = (Site::Node(reader.node), Site::Node(result.owner.node));
+            // A driver gives up by itself. A worker waits for a verdict or for proof.
+            let hindered_until = env.troubles.end_of(|trouble| match trouble {
+                Trouble::Paused(site) if site == here => true,
+                _ if is_driver(reader) => trouble.parts(here, there) && !is_driver(result.owner),
+                _ => trouble.parts(here, there) || trouble.parts(here, Site::Head),
+            });
+            let waited = env.now() - died.max(read.asked).max(hindered_until);
+            ensure!(
+                waited <= OWNER_LOST_LIMIT,
+                OwnerLossIsReported,
+                result,
+                "{reader:?} has waited {waited:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Promise 3. The oracle cannot tell which tasks are pending, so it waits until none can be.
+    fn check_reclaimed(&self, machines: &Machines, env: &mut Env) -> Checked {
+        let calm_since =
+            self.active_at.max(env.troubles.end_of(|trouble| !matches!(trouble, Trouble::DiskFull(_))));
+        if env.now() - calm_since <= RECLAIM_LIMIT {
+            return Ok(());
+        }
+        env.coverage.count("audit: of reclaimed memory");
+        let live = self.live_since(Time { micros: env.now().micros - RECLAIM_LIMIT.as_micros() as u64 });
+        for &result in self.results.keys().filter(|result| !live.contains(result)) {
+            let is_held = machines.get(result.owner.node).is_some_and(|machine| machine.core.is_held(result));
+            ensure!(!is_held, Reclaimed, result, "it is still held, 30 s after its last reference went");
+        }
+        for machine in machines.running() {
+            let needed = machine.store.count_needed(|checksum| live.contains(&self.values[&checksum].result));
+            let usage = machine.core.usage();
+            let is_tidy = usage.store_objects <= needed && (needed > 0 || usage.store_bytes == 0);
+            ensure!(is_tidy, Reclaimed, None, "{:?} needs {needed} objects, and has {usage:?}", machine.id);
+        }
+        Ok(())
+    }
+
+    /// The results that a process has held since then, and those inside their values.
+    fn live_since(&self, time: Time) -> FxHashSet<ResultId> {
+        let mut live = FxHashSet::default();
+        let mut found: Vec<_> = self.holds.held_since(time).collect();
+        while let Some(result) = found.pop() {
+            let was_lost = self.history.life(result.owner).died.is_some_and(|died| died < time);
+            if !was_lost && live.insert(result) {
+                found.extend(self.results[&result].values.iter().flat_map(|value| &value.inner));
+            }
+        }
+        live
+    }
+}

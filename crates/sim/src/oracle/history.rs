@@ -1,0 +1,132 @@
+//! Who has lived and died, and whom the head has declared dead.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tenure_core::{Incarnation, Member, NodeId, OwnerId, ResultId, Time, Verdict};
+
+use crate::env::Env;
+use crate::shell::Machines;
+use crate::troubles::{Site, Trouble};
+use crate::violation::{Checked, ensure};
+
+/// A node may be declared dead only if it and the head were apart this long, in the window before.
+const LEAST_SILENCE: Duration = Duration::from_secs(3);
+const SILENCE_WINDOW: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub struct Life {
+    pub job: NodeId,
+    pub died: Option<Time>,
+    /// It exited because its node had no more use for it.
+    pub was_retired: bool,
+    /// When its node learnt of its death.
+    pub mourned: Option<Time>,
+    pub ran: Vec<ResultId>,
+}
+
+#[derive(Debug)]
+struct Sentence {
+    incarnation: Incarnation,
+    rejoined: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct History {
+    lives: FxHashMap<OwnerId, Life>,
+    /// The verdicts on nodes that were in fact alive.
+    sentences: Vec<Sentence>,
+    declared: Vec<Incarnation>,
+    /// A fault, a crash or a cancellation: anything that gives the core a reason to kill a worker.
+    pub has_been_shaken: bool,
+    pub a_disk_was_full: bool,
+    pub a_driver_fell_silent: bool,
+    pub failed_spawns: u32,
+    pub smallest_store: u64,
+    pub most_workers: usize,
+}
+
+impl History {
+    pub fn knows(&self, process: OwnerId) -> bool {
+        self.lives.contains_key(&process)
+    }
+
+    pub fn born(&mut self, process: OwnerId, job: NodeId) {
+        self.lives
+            .insert(process, Life { job, died: None, was_retired: false, mourned: None, ran: Vec::new() });
+    }
+
+    pub fn life(&self, process: OwnerId) -> &Life {
+        &self.lives[&process]
+    }
+
+    pub fn life_mut(&mut self, process: OwnerId) -> &mut Life {
+        self.lives.get_mut(&process).expect("it was born")
+    }
+
+    pub fn mourned(&mut self, process: OwnerId, now: Time) {
+        self.life_mut(process).mourned = Some(now);
+    }
+
+    pub fn is_dead(&self, process: OwnerId) -> bool {
+        self.life(process).died.is_some()
+    }
+
+    /// Whether it died with work that may have been pending. A worker must not be retired with any.
+    pub fn is_lost(&self, process: OwnerId) -> bool {
+        self.is_dead(process) && !self.life(process).was_retired
+    }
+
+    pub fn drivers(&self) -> impl Iterator<Item = NodeId> {
+        self.lives.keys().filter(|&&process| crate::is_driver(process)).map(|process| process.node)
+    }
+
+    /// Checks a line that the head saves: a verdict needs a death, or a silence.
+    pub fn review(&mut self, member: &Member, machines: &Machines, env: &mut Env) -> Checked {
+        let incarnation = member.peer.incarnation;
+        let Some(verdict) = member.verdict.filter(|_| !self.declared.contains(&incarnation)) else {
+            return Ok(());
+        };
+        self.declared.push(incarnation);
+        let site = Site::Node(incarnation.node);
+        env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
+        let has_driver = self.knows(crate::driver_of(incarnation.node));
+        self.a_driver_fell_silent |= has_driver && verdict == Verdict::Silent;
+        if machines.get(incarnation.node).is_none_or(|it| it.core.incarnation() != incarnation) {
+            env.coverage.count(if verdict == Verdict::Gone {
+                "verdict: gone"
+            } else {
+                "verdict: silently dead"
+            });
+            return Ok(());
+        }
+        env.coverage.count(if has_driver { "verdict: live driver" } else { "verdict: live node" });
+        self.sentences.push(Sentence { incarnation, rejoined: None });
+
+        let since = Time { micros: env.now().micros.saturating_sub(SILENCE_WINDOW.as_micros() as u64) };
+        let is_its_own = |trouble| !matches!(trouble, Trouble::HeadDown | Trouble::Paused(Site::Head));
+        let silence = env.troubles.total(since, env.now(), |it| is_its_own(it) && it.parts(site, Site::Head));
+        let is_fair = verdict == Verdict::Silent && silence >= LEAST_SILENCE;
+        ensure!(is_fair, NoFalseDeath, None, "{site} is declared {verdict:?} after {silence:?} of trouble");
+        Ok(())
+    }
+
+    pub fn joined(&mut self, incarnation: Incarnation, now: Time) {
+        for sentence in &mut self.sentences {
+            if sentence.incarnation.node == incarnation.node && sentence.incarnation < incarnation {
+                sentence.rejoined.get_or_insert(now);
+            }
+        }
+    }
+
+    /// When the node last stopped counting as dead while it lived, which may be in the future.
+    pub fn outlawed_until(&self, node: NodeId) -> Option<Time> {
+        let sentences = self.sentences.iter().filter(|sentence| sentence.incarnation.node == node);
+        sentences.map(|sentence| sentence.rejoined.unwrap_or(Time { micros: u64::MAX / 2 })).max()
+    }
+
+    /// Whether others may rightly take the process for dead.
+    pub fn has_looked_dead(&self, process: OwnerId) -> bool {
+        self.is_dead(process) || self.outlawed_until(process.node).is_some()
+    }
+}

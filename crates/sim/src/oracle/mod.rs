@@ -1,0 +1,284 @@
+//! The naive, all-seeing record of what really happened, against which the cores are judged.
+//!
+//! It learns from the fake processes and the fake shell, and never from a core's tables.
+
+mod audit;
+mod errors;
+mod history;
+mod holds;
+mod value;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tenure_core::{
+    Checksum, Cover, Digest, Ending, Got, NodeId, OwnerId, Request, RequestId, ResultId, Time,
+};
+
+use self::history::History;
+use self::holds::Holds;
+pub use self::value::Value;
+use crate::env::Env;
+use crate::plan::Task;
+use crate::process::Death;
+use crate::violation::{Checked, ensure};
+
+pub struct Submission {
+    pub task: Arc<Task>,
+    pub inputs: Vec<ResultId>,
+    pub carried: Vec<ResultId>,
+    pub names_known: usize,
+}
+
+/// A task that was submitted, and what has become of its runs.
+#[derive(Debug)]
+pub struct Call {
+    pub id: ResultId,
+    pub job: NodeId,
+    pub task: Arc<Task>,
+    pub inputs: Vec<ResultId>,
+    pub carried: Vec<ResultId>,
+    pub names_known: usize,
+    pub runs: Cell<u32>,
+    fate: Cell<Fate>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Fate {
+    raises: u32,
+    /// Its own worker's deaths under it.
+    deaths: u32,
+    found_no_room: bool,
+    cancelled: bool,
+    cancelled_recursively: bool,
+    /// A handle that it was given, and could not read.
+    missed: Option<ResultId>,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// `None` for a `put`.
+    call: Option<Rc<Call>>,
+    /// Its owner's node has heard of it.
+    is_announced: bool,
+    /// Whatever any attempt has made for it.
+    values: Vec<Rc<Value>>,
+    /// Set once a reader has seen its value, or a value that was made from it.
+    handed_out: Option<Digest>,
+    has_rotted: bool,
+}
+
+struct Read {
+    results: Vec<ResultId>,
+    asked: Time,
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    pub holds: Holds,
+    pub history: History,
+    /// Every handle that was pickled outside the runtime.
+    pub names: Vec<ResultId>,
+    /// The last time that any thread took a step.
+    pub progress_at: Time,
+    /// The last time that a task, a read or a view was at work.
+    pub active_at: Time,
+    results: FxHashMap<ResultId, Entry>,
+    values: FxHashMap<Checksum, Rc<Value>>,
+    reads: FxHashMap<(OwnerId, RequestId), Read>,
+    running: u32,
+}
+
+impl Oracle {
+    fn call(&self, result: ResultId) -> Option<&Rc<Call>> {
+        self.results.get(&result)?.call.as_ref()
+    }
+
+    fn update(&self, result: ResultId, change: impl FnOnce(&mut Fate)) {
+        if let Some(call) = self.call(result) {
+            let mut fate = call.fate.get();
+            change(&mut fate);
+            call.fate.set(fate);
+        }
+    }
+
+    pub fn submitted(&mut self, id: ResultId, submission: Submission, env: &mut Env) {
+        let Submission { task, inputs, carried, names_known } = submission;
+        let (job, runs, fate) = (self.history.life(id.owner).job, Cell::default(), Cell::default());
+        let call = Rc::new(Call { id, job, task, inputs, carried, names_known, runs, fate });
+        for index in 0..call.task.outputs.len() {
+            self.results.entry(id.owner.result(id.seq.nth(index))).or_default().call = Some(call.clone());
+        }
+        self.active_at = env.now();
+        env.coverage.count(if crate::is_driver(id.owner) {
+            "task: submitted"
+        } else {
+            "task: submitted by a task"
+        });
+    }
+
+    /// A request has reached its process's node.
+    pub fn heard(&mut self, process: OwnerId, request: &Request) {
+        let (first, count) = match request {
+            Request::Put { seq, .. } => (*seq, 1),
+            Request::Submit(call) => {
+                (call.seq, self.call(process.result(call.seq)).expect("it was submitted").task.outputs.len())
+            }
+            _ => return,
+        };
+        for index in 0..count {
+            self.results.entry(process.result(first.nth(index))).or_default().is_announced = true;
+        }
+    }
+
+    pub fn started(&mut self, task: ResultId, worker: OwnerId, env: &mut Env) -> Rc<Call> {
+        let call = self.call(task).expect("only what was submitted runs").clone();
+        call.runs.set(call.runs.get() + 1);
+        env.coverage.add("task: run again", (call.runs.get() > 1).into());
+        self.history.life_mut(worker).ran.push(task);
+        self.running += 1;
+        call
+    }
+
+    pub fn ended(&mut self, task: ResultId, ending: &Ending, env: &Env) {
+        self.running -= 1;
+        self.active_at = env.now();
+        match ending {
+            Ending::Raised { .. } => self.update(task, |fate| fate.raises += 1),
+            Ending::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
+            Ending::Returned { .. } | Ending::Abandoned => {}
+        }
+    }
+
+    pub fn cancelled(&mut self, result: ResultId, recursive: bool) {
+        self.history.has_been_shaken = true;
+        self.update(result, |fate| {
+            fate.cancelled = true;
+            fate.cancelled_recursively |= recursive;
+        });
+    }
+
+    pub fn missed(&mut self, task: ResultId, given: ResultId) {
+        self.update(task, |fate| fate.missed = Some(given));
+    }
+
+    pub fn died(&mut self, process: OwnerId, death: Death, task: Option<ResultId>, env: &mut Env) -> Checked {
+        if death == Death::Retired || death == Death::Killed && !self.history.has_been_shaken {
+            let is_lent = |result| self.holds.on(result).iter().any(|hold| hold.process != process);
+            let lent = self.holds.held().find(|&result| result.owner == process && is_lent(result));
+            let is_needed = lent.is_some_and(|result| self.is_owed(result, env));
+            ensure!(!is_needed, NoFalseDeath, lent, "its owner is {death:?} while others hold it");
+        }
+        if let Some(task) = task {
+            self.running -= 1;
+            self.active_at = env.now();
+            self.update(task, |fate| {
+                fate.deaths += u32::from(matches!(death, Death::Crashed | Death::OutOfMemory))
+            });
+        }
+        env.coverage.count(match death {
+            Death::Stillborn => "process: failed to start",
+            Death::Crashed => "process: crashed",
+            Death::Retired => "process: retired",
+            Death::Killed => "process: killed by its node",
+            Death::OutOfMemory => "process: killed for memory",
+            Death::WithNode => "process: died with its node",
+        });
+        self.history.failed_spawns += u32::from(death == Death::Stillborn);
+        self.history.has_been_shaken |= !matches!(death, Death::Retired | Death::Killed);
+        let life = self.history.life_mut(process);
+        (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
+        self.holds.end_all(process, env.now());
+        self.reads.retain(|&(reader, _), _| reader != process);
+        Ok(())
+    }
+
+    pub fn made(&mut self, value: Value) -> Rc<Value> {
+        let values = &mut self.results.entry(value.result).or_default().values;
+        let known = self.values.entry(value.checksum).or_insert_with(|| {
+            values.push(Rc::new(value));
+            values[values.len() - 1].clone()
+        });
+        known.clone()
+    }
+
+    pub fn rot(&mut self, checksum: Checksum) {
+        self.results.entry(self.values[&checksum].result).or_default().has_rotted = true;
+    }
+
+    /// Promise 1: the bytes that a process is shown were made for the result that it asked for.
+    pub fn read(&self, result: ResultId, checksum: Checksum) -> Checked<Rc<Value>> {
+        let value = self.values.get(&checksum);
+        let made_for = value.map(|value| value.result);
+        ensure!(made_for == Some(result), ReadsRight, result, "a reader is shown the bytes of {made_for:?}");
+        Ok(self.values[&checksum].clone())
+    }
+
+    /// Promise 5: a value has been seen, and with it the values that it was made from.
+    pub fn hand_out(&mut self, value: &Rc<Value>) -> Checked {
+        let mut seen = vec![value];
+        while let Some(value) = seen.pop() {
+            let entry = self.results.get_mut(&value.result).expect("it was made");
+            let is_verified = entry.call.as_ref().is_none_or(|call| call.task.verify);
+            match entry.handed_out.replace(value.digest) {
+                None => seen.extend(&value.inputs),
+                Some(first) if first == value.digest => {}
+                Some(_) => {
+                    ensure!(!is_verified, RunsWithOneValue, value.result, "it has had two values");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn asked(&mut self, reader: OwnerId, request: RequestId, results: Vec<ResultId>, env: &Env) {
+        self.reads.insert((reader, request), Read { results, asked: env.now() });
+    }
+
+    /// Judges the answer to a `Get`, all but its bytes. Gives the first result that was asked for.
+    pub fn answered(
+        &mut self,
+        reader: OwnerId,
+        request: RequestId,
+        got: &Got,
+        env: &mut Env,
+    ) -> Checked<ResultId> {
+        let read = self.reads.remove(&(reader, request)).expect("it was asked");
+        self.active_at = env.now();
+        self.check_deadline(reader, &read, env)?;
+        match got {
+            Got::Expired => env.coverage.count("get: expired"),
+            Got::Failed(failure) => self.judge(reader, &read, failure, env)?,
+            Got::Values(_) => {
+                env.coverage.count("get: values");
+                for &result in &read.results {
+                    let was_known_dead =
+                        self.history.life(result.owner).mourned.is_some_and(|at| at < read.asked);
+                    ensure!(
+                        !was_known_dead,
+                        OwnerLossIsReported,
+                        result,
+                        "{reader:?} reads it, though its owner died"
+                    );
+                }
+            }
+        }
+        Ok(read.results[0])
+    }
+
+    /// A process that waited to be listed is told that the result was freed.
+    pub fn refused(&self, result: ResultId, process: OwnerId, cover: Cover, env: &mut Env) -> Checked {
+        env.coverage.count(if cover == Cover::Name { "hold: name refused" } else { "hold: driver refused" });
+        let is_owed = match cover {
+            Cover::Value(outer) => {
+                let hold = holds::Hold { process, since: env.now() };
+                !self.history.has_looked_dead(outer.owner) && !self.is_excused(result, hold, env)
+            }
+            _ => self.is_owed(result, env),
+        };
+        ensure!(!is_owed, NeverFreedWhileHeld, result, "{process:?} is refused, under {cover:?}");
+        Ok(())
+    }
+}

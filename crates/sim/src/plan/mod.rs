@@ -1,0 +1,128 @@
+//! What a run consists of: a cluster, its drivers' programs and the faults that strike it.
+//!
+//! A plan is plain data, drawn from a seed or written by hand.
+
+mod program;
+mod random;
+mod workload;
+
+use std::time::Duration;
+
+pub use program::*;
+use tenure_core::Resources;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Decides whatever the plan leaves open, such as each message's delay.
+    pub seed: u64,
+    pub nodes: Vec<NodePlan>,
+    pub pace: Pace,
+    pub faults: Vec<(Duration, Fault)>,
+}
+
+/// An index into [`Plan::nodes`]. A node that is restarted has the same slot and address, and a new id.
+pub type Slot = usize;
+
+#[derive(Clone, Debug)]
+pub struct NodePlan {
+    pub starts_after: Duration,
+    pub resources: Resources,
+    pub store_bytes: u64,
+    /// The limit lasts until the faults are over.
+    pub disk_bytes: u64,
+    pub driver: Option<Program>,
+}
+
+/// How long things usually take, and how often they go wrong in passing.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub link: Duration,
+    pub channel: Duration,
+    /// From an event to the poll that follows it, in which more events may come.
+    pub poll: Duration,
+    pub spawn: Duration,
+    pub disk: Duration,
+    pub transfer_per_mib: Duration,
+    pub failed_spawns: f32,
+    pub broken_transfers: f32,
+    pub corrupt_transfers: f32,
+    pub corrupt_spills: f32,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self {
+            link: Duration::from_micros(200),
+            channel: Duration::from_micros(30),
+            poll: Duration::from_micros(10),
+            spawn: Duration::from_millis(10),
+            disk: Duration::from_millis(1),
+            transfer_per_mib: Duration::from_millis(1),
+            failed_spawns: 0.0,
+            broken_transfers: 0.0,
+            corrupt_transfers: 0.0,
+            corrupt_spills: 0.0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    Head,
+    Node(Slot),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// One of the node's workers, if it has any.
+    CrashWorker(Slot),
+    /// A node with a driver is never restarted.
+    CrashNode {
+        slot: Slot,
+        manner: Manner,
+        restart_after: Duration,
+    },
+    CrashHead {
+        manner: Manner,
+        restart_after: Duration,
+        folder: Folder,
+    },
+    Pause(Place, Duration),
+    /// Nothing gets through, in one direction. `None` is everybody.
+    Cut {
+        from: Option<Place>,
+        to: Option<Place>,
+        span: Duration,
+    },
+    /// Every connection of the node is reset, and is made again.
+    Reconnect(Slot),
+    FillDisk(Slot, Duration),
+    MemoryLow(Slot),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manner {
+    /// The process dies, and its connections are reset.
+    Plain,
+    /// The machine loses power, and nobody is told.
+    Silent,
+}
+
+/// What a restarted head finds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Folder {
+    Current,
+    Old,
+    Empty,
+}
+
+impl Fault {
+    /// How long after it strikes everything is whole again.
+    pub(crate) fn span(self) -> Duration {
+        match self {
+            Self::CrashNode { restart_after, .. } | Self::CrashHead { restart_after, .. } => restart_after,
+            Self::Pause(_, span) | Self::Cut { span, .. } | Self::FillDisk(_, span) => span,
+            Self::CrashWorker(_) | Self::Reconnect(_) | Self::MemoryLow(_) => Duration::ZERO,
+        }
+    }
+}

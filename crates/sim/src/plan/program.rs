@@ -1,0 +1,110 @@
+//! The language of the programs that fake drivers and tasks run.
+//!
+//! A thread has a row of handles, and each handle that it comes by goes on the end. A task starts with those
+//! that it carries, and then those inside its inputs. A step with no handle to work on does nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tenure_core::Resources;
+
+pub type Program = Arc<[Step]>;
+
+/// Chooses a handle from the row, where a dropped one leaves a gap.
+#[derive(Clone, Copy, Debug)]
+pub enum Pick {
+    /// The first at or after this place, counting round.
+    At(usize),
+    /// The one with this many after it, counting round.
+    Recent(usize),
+}
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    Sleep(Duration),
+    Submit {
+        task: Arc<Task>,
+        inputs: Vec<Pick>,
+        carried: Vec<Pick>,
+    },
+    Put(Contents),
+    /// Asks for room for a value, and gives it back.
+    Discard(u64),
+    /// Keeps the views, and the handles inside the values. A task raises if the read fails.
+    Get(Vec<Pick>),
+    /// Like `Get`, but with a timeout. It keeps nothing, so that what follows does not depend on timing.
+    Peek(Vec<Pick>, Duration),
+    Wait {
+        picks: Vec<Pick>,
+        enough: usize,
+        fetch: bool,
+        timeout: Option<Duration>,
+    },
+    Drop(Pick),
+    DropViews,
+    /// Pickles a handle, and publishes the name to the whole cluster.
+    Publish(Pick),
+    /// Unpickles a name. A task knows only those published before it was submitted.
+    Load(usize),
+    Cancel {
+        pick: Pick,
+        force: bool,
+        recursive: bool,
+    },
+    /// Starts a thread, which shares these handles, takes over the views and may outlive the task.
+    Fork(Vec<Pick>, Program),
+    /// The task raises, on its first `runs` runs.
+    Raise {
+        runs: u32,
+    },
+    /// The worker dies, on the task's first `runs` runs.
+    Crash {
+        runs: u32,
+    },
+    /// The driver shuts down.
+    Leave,
+}
+
+/// What to make a value of.
+#[derive(Clone, Debug)]
+pub struct Contents {
+    pub size: u64,
+    pub inner: Vec<Pick>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Task {
+    pub steps: Program,
+    pub outputs: Vec<Contents>,
+    pub nature: Nature,
+    pub needs: Resources,
+    pub max_retries: Option<u32>,
+    pub retry_exceptions: bool,
+    pub spread: bool,
+    pub verify: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Nature {
+    Deterministic,
+    /// Every run gives an equal value, pickled differently.
+    UnstableBytes,
+    /// Every run gives another value.
+    Random,
+}
+
+impl Task {
+    /// A deterministic task with the default options.
+    pub fn new(steps: impl Into<Program>, outputs: Vec<Contents>) -> Self {
+        Self {
+            steps: steps.into(),
+            outputs,
+            nature: Nature::Deterministic,
+            needs: Resources::cpus(1),
+            max_retries: Some(3),
+            retry_exceptions: false,
+            spread: false,
+            verify: true,
+        }
+    }
+}

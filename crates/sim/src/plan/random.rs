@@ -1,0 +1,188 @@
+//! Draws a cluster and its faults from a seed.
+//!
+//! Each seed leaves whole kinds of fault out, since a few kinds struck often reach further than all kinds
+//! struck seldom.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use tenure_core::{Resources, UNIT};
+
+use super::workload::Workload;
+use super::{Fault, Folder, Manner, NodePlan, Pace, Place, Plan, Slot};
+
+/// The named resource that some nodes offer and some tasks need.
+pub(super) const LICENCE: &str = "licence";
+
+/// How long the real links take to get round a cut through a third node.
+const DETOUR: Duration = Duration::from_millis(2200);
+
+impl Plan {
+    pub fn from_seed(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let is_large = rng.u8(..50) == 0;
+        let drivers = one_of(&mut rng, &[1, 1, 1, 2, 2, 3]);
+        let runners = if is_large { rng.usize(4..=10) } else { rng.usize(1..=4) };
+        let mut nodes: Vec<_> = (0..drivers + runners).map(|slot| node(&mut rng, slot < drivers)).collect();
+        // Every task fits somewhere once the faults are over.
+        nodes[drivers].resources.named.insert(LICENCE.into(), 2 * UNIT);
+
+        let span = Duration::from_millis(one_of(&mut rng, &[300, 3_000, 10_000, 30_000]));
+        let workload = Workload::new(&mut rng, nodes[drivers].resources.cpu, span);
+        for node in &mut nodes[..drivers] {
+            let steps = if is_large { rng.usize(100..600) } else { rng.usize(5..80) };
+            node.driver = Some(workload.driver(&mut rng, steps));
+        }
+        let faults = Storm { rng: &mut rng, drivers, nodes: nodes.len() }.faults(span);
+        Self { pace: pace(&mut rng), seed: rng.u64(..), nodes, faults }
+    }
+}
+
+pub(super) fn one_of<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}
+
+pub(super) fn up_to(rng: &mut Rng, most: Duration) -> Duration {
+    Duration::from_micros(rng.u64(..=most.as_micros() as u64))
+}
+
+fn node(rng: &mut Rng, has_driver: bool) -> NodePlan {
+    let cpus = if has_driver { one_of(rng, &[0, 0, 0, 2]) } else { one_of(rng, &[1, 1, 2, 4]) };
+    let mut resources = Resources::cpus(cpus);
+    if cpus > 0 && rng.bool() {
+        resources.named.insert(LICENCE.into(), UNIT);
+    }
+    NodePlan {
+        starts_after: Duration::from_millis(one_of(rng, &[0, 0, 0, 0, 5, 100, 2_000])),
+        resources,
+        store_bytes: one_of(rng, &[1 << 20, 2 << 20, 8 << 20, 1 << 30]),
+        disk_bytes: if rng.u8(..20) == 0 { one_of(rng, &[0, 2 << 20]) } else { u64::MAX },
+        driver: None,
+    }
+}
+
+fn pace(rng: &mut Rng) -> Pace {
+    let micros = |rng: &mut Rng, choices| Duration::from_micros(one_of(rng, choices));
+    let rarely = |rng: &mut Rng| if rng.u8(..8) == 0 { one_of(rng, &[0.03, 0.3]) } else { 0.0 };
+    Pace {
+        link: micros(rng, &[50, 500, 5_000, 20_000]),
+        channel: micros(rng, &[10, 10, 300, 5_000]),
+        poll: micros(rng, &[0, 20, 500]),
+        spawn: micros(rng, &[1_000, 20_000, 300_000]),
+        disk: micros(rng, &[100, 5_000, 100_000]),
+        transfer_per_mib: micros(rng, &[500, 20_000, 500_000]),
+        failed_spawns: rarely(rng),
+        broken_transfers: rarely(rng),
+        corrupt_transfers: rarely(rng),
+        corrupt_spills: rarely(rng),
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    CrashWorker,
+    CrashRunner,
+    CrashDriver,
+    CrashHead,
+    PauseNode,
+    PauseHead,
+    Isolate,
+    CutPair,
+    CutWithDetour,
+    Reconnect,
+    FillDisk,
+    MemoryLow,
+}
+
+/// Listed once for each share of the faults that the kind gets.
+const KINDS: [Kind; 16] = {
+    use Kind::*;
+    [
+        CrashWorker,
+        CrashWorker,
+        CrashRunner,
+        CrashRunner,
+        CrashRunner,
+        CrashDriver,
+        CrashHead,
+        PauseNode,
+        PauseNode,
+        PauseHead,
+        Isolate,
+        CutPair,
+        CutWithDetour,
+        Reconnect,
+        FillDisk,
+        MemoryLow,
+    ]
+};
+
+/// The drivers have the first slots.
+struct Storm<'a> {
+    rng: &'a mut Rng,
+    drivers: usize,
+    nodes: usize,
+}
+
+impl Storm<'_> {
+    fn faults(&mut self, span: Duration) -> Vec<(Duration, Fault)> {
+        let kinds: Vec<_> = (0..self.rng.usize(1..=6)).map(|_| one_of(self.rng, &KINDS)).collect();
+        let mut faults = Vec::new();
+        for _ in 0..one_of(self.rng, &[0, 1, 2, 3, 4, 6, 8, 12, 20]) {
+            // Some strike as the work ends, so that the last reads find their values lost.
+            let at = up_to(self.rng, span * 5 / 4);
+            let kind = one_of(self.rng, &kinds);
+            let fault = self.fault(kind);
+            faults.push((at, fault));
+            if let Fault::Cut { from, to, span } = fault
+                && self.rng.u8(..3) > 0
+            {
+                faults.push((at, Fault::Cut { from: to, to: from, span }));
+            }
+        }
+        faults
+    }
+
+    fn fault(&mut self, kind: Kind) -> Fault {
+        let slot: Slot = self.rng.usize(..self.nodes);
+        let (span, place) = (self.span(), Some(Place::Node(slot)));
+        let manner = one_of(self.rng, &[Manner::Plain, Manner::Silent]);
+        match kind {
+            Kind::CrashWorker => Fault::CrashWorker(self.rng.usize(self.drivers - 1..self.nodes)),
+            Kind::CrashRunner => Fault::CrashNode {
+                slot: self.rng.usize(self.drivers..self.nodes),
+                manner,
+                restart_after: span,
+            },
+            Kind::CrashDriver => {
+                Fault::CrashNode { slot: self.rng.usize(..self.drivers), manner, restart_after: span }
+            }
+            Kind::CrashHead => {
+                let folder = one_of(self.rng, &[Folder::Current, Folder::Old, Folder::Empty]);
+                Fault::CrashHead { manner, restart_after: span, folder }
+            }
+            Kind::PauseNode => Fault::Pause(Place::Node(slot), span),
+            Kind::PauseHead => Fault::Pause(Place::Head, span),
+            Kind::Isolate if self.rng.bool() => Fault::Cut { from: place, to: None, span },
+            Kind::Isolate => Fault::Cut { from: None, to: place, span },
+            Kind::CutPair if self.rng.bool() => Fault::Cut { from: place, to: self.other(slot), span },
+            Kind::CutPair => Fault::Cut { from: self.other(slot), to: place, span },
+            Kind::CutWithDetour => Fault::Cut { from: place, to: self.other(slot), span: DETOUR },
+            Kind::Reconnect => Fault::Reconnect(slot),
+            Kind::FillDisk => Fault::FillDisk(slot, span),
+            Kind::MemoryLow => Fault::MemoryLow(slot),
+        }
+    }
+
+    /// Too short for a suspicion, near the verdict, past the slack, or past every limit.
+    fn span(&mut self) -> Duration {
+        let millis =
+            one_of(self.rng, &[(1, 300), (300, 4_000), (4_000, 8_000), (8_000, 20_000), (20_000, 45_000)]);
+        Duration::from_millis(self.rng.u64(millis.0..millis.1))
+    }
+
+    fn other(&mut self, slot: Slot) -> Option<Place> {
+        let other = self.rng.usize(..self.nodes);
+        Some(if other == slot { Place::Head } else { Place::Node(other) })
+    }
+}

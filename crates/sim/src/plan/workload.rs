@@ -1,0 +1,198 @@
+//! Draws programs from a seed, which first chooses the features that they may use.
+//!
+//! No program can deadlock by its own fault: a thread waits only for what came before its task or for that
+//! task's descendants, and a task that waits needs no named resource.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tenure_core::{CARRIED_BYTES, INLINE_BYTES, UNIT};
+
+use super::random::{LICENCE, one_of, up_to};
+use super::{Contents, Nature, Pick, Program, Step, Task};
+
+/// How many tasks may lie between a driver and a task.
+const MAX_DEPTH: u32 = 3;
+
+/// Each is a probability, and is zero for many seeds.
+pub(super) struct Workload {
+    nested_handles: f32,
+    nested_tasks: f32,
+    threads: f32,
+    names: f32,
+    cancels: f32,
+    failures: f32,
+    odd_natures: f32,
+    odd_options: f32,
+    timeouts: f32,
+    leaves: f32,
+    /// Of the values that are stored: those that are large.
+    large_values: f32,
+    inline_values: f32,
+    /// Of the picks: those that take the latest handle, which makes chains.
+    chains: f32,
+    drops: f32,
+    reads: f32,
+    task_time: Duration,
+    span: Duration,
+    most_cpu: u64,
+}
+
+fn chance(rng: &mut Rng, probability: f32) -> bool {
+    rng.f32() < probability
+}
+
+impl Workload {
+    /// Each driver's program takes about `span`, if nothing holds it up.
+    pub fn new(rng: &mut Rng, most_cpu: u64, span: Duration) -> Self {
+        Self {
+            nested_handles: one_of(rng, &[0.0, 0.2, 0.5, 0.8]),
+            nested_tasks: one_of(rng, &[0.0, 0.1, 0.3, 0.5]),
+            threads: one_of(rng, &[0.0, 0.0, 0.1, 0.3]),
+            names: one_of(rng, &[0.0, 0.0, 0.05, 0.2]),
+            cancels: one_of(rng, &[0.0, 0.0, 0.0, 0.05]),
+            failures: one_of(rng, &[0.0, 0.0, 0.02, 0.1]),
+            odd_natures: one_of(rng, &[0.0, 0.0, 0.1, 0.4]),
+            odd_options: one_of(rng, &[0.0, 0.1, 0.4]),
+            timeouts: one_of(rng, &[0.0, 0.1, 0.5]),
+            leaves: one_of(rng, &[0.0, 0.0, 0.0, 0.5]),
+            large_values: one_of(rng, &[0.0, 0.3, 0.9]),
+            inline_values: one_of(rng, &[0.0, 0.3, 0.8]),
+            chains: one_of(rng, &[0.2, 0.5, 0.9]),
+            drops: one_of(rng, &[0.1, 0.3, 0.45]),
+            reads: one_of(rng, &[0.03, 0.15, 0.3]),
+            task_time: Duration::from_micros(one_of(rng, &[0, 300, 20_000, 500_000])),
+            span,
+            most_cpu,
+        }
+    }
+
+    pub fn driver(&self, rng: &mut Rng, length: usize) -> Program {
+        let pauses = rng.usize(1..=length.min(20));
+        let mut steps = Vec::new();
+        for _ in 0..length {
+            steps.push(self.step(rng, 0));
+            if rng.usize(..length) < pauses {
+                steps.push(Step::Sleep(up_to(rng, self.span * 2 / pauses as u32)));
+            }
+        }
+        if chance(rng, self.leaves) {
+            steps.push(Step::Leave);
+        }
+        steps.into()
+    }
+
+    fn step(&self, rng: &mut Rng, depth: u32) -> Step {
+        if chance(rng, self.names) {
+            if rng.bool() { Step::Publish(self.pick(rng)) } else { Step::Load(rng.usize(..1000)) }
+        } else if chance(rng, self.cancels) {
+            Step::Cancel { pick: self.pick(rng), force: rng.bool(), recursive: rng.bool() }
+        } else if depth < MAX_DEPTH && chance(rng, self.threads / 4.0) {
+            self.fork(rng, depth)
+        } else if chance(rng, if depth == 0 { self.reads } else { 0.35 }) {
+            self.read(rng)
+        } else if chance(rng, self.drops) {
+            if rng.u8(..5) == 0 { Step::DropViews } else { Step::Drop(Pick::Recent(rng.usize(..4))) }
+        } else if depth >= MAX_DEPTH || rng.u8(..6) == 0 {
+            if rng.u8(..20) == 0 { Step::Discard(100_000) } else { Step::Put(self.contents(rng)) }
+        } else {
+            let inputs = one_of(rng, &[0, 1, 1, 1, 1, 2, 2, 5]);
+            let (inputs, carried) = (self.picks(rng, inputs), self.nested(rng));
+            Step::Submit { task: Arc::new(self.task(rng, depth + 1)), inputs, carried }
+        }
+    }
+
+    fn read(&self, rng: &mut Rng) -> Step {
+        let count = one_of(rng, &[1, 1, 1, 2, 4]);
+        let picks = self.picks(rng, count);
+        let longest = Duration::from_millis(one_of(rng, &[0, 5, 500, 12_000]));
+        let timeout = chance(rng, self.timeouts).then(|| up_to(rng, longest));
+        match timeout {
+            _ if rng.u8(..4) == 0 => {
+                Step::Wait { picks, enough: rng.usize(1..=count), fetch: rng.bool(), timeout }
+            }
+            Some(timeout) => Step::Peek(picks, timeout),
+            None => Step::Get(picks),
+        }
+    }
+
+    /// A thread that keeps handles for a while, and then uses them.
+    fn fork(&self, rng: &mut Rng, depth: u32) -> Step {
+        let longest = one_of(rng, &[self.span / 10, self.span, Duration::from_secs(25)]);
+        let mut steps = vec![Step::Sleep(up_to(rng, longest))];
+        steps.extend((0..rng.usize(..3)).map(|_| self.step(rng, depth + 1)));
+        steps.push(Step::Get(self.picks(rng, 2)));
+        Step::Fork(self.picks(rng, 2), steps.into())
+    }
+
+    fn task(&self, rng: &mut Rng, depth: u32) -> Task {
+        let mut steps = Vec::new();
+        if chance(rng, self.nested_tasks) {
+            steps.extend((0..rng.usize(1..=5)).map(|_| self.step(rng, depth)));
+        }
+        if chance(rng, self.nested_handles / 2.0) {
+            steps.push(self.read(rng));
+        }
+        let waits = !steps.is_empty();
+        if chance(rng, self.threads) {
+            steps.push(self.fork(rng, depth));
+        }
+        let longest = if rng.u8(..40) == 0 { self.task_time * 30 } else { self.task_time * 2 };
+        steps.insert(rng.usize(..=steps.len()), Step::Sleep(up_to(rng, longest)));
+
+        let mut runs = 0;
+        if chance(rng, self.failures) {
+            runs = one_of(rng, &[1, 2, u32::MAX]);
+            let failure = if rng.bool() { Step::Raise { runs } } else { Step::Crash { runs } };
+            steps.insert(rng.usize(..=steps.len()), failure);
+        }
+        let outputs = (0..one_of(rng, &[1, 1, 1, 1, 1, 2, 3])).map(|_| self.contents(rng)).collect();
+        let mut task = Task::new(steps, outputs);
+        if chance(rng, self.odd_natures) {
+            task.nature = one_of(rng, &[Nature::UnstableBytes, Nature::Random]);
+        }
+        if chance(rng, self.odd_options) {
+            self.vary_options(rng, &mut task, waits, runs);
+        }
+        task
+    }
+
+    fn vary_options(&self, rng: &mut Rng, task: &mut Task, waits: bool, failing_runs: u32) {
+        match rng.u8(..7) {
+            0 => task.needs.cpu = one_of(rng, &[0, UNIT / 2, self.most_cpu]),
+            1 if !waits => drop(task.needs.named.insert(LICENCE.into(), one_of(rng, &[UNIT, 2 * UNIT]))),
+            2 => task.max_retries = Some(rng.u32(..2)),
+            3 if failing_runs < u32::MAX => task.max_retries = None,
+            4 => task.retry_exceptions = true,
+            5 => task.verify = false,
+            _ => task.spread = true,
+        }
+    }
+
+    fn contents(&self, rng: &mut Rng) -> Contents {
+        let size = if chance(rng, self.inline_values) {
+            one_of(rng, &[8, 40, INLINE_BYTES - 1])
+        } else if !chance(rng, self.large_values) {
+            one_of(rng, &[INLINE_BYTES, 1_500, 3_000])
+        } else if rng.u8(..60) == 0 {
+            3 << 20
+        } else {
+            rng.u64(CARRIED_BYTES + 1..700_000)
+        };
+        Contents { size, inner: if rng.bool() { self.nested(rng) } else { Vec::new() } }
+    }
+
+    fn nested(&self, rng: &mut Rng) -> Vec<Pick> {
+        let count = if chance(rng, self.nested_handles) { rng.usize(1..=2) } else { 0 };
+        self.picks(rng, count)
+    }
+
+    fn picks(&self, rng: &mut Rng, count: usize) -> Vec<Pick> {
+        (0..count).map(|_| self.pick(rng)).collect()
+    }
+
+    fn pick(&self, rng: &mut Rng) -> Pick {
+        if chance(rng, self.chains) { Pick::Recent(0) } else { Pick::At(rng.usize(..1000)) }
+    }
+}

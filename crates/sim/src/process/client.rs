@@ -1,0 +1,211 @@
+//! One process's end of the channel, and the handles and views that it has.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use tenure_core::{
+    Blob, Call, Cover, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId, ResultId, Sealed,
+    Seq, Template, TemplateId, View,
+};
+
+use super::Scene;
+use crate::agenda::Action;
+use crate::env::Env;
+use crate::oracle::{Submission, Value};
+use crate::shell::{Bytes, Store};
+use crate::violation::{Checked, violation};
+
+/// A handle object, which is one hold however many threads share it.
+pub type Handle = Rc<Object>;
+
+#[derive(Debug)]
+pub struct Object {
+    pub result: ResultId,
+    /// It came in a task's arguments, or out of the value of a handle that did.
+    pub was_given: bool,
+}
+
+pub struct Client {
+    pub id: OwnerId,
+    pub job: Arc<Job>,
+    pub events: VecDeque<Event>,
+    pub replies: VecDeque<Reply>,
+    defined: FxHashSet<TemplateId>,
+    locked: Vec<Extent>,
+    next_seq: Seq,
+    next_request: RequestId,
+}
+
+impl Client {
+    pub fn new(id: OwnerId, job: Arc<Job>) -> Self {
+        Self {
+            id,
+            job,
+            events: VecDeque::new(),
+            replies: VecDeque::new(),
+            defined: FxHashSet::default(),
+            locked: Vec::new(),
+            next_seq: Seq(0),
+            next_request: RequestId(0),
+        }
+    }
+
+    pub fn push(&mut self, event: Event, env: &mut Env) {
+        self.events.push_back(event);
+        env.soon(env.pace.channel, Action::ToNode(self.id));
+    }
+
+    pub fn send(&mut self, request: Request, env: &mut Env) {
+        self.push(Event::Request(self.id.process, request), env);
+    }
+
+    pub fn ask(&mut self, request: impl FnOnce(RequestId) -> Request, env: &mut Env) -> RequestId {
+        self.next_request.0 += 1;
+        self.send(request(self.next_request), env);
+        self.next_request
+    }
+
+    /// Takes the numbers for this many new results, and gives the first.
+    pub fn name(&mut self, count: usize) -> ResultId {
+        let first = self.id.result(self.next_seq);
+        self.next_seq = self.next_seq.nth(count);
+        first
+    }
+
+    pub fn submit(&mut self, submission: Submission, scene: &mut Scene) -> Vec<Handle> {
+        let returns = submission.task.outputs.len();
+        let first = self.name(returns);
+        let template = self.define(&submission, scene.env);
+        let (inputs, carried) = (submission.inputs.clone(), submission.carried.clone());
+        scene.oracle.submitted(first, submission, scene.env);
+        self.send(
+            Request::Submit(Call { seq: first.seq, template, args: args(first), inputs, carried }),
+            scene.env,
+        );
+        if scene.env.chance(0.05) {
+            self.defined.remove(&template);
+            self.send(Request::Undefine(template), scene.env);
+        }
+        (0..returns).map(|index| self.adopt(self.id.result(first.seq.nth(index)), false, scene)).collect()
+    }
+
+    fn define(&mut self, submission: &Submission, env: &mut Env) -> TemplateId {
+        let task = &submission.task;
+        let options = (task.outputs.len(), &task.needs, task.max_retries, task.spread, task.verify);
+        let id = TemplateId(FxBuildHasher.hash_one((options, self.job.driver)).into());
+        if self.defined.insert(id) {
+            let template = Template {
+                id,
+                job: self.job.clone(),
+                name: "task".into(),
+                code: Blob::default(),
+                returns: task.outputs.len() as u32,
+                needs: task.needs.clone(),
+                max_retries: task.max_retries,
+                spread: task.spread,
+                verify: task.verify,
+            };
+            self.send(Request::Define(Arc::new(template)), env);
+        }
+        id
+    }
+
+    /// Makes the object for a hold that the node has been told of.
+    pub fn adopt(&self, result: ResultId, was_given: bool, scene: &mut Scene) -> Handle {
+        scene.oracle.holds.begin(result, self.id, scene.env.now());
+        Rc::new(Object { result, was_given })
+    }
+
+    /// Unpickles handles without waiting to be listed.
+    pub fn unpack(
+        &mut self,
+        results: &[ResultId],
+        cover: Cover,
+        given: bool,
+        scene: &mut Scene,
+    ) -> Vec<Handle> {
+        if !results.is_empty() {
+            self.send(Request::Hold { request: None, results: results.to_vec(), cover }, scene.env);
+        }
+        results.iter().map(|&result| self.adopt(result, given, scene)).collect()
+    }
+
+    pub fn release(&mut self, handles: impl IntoIterator<Item = Handle>, scene: &mut Scene) {
+        let results: Vec<_> = handles.into_iter().filter_map(Rc::into_inner).map(|it| it.result).collect();
+        for &result in &results {
+            scene.oracle.holds.end(result, self.id, scene.env.now());
+        }
+        if !results.is_empty() {
+            self.send(Request::Release(results), scene.env);
+        }
+    }
+
+    /// Reads a value, and adds its extent to `views` if it is mapped.
+    pub fn read(
+        &mut self,
+        result: ResultId,
+        view: &View,
+        views: &mut Vec<Extent>,
+        scene: &mut Scene,
+    ) -> Checked<Rc<Value>> {
+        let checksum = match *view {
+            View::Inline(ref blob) => Value::checksum_in(blob),
+            View::Mapped(extent) => {
+                let bytes = scene.store.lock(extent).map_err(|broken| broken.about(result))?;
+                self.locked.push(extent);
+                views.push(extent);
+                let Bytes::Value(checksum) = bytes else {
+                    return Err(violation!(ReadsRight, result, "{:?} is shown {bytes:?}", self.id));
+                };
+                checksum
+            }
+        };
+        scene.oracle.read(result, checksum)
+    }
+
+    pub fn unpin(&mut self, views: Vec<Extent>, scene: &mut Scene) {
+        if !views.is_empty() {
+            views.iter().for_each(|&extent| scene.store.unlock(self.forget(extent)));
+            scene.oracle.active_at = scene.env.now();
+            self.send(Request::Unpin(views), scene.env);
+        }
+    }
+
+    pub fn begin_write(&mut self, extent: Extent, store: &mut Store) -> Checked {
+        self.locked.push(extent);
+        store.begin_write(extent)
+    }
+
+    pub fn discard(&mut self, extent: Extent, scene: &mut Scene) {
+        scene.store.end_write(self.forget(extent), Bytes::Garbage);
+        self.send(Request::Discard(extent), scene.env);
+    }
+
+    pub fn seal(&mut self, value: &Value, extent: Option<Extent>, store: &mut Store) -> Sealed {
+        let payload = extent.map_or_else(
+            || Payload::Bytes(value.blob()),
+            |extent| {
+                store.end_write(self.forget(extent), Bytes::Value(value.checksum));
+                Payload::Written(extent)
+            },
+        );
+        Sealed { payload, checksum: value.checksum, digest: value.digest, inner: value.inner.clone() }
+    }
+
+    pub fn unmap_all(&mut self, store: &mut Store) {
+        self.locked.drain(..).for_each(|extent| store.unlock(extent));
+    }
+
+    fn forget(&mut self, extent: Extent) -> Extent {
+        let place = self.locked.iter().position(|&it| it == extent).expect("the process locked it");
+        self.locked.swap_remove(place)
+    }
+}
+
+/// A call's arguments only name it. The oracle remembers the rest.
+pub fn args(task: ResultId) -> Blob {
+    FxBuildHasher.hash_one(task).to_le_bytes().into()
+}

@@ -1,0 +1,229 @@
+//! Fake drivers and workers, which keep to `vocabulary/channel.rs` and tell the oracle all that they do.
+//!
+//! A process is a [`Client`] shared by threads. A worker also has a queue of assignments, and runs each as
+//! one more thread.
+
+mod client;
+mod thread;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request};
+
+use self::client::Client;
+use self::thread::{Progress, Thread};
+use self::worker::Worker;
+use crate::agenda::Action;
+use crate::env::Env;
+use crate::oracle::Oracle;
+use crate::plan::{Pick, Program, Step};
+use crate::shell::Store;
+use crate::troubles::Site;
+use crate::violation::{Checked, ensure, violation};
+
+/// What a process can touch.
+pub struct Scene<'a> {
+    pub env: &'a mut Env,
+    pub oracle: &'a mut Oracle,
+    pub store: &'a mut Store,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ThreadId(u32);
+
+/// A driver's main thread keeps its handles when its program ends.
+const MAIN: ThreadId = ThreadId(0);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Death {
+    Stillborn,
+    Crashed,
+    Retired,
+    /// By its node, through no fault of its task.
+    Killed,
+    OutOfMemory,
+    WithNode,
+}
+
+pub struct Process {
+    client: Client,
+    worker: Worker,
+    threads: BTreeMap<ThreadId, Thread>,
+    threads_started: u32,
+    /// It has been sent the signal that will kill it.
+    is_deaf: bool,
+    death: Option<Death>,
+}
+
+impl Process {
+    pub fn new(id: OwnerId, job: Arc<Job>) -> Self {
+        let client = Client::new(id, job);
+        Self {
+            client,
+            worker: Worker::default(),
+            threads: BTreeMap::new(),
+            threads_started: 0,
+            is_deaf: false,
+            death: None,
+        }
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.death.is_none()
+    }
+
+    /// Whether a thread has more to do.
+    pub fn is_busy(&self) -> bool {
+        self.threads.values().any(|thread| !thread.is_parked())
+    }
+
+    /// What each thread that has more to do is waiting for.
+    pub fn describe(&self) -> impl Iterator<Item = (Option<tenure_core::ResultId>, String)> {
+        let busy = self.threads.values().filter(|thread| !thread.is_parked());
+        busy.map(|thread| (thread.awaited(), format!("{:?}: {thread}", self.client.id)))
+    }
+
+    pub fn boot(&mut self, env: &mut Env) {
+        self.client.push(Event::Spawned(self.client.id.process), env);
+    }
+
+    /// Starts a driver's program, unless it has started already.
+    pub fn start_main(&mut self, program: Program, scene: &mut Scene) -> Checked {
+        if self.threads_started > 0 { Ok(()) } else { self.start(Thread::main(program), scene) }
+    }
+
+    /// Has a parked driver read each handle that it still holds, and then drop them all.
+    pub fn close(&mut self, scene: &mut Scene) -> Checked {
+        let Some(main) = self.threads.get_mut(&MAIN) else { return Ok(()) };
+        let read = |place| [Step::Get(vec![Pick::At(place)]), Step::DropViews];
+        main.finish_with(main.places().flat_map(read).collect());
+        self.run(MAIN, scene)
+    }
+
+    pub fn post(&mut self, reply: Reply, env: &mut Env) {
+        if !self.is_deaf {
+            self.client.replies.push_back(reply);
+            env.soon(env.pace.channel, Action::ToProcess(self.client.id));
+        }
+    }
+
+    pub fn deafen(&mut self) {
+        self.is_deaf = true;
+    }
+
+    pub fn next_event(&mut self) -> Option<Event> {
+        let exit = self.death.map(|death| match death {
+            Death::Retired => Exit::Code(0),
+            Death::Stillborn | Death::WithNode => Exit::Unknown,
+            Death::Crashed => Exit::Signal(11),
+            Death::Killed | Death::OutOfMemory => Exit::Signal(9),
+        });
+        let (process, claimed) = (self.client.id.process, self.worker.turnstile);
+        self.client.events.pop_front().or(exit.map(|exit| Event::Exited { process, exit, claimed }))
+    }
+
+    pub fn swap_turnstile(&mut self, turn: u64) -> u64 {
+        std::mem::replace(&mut self.worker.turnstile, turn)
+    }
+
+    pub fn die(&mut self, death: Death, scene: &mut Scene) -> Checked {
+        let id = self.client.id;
+        let site = Site::Node(id.node);
+        match death {
+            Death::Retired | Death::WithNode => scene.env.note(site, format_args!("{id:?} ends: {death:?}")),
+            _ => scene.env.announce(site, format_args!("process {} dies: {death:?}", id.process.0)),
+        }
+        self.death = Some(death);
+        self.threads.clear();
+        self.client.unmap_all(scene.store);
+        scene.env.soon(scene.env.pace.channel, Action::ToNode(id));
+        scene.oracle.died(id, death, self.worker.running().map(|run| run.task), scene.env)
+    }
+
+    /// Takes the next reply from the channel.
+    pub fn receive(&mut self, scene: &mut Scene) -> Checked {
+        match self.client.replies.pop_front().expect("each reply has one action") {
+            Reply::Welcome { owner, job } => {
+                let is_right = owner == self.client.id && job == self.client.job;
+                ensure!(is_right, ShellContract, None, "{:?} is welcomed as {owner:?}", self.client.id);
+                Ok(())
+            }
+            reply @ (Reply::Define(_) | Reply::UndefineAll | Reply::Run(_)) => {
+                self.worker.enqueue(reply);
+                self.work(scene)
+            }
+            Reply::Interrupt { turn } => self.interrupt(turn, scene),
+            Reply::Retire if self.threads.is_empty() => self.die(Death::Retired, scene),
+            Reply::Retire => {
+                self.client.send(Request::Stay, scene.env);
+                Ok(())
+            }
+            reply @ (Reply::Created { request, .. }
+            | Reply::Held { request, .. }
+            | Reply::Got { request, .. }
+            | Reply::Waited { request, .. }) => {
+                let (&id, thread) = (self.threads.iter_mut().find(|(_, thread)| thread.asked(request)))
+                    .ok_or_else(|| violation!(ShellContract, None, "nobody asked for {reply:?}"))?;
+                thread.answer(reply, &mut self.client, scene)?;
+                self.run(id, scene)
+            }
+            Reply::Unplaceable { .. } => {
+                scene.env.coverage.count("driver: warned of an unplaceable task");
+                Ok(())
+            }
+            Reply::Print { .. } => Ok(()),
+        }
+    }
+
+    pub fn wake(&mut self, id: ThreadId, scene: &mut Scene) -> Checked {
+        let Some(thread) = self.threads.get_mut(&id) else { return Ok(()) };
+        thread.wake(&mut self.client, scene.env);
+        self.run(id, scene)
+    }
+
+    fn interrupt(&mut self, turn: u64, scene: &mut Scene) -> Checked {
+        let Some(id) = self.worker.running().filter(|run| run.turn == turn).map(|run| run.thread) else {
+            return Ok(());
+        };
+        scene.env.coverage.count("worker: interrupted");
+        self.threads.get_mut(&id).expect("it is running").interrupt(&mut self.client, scene.env);
+        self.run(id, scene)
+    }
+
+    /// Claims assignments for as long as the worker is idle.
+    fn work(&mut self, scene: &mut Scene) -> Checked {
+        while self.is_alive() {
+            let next = ThreadId(self.threads_started);
+            let Some(thread) = self.worker.claim(next, &mut self.client, scene)? else { break };
+            self.start(thread, scene)?;
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, thread: Thread, scene: &mut Scene) -> Checked {
+        let id = ThreadId(self.threads_started);
+        self.threads_started += 1;
+        self.threads.insert(id, thread);
+        self.run(id, scene)
+    }
+
+    /// Runs a thread until it must wait.
+    fn run(&mut self, id: ThreadId, scene: &mut Scene) -> Checked {
+        while let Some(thread) = self.threads.get_mut(&id) {
+            match thread.advance(id, &mut self.client, scene)? {
+                Progress::Waiting => break,
+                Progress::Forked(child) => self.start(*child, scene)?,
+                Progress::Crashed => self.die(Death::Crashed, scene)?,
+                Progress::Ended => drop(self.threads.remove(&id)),
+                Progress::Done(outputs) => {
+                    self.threads.remove(&id);
+                    self.worker.done(outputs);
+                    self.work(scene)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,77 @@
+//! What makes a thread a task: it ends by writing outputs or by raising, and then says `Done`.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tenure_core::{Blob, CARRIED_BYTES, Ending, Extent, ResultId, StoreFull};
+
+use super::row::Row;
+use crate::oracle::{Call, Value};
+use crate::plan::Task;
+use crate::process::Scene;
+use crate::process::client::Client;
+
+/// Why a task stops short.
+#[derive(Clone, Copy)]
+pub enum Abort {
+    Raised,
+    NoRoom(StoreFull),
+    Interrupted,
+}
+
+pub struct Attempt {
+    pub id: ResultId,
+    /// How many times the task had started before.
+    pub earlier_runs: u32,
+    pub loaded_names: bool,
+    pub abort: Option<Abort>,
+    task: Arc<Task>,
+    inputs: Vec<Rc<Value>>,
+    outputs: Vec<(Rc<Value>, Option<Extent>)>,
+}
+
+impl Attempt {
+    pub fn new(id: ResultId, call: &Call, inputs: Vec<Rc<Value>>) -> Self {
+        let (earlier_runs, task) = (call.runs.get() - 1, call.task.clone());
+        Self { id, earlier_runs, loaded_names: false, abort: None, task, inputs, outputs: Vec::new() }
+    }
+
+    /// Makes outputs until one needs room in the store, and gives that one's size.
+    pub fn make_outputs(&mut self, row: &Row, scene: &mut Scene) -> Option<u64> {
+        while self.abort.is_none()
+            && let Some(contents) = self.task.outputs.get(self.outputs.len())
+        {
+            let result = self.id.owner.result(self.id.seq.nth(self.outputs.len()));
+            let (inner, inputs) = (row.results(&contents.inner), self.inputs.clone());
+            let value =
+                Value::new(result, contents.size, inner, inputs, self.task.nature, &mut scene.env.rng);
+            let size = value.size;
+            self.outputs.push((scene.oracle.made(value), None));
+            if size > CARRIED_BYTES {
+                return Some(size);
+            }
+        }
+        None
+    }
+
+    pub fn write_output_at(&mut self, extent: Extent) {
+        self.outputs.last_mut().expect("an output needed room").1 = Some(extent);
+    }
+
+    pub fn returns(&self, result: ResultId) -> bool {
+        self.abort.is_none() && self.outputs.iter().any(|(value, _)| value.inner.contains(&result))
+    }
+
+    pub fn end(&self, client: &mut Client, scene: &mut Scene) -> Ending {
+        let Some(abort) = self.abort else {
+            let outputs = self.outputs.iter().map(|(value, extent)| client.seal(value, *extent, scene.store));
+            return Ending::Returned { outputs: outputs.collect(), loaded_names: self.loaded_names };
+        };
+        self.outputs.iter().filter_map(|output| output.1).for_each(|extent| client.discard(extent, scene));
+        match abort {
+            Abort::Raised => Ending::Raised { exception: Blob::default(), retry: self.task.retry_exceptions },
+            Abort::NoRoom(full) => Ending::NoRoom(full),
+            Abort::Interrupted => Ending::Abandoned,
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! A worker's loop: it claims assignments in order through the turnstile, and unpacks their arguments.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashSet;
+use tenure_core::{Argument, Assignment, Cover, Ending, Payload, Reply, Request, ResultId, TemplateId, View};
+
+use super::client::{Client, args};
+use super::thread::Thread;
+use super::{Scene, ThreadId};
+use crate::violation::{Checked, ensure};
+
+#[derive(Clone, Copy)]
+pub struct Run {
+    pub turn: u64,
+    pub task: ResultId,
+    pub thread: ThreadId,
+}
+
+#[derive(Default)]
+pub struct Worker {
+    pub turnstile: u64,
+    queue: VecDeque<Reply>,
+    templates: FxHashSet<TemplateId>,
+    running: Option<Run>,
+    /// The last turn that ran, and those of its outputs that the next may use.
+    previous: (u64, Vec<Payload>),
+}
+
+impl Worker {
+    pub fn running(&self) -> Option<Run> {
+        self.running
+    }
+
+    pub fn enqueue(&mut self, reply: Reply) {
+        self.queue.push_back(reply);
+    }
+
+    pub fn done(&mut self, outputs: Vec<Payload>) {
+        self.previous = (self.running.take().expect("a task was running").turn, outputs);
+    }
+
+    /// The thread for the next assignment, if the worker is idle and can claim one.
+    pub fn claim(
+        &mut self,
+        thread: ThreadId,
+        client: &mut Client,
+        scene: &mut Scene,
+    ) -> Checked<Option<Thread>> {
+        while self.running.is_none()
+            && let Some(reply) = self.queue.pop_front()
+        {
+            match reply {
+                Reply::Define(template) => drop(self.templates.insert(template.id)),
+                Reply::Run(assignment) if assignment.turn == self.turnstile => {
+                    self.turnstile += 1;
+                    if let Some(views) = self.views(&assignment, client, scene) {
+                        self.running = Some(Run { turn: assignment.turn, task: assignment.task, thread });
+                        return self.begin(&assignment, &views, client, scene).map(Some);
+                    }
+                }
+                Reply::Run(_) => scene.env.coverage.count("worker: lost a claim"),
+                _ => self.templates.clear(),
+            }
+        }
+        Ok(None)
+    }
+
+    /// The assignment's inputs. If one is a previous output that does not exist, abandons it.
+    fn views(&self, assignment: &Assignment, client: &mut Client, scene: &mut Scene) -> Option<Vec<View>> {
+        let (turn, outputs) = &self.previous;
+        let view = |argument: &Argument| match *argument {
+            Argument::View(ref view) => Some(view.clone()),
+            Argument::Previous(_) if turn + 1 != assignment.turn => None,
+            Argument::Previous(index) => outputs.get(index as usize).map(|payload| match *payload {
+                Payload::Bytes(ref blob) => View::Inline(blob.clone()),
+                Payload::Written(extent) => View::Mapped(extent),
+            }),
+        };
+        let views: Vec<_> = assignment.inputs.iter().filter_map(view).collect();
+        if views.len() == assignment.inputs.len() {
+            let ran_ahead = assignment.inputs.iter().any(|input| matches!(input, Argument::Previous(_)));
+            scene.env.coverage.add("worker: ran ahead", ran_ahead.into());
+            return Some(views);
+        }
+        scene.env.coverage.count("worker: had no previous output");
+        let pinned = |view| if let View::Mapped(extent) = view { Some(extent) } else { None };
+        client.send(Request::Unpin(views.into_iter().filter_map(pinned).collect()), scene.env);
+        client.send(Request::Done(Ending::Abandoned), scene.env);
+        None
+    }
+
+    fn begin(
+        &self,
+        assignment: &Assignment,
+        views: &[View],
+        client: &mut Client,
+        scene: &mut Scene,
+    ) -> Checked<Thread> {
+        let task = assignment.task;
+        let call = scene.oracle.started(task, client.id, scene.env);
+        let is_as_called = assignment.args == args(task) && views.len() == call.inputs.len();
+        ensure!(is_as_called, ShellContract, task, "{assignment:?} is not what was submitted");
+        ensure!(
+            self.templates.contains(&assignment.template),
+            ShellContract,
+            task,
+            "its template is unknown"
+        );
+        ensure!(call.job == client.job.driver, ShellContract, task, "it runs on another job's worker");
+
+        let mut handles = client.unpack(&call.carried, Cover::Attempt, true, scene);
+        let (mut inputs, mut pinned) = (Vec::new(), Vec::new());
+        for (&input, view) in call.inputs.iter().zip(views) {
+            let value = client.read(input, view, &mut pinned, scene)?;
+            handles.extend(client.unpack(&value.inner, Cover::Attempt, true, scene));
+            inputs.push(value);
+        }
+        Ok(Thread::task(task, &call, inputs, handles, pinned))
+    }
+}

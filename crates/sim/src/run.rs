@@ -1,0 +1,193 @@
+//! One run, from start to end.
+//!
+//! The faults strike while the drivers work. Then everything heals, and the work must finish. Each driver
+//! reads every handle that it still holds and drops them all, and then every table and store must empty.
+
+use std::panic::{self, AssertUnwindSafe};
+use std::time::Duration;
+
+use tenure_core::{Resources, Time};
+
+use crate::coverage::Coverage;
+use crate::driver_of;
+use crate::plan::{Pace, Plan};
+use crate::process::Process;
+use crate::story::Story;
+use crate::violation::{Checked, Violation, ensure, violation};
+use crate::world::World;
+
+const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
+/// Longer than any program sleeps.
+const STALL_LIMIT: Duration = Duration::from_secs(120);
+const WORK_LIMIT: Duration = Duration::from_secs(3 * 3600);
+const TIDY_LIMIT: Duration = Duration::from_secs(180);
+/// What a silent driver borrowed is retained for an hour.
+const LOAN_LIMIT: Duration = Duration::from_secs(3600);
+/// More than this between two audits, and time has as good as stopped.
+const MOST_ACTIONS: u32 = 3_000_000;
+
+#[derive(Debug)]
+pub struct Report {
+    pub violation: Option<Violation>,
+    pub coverage: Coverage,
+    /// The most workers that any node had at once.
+    pub most_workers: usize,
+    /// What each node knew of the result at fault, or else what it had left over.
+    pub explanation: Vec<String>,
+    /// Empty, but for a replay.
+    pub story: Story,
+}
+
+/// Runs a plan. The same plan always gives the same report.
+pub fn run(plan: &Plan) -> Report {
+    conduct(World::new(plan, None))
+}
+
+/// Runs a plan, and records everything that happens.
+pub fn replay(plan: &Plan) -> Report {
+    conduct(World::new(plan, Some(Story::default())))
+}
+
+fn conduct(mut world: World) -> Report {
+    let outcome = panic::catch_unwind(AssertUnwindSafe(|| phases(&mut world)));
+    let violation = outcome.unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(violation!(NoPanic, None, "{}", text.unwrap_or("a panic")))
+    });
+    let violation = violation.err();
+    let explanation = violation.as_ref().map(|violation| explain(violation, &world)).unwrap_or_default();
+    let mut coverage = world.env.coverage;
+    for machine in world.machines.running() {
+        coverage.add("task: rebuilt", machine.core.usage().tasks_rebuilt_total);
+    }
+    coverage.add("virtual seconds", world.env.agenda.now().micros / 1_000_000);
+    Report {
+        violation,
+        coverage,
+        most_workers: world.oracle.history.most_workers,
+        explanation,
+        story: world.env.story.unwrap_or_default(),
+    }
+}
+
+fn phases(world: &mut World) -> Checked {
+    let plan = world.plan;
+    let starts = plan.nodes.iter().map(|node| node.starts_after);
+    let healed = plan.faults.iter().map(|&(at, fault)| at + fault.span()).chain(starts).max();
+    while world.env.now() <= Time::default() + healed.unwrap_or_default() {
+        pass(AUDIT_INTERVAL, world)?;
+    }
+    heal(world);
+    finish_work(world)?;
+    if world.env.rng.u8(..4) == 0 {
+        // Long enough for an audit of what was dropped while other handles are still held.
+        (0..32).try_for_each(|_| pass(Duration::from_secs(1), world))?;
+    }
+    for node in world.machines.running().map(|machine| machine.id).collect::<Vec<_>>() {
+        world.with_process(driver_of(node), Process::close)?;
+    }
+    finish_work(world)?;
+    tidy_up(world)?;
+    world.oracle.check_all_ran(&world.env)
+}
+
+/// Lets time pass, and then audits the cluster.
+fn pass(span: Duration, world: &mut World) -> Checked {
+    let (end, mut actions) = (world.env.now() + span, 0);
+    while let Some(action) = world.env.agenda.advance(end) {
+        world.act(action)?;
+        actions += 1;
+        ensure!(actions < MOST_ACTIONS, Progress, None, "the cluster spins");
+    }
+    if world.env.rng.u8(..8) == 0 {
+        world.machines.running().for_each(|machine| machine.core.validate());
+    }
+    if !has_room_for_every_task(world) {
+        world.oracle.active_at = end;
+    }
+    world.oracle.audit(&world.machines, &mut world.env)
+}
+
+/// If not, tasks may be pending with nothing to show for it.
+fn has_room_for_every_task(world: &World) -> bool {
+    let is_up = |needs: &Resources| {
+        world.machines.running().any(|machine| world.plan.nodes[machine.slot].resources.can_run(needs))
+    };
+    world.plan.nodes.iter().all(|node| node.driver.is_some() || is_up(&node.resources))
+}
+
+fn heal(world: &mut World) {
+    let pace = world.env.pace;
+    world.env.pace = Pace {
+        failed_spawns: 0.0,
+        broken_transfers: 0.0,
+        corrupt_transfers: 0.0,
+        corrupt_spills: 0.0,
+        ..pace
+    };
+    for node in world.machines.running().map(|machine| machine.id).collect::<Vec<_>>() {
+        world.machines.get_mut(node).expect("it is running").disk.capacity = u64::MAX;
+    }
+}
+
+fn finish_work(world: &mut World) -> Checked {
+    let began = world.env.now();
+    loop {
+        pass(AUDIT_INTERVAL, world)?;
+        let mut processes = world.machines.running().flat_map(|machine| machine.processes.values());
+        if !processes.any(Process::is_busy) {
+            return Ok(());
+        }
+        let now = world.env.now();
+        if now - world.oracle.progress_at.max(began) > STALL_LIMIT || now - began > WORK_LIMIT {
+            let processes = world.machines.running().flat_map(|machine| machine.processes.values());
+            let (results, waits): (Vec<_>, Vec<_>) = processes.flat_map(Process::describe).unzip();
+            return Err(violation!(
+                Progress,
+                results.into_iter().flatten().last(),
+                "stuck: {}",
+                waits.join("; ")
+            ));
+        }
+    }
+}
+
+fn tidy_up(world: &mut World) -> Checked {
+    let began = world.env.now();
+    loop {
+        let Some(mess) = leftovers(world).next() else { break };
+        let idle = world.env.now() - world.oracle.progress_at.max(began);
+        let loans = if world.oracle.history.a_driver_fell_silent { LOAN_LIMIT } else { Duration::ZERO };
+        ensure!(
+            idle < TIDY_LIMIT + loans && world.env.now() - began < WORK_LIMIT,
+            NoLeftovers,
+            None,
+            "{mess}"
+        );
+        pass(if idle < TIDY_LIMIT { Duration::from_secs(1) } else { Duration::from_secs(60) }, world)?;
+    }
+    world.machines.running().for_each(|machine| machine.core.validate());
+    Ok(())
+}
+
+fn leftovers<'a>(world: &'a World) -> impl Iterator<Item = String> + use<'a> {
+    world.machines.running().filter_map(|machine| {
+        let (tables, usage) = (machine.core.leftovers(), machine.core.usage());
+        let bytes = [usage.store_bytes, usage.disk_bytes, machine.store.disk_bytes()];
+        let is_empty =
+            tables.is_empty() && bytes == [0; 3] && !machine.processes.values().any(Process::is_busy);
+        (!is_empty).then(|| {
+            format!("{:?} has {tables:?}, and bytes in memory, on disk and untrimmed {bytes:?}", machine.id)
+        })
+    })
+}
+
+fn explain(violation: &Violation, world: &World) -> Vec<String> {
+    let mut lines: Vec<_> = leftovers(world).collect();
+    for machine in world.machines.running() {
+        let known = violation.result.iter().flat_map(|&result| machine.core.explain(result));
+        lines.extend(known.map(|line| format!("{:?}: {line}", machine.id)));
+    }
+    lines
+}

@@ -1,0 +1,85 @@
+//! A node's disk, which does one thing at a time and in order, and may be slow, full or rotten.
+
+use std::collections::VecDeque;
+
+use tenure_core::{DiskOp, Event, Extent, NodeId};
+
+use super::store::{Bytes, Store};
+use crate::agenda::Action;
+use crate::env::Env;
+use crate::oracle::Oracle;
+use crate::troubles::Trouble;
+use crate::violation::Checked;
+
+pub struct Disk {
+    node: NodeId,
+    pub capacity: u64,
+    queue: VecDeque<DiskOp>,
+}
+
+impl Disk {
+    pub fn new(node: NodeId, capacity: u64) -> Self {
+        Self { node, capacity, queue: VecDeque::new() }
+    }
+
+    pub fn start(&mut self, op: DiskOp, store: &mut Store, env: &mut Env) -> Checked {
+        if let DiskOp::Spill { from, .. } = op {
+            store.lock(from)?;
+        }
+        if self.queue.is_empty() {
+            env.soon(env.pace.disk, Action::Disk(self.node));
+        }
+        self.queue.push_back(op);
+        Ok(())
+    }
+
+    /// Finishes the oldest piece of work.
+    pub fn finish(
+        &mut self,
+        store: &mut Store,
+        env: &mut Env,
+        oracle: &mut Oracle,
+    ) -> Checked<Option<Event>> {
+        let op = self.queue.pop_front().expect("the disk was busy");
+        if !self.queue.is_empty() {
+            env.soon(env.pace.disk, Action::Disk(self.node));
+        }
+        let (to, bytes) = match op {
+            DiskOp::Trim(extent) => return store.trim(extent).map(|()| None),
+            DiskOp::Verify(extent, checksum) => {
+                let ok = store.peek(extent) == Some(Bytes::Value(checksum));
+                env.coverage.count(if ok { "disk: verified" } else { "disk: found corrupt" });
+                return Ok(Some(Event::DiskDone { ok }));
+            }
+            DiskOp::Reserve(extent) => (extent, Bytes::Reserved),
+            DiskOp::Spill { from, to } => {
+                store.unlock(from);
+                (to, store.peek(from).expect("it was locked"))
+            }
+        };
+        let ok = self.has_room(to, store, env);
+        if ok {
+            env.coverage.count(if bytes == Bytes::Reserved { "disk: reserved" } else { "disk: spilled" });
+            store.fill(to, Self::perhaps_rotten(bytes, env, oracle))?;
+        } else {
+            env.coverage.count("disk: full");
+            oracle.history.a_disk_was_full = true;
+        }
+        Ok(Some(Event::DiskDone { ok }))
+    }
+
+    fn has_room(&self, extent: Extent, store: &Store, env: &Env) -> bool {
+        env.troubles.end_of(|trouble| trouble == Trouble::DiskFull(self.node)) <= env.now()
+            && (self.capacity == u64::MAX || store.disk_bytes() + extent.len <= self.capacity)
+    }
+
+    fn perhaps_rotten(bytes: Bytes, env: &mut Env, oracle: &mut Oracle) -> Bytes {
+        match bytes {
+            Bytes::Value(checksum) if env.chance(env.pace.corrupt_spills) => {
+                oracle.rot(checksum);
+                Bytes::Rotten(checksum)
+            }
+            _ => bytes,
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The head's process, its folder and the nodes' connections to it.
+//!
+//! A node has at most one connection. One that ends loses whatever was still on its way to the node.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tenure_core::{
+    ConnectionId, Event, FromHead, Head, HeadEffect, HeadEvent, Member, NodeId, Peer, Time, ToHead,
+};
+
+use super::Machines;
+use crate::agenda::{Action, Alarm};
+use crate::env::Env;
+use crate::oracle::Oracle;
+use crate::plan::{Folder, Manner};
+use crate::troubles::Site;
+use crate::violation::Checked;
+
+const REDIAL: Duration = Duration::from_millis(250);
+
+struct Connection {
+    node: NodeId,
+    up: VecDeque<HeadEvent>,
+    down: VecDeque<FromHead>,
+}
+
+#[derive(Default)]
+pub struct HeadServer {
+    core: Option<Head>,
+    alarm: Alarm,
+    folder: Vec<Member>,
+    /// As the running head sees them.
+    connections: FxHashMap<ConnectionId, Connection>,
+    /// As the nodes see them. After a silent crash, they lead nowhere.
+    dialled: FxHashMap<NodeId, ConnectionId>,
+    connections_made: u64,
+}
+
+impl HeadServer {
+    pub fn is_running(&self) -> bool {
+        self.core.is_some()
+    }
+
+    pub fn start(&mut self, folder: Folder, env: &mut Env) {
+        match folder {
+            Folder::Current => {}
+            Folder::Old => self.folder.truncate(env.rng.usize(..=self.folder.len())),
+            Folder::Empty => self.folder.clear(),
+        }
+        env.announce(Site::Head, format_args!("starts, with its folder {folder:?}"));
+        let mut saved = self.folder.clone();
+        env.rng.shuffle(&mut saved);
+        self.core = Some(Head::new(saved, env.now()));
+        self.alarm.hasten(env.now(), &mut env.agenda, Action::PollHead);
+        self.reset_all(env);
+    }
+
+    pub fn crash(&mut self, manner: Manner, env: &mut Env) {
+        self.core = None;
+        self.connections.clear();
+        if manner == Manner::Plain {
+            self.reset_all(env);
+        }
+    }
+
+    fn reset_all(&mut self, env: &mut Env) {
+        for (node, _) in self.dialled.drain() {
+            env.soon(REDIAL, Action::Dial(node));
+        }
+    }
+
+    pub fn dial(&mut self, node: NodeId, env: &mut Env) -> Option<Event> {
+        if !self.is_running() || env.troubles.parted_until(Site::Node(node), Site::Head) > env.now() {
+            env.agenda.after(REDIAL, Action::Dial(node));
+            return None;
+        }
+        self.connections_made += 1;
+        let id = ConnectionId(self.connections_made);
+        self.connections.insert(id, Connection { node, up: VecDeque::new(), down: VecDeque::new() });
+        self.dialled.insert(node, id);
+        Some(Event::HeadConnected)
+    }
+
+    /// Ends the node's connection, and says whether it had one.
+    pub fn hang_up(&mut self, node: NodeId, env: &mut Env) -> bool {
+        self.push(node, HeadEvent::Closed, env);
+        self.dialled.remove(&node).is_some()
+    }
+
+    pub fn redial(&mut self, node: NodeId, env: &mut Env) {
+        if self.hang_up(node, env) {
+            env.soon(env.pace.link, Action::Dial(node));
+        }
+    }
+
+    pub fn send(&mut self, node: NodeId, message: ToHead, env: &mut Env) {
+        self.push(node, |id| HeadEvent::Received(id, message), env);
+    }
+
+    fn push(&mut self, node: NodeId, event: impl FnOnce(ConnectionId) -> HeadEvent, env: &mut Env) {
+        if let Some(&id) = self.dialled.get(&node)
+            && let Some(connection) = self.connections.get_mut(&id)
+        {
+            connection.up.push_back(event(id));
+            env.soon(env.pace.link, Action::ToHead(node, id));
+        }
+    }
+
+    pub fn deliver_to_head(&mut self, id: ConnectionId, env: &mut Env) {
+        let Some(event) = self.connections.get_mut(&id).and_then(|it| it.up.pop_front()) else { return };
+        if matches!(event, HeadEvent::Closed(_)) {
+            self.connections.remove(&id);
+        }
+        self.tell(event, env);
+    }
+
+    pub fn deliver_to_node(&mut self, node: NodeId, id: ConnectionId) -> Option<Event> {
+        let message = self.connections.get_mut(&id)?.down.pop_front()?;
+        (self.dialled.get(&node) == Some(&id)).then_some(Event::FromHead(message))
+    }
+
+    pub fn probe(&mut self, peer: Peer, machines: &Machines, env: &mut Env) {
+        let node = peer.incarnation.node;
+        if machines.refuses(node) && env.troubles.parted_until(Site::Node(node), Site::Head) <= env.now() {
+            self.tell(HeadEvent::Gone(peer.incarnation), env);
+        }
+    }
+
+    fn tell(&mut self, event: HeadEvent, env: &mut Env) {
+        let Some(core) = &mut self.core else { return };
+        env.note(Site::Head, format_args!("<- {event:?}"));
+        core.handle(env.now(), event);
+        self.alarm.hasten(env.now() + env.pace.poll, &mut env.agenda, Action::PollHead);
+    }
+
+    pub fn poll(&mut self, machines: &Machines, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let is_due = self.alarm.rings(&mut env.agenda, Action::PollHead);
+        let Some(core) = self.core.as_mut().filter(|_| is_due) else { return Ok(()) };
+        let mut effects = Vec::new();
+        let next = core.poll(env.now(), &mut effects).max(Time { micros: env.now().micros + 1 });
+        self.alarm.set(next, &mut env.agenda, Action::PollHead);
+        for effect in effects {
+            env.note(Site::Head, format_args!("-> {effect:?}"));
+            match effect {
+                HeadEffect::Save(members) => {
+                    members.iter().try_for_each(|member| oracle.history.review(member, machines, env))?;
+                    self.folder.extend(members);
+                }
+                HeadEffect::Send(id, message) => {
+                    if let Some(connection) = self.connections.get_mut(&id) {
+                        connection.down.push_back(message);
+                        env.soon(env.pace.link, Action::FromHead(connection.node, id));
+                    }
+                }
+                HeadEffect::Probe(peer) => env.soon(env.pace.link * 2, Action::Probe(peer)),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,255 @@
+//! One node's process: its core, with its own clock, store, disk, driver and workers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tenure_core::{
+    DiskOp, Effect, Event, Job, Node, NodeConfig, NodeId, OwnerId, ProcessId, Profile, Reply, Time,
+};
+
+use super::disk::Disk;
+use super::store::Store;
+use crate::agenda::{Action, Alarm};
+use crate::env::Env;
+use crate::oracle::Oracle;
+use crate::plan::{Manner, NodePlan, Slot};
+use crate::process::{Death, Process, Scene};
+use crate::troubles::Site;
+use crate::violation::{Checked, ensure};
+
+/// How long a poll takes when it has more to do at once.
+const BUSY_POLL: Duration = Duration::from_micros(20);
+
+pub struct Machine {
+    pub id: NodeId,
+    pub slot: Slot,
+    pub address: SocketAddr,
+    pub core: Node,
+    pub store: Store,
+    pub disk: Disk,
+    /// A worker stays until the core has been told that it exited.
+    pub processes: BTreeMap<ProcessId, Process>,
+    /// No two clocks agree.
+    clock_offset: Duration,
+    alarm: Alarm,
+    revoked: VecDeque<Event>,
+    /// Since the last poll. The workers that it kills are charged for it.
+    was_short_of_memory: bool,
+}
+
+impl Machine {
+    fn new(id: NodeId, slot: Slot, plan: &NodePlan, env: &mut Env) -> Self {
+        let address = SocketAddr::from(([127, 0, 0, 1], 7000 + slot as u16));
+        let profile = Profile {
+            hostname: format!("slot-{slot}"),
+            pid: id.0 as u32,
+            has_driver: plan.driver.is_some(),
+            resources: plan.resources.clone(),
+            store_bytes: plan.store_bytes,
+        };
+        let clock_offset = Duration::from_secs(env.rng.u64(..3) * 50_000);
+        let mut alarm = Alarm::default();
+        alarm.set(env.now(), &mut env.agenda, Action::Poll(id));
+        Self {
+            id,
+            slot,
+            address,
+            core: Node::new(NodeConfig { id, address, profile }, env.now() + clock_offset),
+            store: Store::new(id),
+            disk: Disk::new(id, plan.disk_bytes),
+            processes: BTreeMap::new(),
+            clock_offset,
+            alarm,
+            revoked: VecDeque::new(),
+            was_short_of_memory: false,
+        }
+    }
+
+    pub fn tell(&mut self, event: Event, env: &mut Env) {
+        if let Some(story) = &mut env.story {
+            story.event(env.agenda.now(), self.id, &event);
+        }
+        self.was_short_of_memory |= matches!(event, Event::MemoryLow(_));
+        self.core.handle(env.now() + self.clock_offset, event);
+        self.alarm.hasten(env.now() + env.pace.poll, &mut env.agenda, Action::Poll(self.id));
+    }
+
+    pub fn is_due(&mut self, env: &mut Env) -> bool {
+        self.alarm.rings(&mut env.agenda, Action::Poll(self.id))
+    }
+
+    pub fn leave(&mut self, env: &Env) {
+        self.core.leave(env.now() + self.clock_offset);
+    }
+
+    /// Says how the workers that these effects kill will have died.
+    pub fn poll(&mut self, effects: &mut Vec<Effect>, env: &mut Env) -> Death {
+        let next = self.core.poll(env.now() + self.clock_offset, effects);
+        let next = Time { micros: next.micros.saturating_sub(self.clock_offset.as_micros() as u64) };
+        let next = if next > env.now() { next } else { env.now() + BUSY_POLL };
+        self.alarm.set(next, &mut env.agenda, Action::Poll(self.id));
+        if std::mem::take(&mut self.was_short_of_memory) { Death::OutOfMemory } else { Death::Killed }
+    }
+
+    /// Lets a process act, unless it is gone.
+    pub fn with_process(
+        &mut self,
+        process: ProcessId,
+        env: &mut Env,
+        oracle: &mut Oracle,
+        act: impl FnOnce(&mut Process, &mut Scene) -> Checked,
+    ) -> Checked {
+        let Some(process) = self.processes.get_mut(&process).filter(|it| it.is_alive()) else {
+            return Ok(());
+        };
+        act(process, &mut Scene { env, oracle, store: &mut self.store })
+    }
+
+    pub fn spawn(
+        &mut self,
+        process: ProcessId,
+        job: Arc<Job>,
+        env: &mut Env,
+        oracle: &mut Oracle,
+    ) -> Checked {
+        let id = OwnerId { node: self.id, process };
+        ensure!(!oracle.history.knows(id), ShellContract, None, "{id:?} is spawned twice");
+        oracle.history.born(id, job.driver);
+        self.processes.insert(process, Process::new(id, job));
+        oracle.history.most_workers = oracle.history.most_workers.max(self.workers().count());
+        let fails = env.chance(env.pace.failed_spawns);
+        env.soon(env.pace.spawn, if fails { Action::Die(id, Death::Stillborn) } else { Action::Boot(id) });
+        Ok(())
+    }
+
+    pub fn revoke(&mut self, process: ProcessId, turn: u64, env: &mut Env) {
+        if let Some(worker) = self.processes.get_mut(&process) {
+            self.revoked.push_back(Event::Revoked { process, claimed: worker.swap_turnstile(turn) });
+            env.soon(env.pace.poll, Action::Revoked(self.id));
+            env.coverage.count("worker: revoked");
+        }
+    }
+
+    pub fn report_revoked(&mut self, env: &mut Env) {
+        while let Some(event) = self.revoked.pop_front() {
+            self.tell(event, env);
+        }
+    }
+
+    pub fn post(&mut self, process: ProcessId, reply: Reply, env: &mut Env) {
+        if let Some(process) = self.processes.get_mut(&process) {
+            process.post(reply, env);
+        }
+    }
+
+    /// The worker takes a moment to die, in which it may still write. What is posted to it after this, it
+    /// never reads.
+    pub fn kill(&mut self, process: ProcessId, death: Death, env: &mut Env) {
+        if let Some(worker) = self.processes.get_mut(&process) {
+            worker.deafen();
+            env.soon(env.pace.channel, Action::Die(OwnerId { node: self.id, process }, death));
+        }
+    }
+
+    /// The next thing that a process said, or else the news of its death.
+    pub fn take_event(&mut self, id: OwnerId, env: &mut Env, oracle: &mut Oracle) -> Option<Event> {
+        let event = self.processes.get_mut(&id.process)?.next_event()?;
+        match &event {
+            Event::Exited { .. } => {
+                self.report_revoked(env);
+                self.processes.remove(&id.process);
+                oracle.history.mourned(id, env.now());
+            }
+            Event::Request(_, request) => oracle.heard(id, request),
+            _ => {}
+        }
+        Some(event)
+    }
+
+    pub fn start_disk(&mut self, op: DiskOp, env: &mut Env) -> Checked {
+        self.disk.start(op, &mut self.store, env)
+    }
+
+    pub fn finish_disk(&mut self, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        if let Some(event) = self.disk.finish(&mut self.store, env, oracle)? {
+            self.tell(event, env);
+        }
+        Ok(())
+    }
+
+    pub fn workers(&self) -> impl Iterator<Item = ProcessId> {
+        let alive = self.processes.iter().filter(|(_, process)| process.is_alive());
+        alive.map(|(&id, _)| id).filter(|&id| id != ProcessId::DRIVER)
+    }
+}
+
+enum State {
+    Running(Box<Machine>),
+    Stopped(Slot, Manner),
+}
+
+/// Every node that was ever started. Their ids count from 1, which keeps a story readable.
+#[derive(Default)]
+pub struct Machines {
+    all: Vec<State>,
+    /// The latest node in each slot.
+    latest: BTreeMap<Slot, NodeId>,
+}
+
+impl Machines {
+    pub fn start(&mut self, slot: Slot, plan: &NodePlan, env: &mut Env) -> &mut Machine {
+        let id = NodeId(self.all.len() as u64 + 1);
+        env.announce(Site::Node(id), format_args!("starts in slot {slot}"));
+        self.all.push(State::Running(Box::new(Machine::new(id, slot, plan, env))));
+        self.latest.insert(slot, id);
+        self.get_mut(id).expect("it has just started")
+    }
+
+    pub fn stop(&mut self, node: NodeId, manner: Manner, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let Some(machine) = self.get_mut(node) else { return Ok(()) };
+        env.coverage.add("task: rebuilt", machine.core.usage().tasks_rebuilt_total);
+        for process in machine.processes.keys().copied().collect::<Vec<_>>() {
+            machine
+                .with_process(process, env, oracle, |process, scene| process.die(Death::WithNode, scene))?;
+            oracle.history.mourned(OwnerId { node, process }, env.now());
+        }
+        self.all[node.0 as usize - 1] = State::Stopped(machine.slot, manner);
+        Ok(())
+    }
+
+    pub fn get(&self, node: NodeId) -> Option<&Machine> {
+        match &self.all[node.0 as usize - 1] {
+            State::Running(machine) => Some(machine),
+            State::Stopped(..) => None,
+        }
+    }
+
+    pub fn get_mut(&mut self, node: NodeId) -> Option<&mut Machine> {
+        match &mut self.all[node.0 as usize - 1] {
+            State::Running(machine) => Some(machine),
+            State::Stopped(..) => None,
+        }
+    }
+
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.get(node).is_some()
+    }
+
+    /// Whether whoever dials the node learns that it is gone.
+    pub fn refuses(&self, node: NodeId) -> bool {
+        match self.all[node.0 as usize - 1] {
+            State::Running(_) => false,
+            State::Stopped(slot, manner) => manner == Manner::Plain || self.latest[&slot] != node,
+        }
+    }
+
+    pub fn running_in(&self, slot: Slot) -> Option<NodeId> {
+        self.latest.get(&slot).copied().filter(|&node| self.is_running(node))
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = &Machine> {
+        self.latest.values().filter_map(|&node| self.get(node))
+    }
+}

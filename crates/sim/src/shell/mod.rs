@@ -1,0 +1,14 @@
+//! The fake shell: it carries out the cores' effects, as awkwardly as the vocabulary allows.
+
+mod disk;
+mod head;
+mod machine;
+mod network;
+mod store;
+mod transfers;
+
+pub use head::HeadServer;
+pub use machine::{Machine, Machines};
+pub use network::Network;
+pub use store::{Bytes, Store};
+pub use transfers::Transfers;

@@ -1,0 +1,75 @@
+//! Control links: one queue for each ordered pair of incarnations.
+//!
+//! A link never loses a message and then delivers a later one. When it closes, some of what was on its way
+//! may still arrive, which is how the core comes to hear from the dead.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tenure_core::{Event, Incarnation, Message, NodeId, Peer, Time};
+
+use super::Machines;
+use crate::agenda::Action;
+use crate::env::Env;
+
+/// How often a link that is refused tries again.
+const REDIAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Link {
+    batches: VecDeque<(Peer, Vec<Message>)>,
+    is_closed: bool,
+    next_dial: Time,
+}
+
+#[derive(Default)]
+pub struct Network {
+    links: FxHashMap<(Incarnation, Incarnation), Link>,
+}
+
+impl Network {
+    pub fn send(&mut self, from: Peer, to: Incarnation, messages: Vec<Message>, env: &mut Env) {
+        let link = self.links.entry((from.incarnation, to)).or_default();
+        if !link.is_closed {
+            link.batches.push_back((from, messages));
+            env.soon(env.pace.link, Action::Deliver { from: from.incarnation, to });
+        }
+    }
+
+    /// The next event for `to`, if there is one and `to` is there to hear it.
+    pub fn deliver(
+        &mut self,
+        from: Incarnation,
+        to: Incarnation,
+        machines: &Machines,
+        env: &mut Env,
+    ) -> Option<Event> {
+        let link = self.links.get_mut(&(from, to))?;
+        let (sender, messages) = link.batches.pop_front()?;
+        if machines.refuses(to.node) && env.now() >= link.next_dial {
+            link.next_dial = env.now() + REDIAL;
+            env.soon(env.pace.link, Action::Tell(from.node, Event::LinkBroke(to)));
+        }
+        Some(Event::Received { from: sender, to, messages })
+    }
+
+    /// Closes the links from `node` that have the incarnation at either end, or with `None` all of them.
+    pub fn close(&mut self, node: NodeId, end: Option<Incarnation>, env: &mut Env) {
+        for (&(from, to), link) in &mut self.links {
+            if from.node == node && end.is_none_or(|end| end == from || end == to) {
+                link.is_closed = true;
+                link.batches.truncate(env.rng.usize(..=link.batches.len()));
+            }
+        }
+    }
+
+    /// Tells both ends of each of the node's links that it broke.
+    pub fn reset(&self, node: NodeId, env: &mut Env) {
+        for (&(from, to), link) in &self.links {
+            if !link.is_closed && (from.node == node || to.node == node) {
+                env.soon(env.pace.link, Action::Tell(from.node, Event::LinkBroke(to)));
+            }
+        }
+    }
+}

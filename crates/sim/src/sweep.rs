@@ -1,0 +1,39 @@
+//! Runs a range of seeds on several threads.
+
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+
+use crate::{Coverage, Plan, Violation, run};
+
+#[derive(Debug, Default)]
+pub struct Sweep {
+    pub seeds_run: u64,
+    /// In order of seed. No earlier seed in the range fails.
+    pub failures: Vec<(u64, Violation)>,
+    pub coverage: Coverage,
+}
+
+/// Stops early once `most_failures` seeds have failed.
+pub fn sweep(seeds: Range<u64>, threads: usize, most_failures: usize) -> Sweep {
+    let (next, sweep) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
+    let work = || loop {
+        let seed = next.fetch_add(1, Ordering::Relaxed);
+        if seed >= seeds.end {
+            break;
+        }
+        let report = run(&Plan::from_seed(seed));
+        let mut sweep = sweep.lock().expect("no thread panics with the lock");
+        sweep.seeds_run += 1;
+        sweep.coverage.merge(&report.coverage);
+        sweep.failures.extend(report.violation.map(|violation| (seed, violation)));
+        if sweep.failures.len() >= most_failures {
+            break;
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let mut sweep = sweep.into_inner().expect("no thread panics with the lock");
+    sweep.failures.sort_by_key(|&(seed, _)| seed);
+    sweep
+}

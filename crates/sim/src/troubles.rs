@@ -1,0 +1,92 @@
+//! The faults that last: pauses, cuts, outages and full disks.
+//!
+//! Each one's end is fixed when it begins. The shell asks what is in the way now, and the oracle asks what
+//! was in the way before it excuses anything.
+
+use std::fmt;
+use std::time::Duration;
+
+use tenure_core::{NodeId, Time};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Site {
+    Head,
+    Node(NodeId),
+}
+
+impl fmt::Display for Site {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Head => f.pad("head"),
+            Self::Node(node) => f.pad(&format!("node {:x}", node.0)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    Paused(Site),
+    /// Nothing gets from one to the other. `None` is everybody.
+    Cut {
+        from: Option<Site>,
+        to: Option<Site>,
+    },
+    HeadDown,
+    DiskFull(NodeId),
+}
+
+impl Trouble {
+    fn blocks(self, from: Site, to: Site) -> bool {
+        match self {
+            Self::Paused(site) => site == to,
+            Self::Cut { from: source, to: sink } => {
+                from != to && source.is_none_or(|site| site == from) && sink.is_none_or(|site| site == to)
+            }
+            Self::HeadDown | Self::DiskFull(_) => false,
+        }
+    }
+
+    /// Whether it keeps the two from talking, in either direction.
+    pub fn parts(self, one: Site, other: Site) -> bool {
+        self.blocks(one, other)
+            || self.blocks(other, one)
+            || self == Self::HeadDown && (one == Site::Head || other == Site::Head)
+    }
+}
+
+#[derive(Default)]
+pub struct Troubles {
+    all: Vec<(Trouble, Time, Time)>,
+    all_over: Time,
+}
+
+impl Troubles {
+    pub fn add(&mut self, trouble: Trouble, from: Time, span: Duration) {
+        self.all.push((trouble, from, from + span));
+        self.all_over = self.all_over.max(from + span);
+    }
+
+    /// When the last of the troubles that match ends, or ended.
+    pub fn end_of(&self, matches: impl Fn(Trouble) -> bool) -> Time {
+        self.all.iter().filter(|entry| matches(entry.0)).map(|entry| entry.2).max().unwrap_or_default()
+    }
+
+    /// When the way will be clear, if it is not now.
+    pub fn blocked_until(&self, from: Site, to: Site, now: Time) -> Option<Time> {
+        if now >= self.all_over {
+            return None;
+        }
+        Some(self.end_of(|trouble| trouble.blocks(from, to))).filter(|&end| end > now)
+    }
+
+    /// When the two could last not talk.
+    pub fn parted_until(&self, one: Site, other: Site) -> Time {
+        self.end_of(|trouble| trouble.parts(one, other))
+    }
+
+    /// How long the troubles that match lasted between two times, added up.
+    pub fn total(&self, since: Time, until: Time, matches: impl Fn(Trouble) -> bool) -> Duration {
+        let matching = self.all.iter().filter(|entry| matches(entry.0));
+        matching.map(|&(_, start, end)| end.min(until) - start.max(since)).sum()
+    }
+}

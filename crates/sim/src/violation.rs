@@ -1,0 +1,77 @@
+//! What the simulator reports when a check fails.
+
+use std::fmt;
+
+use tenure_core::ResultId;
+
+/// The rule that was broken. The first five are the promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    ReadsRight,
+    NeverFreedWhileHeld,
+    Reclaimed,
+    OwnerLossIsReported,
+    RunsWithOneValue,
+    /// A reader gets an error only when the contract allows it.
+    ErrorsHaveCause,
+    /// No node or worker is ended that was doing well.
+    NoFalseDeath,
+    /// Bytes do not change under a view, a writer or a transfer.
+    MemorySafety,
+    /// The core keeps to what the vocabulary says of effects and replies.
+    ShellContract,
+    /// Once every fault has healed, all work finishes.
+    Progress,
+    /// With every handle dropped, every table is empty.
+    NoLeftovers,
+    NoPanic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub rule: Rule,
+    /// The result at fault, where there is one.
+    pub result: Option<ResultId>,
+    pub detail: String,
+}
+
+impl Violation {
+    pub(crate) fn about(self, result: ResultId) -> Self {
+        Self { result: Some(result), ..self }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?}: ", self.rule)?;
+        if let Some(result) = self.result {
+            write!(f, "{result:?}: ")?;
+        }
+        f.write_str(&self.detail)
+    }
+}
+
+pub type Checked<T = ()> = Result<T, Violation>;
+
+/// Makes a [`Violation`] from a rule, the result at fault or `None`, and a format.
+macro_rules! violation {
+    ($rule:ident, $result:expr, $($detail:tt)+) => {
+        $crate::violation::Violation {
+            rule: $crate::violation::Rule::$rule,
+            result: $result.into(),
+            detail: format!($($detail)+),
+        }
+    };
+}
+
+/// Returns a [`Violation`] unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $($violation:tt)+) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err($crate::violation::violation!($($violation)+));
+        }
+    };
+}
+
+pub(crate) use {ensure, violation};

@@ -1,0 +1,244 @@
+//! The whole simulated cluster, and what each action and each effect does to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tenure_core::{Blob, Effect, Event, Job, NodeId, OwnerId, Peer, ProcessId, Request, UNIT};
+
+use crate::agenda::{Action, Agenda};
+use crate::coverage::Coverage;
+use crate::env::Env;
+use crate::oracle::{Oracle, Value};
+use crate::plan::{Folder, Manner, Plan, Slot};
+use crate::process::{Death, Process, Scene};
+use crate::shell::{Bytes, HeadServer, Machine, Machines, Network, Transfers};
+use crate::story::Story;
+use crate::troubles::{Site, Troubles};
+use crate::violation::{Checked, ensure};
+use crate::{driver_of, faults};
+
+pub struct World<'plan> {
+    pub plan: &'plan Plan,
+    pub env: Env,
+    pub oracle: Oracle,
+    pub machines: Machines,
+    pub head: HeadServer,
+    pub network: Network,
+    transfers: Transfers,
+    effects: Vec<Effect>,
+}
+
+impl<'plan> World<'plan> {
+    pub fn new(plan: &'plan Plan, story: Option<Story>) -> Self {
+        let mut agenda = Agenda::default();
+        agenda.after(Duration::ZERO, Action::StartHead(Folder::Empty));
+        for (slot, node) in plan.nodes.iter().enumerate() {
+            agenda.after(node.starts_after, Action::StartNode(slot));
+        }
+        for &(at, fault) in &plan.faults {
+            agenda.after(at, Action::Inject(fault));
+        }
+        let mut oracle = Oracle::default();
+        oracle.history.smallest_store = plan.nodes.iter().map(|node| node.store_bytes).min().unwrap_or(0);
+        let (rng, troubles, coverage) = (Rng::with_seed(plan.seed), Troubles::default(), Coverage::default());
+        Self {
+            plan,
+            env: Env { agenda, rng, pace: plan.pace, troubles, coverage, story },
+            oracle,
+            machines: Machines::default(),
+            head: HeadServer::default(),
+            network: Network::default(),
+            transfers: Transfers::default(),
+            effects: Vec::new(),
+        }
+    }
+
+    /// Does the action, or puts it off until its way is clear.
+    pub fn act(&mut self, action: Action) -> Checked {
+        let Self { env, oracle, machines, head, .. } = self;
+        if let Some((from, to)) = action.route()
+            && let Some(clear) = env.troubles.blocked_until(from, to, env.now())
+        {
+            // The jitter shuffles the channels that were held up, and the timers among them.
+            let time = clear + env.jitter(Duration::from_millis(2));
+            env.agenda.at(time, action);
+            return Ok(());
+        }
+        match action {
+            Action::Poll(node) => {
+                if machines.get_mut(node).is_some_and(|machine| machine.is_due(env)) {
+                    self.poll(node)?;
+                }
+            }
+            Action::Tell(node, event) => self.tell(node, Some(event)),
+            Action::Revoked(node) => machines.get_mut(node).into_iter().for_each(|it| it.report_revoked(env)),
+            Action::Disk(node) => machines.get_mut(node).map_or(Ok(()), |it| it.finish_disk(env, oracle))?,
+            Action::Stop(node) => self.leave(node)?,
+
+            Action::Deliver { from, to } => {
+                let event = self.network.deliver(from, to, machines, env);
+                self.tell(to.node, event);
+            }
+            Action::Transfer(index) => self.transfers.advance(index, machines, env),
+            Action::AbortTransfer(index) => self.transfers.abort(index, machines, env),
+
+            Action::Dial(node) => {
+                let event = machines.is_running(node).then(|| head.dial(node, env)).flatten();
+                self.tell(node, event);
+            }
+            Action::ToHead(_, connection) => head.deliver_to_head(connection, env),
+            Action::FromHead(node, connection) => {
+                let event = head.deliver_to_node(node, connection);
+                self.tell(node, event);
+            }
+            Action::PollHead => head.poll(machines, env, oracle)?,
+            Action::Probe(peer) => head.probe(peer, machines, env),
+
+            Action::Boot(id) => self.with_process(id, |process, scene| {
+                process.boot(scene.env);
+                Ok(())
+            })?,
+            Action::ToNode(id) => self.hear(id)?,
+            Action::ToProcess(id) => self.with_process(id, Process::receive)?,
+            Action::Wake(id, thread) => {
+                self.with_process(id, |process, scene| process.wake(thread, scene))?
+            }
+            Action::Die(id, death) => self.with_process(id, |process, scene| process.die(death, scene))?,
+
+            Action::Inject(fault) => faults::inject(fault, self)?,
+            Action::StartNode(slot) => self.start_node(slot),
+            Action::StartHead(folder) => head.start(folder, env),
+        }
+        Ok(())
+    }
+
+    pub fn tell(&mut self, node: NodeId, event: Option<Event>) {
+        if let Some((machine, event)) = self.machines.get_mut(node).zip(event) {
+            machine.tell(event, &mut self.env);
+        }
+    }
+
+    pub fn with_process(
+        &mut self,
+        id: OwnerId,
+        act: impl FnOnce(&mut Process, &mut Scene) -> Checked,
+    ) -> Checked {
+        let Some(machine) = self.machines.get_mut(id.node) else { return Ok(()) };
+        machine.with_process(id.process, &mut self.env, &mut self.oracle, act)
+    }
+
+    /// Passes a process's next word to its node. Many holds are too brief for an audit to see, so any
+    /// request that relies on one is an occasion to check it.
+    fn hear(&mut self, id: OwnerId) -> Checked {
+        let Some(machine) = self.machines.get_mut(id.node) else { return Ok(()) };
+        let Some(event) = machine.take_event(id, &mut self.env, &mut self.oracle) else { return Ok(()) };
+        if let Event::Request(_, Request::Hold { results, .. } | Request::Get { results, .. }) = &event {
+            results
+                .iter()
+                .try_for_each(|&result| self.oracle.check_held(result, &self.machines, &self.env))?;
+        }
+        self.tell(id.node, Some(event));
+        Ok(())
+    }
+
+    fn start_node(&mut self, slot: Slot) {
+        let plan = &self.plan.nodes[slot];
+        let machine = self.machines.start(slot, plan, &mut self.env);
+        if plan.driver.is_some() {
+            let job = Job { driver: machine.id, weight: UNIT, setup: Blob::default() };
+            self.oracle.history.born(driver_of(machine.id), machine.id);
+            machine.processes.insert(ProcessId::DRIVER, Process::new(driver_of(machine.id), Arc::new(job)));
+        }
+        self.env.soon(self.env.pace.link, Action::Dial(machine.id));
+    }
+
+    fn leave(&mut self, node: NodeId) -> Checked {
+        let Some(machine) = self.machines.get_mut(node) else { return Ok(()) };
+        self.env.announce(Site::Node(node), format_args!("leaves"));
+        self.env.coverage.count("driver: left");
+        machine.leave(&self.env);
+        self.poll(node)?;
+        self.stop_node(node, Manner::Plain)
+    }
+
+    pub fn stop_node(&mut self, node: NodeId, manner: Manner) -> Checked {
+        let env = &mut self.env;
+        self.machines.stop(node, manner, env, &mut self.oracle)?;
+        self.network.close(node, None, env);
+        if manner == Manner::Plain {
+            self.network.reset(node, env);
+            self.head.hang_up(node, env);
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, node: NodeId) -> Checked {
+        let mut effects = std::mem::take(&mut self.effects);
+        let kills = running(&mut self.machines, node).poll(&mut effects, &mut self.env);
+        for effect in effects.drain(..) {
+            if let Some(story) = &mut self.env.story {
+                story.effect(self.env.agenda.now(), node, &effect);
+            }
+            self.carry_out(node, effect, kills)?;
+        }
+        self.effects = effects;
+        Ok(())
+    }
+
+    fn carry_out(&mut self, node: NodeId, effect: Effect, kills: Death) -> Checked {
+        let Self { env, oracle, .. } = self;
+        let machine = running(&mut self.machines, node);
+        match effect {
+            Effect::Send { from, to, messages } => {
+                ensure!(to.incarnation.node != node, ShellContract, None, "{node:?} sends to itself");
+                messages.iter().for_each(|message| env.coverage.count_message(message));
+                self.network.send(
+                    Peer { incarnation: from, address: machine.address },
+                    to.incarnation,
+                    messages,
+                    env,
+                );
+            }
+            Effect::Forget(incarnation) => self.network.close(node, Some(incarnation), env),
+            Effect::ToHead(message) => self.head.send(node, message, env),
+            Effect::RedialHead => self.head.redial(node, env),
+            Effect::Joined(incarnation) => {
+                env.announce(Site::Node(node), format_args!("joins as incarnation {}", incarnation.number));
+                oracle.history.joined(incarnation, env.now());
+                if let Some(program) = self.plan.nodes[machine.slot].driver.clone() {
+                    self.with_process(driver_of(node), |driver, scene| driver.start_main(program, scene))?;
+                }
+            }
+
+            Effect::Reply(process, reply) => machine.post(process, reply, env),
+            Effect::Spawn(process, job) => machine.spawn(process, job, env, oracle)?,
+            Effect::Kill(process) => {
+                ensure!(process != ProcessId::DRIVER, ShellContract, None, "{node:?} kills its driver");
+                machine.kill(process, kills, env);
+            }
+            Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
+
+            Effect::Write(extent, blob) => {
+                machine.store.fill(extent, Bytes::Value(Value::checksum_in(&blob)))?
+            }
+            Effect::Trim(extent) => machine.store.trim(extent)?,
+            Effect::Disk(op) => machine.start_disk(op, env)?,
+
+            Effect::Download { transfer, from, copy, into } => {
+                machine.store.begin_write(into).map_err(|broken| broken.about(copy.result))?;
+                self.transfers.download(from.incarnation.node, node, copy, (transfer, into), env);
+            }
+            Effect::Abort(transfer) => self.transfers.ask_to_abort(node, transfer, env),
+            Effect::Upload(transfer, extent) => {
+                let sent = extent.map(|extent| machine.store.lock(extent).map(|bytes| (extent, bytes)));
+                self.transfers.upload(transfer, sent.transpose()?, env)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn running(machines: &mut Machines, node: NodeId) -> &mut Machine {
+    machines.get_mut(node).expect("only a running node is polled")
+}

@@ -1,0 +1,121 @@
+//! Shorthand for writing plans by hand.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tenure_core::{Resources, UNIT};
+use tenure_sim::plan::{Contents, Fault, Manner, NodePlan, Pace, Pick, Plan, Slot, Step, Task};
+use tenure_sim::{Report, replay, run};
+
+pub const SMALL: u64 = 16;
+pub const LARGE: u64 = 200_000;
+
+/// Each case is run with this many different timings.
+const TIMINGS: u64 = 12;
+
+pub struct Script(pub Plan);
+
+impl Script {
+    /// A driver in slot 0, and nodes with two CPUs in the slots after it.
+    pub fn new(nodes: usize, driver: impl Into<Vec<Step>>) -> Self {
+        let mut script = Self(Plan { seed: 0, nodes: Vec::new(), pace: Pace::default(), faults: Vec::new() });
+        script = script.driver(driver);
+        for slot in 1..=nodes {
+            let mut resources = Resources::cpus(2);
+            resources.named.insert(format!("slot {slot}"), 1000 * UNIT);
+            script.0.nodes.push(node(resources, None));
+        }
+        script
+    }
+
+    /// Adds a driver, in the next slot.
+    pub fn driver(mut self, steps: impl Into<Vec<Step>>) -> Self {
+        self.0.nodes.push(node(Resources::default(), Some(steps.into())));
+        self
+    }
+
+    pub fn at(mut self, seconds: f32, fault: Fault) -> Self {
+        self.0.faults.push((Duration::from_secs_f32(seconds), fault));
+        self
+    }
+
+    pub fn check(mut self, assert: impl Fn(&Report)) {
+        for seed in 0..TIMINGS {
+            self.0.seed = seed;
+            assert(&passes(&self.0));
+        }
+    }
+}
+
+/// Runs a plan, and tells the story if it breaks a rule.
+pub fn passes(plan: &Plan) -> Report {
+    let report = run(plan);
+    if let Some(violation) = &report.violation {
+        let story = replay(plan).story.of(violation.result).collect::<Vec<_>>().join("\n");
+        panic!("{story}\n{}\n{violation}", report.explanation.join("\n"));
+    }
+    report
+}
+
+fn node(resources: Resources, driver: Option<Vec<Step>>) -> NodePlan {
+    let driver = driver.map(Into::into);
+    NodePlan { starts_after: Duration::ZERO, resources, store_bytes: 1 << 30, disk_bytes: u64::MAX, driver }
+}
+
+/// Asserts on the sum of the counts whose names start so.
+#[track_caller]
+pub fn saw(report: &Report, what: &str, times: impl std::ops::RangeBounds<u64>) {
+    assert!(times.contains(&report.coverage.total(what)), "{what:?} in\n{}", report.coverage);
+}
+
+pub fn crash(slot: Slot, manner: Manner) -> Fault {
+    Fault::CrashNode { slot, manner, restart_after: Duration::from_secs(1) }
+}
+
+fn picks(places: &[usize]) -> Vec<Pick> {
+    places.iter().copied().map(Pick::At).collect()
+}
+
+pub fn value(size: u64, inner: &[usize]) -> Contents {
+    Contents { size, inner: picks(inner) }
+}
+
+/// A task that only the node in this slot can run.
+pub fn task_on(slot: Slot, steps: impl Into<Vec<Step>>, output: Contents) -> Task {
+    let mut task = Task::new(steps.into(), vec![output]);
+    task.needs.named.insert(format!("slot {slot}"), UNIT);
+    task
+}
+
+pub fn submit(task: Task, inputs: &[usize], carried: &[usize]) -> Step {
+    Step::Submit { task: Arc::new(task), inputs: picks(inputs), carried: picks(carried) }
+}
+
+pub fn put(size: u64, inner: &[usize]) -> Step {
+    Step::Put(value(size, inner))
+}
+
+pub fn get(place: usize) -> Step {
+    Step::Get(picks(&[place]))
+}
+
+/// Waits for the task to finish, and leaves its value where it is.
+pub fn finish(place: usize) -> Step {
+    Step::Wait { picks: picks(&[place]), enough: 1, fetch: false, timeout: None }
+}
+
+pub fn release(place: usize) -> Step {
+    Step::Drop(Pick::At(place))
+}
+
+pub fn publish(place: usize) -> Step {
+    Step::Publish(Pick::At(place))
+}
+
+pub fn fork(shared: &[usize], steps: impl Into<Vec<Step>>) -> Step {
+    Step::Fork(picks(shared), steps.into().into())
+}
+
+pub fn sleep(seconds: f32) -> Step {
+    Step::Sleep(Duration::from_secs_f32(seconds))
+}

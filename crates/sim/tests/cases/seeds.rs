@@ -1,0 +1,17 @@
+//! Random plans. `tenure-sim run` takes far more of them.
+
+use tenure_sim::{Plan, replay};
+
+use crate::script::passes;
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    (0..200).for_each(|seed| drop(passes(&Plan::from_seed(seed))));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for plan in (0..10).map(Plan::from_seed) {
+        assert!(replay(&plan).story.all().eq(replay(&plan).story.all()));
+    }
+}
