@@ -1,0 +1,221 @@
+//! The requests that a thread waits on, and what it does with their answers.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tenure_core::{Cover, Extent, Got, INLINE_BYTES, Reply, Request, RequestId, ResultId, StoreFull, View};
+
+use super::attempt::Abort;
+use super::{Alarm, Thread};
+use crate::env::Env;
+use crate::is_driver;
+use crate::oracle::Value;
+use crate::plan::{Contents, Nature};
+use crate::process::Scene;
+use crate::process::client::{Client, Handle};
+use crate::violation::{Checked, ensure, violation};
+
+/// Whether a read keeps its views and the handles that it finds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keep {
+    All,
+    Nothing,
+}
+
+#[derive(Debug)]
+pub enum Question {
+    Get(Vec<Handle>, Keep),
+    Wait { results: Vec<ResultId>, enough: usize },
+    Hold(Vec<ResultId>, Cover, Keep),
+    RoomForPut(Rc<Value>),
+    RoomForOutput,
+    RoomToDiscard,
+}
+
+impl Thread {
+    pub(super) fn begin_put(&mut self, contents: &Contents, client: &mut Client, scene: &mut Scene) {
+        let (result, inner) = (client.name(1), self.row.results(&contents.inner));
+        let value =
+            Value::new(result, contents.size, inner, Vec::new(), Nature::Deterministic, &mut scene.env.rng);
+        let value = scene.oracle.made(value);
+        if value.size < INLINE_BYTES {
+            self.put(&value, None, client, scene);
+        } else {
+            self.create(value.size, Question::RoomForPut(value), client, scene.env);
+        }
+    }
+
+    fn put(&mut self, value: &Value, extent: Option<Extent>, client: &mut Client, scene: &mut Scene) {
+        let sealed = client.seal(value, extent, scene.store);
+        client.send(Request::Put { seq: value.result.seq, value: sealed }, scene.env);
+        self.row.extend([client.adopt(value.result, false, scene)]);
+    }
+
+    pub(super) fn create(&mut self, size: u64, question: Question, client: &mut Client, env: &mut Env) {
+        self.questions.push((client.ask(|request| Request::Create { request, size }, env), question));
+    }
+
+    pub(super) fn get(
+        &mut self,
+        handles: Vec<Handle>,
+        timeout: Option<Duration>,
+        client: &mut Client,
+        scene: &mut Scene,
+    ) {
+        if handles.is_empty() {
+            return;
+        }
+        let results: Vec<_> = handles.iter().map(|handle| handle.result).collect();
+        let request = client.ask(|request| Request::Get { request, results: results.clone() }, scene.env);
+        scene.oracle.asked(client.id, request, results, scene.env);
+        let keep = if timeout.is_some() { Keep::Nothing } else { Keep::All };
+        self.questions.push((request, Question::Get(handles, keep)));
+        self.set_alarm(timeout, scene.env);
+    }
+
+    pub(super) fn wait(
+        &mut self,
+        mut results: Vec<ResultId>,
+        enough: usize,
+        fetch: bool,
+        timeout: Option<Duration>,
+        client: &mut Client,
+        env: &mut Env,
+    ) {
+        results.sort();
+        results.dedup();
+        let enough = enough.min(results.len());
+        if enough > 0 {
+            let wait =
+                |request| Request::Wait { request, results: results.clone(), enough: enough as u32, fetch };
+            self.questions.push((client.ask(wait, env), Question::Wait { results, enough }));
+            self.set_alarm(timeout, env);
+        }
+    }
+
+    pub(super) fn hold(
+        &mut self,
+        results: Vec<ResultId>,
+        cover: Cover,
+        keep: Keep,
+        client: &mut Client,
+        env: &mut Env,
+    ) {
+        let hold = |request| Request::Hold { request: Some(request), results: results.clone(), cover };
+        self.questions.push((client.ask(hold, env), Question::Hold(results, cover, keep)));
+    }
+
+    pub fn answer(&mut self, reply: Reply, client: &mut Client, scene: &mut Scene) -> Checked {
+        let place = self.questions.iter().position(|question| Some(question.0) == request_of(&reply));
+        let (request, question) = self.questions.remove(place.expect("this thread asked"));
+        let may_expire = std::mem::replace(&mut self.alarm, Alarm::Off) == Alarm::Expired;
+        match (question, reply) {
+            (Question::Get(handles, keep), Reply::Got { got, .. }) => {
+                let asked = scene.oracle.answered(client.id, request, &got, scene.env)?;
+                match got {
+                    Got::Values(views) => self.got(&handles, &views, keep, client, scene)?,
+                    Got::Failed(failure) => {
+                        let given = handles.iter().find(|it| it.was_given && it.result == failure.result);
+                        let task = self.attempt().map(|attempt| attempt.id);
+                        task.zip(given)
+                            .into_iter()
+                            .for_each(|(task, it)| scene.oracle.missed(task, it.result));
+                        self.abort(Abort::Raised);
+                    }
+                    Got::Expired => {
+                        ensure!(may_expire, ShellContract, asked, "a read expired unasked");
+                    }
+                }
+            }
+            (Question::Wait { results, enough }, Reply::Waited { ready, .. }) => {
+                let is_sound = ready.is_sorted_by(|a, b| a < b) && (may_expire || ready.len() >= enough);
+                ensure!(is_sound, ShellContract, results[0], "a wait for {enough} is told {ready:?}");
+                scene.env.coverage.count("wait: answered");
+            }
+            (Question::Hold(results, cover, keep), Reply::Held { refused, .. }) => {
+                refused
+                    .iter()
+                    .try_for_each(|&result| scene.oracle.refused(result, client.id, cover, scene.env))?;
+                let listed = results.into_iter().filter(|result| !refused.contains(result));
+                let handles = listed.map(|result| client.adopt(result, false, scene)).collect();
+                self.keep(handles, keep, client, scene);
+            }
+            (question, Reply::Created { extent: Some(room), .. }) => {
+                self.created(question, room, client, scene)?
+            }
+            (_, Reply::Created { extent: None, .. }) if may_expire => {}
+            (question, reply) => {
+                return Err(violation!(ShellContract, None, "{reply:?} answers {question:?}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn got(
+        &mut self,
+        handles: &[Handle],
+        views: &[View],
+        keep: Keep,
+        client: &mut Client,
+        scene: &mut Scene,
+    ) -> Checked {
+        ensure!(views.len() == handles.len(), ShellContract, handles[0].result, "a read gets {views:?}");
+        let mut pinned = Vec::new();
+        for (handle, view) in handles.iter().zip(views) {
+            let value = client.read(handle.result, view, &mut pinned, scene)?;
+            scene.oracle.hand_out(&value)?;
+            let cover = Cover::Value(handle.result);
+            if is_driver(client.id) && !value.inner.is_empty() {
+                self.hold(value.inner.clone(), cover, keep, client, scene.env);
+            } else {
+                let inner = client.unpack(&value.inner, cover, handle.was_given, scene);
+                self.keep(inner, keep, client, scene);
+            }
+        }
+        match keep {
+            Keep::All => self.views.extend(pinned),
+            Keep::Nothing => client.unpin(pinned, scene),
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, handles: Vec<Handle>, keep: Keep, client: &mut Client, scene: &mut Scene) {
+        match keep {
+            Keep::All => self.row.extend(handles),
+            Keep::Nothing => client.release(handles, scene),
+        }
+    }
+
+    fn created(
+        &mut self,
+        question: Question,
+        room: Result<Extent, StoreFull>,
+        client: &mut Client,
+        scene: &mut Scene,
+    ) -> Checked {
+        match room {
+            Ok(extent) => client.begin_write(extent, scene.store)?,
+            Err(full) => scene.oracle.no_room(None, full)?,
+        }
+        match (question, room) {
+            (Question::RoomForPut(value), Ok(extent)) => self.put(&value, Some(extent), client, scene),
+            (Question::RoomForOutput, Ok(extent)) => {
+                self.attempt().expect("it is a task").write_output_at(extent)
+            }
+            (_, Ok(extent)) => client.discard(extent, scene),
+            (Question::RoomForOutput, Err(full)) => self.abort(Abort::NoRoom(full)),
+            (_, Err(_)) => self.abort(Abort::Raised),
+        }
+        Ok(())
+    }
+}
+
+fn request_of(reply: &Reply) -> Option<RequestId> {
+    match *reply {
+        Reply::Created { request, .. }
+        | Reply::Held { request, .. }
+        | Reply::Got { request, .. }
+        | Reply::Waited { request, .. } => Some(request),
+        _ => None,
+    }
+}
