@@ -1,0 +1,146 @@
+//! A call's arguments, from `f.remote(...)` to the function in the worker.
+//!
+//! Plain ones are written as they are, and handles become the task's inputs. The rest are pickled together,
+//! so that what they share stays shared.
+
+use pyo3::prelude::*;
+use pyo3::types::{IntoPyDict, PyDict, PyList, PyString, PyTuple};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tenure_core::{Blob, Cover, ResultId};
+
+use crate::handle::{self, Listed, ObjectRef};
+use crate::session::Session;
+use crate::value::{self, Digesting, Encoded, Pickled, Plain, Source};
+use crate::{errors, holds};
+
+/// Arguments larger than this go through the store, rather than in every message and recipe.
+const MAX_INLINE_BYTES: u64 = 64 * 1024;
+
+#[derive(Serialize, Deserialize)]
+struct Arguments<'a> {
+    /// The positional arguments, then one for each keyword.
+    #[serde(borrow)]
+    slots: SmallVec<[Slot<'a>; 8]>,
+    keywords: Vec<&'a str>,
+    /// The handles inside `rest`. They are listed here even when it is stored, because the recipe keeps a
+    /// stored value, and a recipe must hold nothing.
+    table: Vec<Listed>,
+    rest: Rest,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Slot<'a> {
+    #[serde(borrow)]
+    Plain(Plain<'a>),
+    NextInput,
+    NextOfRest,
+    Freed(ResultId),
+}
+
+/// The list of the arguments that had to be pickled.
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    Empty,
+    Inline(Blob),
+    LastInput,
+}
+
+pub struct Packed {
+    pub args: Blob,
+    pub inputs: Vec<ResultId>,
+    pub carried: Vec<ResultId>,
+    /// To be dropped only once the call is posted.
+    pub handles: Vec<Py<ObjectRef>>,
+}
+
+pub fn pack(
+    session: &Session,
+    task: &str,
+    args: &Bound<'_, PyTuple>,
+    kwargs: &Bound<'_, PyDict>,
+) -> PyResult<Packed> {
+    let py = args.py();
+    let named: Vec<_> = kwargs.iter().collect();
+    let keywords =
+        named.iter().map(|(name, _)| name.cast::<PyString>()?.to_str()).collect::<PyResult<_>>()?;
+    let positional: SmallVec<[_; 8]> = args.iter().collect();
+    let (mut slots, mut inputs, mut others) = (SmallVec::new(), Vec::new(), Vec::new());
+    for argument in positional.iter().chain(named.iter().map(|(_, argument)| argument)) {
+        slots.push(if let Ok(handle) = argument.cast_exact::<ObjectRef>() {
+            match handle.get().listed()? {
+                Listed::Live(id) => {
+                    inputs.push(id);
+                    Slot::NextInput
+                }
+                Listed::Dead(id) => Slot::Freed(id),
+            }
+        } else if let Some(plain) = Plain::of(argument) {
+            Slot::Plain(plain)
+        } else {
+            others.push(argument);
+            Slot::NextOfRest
+        });
+    }
+    let (mut table, mut handles, mut rest) = (Vec::new(), Vec::new(), Rest::Empty);
+    if !others.is_empty() {
+        let what = || format!("the arguments of {task}");
+        let mut pickled = Pickled::out_of_band(PyList::new(py, others)?.as_any())
+            .map_err(|error| errors::unpicklable(py, &what(), error))?;
+        handles = std::mem::take(&mut pickled.handles);
+        table = handle::list(&handles)?;
+        let encoded = Encoded::from_pickled(py, pickled)?;
+        rest = if encoded.layout(py).size() <= MAX_INLINE_BYTES {
+            Rest::Inline(encoded.layout(py).to_blob(Digesting::Bytes).0)
+        } else {
+            let stored = session.put(py, encoded, &what())?;
+            inputs.push(stored.id);
+            handles.push(Py::new(py, stored)?);
+            Rest::LastInput
+        };
+    }
+    let carried = handle::live(&table).collect();
+    let arguments = Arguments { slots, keywords, table, rest };
+    let args = postcard::to_extend(&arguments, Vec::with_capacity(64)).expect("a Vec takes any arguments");
+    Ok(Packed { args: args.into(), inputs, carried, handles })
+}
+
+pub struct Unpacked<'py> {
+    pub args: Bound<'py, PyTuple>,
+    pub kwargs: Option<Bound<'py, PyDict>>,
+}
+
+pub fn unpack<'py>(
+    py: Python<'py>,
+    session: &Session,
+    args: &[u8],
+    mut inputs: Vec<Source>,
+) -> PyResult<Unpacked<'py>> {
+    let Arguments { slots, keywords, table, rest } = postcard::from_bytes(args).expect("`pack` wrote it");
+    let rest = match rest {
+        Rest::Empty => None,
+        Rest::Inline(blob) => Some(Source::inline(blob)),
+        Rest::LastInput => inputs.pop(),
+    };
+    let load = |source, table: &[Listed]| {
+        value::decode(py, source, holds::take(py, &session.channel, table, Cover::Attempt)?)
+    };
+    let mut rest = rest.map(|rest| load(rest, &table)?.try_iter()).transpose()?.into_iter().flatten();
+    let mut inputs = inputs.into_iter();
+    let mut values = SmallVec::<[_; 8]>::new();
+    for slot in slots {
+        values.push(match slot {
+            Slot::Plain(plain) => plain.to_python(py)?,
+            Slot::NextInput => {
+                let input = inputs.next().expect("there is an input for each such slot");
+                let table = value::table_of(&input);
+                load(input, &table)?
+            }
+            Slot::NextOfRest => rest.next().expect("there is an item for each such slot")?,
+            Slot::Freed(id) => return Err(errors::freed(id)),
+        });
+    }
+    let (positional, named) = values.split_at(values.len() - keywords.len());
+    let kwargs = (!named.is_empty()).then(|| keywords.into_iter().zip(named).into_py_dict(py)).transpose()?;
+    Ok(Unpacked { args: PyTuple::new(py, positional)?, kwargs })
+}

@@ -1,0 +1,200 @@
+//! Where replies wait for the threads that want them. A reply wakes only the thread that it is for.
+//!
+//! In a worker no thread is set aside to read. **While any thread waits here, one of them is reading.**
+
+use std::collections::VecDeque;
+use std::sync::OnceLock;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use pyo3::PyErr;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_core::{Reply, RequestId};
+
+use crate::errors::TenureError;
+
+/// If the driver's terminal is this far behind, the oldest output is dropped.
+const MAX_NOTICES: usize = 100_000;
+
+/// What a thread can wait for. Only one at a time waits for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Topic {
+    Answer(RequestId),
+    /// The answer to any request that was given to [`Mailbox::watch`].
+    Watched,
+    /// What a worker is to do, in order.
+    Orders,
+    /// What a driver is to show.
+    Notices,
+}
+
+/// The channel has ended, for this reason.
+#[derive(Clone, Debug)]
+pub struct Closed(String);
+
+impl From<Closed> for PyErr {
+    fn from(Closed(why): Closed) -> Self {
+        TenureError::new_err(why)
+    }
+}
+
+#[derive(Default)]
+pub struct Mailbox {
+    contents: Mutex<Contents>,
+    closed: OnceLock<Closed>,
+}
+
+#[derive(Default)]
+struct Contents {
+    answers: FxHashMap<RequestId, Reply>,
+    watching: FxHashSet<RequestId>,
+    watched: VecDeque<Reply>,
+    orders: VecDeque<Reply>,
+    notices: VecDeque<Reply>,
+    /// The latest turn that the node wants interrupted.
+    interrupted: Option<u64>,
+    sleepers: FxHashMap<Topic, Thread>,
+    is_being_read: bool,
+}
+
+impl Mailbox {
+    pub fn file(&self, replies: impl IntoIterator<Item = Reply>) {
+        let mut contents = self.contents.lock();
+        replies.into_iter().for_each(|reply| contents.file(reply));
+    }
+
+    /// Fails every wait, once the replies that have come are taken. The first reason given stands.
+    pub fn close(&self, why: String) {
+        self.closed.get_or_init(|| Closed(why));
+        self.contents.lock().sleepers.values().for_each(Thread::unpark);
+    }
+
+    pub fn closed(&self) -> Option<Closed> {
+        self.closed.get().cloned()
+    }
+
+    /// Sends this request's answer to [`Topic::Watched`], once.
+    pub fn watch(&self, request: RequestId) {
+        self.contents.lock().watching.insert(request);
+    }
+
+    /// Whether the node has asked for this turn to be interrupted. It is true only once.
+    pub fn take_interrupt(&self, turn: u64) -> bool {
+        self.contents.lock().interrupted.take_if(|interrupted| *interrupted == turn).is_some()
+    }
+
+    /// Waits for another thread to file a reply.
+    pub fn wait(&self, topic: Topic, timeout: Option<Duration>) -> Result<Option<Reply>, Closed> {
+        let deadline = timeout.map(|timeout| Instant::now() + timeout);
+        let mut contents = self.contents.lock();
+        loop {
+            if let Some(reply) = contents.take(topic) {
+                return Ok(Some(reply));
+            }
+            if let Some(closed) = self.closed() {
+                return Err(closed);
+            }
+            let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            if remaining == Some(Duration::ZERO) {
+                return Ok(None);
+            }
+            sleep(&mut contents, topic, remaining);
+        }
+    }
+
+    /// Waits once: by calling `read` if no other thread is reading, and otherwise for that thread.
+    pub fn wait_or_read(
+        &self,
+        topic: Topic,
+        timeout: Option<Duration>,
+        read: impl FnOnce(Option<Duration>, &mut Vec<Reply>),
+    ) -> Result<Option<Reply>, Closed> {
+        let mut contents = self.contents.lock();
+        let reply = contents.take(topic).or_else(|| {
+            if contents.is_being_read {
+                sleep(&mut contents, topic, timeout);
+            } else {
+                read_for_all(&mut contents, |replies| read(timeout, replies));
+            }
+            contents.take(topic)
+        });
+        contents.pass_on_reading();
+        Ok(reply)
+    }
+
+    pub fn read_if_unattended(&self, read: impl FnOnce(&mut Vec<Reply>)) {
+        let mut contents = self.contents.lock();
+        if !contents.is_being_read {
+            read_for_all(&mut contents, read);
+            contents.pass_on_reading();
+        }
+    }
+}
+
+fn sleep(contents: &mut MutexGuard<'_, Contents>, topic: Topic, timeout: Option<Duration>) {
+    contents.sleepers.insert(topic, thread::current());
+    MutexGuard::unlocked(contents, || timeout.map_or_else(thread::park, thread::park_timeout));
+    contents.sleepers.remove(&topic);
+}
+
+fn read_for_all(contents: &mut MutexGuard<'_, Contents>, read: impl FnOnce(&mut Vec<Reply>)) {
+    let mut replies = Vec::new();
+    contents.is_being_read = true;
+    MutexGuard::unlocked(contents, || read(&mut replies));
+    contents.is_being_read = false;
+    replies.into_iter().for_each(|reply| contents.file(reply));
+}
+
+impl Contents {
+    fn file(&mut self, reply: Reply) {
+        let topic = match reply {
+            Reply::Got { request, .. } if self.watching.remove(&request) => {
+                self.watched.push_back(reply);
+                Topic::Watched
+            }
+            Reply::Created { request, .. }
+            | Reply::Held { request, .. }
+            | Reply::Got { request, .. }
+            | Reply::Waited { request, .. } => {
+                self.answers.insert(request, reply);
+                Topic::Answer(request)
+            }
+            Reply::Welcome { .. } | Reply::Define(_) | Reply::UndefineAll | Reply::Run(_) | Reply::Retire => {
+                self.orders.push_back(reply);
+                Topic::Orders
+            }
+            Reply::Print { .. } | Reply::Unplaceable { .. } => {
+                if self.notices.len() == MAX_NOTICES {
+                    self.notices.pop_front();
+                }
+                self.notices.push_back(reply);
+                Topic::Notices
+            }
+            Reply::Interrupt { turn } => {
+                self.interrupted = self.interrupted.max(Some(turn));
+                // The node's own signal may have been handled while this reply was still on its way here.
+                return crate::worker::signal_interrupt();
+            }
+        };
+        if let Some(sleeper) = self.sleepers.get(&topic) {
+            sleeper.unpark();
+        }
+    }
+
+    fn take(&mut self, topic: Topic) -> Option<Reply> {
+        match topic {
+            Topic::Answer(request) => self.answers.remove(&request),
+            Topic::Watched => self.watched.pop_front(),
+            Topic::Orders => self.orders.pop_front(),
+            Topic::Notices => self.notices.pop_front(),
+        }
+    }
+
+    /// The thread that is woken either comes back to read, or does this in its turn.
+    fn pass_on_reading(&self) {
+        if let Some(sleeper) = self.sleepers.values().next().filter(|_| !self.is_being_read) {
+            sleeper.unpark();
+        }
+    }
+}

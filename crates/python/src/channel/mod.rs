@@ -1,0 +1,214 @@
+//! The channel to this process's node: requests out, in order, and replies in to whoever waits for them.
+//!
+//! [`Channel::post`] never blocks and never needs the GIL, so anything may call it while being dropped.
+//! After shutdown, and in a forked child, it does nothing.
+
+mod mailbox;
+mod socket;
+
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use pyo3::prelude::*;
+use tenure_core::{Got, Reply, Request, RequestId, View};
+use tenure_node::{Backlog, Requests};
+
+pub use self::mailbox::{Closed, Mailbox, Topic};
+use self::socket::Socket;
+use crate::errors::TenureError;
+use crate::fork::Generation;
+
+/// The longest that a waiting thread goes without looking for Ctrl-C.
+pub const SIGNAL_CHECK: Duration = Duration::from_millis(100);
+
+pub struct Channel {
+    transport: Transport,
+    mailbox: Arc<Mailbox>,
+    generation: Generation,
+    next_request: AtomicU64,
+    leases: AtomicUsize,
+}
+
+enum Transport {
+    /// A driver's. The node's own thread fills the mailbox.
+    Embedded(Requests),
+    /// A worker's. One of the threads that wait fills the mailbox for all.
+    Socket(Arc<Socket>),
+}
+
+impl Channel {
+    pub fn embedded(requests: Requests, mailbox: Arc<Mailbox>) -> Arc<Self> {
+        Self::new(Transport::Embedded(requests), mailbox)
+    }
+
+    pub fn over_socket(stream: UnixStream) -> Arc<Self> {
+        Self::new(Transport::Socket(Socket::new(stream)), Arc::default())
+    }
+
+    fn new(transport: Transport, mailbox: Arc<Mailbox>) -> Arc<Self> {
+        let (next_request, leases) = Default::default();
+        Arc::new(Self { transport, mailbox, generation: Generation::current(), next_request, leases })
+    }
+
+    pub fn mailbox(&self) -> &Mailbox {
+        &self.mailbox
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.generation.is_current() && self.mailbox.closed().is_none()
+    }
+
+    pub fn check_open(&self) -> PyResult<()> {
+        if !self.generation.is_current() {
+            return Err(TenureError::new_err(
+                "This process was forked from one that uses tenure, and cannot use its parent's session or \
+                 handles. Use the 'spawn' start method, or call tenure.init() here and make new handles.",
+            ));
+        }
+        self.mailbox.closed().map_or(Ok(()), |closed| Err(closed.into()))
+    }
+
+    /// Queues a request, which reaches the node soon without more being done.
+    pub fn post(&self, request: Request) -> Backlog {
+        match &self.transport {
+            _ if !self.is_open() => Backlog::Short,
+            // If the node has stopped, the mailbox is about to say so.
+            Transport::Embedded(requests) => requests.send(request).unwrap_or(Backlog::Short),
+            Transport::Socket(socket) => socket.post(request),
+        }
+    }
+
+    /// Posts a request that a program can make without limit, and holds the program back if the node lags.
+    pub fn post_paced(&self, py: Python<'_>, request: Request) {
+        if self.post(request) == Backlog::Long {
+            py.detach(|| match &self.transport {
+                Transport::Embedded(requests) => drop(requests.wait_for_room(SIGNAL_CHECK)),
+                Transport::Socket(socket) => socket.flush(),
+            });
+        }
+    }
+
+    /// Promises to [`flush`](Self::flush) or [`receive`](Self::receive) shortly, so that what is posted
+    /// until then goes in one write and wakes no other thread.
+    pub fn cork(&self) {
+        if let Transport::Socket(socket) = &self.transport {
+            socket.cork();
+        }
+    }
+
+    /// Sends what is queued. It may block, so call it without the GIL.
+    pub fn flush(&self) {
+        if let Transport::Socket(socket) = &self.transport {
+            socket.flush();
+        }
+    }
+
+    /// Flushes, then waits for a reply. `None` may also come early, for a signal. Call it without the GIL.
+    pub fn receive(&self, topic: Topic, timeout: Option<Duration>) -> Result<Option<Reply>, Closed> {
+        match &self.transport {
+            Transport::Embedded(_) => self.mailbox.wait(topic, timeout),
+            Transport::Socket(socket) => {
+                socket.flush();
+                self.mailbox.wait_or_read(topic, timeout, |timeout, replies| socket.read(timeout, replies))
+            }
+        }
+    }
+
+    /// Files the replies that have arrived, unless another thread is there to do it.
+    pub fn catch_up(&self) {
+        if let Transport::Socket(socket) = &self.transport {
+            self.mailbox.read_if_unattended(|replies| socket.read_available(replies));
+        }
+    }
+
+    pub fn new_request(&self) -> RequestId {
+        RequestId(self.next_request.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Sends a request that [`Request::Expire`] applies to, and returns the node's one reply.
+    pub fn ask(
+        &self,
+        py: Python<'_>,
+        timeout: Option<Duration>,
+        request: impl FnOnce(RequestId) -> Request,
+    ) -> PyResult<Reply> {
+        let id = self.new_request();
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        self.cork();
+        self.post(request(id));
+        self.answer(py, id, deadline).inspect_err(|_| py.detach(|| self.abandon(id)))
+    }
+
+    /// Waits for the reply to a request. An error is a signal's exception, or the end of the channel.
+    pub fn answer(&self, py: Python<'_>, id: RequestId, mut deadline: Option<Instant>) -> PyResult<Reply> {
+        loop {
+            let slice = match deadline.map(|deadline| deadline.saturating_duration_since(Instant::now())) {
+                Some(Duration::ZERO) => {
+                    self.post(Request::Expire(id));
+                    deadline = None;
+                    SIGNAL_CHECK
+                }
+                Some(remaining) => remaining.min(SIGNAL_CHECK),
+                None => SIGNAL_CHECK,
+            };
+            if let Some(reply) = py.detach(|| self.receive(Topic::Answer(id), Some(slice)))? {
+                return Ok(reply);
+            }
+            py.check_signals()?;
+        }
+    }
+
+    /// Waits through any signals. `None` if the channel has closed. Call it without the GIL.
+    pub fn receive_for_certain(&self, topic: Topic) -> Option<Reply> {
+        loop {
+            if let Some(reply) = self.receive(topic, None).ok()? {
+                return Some(reply);
+            }
+        }
+    }
+
+    /// Ends a request that nobody wants the reply to, and gives back whatever that reply lends.
+    fn abandon(&self, id: RequestId) {
+        self.post(Request::Expire(id));
+        match self.receive_for_certain(Topic::Answer(id)) {
+            Some(Reply::Created { extent: Some(Ok(extent)), .. }) => {
+                self.post(Request::Discard(extent));
+            }
+            Some(Reply::Got { got: Got::Values(views), .. }) => {
+                let pinned = views.iter().filter_map(|view| match view {
+                    View::Mapped(extent) => Some(*extent),
+                    View::Inline(_) => None,
+                });
+                self.post(Request::Unpin(pinned.collect()));
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether any hold or pin is outstanding.
+    pub fn has_leases(&self) -> bool {
+        self.leases.load(Ordering::Relaxed) > 0
+    }
+}
+
+/// The way back to the node for one hold or pin.
+pub struct Lease(Arc<Channel>);
+
+impl Lease {
+    pub fn new(channel: &Arc<Channel>) -> Self {
+        channel.leases.fetch_add(1, Ordering::Relaxed);
+        Self(Arc::clone(channel))
+    }
+
+    pub fn channel(&self) -> &Arc<Channel> {
+        &self.0
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.0.leases.fetch_sub(1, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,183 @@
+//! The one object through which the Python package talks to its node, in a driver or a worker.
+
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple};
+use tenure_core::{Cover, Reply, Request, RequestId};
+
+use crate::channel::Topic;
+use crate::driver::{self, Embedded};
+use crate::handle::{self, Listed, ObjectRef};
+use crate::holds::Claim;
+use crate::resources::{self, Amounts};
+use crate::roster::{self, NodeInfo};
+use crate::session::Session;
+use crate::template::{Code, Options, Template};
+use crate::value::Encoded;
+use crate::worker::Activity;
+use crate::{errors, output, reads};
+
+#[pyclass(frozen, module = "tenure._native")]
+pub struct Client {
+    pub session: Session,
+    /// A driver's stays empty.
+    pub activity: Activity,
+    /// A worker has none.
+    embedded: Option<Embedded>,
+}
+
+impl Client {
+    pub fn for_worker(session: Session) -> Self {
+        Self { session, activity: Activity::default(), embedded: None }
+    }
+
+    fn open_session(&self) -> PyResult<&Session> {
+        self.session.channel.check_open().map(|()| &self.session)
+    }
+}
+
+#[pymethods]
+impl Client {
+    #[staticmethod]
+    #[pyo3(signature = (*, address, port, cpus, resources, store_bytes, weight, setup))]
+    #[expect(clippy::too_many_arguments, reason = "they are Python's keywords")]
+    fn start_driver(
+        py: Python<'_>,
+        address: Option<&str>,
+        port: u16,
+        cpus: Option<f64>,
+        resources: Vec<(String, f64)>,
+        store_bytes: Option<u64>,
+        weight: f64,
+        setup: &[u8],
+    ) -> PyResult<Self> {
+        let options = driver::Options { address, port, cpus, resources, store_bytes, weight, setup };
+        let (session, embedded) = driver::start(py, options)?;
+        Ok(Self { session, activity: Activity::default(), embedded: Some(embedded) })
+    }
+
+    fn close(&self, py: Python<'_>) {
+        if let Some(embedded) = &self.embedded {
+            py.detach(|| embedded.stop());
+        }
+    }
+
+    #[getter]
+    fn is_open(&self) -> bool {
+        self.session.channel.is_open()
+    }
+
+    #[getter]
+    fn job_id(&self) -> String {
+        self.session.job.driver.to_string()
+    }
+
+    #[getter]
+    fn node_id(&self) -> String {
+        self.session.owner.node.to_string()
+    }
+
+    #[getter]
+    fn worker_id(&self) -> String {
+        format!("{}{:08x}", self.session.owner.node, self.session.owner.process.0)
+    }
+
+    /// Its id, its name and its resources.
+    fn running_task(&self) -> Option<(String, String, Amounts)> {
+        let (id, template) = self.activity.running()?;
+        Some((id.to_string(), template.name.clone(), resources::to_amounts(&template.needs)))
+    }
+
+    fn nodes(&self, py: Python<'_>) -> PyResult<Vec<NodeInfo>> {
+        self.open_session()?;
+        roster::nodes(py, self.embedded.as_ref())
+    }
+
+    fn define(&self, code: Bound<'_, Code>, name: String, options: Options<'_>) -> PyResult<Template> {
+        Template::define(self.open_session()?, code, name, options)
+    }
+
+    /// Whether the template is this client's, and not an earlier one's.
+    fn defined(&self, template: &Template) -> bool {
+        template.is_defined_in(&self.session)
+    }
+
+    fn submit<'py>(
+        &self,
+        template: &Template,
+        args: &Bound<'py, PyTuple>,
+        kwargs: &Bound<'py, PyDict>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        template.submit(self.open_session()?, args, kwargs)
+    }
+
+    fn put(&self, value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
+        let (py, session, what) = (value.py(), self.open_session()?, "the value given to put()");
+        session.put(py, Encoded::new(value).map_err(|error| errors::unpicklable(py, what, error))?, what)
+    }
+
+    fn get<'py>(&self, refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        reads::get(self.open_session()?, refs, timeout)
+    }
+
+    fn wait<'py>(
+        &self,
+        refs: &Bound<'py, PyAny>,
+        enough: usize,
+        timeout: Option<f64>,
+        fetch: bool,
+    ) -> PyResult<(reads::Handles<'py>, reads::Handles<'py>)> {
+        reads::wait(self.open_session()?, refs, enough, timeout, fetch)
+    }
+
+    fn cancel(&self, handle: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
+        if let Listed::Live(result) = handle.listed()? {
+            self.open_session()?.channel.post(Request::Cancel { result, force, recursive });
+        }
+        Ok(())
+    }
+
+    /// Starts a `get` for `next_watched` and `collect` to finish. Keep the handle until then.
+    fn watch(&self, handle: &ObjectRef) -> PyResult<u64> {
+        reads::watch(self.open_session()?, handle).map(|request| request.0)
+    }
+
+    fn expire(&self, request: u64) {
+        self.session.channel.post(Request::Expire(RequestId(request)));
+    }
+
+    /// Waits until a watched request can be collected. `None` if the session is over.
+    fn next_watched(&self, py: Python<'_>) -> Option<u64> {
+        let channel = &self.session.channel;
+        let reply = py.detach(|| channel.receive_for_certain(Topic::Watched))?;
+        let Reply::Got { request, .. } = reply else { unreachable!("{reply:?} was watched") };
+        channel.mailbox().file([reply]);
+        Some(request.0)
+    }
+
+    fn collect<'py>(&self, request: u64, handle: Bound<'py, ObjectRef>) -> PyResult<Bound<'py, PyAny>> {
+        let py = handle.py();
+        let reply = self.session.channel.answer(py, RequestId(request), None)?;
+        Ok(reads::values(py, &self.session, &[handle], reply)?.remove(0))
+    }
+
+    fn load_name(&self, py: Python<'_>, name: &[u8]) -> PyResult<Py<ObjectRef>> {
+        let (channel, id) = (&self.open_session()?.channel, handle::parse_name(name)?);
+        self.activity.note_loaded_name();
+        Ok(Claim::new(channel, vec![Listed::Live(id)], Cover::Name).wait(py)?.handles.remove(0))
+    }
+
+    /// A line is sent as soon as it is whole, so that it survives a crash that follows.
+    fn print(&self, py: Python<'_>, data: &[u8], to_stderr: bool) {
+        if let Some(lines) = self.activity.print(data, to_stderr) {
+            let channel = &self.session.channel;
+            channel.cork();
+            channel.post(Request::Print(lines));
+            py.detach(|| channel.flush());
+        }
+    }
+
+    /// Waits for something to show, and says whether it is for standard error. `None` after the last.
+    fn next_notice(&self, py: Python<'_>) -> Option<(String, bool)> {
+        py.detach(|| self.session.channel.receive_for_certain(Topic::Notices).map(output::render))
+    }
+}

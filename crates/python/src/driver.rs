@@ -1,0 +1,148 @@
+//! What a driver embeds: a node, and with no cluster to join, a head too. Their threads never take the GIL.
+
+use std::error::Error;
+use std::mem;
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use tenure_core::{Job, OwnerId, ProcessId, Reply};
+use tenure_head::{HeadOptions, HeadServer};
+use tenure_link::{Credentials, Heads, PythonVersion, Secret};
+use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
+
+use crate::channel::{Channel, Mailbox, SIGNAL_CHECK};
+use crate::errors::{ClusterConnectionError, TenureError};
+use crate::fork::Generation;
+use crate::resources;
+use crate::session::Session;
+
+/// Long enough for a head that is starting or failing over, and short enough for a mistyped address.
+const HEAD_PATIENCE: Duration = Duration::from_secs(8);
+
+const AFTER_SHUTDOWN: &str = "tenure.shutdown() has ended the session that this handle or call belongs to. \
+    Handles do not outlive their session: get their values before it ends, or submit the tasks again.";
+
+pub struct Options<'a> {
+    pub address: Option<&'a str>,
+    pub port: u16,
+    pub cpus: Option<f64>,
+    pub resources: Vec<(String, f64)>,
+    pub store_bytes: Option<u64>,
+    pub weight: f64,
+    pub setup: &'a [u8],
+}
+
+/// Dropping it stops both, except in a forked child, which has neither.
+pub struct Embedded {
+    pub heads: Heads,
+    pub credentials: Credentials,
+    node: RunningNode,
+    head: Mutex<Option<HeadServer>>,
+    mailbox: Arc<Mailbox>,
+    generation: Generation,
+}
+
+pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedded)> {
+    tenure_link::raise_descriptor_limit();
+    let credentials = credentials(py)?;
+    let (heads, head, cpus) = match options.address {
+        Some(address) => (parse_heads(address)?, None, Some(0.0)),
+        None => {
+            let host = Ipv4Addr::LOCALHOST.into();
+            let head =
+                HeadServer::start(HeadOptions { host, port: 0, dir: None, credentials: credentials.clone() })
+                    .map_err(could_not_start)?;
+            (head.address().into(), Some(head), options.cpus)
+        }
+    };
+    let mailbox = Arc::<Mailbox>::default();
+    let node = tenure_node::start(NodeOptions {
+        port: options.port,
+        cpus,
+        resources: options.resources.into_iter().collect(),
+        store_bytes: options.store_bytes,
+        head_patience: Some(HEAD_PATIENCE),
+        driver: Some(Box::new(Postman(Arc::clone(&mailbox)))),
+        ..NodeOptions::new(heads.clone(), credentials.clone(), interpreter(py)?)
+    })
+    .map_err(|error| match error {
+        StartError::Amount { .. } | StartError::StoreSize { .. } => PyValueError::new_err(error.to_string()),
+        _ => could_not_start(error),
+    })?;
+
+    let job =
+        Job { driver: node.id(), weight: resources::to_units(options.weight), setup: options.setup.into() };
+    let owner = OwnerId { node: node.id(), process: ProcessId::DRIVER };
+    let channel = Channel::embedded(node.requests().clone(), Arc::clone(&mailbox));
+    let session = Session::new(channel, owner, Arc::new(job), node.arena().clone());
+    let (head, generation) = (Mutex::new(head), Generation::current());
+    let embedded = Embedded { heads, credentials, node, head, mailbox, generation };
+    while !py.detach(|| embedded.node.wait_until_joined(SIGNAL_CHECK)).map_err(could_not_connect)? {
+        py.check_signals()?;
+    }
+    Ok((session, embedded))
+}
+
+impl Embedded {
+    /// Returns once the workers are dead and the files are gone.
+    pub fn stop(&self) {
+        if self.generation.is_current() {
+            self.node.stop();
+            self.mailbox.close(AFTER_SHUTDOWN.to_owned());
+            self.head.lock().take();
+        }
+    }
+}
+
+impl Drop for Embedded {
+    fn drop(&mut self) {
+        self.stop();
+        mem::forget(self.head.get_mut().take());
+    }
+}
+
+/// Files the node's replies, on the node's thread.
+struct Postman(Arc<Mailbox>);
+
+impl Driver for Postman {
+    fn deliver(&mut self, replies: &mut Vec<Reply>) {
+        self.0.file(replies.drain(..));
+    }
+
+    fn closed(&mut self, why: &Stopped) {
+        self.0.close(match why {
+            Stopped::Asked => AFTER_SHUTDOWN.to_owned(),
+            why => format!("This driver's session has ended: {why}. Call tenure.init() to start another."),
+        });
+    }
+}
+
+pub fn interpreter(py: Python<'_>) -> PyResult<PathBuf> {
+    py.import("sys")?.getattr("executable")?.extract()
+}
+
+pub fn python_version(py: Python<'_>) -> PyResult<PythonVersion> {
+    let version = py.import("sys")?.getattr("version_info")?;
+    Ok(PythonVersion { major: version.get_item(0)?.extract()?, minor: version.get_item(1)?.extract()? })
+}
+
+pub fn credentials(py: Python<'_>) -> PyResult<Credentials> {
+    Ok(Credentials::new(&Secret::load().map_err(could_not_start)?, python_version(py)?))
+}
+
+pub fn parse_heads(address: &str) -> PyResult<Heads> {
+    address.parse().map_err(|error| PyValueError::new_err(format!("{error}")))
+}
+
+pub fn could_not_connect(error: impl Error) -> PyErr {
+    ClusterConnectionError::new_err(format!("Could not connect to the cluster: {error}"))
+}
+
+fn could_not_start(error: impl Error) -> PyErr {
+    TenureError::new_err(format!("Could not start tenure: {error}"))
+}

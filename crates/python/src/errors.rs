@@ -1,0 +1,117 @@
+//! The core's failures as Python's exceptions. Each says what failed, where, why, and what to do.
+
+use bytesize::ByteSize;
+use pyo3::exceptions::{PyException, PyTypeError};
+use pyo3::import_exception;
+use pyo3::prelude::*;
+use tenure_core::{Cause, Exit, Failure, ResultId, StoreFull};
+
+import_exception!(tenure.exceptions, ClusterConnectionError);
+import_exception!(tenure.exceptions, GetTimeoutError);
+import_exception!(tenure.exceptions, NondeterministicTaskError);
+import_exception!(tenure.exceptions, ObjectFreedError);
+import_exception!(tenure.exceptions, ObjectLostError);
+import_exception!(tenure.exceptions, ObjectStoreFullError);
+import_exception!(tenure.exceptions, OutOfMemoryError);
+import_exception!(tenure.exceptions, OwnerLostError);
+import_exception!(tenure.exceptions, TaskCancelledError);
+import_exception!(tenure.exceptions, TenureError);
+import_exception!(tenure.exceptions, WorkerCrashedError);
+
+pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
+    let Failure { result, task, node, cause } = failure;
+    let subject = match task {
+        Some(task) => format!("Task {task} (result {result})"),
+        None => format!("Result {result}"),
+    };
+    match cause {
+        Cause::Raised(packed) => raised(py, failure, packed).unwrap_or_else(|error| error),
+        Cause::OwnerLost => OwnerLostError::new_err(format!(
+            "{subject} is lost: its owner, the process on node {} that created the handle, has died or left. \
+             To outlive a process, a result must be created by another, such as the driver.",
+            result.owner.node
+        )),
+        Cause::Freed => freed(*result),
+        Cause::Nondeterministic => NondeterministicTaskError::new_err(format!(
+            "{subject} was run again on node {node} to replace a lost value, and returned a different one. \
+             Make it deterministic (seed its random numbers), or give it verify=False to accept either."
+        )),
+        Cause::Corrupt => ObjectLostError::new_err(format!(
+            "{subject} is lost: its only copy, on node {node}, is damaged, and no task can rebuild it. \
+             Check that node's disk, and create the value again."
+        )),
+        Cause::WorkerDied { times, exit: Exit::OutOfMemory } => OutOfMemoryError::new_err(format!(
+            "{subject} was killed because node {node} ran out of memory. Its worker died {}, which uses up \
+             max_retries. Say what it needs with memory=, so that fewer run at once, or make it use less.",
+            how_often(*times)
+        )),
+        Cause::WorkerDied { times, exit } => WorkerCrashedError::new_err(format!(
+            "{subject} failed: its worker on node {node} {}. That happened {}, which uses up max_retries. \
+             Look for a crash or a call to exit in the task and in that node's log, or raise max_retries.",
+            how_it_ended(*exit),
+            how_often(*times)
+        )),
+        Cause::StoreFull(full) => store_full(&format!("{subject} could not be stored on node {node}"), *full),
+        Cause::Cancelled => TaskCancelledError::new_err(format!(
+            "{subject} was cancelled, on node {node}. Submit it again if its result is still wanted."
+        )),
+    }
+}
+
+pub fn freed(result: ResultId) -> PyErr {
+    ObjectFreedError::new_err(format!(
+        "Result {result} had been freed by its owner on node {} before this handle was unpickled. A pickled \
+         handle keeps nothing alive: keep the original until it is loaded, or pass it through tenure instead.",
+        result.owner.node
+    ))
+}
+
+pub fn store_full(what_failed: &str, StoreFull { size, capacity }: StoreFull) -> PyErr {
+    let (size, capacity) = (ByteSize(size), ByteSize(capacity));
+    ObjectStoreFullError::new_err(if size > capacity {
+        format!(
+            "{what_failed}: it takes {size}, and the whole store has {capacity}. Split it up, or raise \
+             object_store_memory (for a node, --store-memory)."
+        )
+    } else {
+        format!(
+            "{what_failed}: it takes {size}, and the store ({capacity}) and its disk are both full of held \
+             results. Drop handles and views that are no longer needed, or make room on the disk."
+        )
+    })
+}
+
+/// Says what could not be pickled. Tenure's own errors and interrupts pass as they are.
+pub fn unpicklable(py: Python<'_>, what: &str, error: PyErr) -> PyErr {
+    if !error.is_instance_of::<PyException>(py) || error.is_instance_of::<TenureError>(py) {
+        return error;
+    }
+    let explained = PyTypeError::new_err(format!(
+        "Could not pickle {what} ({error}). Things such as locks, files and connections cannot leave their \
+         process: make them inside the task that uses them."
+    ));
+    explained.set_cause(py, Some(error));
+    explained
+}
+
+fn raised(py: Python<'_>, failure: &Failure, packed: &[u8]) -> PyResult<PyErr> {
+    let task = failure.task.as_deref().unwrap_or("<unknown>");
+    let origin = (packed, task, failure.result.to_string(), failure.node.to_string());
+    Ok(PyErr::from_value(py.import("tenure._task_errors")?.call_method1("unpack", origin)?))
+}
+
+fn how_often(times: u32) -> String {
+    if times == 1 { "once".to_owned() } else { format!("{times} times") }
+}
+
+fn how_it_ended(exit: Exit) -> String {
+    match exit {
+        Exit::Code(code) => format!("exited with code {code}"),
+        Exit::Signal(libc::SIGSEGV) => "crashed with a segmentation fault (SIGSEGV)".to_owned(),
+        Exit::Signal(libc::SIGABRT) => "aborted (SIGABRT)".to_owned(),
+        Exit::Signal(libc::SIGKILL) => "was killed (SIGKILL)".to_owned(),
+        Exit::Signal(signal) => format!("was ended by signal {signal}"),
+        Exit::OutOfMemory => "ran out of memory".to_owned(),
+        Exit::Unknown => "could not be started, or vanished".to_owned(),
+    }
+}

@@ -1,0 +1,147 @@
+//! `ObjectRef`. Each live one is exactly one hold, which ends when the object does.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use pyo3::basic::CompareOp;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+use tenure_core::{NodeId, OwnerId, ProcessId, Request, ResultId, Seq};
+
+use crate::channel::{Channel, Lease};
+
+/// A handle on a result, which is kept for as long as any handle on it lives.
+#[pyclass(frozen, generic, module = "tenure")]
+pub struct ObjectRef {
+    pub id: ResultId,
+    /// `None` for a *dead* handle: a name that was loaded after its result had been freed. It holds
+    /// nothing, is never named in a request, and stays dead wherever it is passed.
+    lease: Option<Lease>,
+}
+
+/// A handle as it travels inside a value, arguments or code.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Listed {
+    Live(ResultId),
+    Dead(ResultId),
+}
+
+impl Listed {
+    pub fn live(self) -> Option<ResultId> {
+        match self {
+            Self::Live(id) => Some(id),
+            Self::Dead(_) => None,
+        }
+    }
+}
+
+impl ObjectRef {
+    /// Takes charge of a hold that the node has been told of.
+    pub fn holding(id: ResultId, channel: &Arc<Channel>) -> Self {
+        Self { id, lease: Some(Lease::new(channel)) }
+    }
+
+    pub fn dead(id: ResultId) -> Self {
+        Self { id, lease: None }
+    }
+
+    /// Fails for a handle of an earlier session or of a parent process. Only one channel is open at a
+    /// time, so a handle that passes is the current session's.
+    pub fn listed(&self) -> PyResult<Listed> {
+        match &self.lease {
+            Some(lease) => lease.channel().check_open().map(|()| Listed::Live(self.id)),
+            None => Ok(Listed::Dead(self.id)),
+        }
+    }
+}
+
+impl Drop for ObjectRef {
+    fn drop(&mut self) {
+        if let Some(lease) = &self.lease {
+            lease.channel().post(Request::Release(vec![self.id]));
+        }
+    }
+}
+
+#[pymethods]
+impl ObjectRef {
+    /// The result's name, as forty hex digits.
+    fn hex(&self) -> String {
+        self.id.to_string()
+    }
+
+    /// The result's name, as twenty bytes.
+    fn binary(&self) -> Vec<u8> {
+        let ResultId { owner, seq } = self.id;
+        [&owner.node.0.to_be_bytes()[..], &owner.process.0.to_be_bytes(), &seq.0.to_be_bytes()].concat()
+    }
+
+    /// A `concurrent.futures.Future` of the value. Cancelling it does not cancel the task.
+    fn future<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        slf.py().import("tenure._futures")?.call_method1("future", (slf,))
+    }
+
+    fn _check_usable(&self) -> PyResult<()> {
+        self.listed().map(drop)
+    }
+
+    fn __await__<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        slf.py().import("tenure._futures")?.call_method1("awaited", (slf,))
+    }
+
+    fn __repr__(&self) -> String {
+        format!("ObjectRef({})", self.id)
+    }
+
+    fn __hash__(&self) -> u64 {
+        FxBuildHasher.hash_one(self.id)
+    }
+
+    fn __richcmp__(&self, other: &Self, operator: CompareOp) -> bool {
+        operator.matches(self.id.cmp(&other.id))
+    }
+
+    fn __copy__(slf: Bound<'_, Self>) -> Bound<'_, Self> {
+        slf
+    }
+
+    #[pyo3(signature = (memo, /))]
+    fn __deepcopy__<'py>(slf: Bound<'py, Self>, memo: &Bound<'py, PyDict>) -> Bound<'py, Self> {
+        let _ = memo;
+        slf
+    }
+
+    /// Any pickler but the runtime's own gets a name, which keeps nothing alive.
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, (Bound<'py, PyBytes>,))> {
+        Ok((py.import("tenure._native")?.getattr("load_name")?, (PyBytes::new(py, &self.binary()),)))
+    }
+}
+
+/// Unpickles a handle that was pickled outside the runtime.
+#[pyfunction]
+pub fn load_name<'py>(py: Python<'py>, name: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    py.import("tenure._session")?.call_method0("client")?.call_method1("load_name", (name,))
+}
+
+/// The inverse of `ObjectRef.binary`.
+pub fn parse_name(name: &[u8]) -> PyResult<ResultId> {
+    let parse = || {
+        let (node, rest) = name.split_first_chunk()?;
+        let (process, seq) = rest.split_first_chunk()?;
+        let (node, process) = (NodeId(u64::from_be_bytes(*node)), ProcessId(u32::from_be_bytes(*process)));
+        Some(OwnerId { node, process }.result(Seq(u64::from_be_bytes(seq.try_into().ok()?))))
+    };
+    parse().ok_or_else(|| PyValueError::new_err("This is not a pickled handle."))
+}
+
+/// The table that stands for these handles on a journey.
+pub fn list(handles: &[Py<ObjectRef>]) -> PyResult<Vec<Listed>> {
+    handles.iter().map(|handle| handle.get().listed()).collect()
+}
+
+pub fn live(table: &[Listed]) -> impl Iterator<Item = ResultId> {
+    table.iter().filter_map(|listed| listed.live())
+}

@@ -1,0 +1,91 @@
+//! Taking holds on the handles that arrive inside something else.
+//!
+//! A hold is asked for before anything is unpickled, and so before its cover can be let go.
+
+use std::sync::Arc;
+use std::thread;
+
+use pyo3::prelude::*;
+use rustc_hash::FxHashSet;
+use tenure_core::{Cover, Reply, Request, RequestId, ResultId};
+
+use crate::channel::{Channel, Topic};
+use crate::handle::{self, Listed, ObjectRef};
+
+/// Holds that need no answer, since a worker is killed rather than refused.
+pub fn take(
+    py: Python<'_>,
+    channel: &Arc<Channel>,
+    table: &[Listed],
+    cover: Cover,
+) -> PyResult<Vec<Py<ObjectRef>>> {
+    let results: Vec<_> = handle::live(table).collect();
+    if !results.is_empty() {
+        channel.post(Request::Hold { request: None, results, cover });
+    }
+    into_python(py, adopt(channel, table, &[]))
+}
+
+/// Holds that the node has been asked for, and may refuse.
+pub struct Claim {
+    channel: Arc<Channel>,
+    table: Vec<Listed>,
+    unanswered: Option<RequestId>,
+}
+
+/// The handles of a [`Claim`]. Those that were refused are dead.
+pub struct Granted {
+    pub handles: Vec<Py<ObjectRef>>,
+    pub any_refused: bool,
+}
+
+impl Claim {
+    pub fn new(channel: &Arc<Channel>, table: Vec<Listed>, cover: Cover) -> Self {
+        let request = channel.new_request();
+        channel.post(Request::Hold {
+            request: Some(request),
+            results: handle::live(&table).collect(),
+            cover,
+        });
+        Self { channel: Arc::clone(channel), table, unanswered: Some(request) }
+    }
+
+    pub fn wait(mut self, py: Python<'_>) -> PyResult<Granted> {
+        let request = self.unanswered.expect("only this method takes it");
+        let refused = refusals(self.channel.answer(py, request, None)?);
+        self.unanswered = None;
+        let handles = into_python(py, adopt(&self.channel, &self.table, &refused))?;
+        Ok(Granted { handles, any_refused: !refused.is_empty() })
+    }
+}
+
+impl Drop for Claim {
+    /// Only the answer says which holds to release. It cannot be hurried, so another thread waits for it.
+    fn drop(&mut self) {
+        let Some(request) = self.unanswered.filter(|_| self.channel.is_open()) else { return };
+        let (channel, table) = (Arc::clone(&self.channel), std::mem::take(&mut self.table));
+        thread::spawn(move || {
+            if let Some(reply) = channel.receive_for_certain(Topic::Answer(request)) {
+                drop(adopt(&channel, &table, &refusals(reply)));
+            }
+        });
+    }
+}
+
+fn refusals(reply: Reply) -> Vec<ResultId> {
+    let Reply::Held { refused, .. } = reply else { unreachable!("{reply:?} answers a Hold") };
+    refused
+}
+
+fn adopt(channel: &Arc<Channel>, table: &[Listed], refused: &[ResultId]) -> Vec<ObjectRef> {
+    let refused: FxHashSet<_> = refused.iter().collect();
+    let adopt = |listed: &Listed| match *listed {
+        Listed::Live(id) if !refused.contains(&id) => ObjectRef::holding(id, channel),
+        Listed::Live(id) | Listed::Dead(id) => ObjectRef::dead(id),
+    };
+    table.iter().map(adopt).collect()
+}
+
+fn into_python(py: Python<'_>, handles: Vec<ObjectRef>) -> PyResult<Vec<Py<ObjectRef>>> {
+    handles.into_iter().map(|handle| Py::new(py, handle)).collect()
+}

@@ -1,0 +1,50 @@
+//! `tenure._native`: a Python process's end of the channel to its node, for drivers and workers alike.
+//!
+//! Everything that a process owes its node (a hold, a pin, an extent, a template) is owned by a Rust value
+//! that settles the debt when it is dropped. So no exception, raised at any point, can leak one.
+//!
+//! No lock here is ever held while Python code runs, which is what makes those drops safe in the collector.
+
+mod arguments;
+mod channel;
+mod client;
+mod driver;
+mod errors;
+mod fork;
+mod handle;
+mod holds;
+mod output;
+mod reads;
+mod resources;
+mod roster;
+mod session;
+mod template;
+mod value;
+mod worker;
+
+use std::ffi::OsString;
+
+use pyo3::prelude::*;
+
+#[pymodule(gil_used = true)]
+fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    fork::count_generations()?;
+    module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<client::Client>()?;
+    module.add_class::<handle::ObjectRef>()?;
+    module.add_class::<template::Code>()?;
+    module.add_class::<template::Template>()?;
+    module.add_class::<worker::Worker>()?;
+    module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
+    module.add_function(wrap_pyfunction!(value::digest, module)?)?;
+    module.add_function(wrap_pyfunction!(value::handle_at, module)?)?;
+    module.add_function(wrap_pyfunction!(worker::fork_workers, module)?)?;
+    module.add_function(wrap_pyfunction!(run_command, module)?)
+}
+
+/// Runs the `tenure` command, and returns its exit code.
+#[pyfunction]
+fn run_command(py: Python<'_>, argv: Vec<OsString>) -> PyResult<i32> {
+    let (interpreter, version) = (driver::interpreter(py)?, driver::python_version(py)?);
+    Ok(py.detach(|| tenure_cli::run(argv, interpreter, version)))
+}

@@ -1,0 +1,169 @@
+//! `get` and `wait`. However many handles they are given, each is one request.
+
+use std::time::Duration;
+
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use rustc_hash::FxHashSet;
+use tenure_core::{Cause, Cover, Failure, Got, Reply, Request, RequestId, ResultId, View};
+
+use crate::errors::{self, GetTimeoutError};
+use crate::handle::{self, Listed, ObjectRef};
+use crate::holds::{self, Claim};
+use crate::session::Session;
+use crate::value::{self, Source};
+
+pub type Handles<'py> = Vec<Bound<'py, ObjectRef>>;
+
+pub fn get<'py>(
+    session: &Session,
+    refs: &Bound<'py, PyAny>,
+    timeout_s: Option<f64>,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let (py, timeout) = (refs.py(), timeout(timeout_s)?);
+    let handles = handles_in(refs, "get")?;
+    let results = handles.iter().map(|handle| readable(handle.get())).collect::<PyResult<Vec<_>>>()?;
+    let reply = session.channel.ask(py, timeout, |request| Request::Get { request, results })?;
+    values(py, session, &handles, reply)
+}
+
+/// Starts a `get` whose answer comes to [`Topic::Watched`](crate::channel::Topic::Watched).
+pub fn watch(session: &Session, handle: &ObjectRef) -> PyResult<RequestId> {
+    let (listed, request) = (handle.listed()?, session.channel.new_request());
+    session.channel.mailbox().watch(request);
+    match listed {
+        Listed::Live(id) => drop(session.channel.post(Request::Get { request, results: vec![id] })),
+        Listed::Dead(id) => {
+            let got = Got::Failed(Failure::of(id, Cause::Freed).into());
+            session.channel.mailbox().file([Reply::Got { request, got }]);
+        }
+    }
+    Ok(request)
+}
+
+/// What the node's answer to a `Get` of these handles comes to.
+pub fn values<'py>(
+    py: Python<'py>,
+    session: &Session,
+    handles: &[Bound<'py, ObjectRef>],
+    reply: Reply,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let Reply::Got { got, .. } = reply else { unreachable!("{reply:?} answers a Get") };
+    match got {
+        Got::Values(views) => decode_all(py, session, handles, views),
+        Got::Failed(failure) => Err(errors::failed(py, &failure)),
+        Got::Expired => Err(timed_out(session, handles)),
+    }
+}
+
+pub fn wait<'py>(
+    session: &Session,
+    refs: &Bound<'py, PyAny>,
+    enough: usize,
+    timeout_s: Option<f64>,
+    fetch: bool,
+) -> PyResult<(Handles<'py>, Handles<'py>)> {
+    let (py, timeout) = (refs.py(), timeout(timeout_s)?);
+    let handles = handles_in(refs, "wait")?;
+    if handles.iter().map(|handle| handle.get().id).collect::<FxHashSet<_>>().len() < handles.len() {
+        return Err(PyValueError::new_err("wait() takes each handle only once."));
+    }
+    let table = handles.iter().map(|handle| handle.get().listed()).collect::<PyResult<Vec<_>>>()?;
+    // A dead handle is ready: its `get` fails at once.
+    let mut is_ready: Vec<_> = table.iter().map(|listed| listed.live().is_none()).collect();
+    let asked: Vec<_> = (0..handles.len()).filter(|&position| !is_ready[position]).collect();
+    let missing = enough.saturating_sub(handles.len() - asked.len()) as u32;
+    if missing > 0 {
+        let results = handle::live(&table).collect();
+        let reply = session.channel.ask(py, timeout, |request| Request::Wait {
+            request,
+            results,
+            enough: missing,
+            fetch,
+        })?;
+        let Reply::Waited { ready, .. } = reply else { unreachable!("{reply:?} answers a Wait") };
+        ready.into_iter().for_each(|index| is_ready[asked[index as usize]] = true);
+    }
+    let (mut ready, mut rest) = (Vec::new(), Vec::new());
+    for (handle, is_ready) in handles.into_iter().zip(is_ready) {
+        if is_ready && ready.len() < enough { ready.push(handle) } else { rest.push(handle) }
+    }
+    Ok((ready, rest))
+}
+
+/// The handles inside one value.
+enum Inner {
+    Held(Vec<Py<ObjectRef>>),
+    Claimed(Claim),
+}
+
+/// In three passes: every pin has an owner before anything can fail, and all claims travel together.
+fn decode_all<'py>(
+    py: Python<'py>,
+    session: &Session,
+    handles: &[Bound<'py, ObjectRef>],
+    views: Vec<View>,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let sources: Vec<_> = views.into_iter().map(|view| session.source(view)).collect();
+    let outers = || handles.iter().map(|handle| handle.get().id);
+    let inners = outers().zip(&sources).map(|(outer, source)| hold_inner(py, session, outer, source));
+    let inners = inners.collect::<PyResult<Vec<_>>>()?;
+    let decode = |((outer, source), inner)| match inner {
+        Inner::Held(handles) => value::decode(py, source, handles),
+        Inner::Claimed(claim) => match Claim::wait(claim, py)? {
+            // Only the death of the outer result's owner can have uncovered them.
+            granted if granted.any_refused => Err(errors::failed(py, &Failure::of(outer, Cause::OwnerLost))),
+            granted => value::decode(py, source, granted.handles),
+        },
+    };
+    outers().zip(sources).zip(inners).map(decode).collect()
+}
+
+fn hold_inner(py: Python<'_>, session: &Session, outer: ResultId, source: &Source) -> PyResult<Inner> {
+    let table = value::table_of(source);
+    let is_borrowed = |result: ResultId| result.owner != session.owner;
+    if session.is_driver() && is_borrowed(outer) && handle::live(&table).any(is_borrowed) {
+        Ok(Inner::Claimed(Claim::new(&session.channel, table, Cover::Value(outer))))
+    } else {
+        holds::take(py, &session.channel, &table, Cover::Value(outer)).map(Inner::Held)
+    }
+}
+
+/// References of our own, so that the handles stay held whatever becomes of the list.
+fn handles_in<'py>(refs: &Bound<'py, PyAny>, call: &str) -> PyResult<Handles<'py>> {
+    let cast = |item: PyResult<Bound<'py, PyAny>>| {
+        item?.cast_into_exact().map_err(|error| {
+            let class = error.into_inner().get_type();
+            PyTypeError::new_err(format!(
+                "{call}() takes a list of ObjectRefs, but this one contains a {class}."
+            ))
+        })
+    };
+    refs.try_iter()?.map(cast).collect()
+}
+
+fn readable(handle: &ObjectRef) -> PyResult<ResultId> {
+    handle.listed()?.live().ok_or_else(|| errors::freed(handle.id))
+}
+
+fn timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {
+    match seconds {
+        None => Ok(None),
+        // One too long to represent is as good as none.
+        Some(seconds) if seconds >= 0.0 => Ok(Duration::try_from_secs_f64(seconds).ok()),
+        Some(seconds) => {
+            Err(PyValueError::new_err(format!("timeout must be None or at least 0, not {seconds}.")))
+        }
+    }
+}
+
+fn timed_out(session: &Session, handles: &[Bound<'_, ObjectRef>]) -> PyErr {
+    let what = match handles {
+        [only] => format!("Result {} was not", only.get().id),
+        all => format!("Not all {} results were", all.len()),
+    };
+    GetTimeoutError::new_err(format!(
+        "{what} ready on node {} in time. Nothing was cancelled: call get again, or give it longer.",
+        session.owner.node
+    ))
+}

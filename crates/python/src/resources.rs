@@ -1,0 +1,28 @@
+//! Resources as users count them, and in the core's whole units.
+
+use std::collections::BTreeMap;
+
+use tenure_core::{Resources, UNIT};
+
+/// By name, with CPUs as `"CPU"`. An amount of zero is left out.
+pub type Amounts = BTreeMap<String, f64>;
+
+/// An amount too small for a unit still counts as one.
+pub fn to_units(amount: f64) -> u64 {
+    ((amount * UNIT as f64).round() as u64).max((amount > 0.0).into())
+}
+
+pub fn from_amounts(cpus: f64, memory_bytes: f64, others: Vec<(String, f64)>) -> Resources {
+    let named = others.into_iter().chain([("memory".to_owned(), memory_bytes)]);
+    let named = named.filter(|(_, amount)| *amount > 0.0).map(|(name, amount)| (name, to_units(amount)));
+    Resources { cpu: to_units(cpus), named: named.collect() }
+}
+
+pub fn to_amounts(resources: &Resources) -> Amounts {
+    amounts(resources.cpu, resources.named.iter().map(|(name, units)| (name.as_str(), *units)))
+}
+
+pub fn amounts<'a>(cpu_units: u64, named_units: impl Iterator<Item = (&'a str, u64)>) -> Amounts {
+    let all = named_units.chain([("CPU", cpu_units)]).filter(|(_, units)| *units > 0);
+    all.map(|(name, units)| (name.to_owned(), units as f64 / UNIT as f64)).collect()
+}

@@ -1,0 +1,142 @@
+//! A process as the owner of results: it numbers them, and writes their values into the store.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use pyo3::prelude::*;
+use tenure_core::{
+    Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, ProcessId, Reply, Request, ResultId, Sealed, Seq,
+    StoreFull, View,
+};
+use tenure_store::Arena;
+
+use crate::channel::Channel;
+use crate::errors::{self, ObjectStoreFullError};
+use crate::handle::ObjectRef;
+use crate::template::Registry;
+use crate::value::{Digesting, Encoded, Source};
+
+pub struct Session {
+    pub channel: Arc<Channel>,
+    pub owner: OwnerId,
+    pub job: Arc<Job>,
+    pub templates: Arc<Registry>,
+    arena: Arena,
+    next_seq: AtomicU64,
+}
+
+/// A value that is ready for the node. If it is never sent, its extent is given back.
+pub struct Unsent {
+    sealed: Sealed,
+    room: Option<Room>,
+    /// They must stay held until the node has heard of the value.
+    handles: Vec<Py<ObjectRef>>,
+}
+
+/// An extent that is this process's to write.
+struct Room {
+    channel: Arc<Channel>,
+    extent: Option<Extent>,
+}
+
+impl Session {
+    pub fn new(channel: Arc<Channel>, owner: OwnerId, job: Arc<Job>, arena: Arena) -> Self {
+        let templates = Registry::new(Arc::clone(&channel));
+        Self { channel, owner, job, templates, arena, next_seq: AtomicU64::new(0) }
+    }
+
+    pub fn is_driver(&self) -> bool {
+        self.owner.process == ProcessId::DRIVER
+    }
+
+    /// The first of `count` new numbers. Post the request before letting go of the GIL, so that the node
+    /// sees them in order.
+    pub fn number(&self, count: u32) -> Seq {
+        Seq(self.next_seq.fetch_add(count.into(), Ordering::Relaxed))
+    }
+
+    /// Takes charge of the first hold on one of this process's own results.
+    pub fn first_handle(&self, seq: Seq) -> ObjectRef {
+        ObjectRef::holding(self.owner.result(seq), &self.channel)
+    }
+
+    /// Takes charge of a view's pin.
+    pub fn source(&self, view: View) -> Source {
+        match view {
+            View::Inline(blob) => Source::inline(blob),
+            View::Mapped(extent) => Source::pinned(extent, &self.arena, &self.channel),
+        }
+    }
+
+    /// `what` names the value in an error.
+    pub fn put(&self, py: Python<'_>, value: Encoded, what: &str) -> PyResult<ObjectRef> {
+        // It is never rebuilt, so there is nothing to compare a digest with.
+        let unsent = self.seal(py, value, INLINE_BYTES - 1, Digesting::Bytes)?.map_err(|full| {
+            errors::store_full(&format!("Could not store {what} on node {}", self.owner.node), full)
+        })?;
+        let (value, _inner) = unsent.send();
+        let seq = self.number(1);
+        self.channel.post_paced(py, Request::Put { seq, value });
+        Ok(self.first_handle(seq))
+    }
+
+    /// Writes a value once: into the request if it has at most `carried_bytes`, and otherwise into the store.
+    pub fn seal(
+        &self,
+        py: Python<'_>,
+        value: Encoded,
+        carried_bytes: u64,
+        digesting: Digesting,
+    ) -> PyResult<Result<Unsent, StoreFull>> {
+        let layout = value.layout(py);
+        let size = layout.size();
+        let (payload, checksum, meaning, room) = if size <= carried_bytes {
+            let (blob, meaning) = layout.to_blob(digesting);
+            let checksum = tenure_store::checksum(&blob);
+            (Payload::Bytes(blob), checksum, meaning, None)
+        } else {
+            let extent = match self.create(py, size)? {
+                Ok(extent) => extent,
+                Err(full) => return Ok(Err(full)),
+            };
+            let room = Room { channel: Arc::clone(&self.channel), extent: Some(extent) };
+            let mut filler = self.arena.fill(extent);
+            let meaning = py.detach(|| layout.write(digesting, |bytes| filler.append(bytes))).map_err(|error| {
+                let node = self.owner.node;
+                ObjectStoreFullError::new_err(format!(
+                    "The store of node {node} is full, and writing to its disk failed: {error}. Make room there."
+                ))
+            })?;
+            (Payload::Written(extent), filler.finish(), meaning, Some(room))
+        };
+        drop(layout);
+        let inner: Vec<ResultId> = value.live_handles().collect();
+        let sealed = Sealed { payload, checksum, digest: meaning.unwrap_or(Digest(checksum.0)), inner };
+        Ok(Ok(Unsent { sealed, room, handles: value.into_handles() }))
+    }
+
+    fn create(&self, py: Python<'_>, size: u64) -> PyResult<Result<Extent, StoreFull>> {
+        match self.channel.ask(py, None, |request| Request::Create { request, size })? {
+            Reply::Created { extent: Some(extent), .. } => Ok(extent),
+            reply => unreachable!("{reply:?} answers a Create that did not expire"),
+        }
+    }
+}
+
+impl Unsent {
+    /// The caller must post the value, and only then drop the handles.
+    pub fn send(mut self) -> (Sealed, Vec<Py<ObjectRef>>) {
+        if let Some(room) = &mut self.room {
+            room.extent = None;
+        }
+        (self.sealed, self.handles)
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        if let Some(extent) = self.extent {
+            self.channel.post(Request::Discard(extent));
+        }
+    }
+}

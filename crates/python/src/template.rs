@@ -1,0 +1,190 @@
+//! A function and its options, defined to the node for as long as anything here can submit it.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tenure_core::{Call, Request, ResultId, TemplateId};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::channel::Channel;
+use crate::handle::{self, Listed, ObjectRef};
+use crate::session::Session;
+use crate::value::Pickled;
+use crate::{arguments, errors, resources};
+
+/// What a template's `code` holds: all that only the worker needs.
+#[derive(Serialize, Deserialize)]
+pub struct Program<'a> {
+    /// The handles that the function closes over.
+    pub table: Vec<Listed>,
+    #[serde(with = "serde_bytes")]
+    pub function: &'a [u8],
+    /// The pickled tuple of the exception classes to retry, if there are any.
+    #[serde(borrow, with = "serde_bytes")]
+    pub retry_on: Option<&'a [u8]>,
+    /// Unlike the template's `returns`, it may be 0.
+    pub num_returns: u32,
+}
+
+/// A pickled function. It holds the handles that the function closes over.
+#[pyclass(frozen, module = "tenure._native")]
+pub struct Code {
+    pickle: Py<PyBytes>,
+    handles: Vec<Py<ObjectRef>>,
+}
+
+#[pymethods]
+impl Code {
+    #[new]
+    fn new(function: &Bound<'_, PyAny>, name: &str) -> PyResult<Self> {
+        let Pickled { pickle, handles, .. } = Pickled::in_band(function).map_err(|error| {
+            errors::unpicklable(
+                function.py(),
+                &format!("the function {name}, or something that it uses"),
+                error,
+            )
+        })?;
+        Ok(Self { pickle, handles })
+    }
+}
+
+/// `tenure._options.Options`, which has been checked.
+#[derive(FromPyObject)]
+pub struct Options<'py> {
+    num_returns: u32,
+    num_cpus: f64,
+    memory: f64,
+    resources: Vec<(String, f64)>,
+    max_retries: i64,
+    retry_exceptions: Bound<'py, PyTuple>,
+    scheduling_strategy: String,
+    verify: bool,
+}
+
+/// A function with its options, ready to be submitted.
+#[pyclass(frozen, module = "tenure._native")]
+pub struct Template {
+    id: TemplateId,
+    name: String,
+    num_returns: u32,
+    carried: Vec<ResultId>,
+    registry: Arc<Registry>,
+    /// Keeps `carried` held.
+    _code: Py<Code>,
+}
+
+impl Template {
+    pub fn define(
+        session: &Session,
+        code: Bound<'_, Code>,
+        name: String,
+        options: Options<'_>,
+    ) -> PyResult<Self> {
+        let py = code.py();
+        let Options { num_returns, retry_exceptions, .. } = &options;
+        let retry_on =
+            (!retry_exceptions.is_empty()).then(|| Pickled::in_band(retry_exceptions)).transpose()?;
+        let program = Program {
+            table: handle::list(&code.get().handles)?,
+            function: code.get().pickle.as_bytes(py),
+            retry_on: retry_on.as_ref().map(|classes| classes.pickle.as_bytes(py)),
+            num_returns: *num_returns,
+        };
+        let mut template = tenure_core::Template {
+            id: TemplateId(0),
+            job: Arc::clone(&session.job),
+            name: name.clone(),
+            code: postcard::to_stdvec(&program).expect("a Vec takes any program").into(),
+            returns: program.num_returns.max(1),
+            needs: resources::from_amounts(options.num_cpus, options.memory, options.resources),
+            max_retries: options.max_retries.try_into().ok(),
+            spread: options.scheduling_strategy == "SPREAD",
+            verify: options.verify,
+        };
+        let id = TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));
+        template.id = id;
+        session.templates.define(template);
+        let (carried, registry) = (handle::live(&program.table).collect(), Arc::clone(&session.templates));
+        Ok(Self { id, name, num_returns: program.num_returns, carried, registry, _code: code.unbind() })
+    }
+
+    pub fn is_defined_in(&self, session: &Session) -> bool {
+        Arc::ptr_eq(&self.registry, &session.templates)
+    }
+
+    /// Returns `None`, a handle or a list of them, as `num_returns` asks.
+    pub fn submit<'py>(
+        &self,
+        session: &Session,
+        args: &Bound<'py, PyTuple>,
+        kwargs: &Bound<'py, PyDict>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let py = args.py();
+        let arguments::Packed { args, inputs, mut carried, handles } =
+            arguments::pack(session, &self.name, args, kwargs)?;
+        if !self.carried.is_empty() {
+            carried.extend(&self.carried);
+            carried.sort_unstable();
+            carried.dedup();
+        }
+        let seq = session.number(self.num_returns.max(1));
+        session
+            .channel
+            .post_paced(py, Request::Submit(Call { seq, template: self.id, args, inputs, carried }));
+        drop(handles);
+        match self.num_returns as usize {
+            0 => {
+                drop(session.first_handle(seq));
+                Ok(py.None().into_bound(py))
+            }
+            1 => session.first_handle(seq).into_bound_py_any(py),
+            count => {
+                let handles: Vec<_> = (0..count).map(|index| session.first_handle(seq.nth(index))).collect();
+                Ok(PyList::new(py, handles)?.into_any())
+            }
+        }
+    }
+}
+
+impl Drop for Template {
+    fn drop(&mut self) {
+        self.registry.release(self.id);
+    }
+}
+
+/// Counts the objects that stand for each template, since equal ones have one id.
+pub struct Registry {
+    channel: Arc<Channel>,
+    users: Mutex<FxHashMap<TemplateId, usize>>,
+}
+
+impl Registry {
+    pub fn new(channel: Arc<Channel>) -> Arc<Self> {
+        Arc::new(Self { channel, users: Mutex::default() })
+    }
+
+    fn define(&self, template: tenure_core::Template) {
+        let mut users = self.users.lock();
+        let count = users.entry(template.id).or_default();
+        *count += 1;
+        if *count == 1 {
+            self.channel.post(Request::Define(Arc::new(template)));
+        }
+    }
+
+    fn release(&self, id: TemplateId) {
+        let mut users = self.users.lock();
+        let Entry::Occupied(mut count) = users.entry(id) else { unreachable!("it was defined") };
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
+            self.channel.post(Request::Undefine(id));
+        }
+    }
+}

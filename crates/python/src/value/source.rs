@@ -1,0 +1,91 @@
+//! A value's bytes in this process, and the read-only buffers through which Python sees them in place.
+//!
+//! An extent stays pinned, and the store mapped, until the last buffer over it is gone.
+#![allow(unsafe_code)]
+
+use std::ffi::c_int;
+use std::ops::Range;
+use std::sync::Arc;
+
+use pyo3::ffi;
+use pyo3::prelude::*;
+use tenure_core::{ALIGNMENT_BYTES, Blob, Extent, Request};
+use tenure_store::Arena;
+
+use crate::channel::{Channel, Lease};
+
+pub struct Source(Bytes);
+
+enum Bytes {
+    Inline(Blob),
+    /// A copy of an inline value that starts on the same boundary as an extent.
+    Aligned(Box<[u8]>, Range<usize>),
+    Pinned(Pin),
+}
+
+struct Pin {
+    extent: Extent,
+    arena: Arena,
+    lease: Lease,
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.lease.channel().post(Request::Unpin(vec![self.extent]));
+    }
+}
+
+impl Source {
+    pub fn inline(blob: Blob) -> Self {
+        Self(Bytes::Inline(blob))
+    }
+
+    pub fn pinned(extent: Extent, arena: &Arena, channel: &Arc<Channel>) -> Self {
+        Self(Bytes::Pinned(Pin { extent, arena: arena.clone(), lease: Lease::new(channel) }))
+    }
+
+    pub(super) fn bytes(&self) -> &[u8] {
+        match &self.0 {
+            Bytes::Inline(blob) => blob,
+            Bytes::Aligned(storage, range) => &storage[range.clone()],
+            Bytes::Pinned(pin) => pin.arena.view(pin.extent),
+        }
+    }
+
+    /// Makes it fit for buffers to share.
+    pub(super) fn share(self) -> Arc<Self> {
+        let Bytes::Inline(blob) = &self.0 else { return Arc::new(self) };
+        let mut storage = vec![0; blob.len() + ALIGNMENT_BYTES as usize].into_boxed_slice();
+        let start = storage.as_ptr().align_offset(ALIGNMENT_BYTES as usize);
+        let range = start..start + blob.len();
+        storage[range.clone()].copy_from_slice(blob);
+        Arc::new(Self(Bytes::Aligned(storage, range)))
+    }
+
+    pub(super) fn buffer(self: &Arc<Self>, range: Range<usize>) -> Buffer {
+        assert!(range.end <= self.bytes().len(), "a buffer runs past the end of its value");
+        Buffer { source: Arc::clone(self), range }
+    }
+}
+
+/// Part of a result's value, read-only and in place.
+#[pyclass(frozen, module = "tenure._native")]
+pub struct Buffer {
+    source: Arc<Source>,
+    range: Range<usize>,
+}
+
+#[pymethods]
+impl Buffer {
+    unsafe fn __getbuffer__(slf: Bound<'_, Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
+        let Self { source, range } = slf.get();
+        let bytes = &source.bytes()[range.clone()];
+        let (start, len) = (bytes.as_ptr().cast_mut().cast(), bytes.len() as ffi::Py_ssize_t);
+        // SAFETY: Python passes a view to fill. It is marked read-only, and takes a reference to `slf`,
+        // which keeps the bytes where they are and unchanged.
+        match unsafe { ffi::PyBuffer_FillInfo(view, slf.as_ptr(), start, len, 1, flags) } {
+            0 => Ok(()),
+            _ => Err(PyErr::fetch(slf.py())),
+        }
+    }
+}

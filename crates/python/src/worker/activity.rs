@@ -1,0 +1,70 @@
+//! What a worker is doing just now, as its other threads and its signal handler see it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tenure_core::{Printed, ResultId, Template};
+
+use crate::channel::Mailbox;
+use crate::output::Lines;
+
+#[derive(Default)]
+pub struct Activity {
+    running: Mutex<Option<Running>>,
+    lines: Lines,
+}
+
+/// It exists from an assignment's claim until its ending is decided. Only then can it be interrupted.
+pub struct Running {
+    turn: u64,
+    task: ResultId,
+    template: Arc<Template>,
+    pub was_interrupted: bool,
+    pub loaded_names: bool,
+}
+
+impl Activity {
+    pub fn begin(&self, turn: u64, task: ResultId, template: Arc<Template>) {
+        *self.running.lock() =
+            Some(Running { turn, task, template, was_interrupted: false, loaded_names: false });
+    }
+
+    pub fn end(&self) -> Running {
+        self.running.lock().take().expect("a task was begun")
+    }
+
+    pub fn running(&self) -> Option<(ResultId, Arc<Template>)> {
+        self.running.lock().as_ref().map(|running| (running.task, Arc::clone(&running.template)))
+    }
+
+    pub fn note_loaded_name(&self) {
+        if let Some(running) = &mut *self.running.lock() {
+            running.loaded_names = true;
+        }
+    }
+
+    /// Whether to raise in the running task now. It is true once for each `Interrupt` of that very task.
+    pub fn take_interrupt(&self, mailbox: &Mailbox) -> bool {
+        let mut running = self.running.lock();
+        let Some(running) = running.as_mut().filter(|running| mailbox.take_interrupt(running.turn)) else {
+            return false;
+        };
+        running.was_interrupted = true;
+        true
+    }
+
+    /// The lines that this output finishes.
+    pub fn print(&self, data: &[u8], to_stderr: bool) -> Option<Printed> {
+        let text = self.lines.write(data, to_stderr)?;
+        let task = self.running().map_or_else(|| "worker".to_owned(), |(_, template)| template.name.clone());
+        Some(Printed { pid: std::process::id(), task, to_stderr, text })
+    }
+
+    /// What a task printed without ending the line.
+    pub fn unfinished_lines(&self, task: &str) -> impl Iterator<Item = Printed> {
+        [false, true].into_iter().filter_map(move |to_stderr| {
+            let text = self.lines.finish(to_stderr)?;
+            Some(Printed { pid: std::process::id(), task: task.to_owned(), to_stderr, text })
+        })
+    }
+}

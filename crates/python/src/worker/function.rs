@@ -1,0 +1,69 @@
+//! A template in a worker: its function, unpickled once if that is allowed, and how to read its outcome.
+
+use std::sync::Arc;
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use smallvec::{SmallVec, smallvec};
+use tenure_core::{Cover, Template};
+
+use crate::session::Session;
+use crate::template::Program;
+use crate::{holds, value};
+
+pub struct Function {
+    pub template: Arc<Template>,
+    num_returns: usize,
+    cached: Option<Py<PyAny>>,
+}
+
+impl Function {
+    pub fn new(template: Arc<Template>) -> Self {
+        Self { num_returns: program(&template).num_returns as usize, template, cached: None }
+    }
+
+    pub fn load<'py>(&mut self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
+        if let Some(cached) = &self.cached {
+            return Ok(cached.bind(py).clone());
+        }
+        let Program { table, function, .. } = program(&self.template);
+        let handles = holds::take(py, &session.channel, &table, Cover::Attempt)?;
+        let function = value::unpickle(&PyBytes::new(py, function), None, handles)?;
+        // Otherwise the cache would hold the function's handles after its last task.
+        if table.is_empty() {
+            self.cached = Some(function.clone().unbind());
+        }
+        Ok(function)
+    }
+
+    /// One value for each of the template's results.
+    pub fn outputs<'py>(&self, returned: &Bound<'py, PyAny>) -> PyResult<SmallVec<[Bound<'py, PyAny>; 1]>> {
+        let (py, expected) = (returned.py(), self.num_returns);
+        if expected <= 1 {
+            return Ok(smallvec![if expected == 0 { py.None().into_bound(py) } else { returned.clone() }]);
+        }
+        let mismatch = |what: String| {
+            let name = &self.template.name;
+            PyValueError::new_err(format!("{name} has num_returns={expected}, but it returned {what}."))
+        };
+        let items = returned.try_iter().map_err(|_| mismatch(format!("one {}", returned.get_type())))?;
+        let outputs = items.take(expected + 1).collect::<PyResult<SmallVec<_>>>()?;
+        match outputs.len() {
+            count if count < expected => Err(mismatch(format!("only {count} values"))),
+            count if count > expected => Err(mismatch("more values than that".to_owned())),
+            _ => Ok(outputs),
+        }
+    }
+
+    /// Whether `retry_exceptions` covers this exception.
+    pub fn retries(&self, py: Python<'_>, error: &PyErr) -> bool {
+        let Some(classes) = program(&self.template).retry_on else { return false };
+        value::unpickle(&PyBytes::new(py, classes), None, Vec::new())
+            .is_ok_and(|classes| error.is_instance(py, &classes))
+    }
+}
+
+fn program(template: &Template) -> Program<'_> {
+    postcard::from_bytes(&template.code).expect("a client of this version wrote it")
+}

@@ -1,0 +1,106 @@
+//! A worker: forked from the template, it takes its node's orders until it is retired or killed.
+
+mod activity;
+mod function;
+mod process;
+mod runner;
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use pyo3::prelude::*;
+use rustc_hash::FxHashMap;
+use tenure_core::{Reply, Request, TemplateId};
+use tenure_node::wire::{self, WorkerKit};
+use tenure_store::Turnstile;
+
+pub use self::activity::Activity;
+use self::function::Function;
+pub use self::process::{exit_now, signal_interrupt};
+use self::runner::Runner;
+use crate::channel::{Channel, Topic};
+use crate::client::Client;
+use crate::session::Session;
+
+/// Handles and views in garbage cycles last until Python's collector runs, which in a quiet worker is
+/// never. So while any are outstanding, it is run this long after a task, at most.
+const COLLECT_WITHIN: Duration = Duration::from_secs(5);
+
+/// How often an idle worker looks at the clock, until it has done that.
+const COLLECT_CHECK: Duration = Duration::from_secs(1);
+
+/// Serves the node as its template. Returns a `Worker` in each child, and `None` once the node is gone.
+#[pyfunction]
+pub fn fork_workers(py: Python<'_>) -> PyResult<Option<Worker>> {
+    let os = py.import("os")?;
+    let fork = || os.call_method0("fork").and_then(|pid| pid.extract()).map_err(io::Error::other);
+    wire::serve_template(fork)?.map(|kit| Worker::new(py, kit)).transpose()
+}
+
+#[pyclass(frozen, module = "tenure._native")]
+pub struct Worker {
+    #[pyo3(get)]
+    client: Py<Client>,
+    turnstile: Turnstile,
+}
+
+impl Worker {
+    fn new(py: Python<'_>, WorkerKit { channel, arena, turnstile }: WorkerKit) -> PyResult<Self> {
+        process::keep_freed_memory();
+        let channel = Channel::over_socket(channel);
+        let Some(Reply::Welcome { owner, job }) = channel.receive_for_certain(Topic::Orders) else {
+            unreachable!("a worker is welcomed first")
+        };
+        let client = Client::for_worker(Session::new(channel, owner, job, arena));
+        Ok(Self { client: Py::new(py, client)?, turnstile })
+    }
+}
+
+#[pymethods]
+impl Worker {
+    #[getter]
+    fn setup(&self) -> &[u8] {
+        &self.client.get().session.job.setup
+    }
+
+    /// Runs tasks, and returns when it is retired. A task's `SystemExit` passes through.
+    fn serve(&self, py: Python<'_>, has_user_threads: &Bound<'_, PyAny>) -> PyResult<()> {
+        let channel = &self.client.get().session.channel;
+        let mut runner = Runner::new(self.client.get());
+        let mut functions = FxHashMap::<TemplateId, Function>::default();
+        let mut collect_at = None;
+        loop {
+            let timeout = collect_at.map(|_| COLLECT_CHECK);
+            match py.detach(|| channel.receive(Topic::Orders, timeout))? {
+                Some(Reply::Run(assignment)) if self.turnstile.claim(assignment.turn) => {
+                    let function = functions.get_mut(&assignment.template).expect("it was defined first");
+                    runner.run(py, function, assignment)?;
+                    if collect_at.is_none() && channel.has_leases() {
+                        collect_at = Some(Instant::now() + COLLECT_WITHIN);
+                    }
+                }
+                Some(Reply::Run(_)) | None => {}
+                Some(Reply::Define(template)) => drop(functions.insert(template.id, Function::new(template))),
+                Some(Reply::UndefineAll) => functions.clear(),
+                Some(Reply::Retire) if has_user_threads.call0()?.is_truthy()? => {
+                    channel.post(Request::Stay);
+                }
+                Some(Reply::Retire) => return Ok(()),
+                Some(other) => unreachable!("{other:?} is not an order"),
+            }
+            if collect_at.take_if(|due| *due <= Instant::now()).is_some() && channel.has_leases() {
+                py.detach(|| channel.flush());
+                py.import("gc")?.call_method0("collect")?;
+            }
+        }
+    }
+
+    /// For the signal handler: whether the node wants the task that is running now interrupted.
+    fn take_interrupt(&self) -> bool {
+        let Client { session, activity, .. } = self.client.get();
+        session.channel.is_open() && {
+            session.channel.catch_up();
+            activity.take_interrupt(session.channel.mailbox())
+        }
+    }
+}

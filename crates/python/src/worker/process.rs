@@ -1,0 +1,26 @@
+//! The little that a worker asks of the C library directly.
+#![allow(unsafe_code)]
+
+use rustix::process::{Signal, getpid, kill_process};
+
+/// Ends the process without running Python's or any library's clean-up, from any thread.
+pub fn exit_now(code: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(code) }
+}
+
+/// Makes the main thread ask, in its signal handler, whether its task is to be interrupted.
+pub fn signal_interrupt() {
+    kill_process(getpid(), Signal::INT).expect("a process may signal itself");
+}
+
+/// By default glibc returns each large block to the system as it is freed, so that every task would fault
+/// in its arrays' pages afresh.
+pub fn keep_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: these only set thresholds, and are within the ranges that glibc documents.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
+    }
+}

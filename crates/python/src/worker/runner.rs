@@ -1,0 +1,151 @@
+//! Runs one assignment, from its views to its `Done`.
+//!
+//! Whatever the task no longer uses is let go before `Done`, and the handles in its outputs only after.
+//! All of that leaves in one write.
+
+use pyo3::exceptions::PySystemExit;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use smallvec::SmallVec;
+use tenure_core::{Argument, Assignment, CARRIED_BYTES, Ending, Payload, Request, StoreFull, View};
+
+use super::function::Function;
+use crate::arguments::{self, Unpacked};
+use crate::client::Client;
+use crate::errors;
+use crate::handle::ObjectRef;
+use crate::session::{Session, Unsent};
+use crate::value::{Digesting, Encoded, Source};
+
+pub struct Runner<'a> {
+    client: &'a Client,
+    previous: Option<Previous>,
+}
+
+/// The outputs that the next assignment may read as [`Argument::Previous`].
+struct Previous {
+    turn: u64,
+    payloads: SmallVec<[Payload; 1]>,
+}
+
+/// What a task was given and returned, kept so that dropping it can wait until the channel is corked.
+type Litter<'py> = SmallVec<[Bound<'py, PyAny>; 4]>;
+
+type Outputs = Result<SmallVec<[Unsent; 1]>, StoreFull>;
+
+impl<'a> Runner<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        Self { client, previous: None }
+    }
+
+    /// Leaves the channel corked. An error is the task's call to exit, which ends the worker.
+    pub fn run(&mut self, py: Python<'_>, function: &mut Function, assignment: Assignment) -> PyResult<()> {
+        let Client { session, activity, .. } = self.client;
+        let Assignment { turn, task, args, inputs, .. } = assignment;
+        let Some(inputs) = self.sources(turn, inputs) else {
+            session.channel.post(Request::Done(Ending::Abandoned));
+            return Ok(());
+        };
+        let mut litter = Litter::new();
+        activity.begin(turn, task, function.template.clone());
+        let outcome = execute(py, session, function, &args, inputs, &mut litter);
+        let ran = activity.end();
+        if !session.channel.is_open() {
+            // The task forked, and this is the child returning from it.
+            return outcome.and_then(|_| session.channel.check_open());
+        }
+
+        let mut inner: Vec<Py<ObjectRef>> = Vec::new();
+        session.channel.cork();
+        for printed in activity.unfinished_lines(&function.template.name) {
+            session.channel.post(Request::Print(printed));
+        }
+        let ending = match outcome {
+            Ok(Ok(unsent)) => {
+                let send = |unsent: Unsent| {
+                    let (sealed, handles) = unsent.send();
+                    inner.extend(handles);
+                    sealed
+                };
+                Ending::Returned {
+                    outputs: unsent.into_iter().map(send).collect(),
+                    loaded_names: ran.loaded_names,
+                }
+            }
+            Ok(Err(full)) => Ending::NoRoom(full),
+            Err(interrupt) if ran.was_interrupted => {
+                drop(interrupt);
+                Ending::Abandoned
+            }
+            Err(error) if error.is_instance_of::<PySystemExit>(py) => return Err(error),
+            Err(error) => raised(py, function, error)?,
+        };
+        drop(litter);
+        self.remember(turn, &ending);
+        session.channel.post(Request::Done(ending));
+        drop(inner);
+        Ok(())
+    }
+
+    /// `None` if one is an output that the last turn did not make. The pins of the others are then ended.
+    fn sources(&mut self, turn: u64, inputs: Vec<Argument>) -> Option<Vec<Source>> {
+        let previous = self.previous.take().filter(|previous| previous.turn + 1 == turn);
+        let view = |input| match input {
+            Argument::View(view) => Some(view),
+            Argument::Previous(index) => Some(match &previous.as_ref()?.payloads[index as usize] {
+                Payload::Bytes(blob) => View::Inline(blob.clone()),
+                Payload::Written(extent) => View::Mapped(*extent),
+            }),
+        };
+        let wanted = inputs.len();
+        let sources: Vec<_> =
+            inputs.into_iter().filter_map(view).map(|view| self.client.session.source(view)).collect();
+        (sources.len() == wanted).then_some(sources)
+    }
+
+    fn remember(&mut self, turn: u64, ending: &Ending) {
+        if let Ending::Returned { outputs, loaded_names: false } = ending
+            && outputs.iter().all(|output| output.inner.is_empty())
+        {
+            let payloads = outputs.iter().map(|output| output.payload.clone()).collect();
+            self.previous = Some(Previous { turn, payloads });
+        }
+    }
+}
+
+fn execute<'py>(
+    py: Python<'py>,
+    session: &Session,
+    function: &mut Function,
+    args: &[u8],
+    inputs: Vec<Source>,
+    litter: &mut Litter<'py>,
+) -> PyResult<Outputs> {
+    let callable = function.load(py, session)?;
+    let Unpacked { args, kwargs } = arguments::unpack(py, session, args, inputs)?;
+    let returned = callable.call(&args, kwargs.as_ref());
+    litter.extend([callable, args.into_any()].into_iter().chain(kwargs.map(Bound::into_any)));
+    let returned = returned?;
+    session.channel.check_open()?;
+    let outputs = function.outputs(&returned)?;
+    litter.push(returned);
+
+    let digesting = if function.template.verify { Digesting::Meaning } else { Digesting::Bytes };
+    let mut sealed = SmallVec::new();
+    for output in &outputs {
+        let encoded = Encoded::new(output).map_err(|error| {
+            errors::unpicklable(py, &format!("what {} returned", function.template.name), error)
+        })?;
+        match session.seal(py, encoded, CARRIED_BYTES, digesting)? {
+            Ok(unsent) => sealed.push(unsent),
+            Err(full) => return Ok(Err(full)),
+        }
+    }
+    Ok(Ok(sealed))
+}
+
+fn raised(py: Python<'_>, function: &Function, error: PyErr) -> PyResult<Ending> {
+    let retry = function.retries(py, &error);
+    let packed = py.import("tenure._task_errors")?.call_method1("pack", (error.into_value(py),))?;
+    Ok(Ending::Raised { exception: packed.cast::<PyBytes>()?.as_bytes().into(), retry })
+}
