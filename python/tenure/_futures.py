@@ -1,0 +1,71 @@
+"""Handles as futures. However many there are, one thread resolves them, and it ends with the last."""
+
+import contextlib
+import threading
+from collections.abc import Generator
+from concurrent.futures import Future, InvalidStateError
+from typing import Any, TypeVar
+from weakref import WeakValueDictionary
+
+from tenure import _session
+from tenure._native import Client, ObjectRef
+
+T = TypeVar("T")
+
+
+class _Resolver:
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        self._lock = threading.Lock()
+        self._pending: dict[int, tuple[ObjectRef[Any], Future[Any]]] = {}
+
+    def watch(self, ref: ObjectRef[T]) -> Future[T]:
+        future: Future[T] = Future()
+        with self._lock:
+            request = self.client.watch(ref)
+            if not self._pending:
+                threading.Thread(target=self._run, name="tenure-futures", daemon=True).start()
+            self._pending[request] = ref, future
+        # A cancelled future must stop holding its handle.
+        future.add_done_callback(lambda done: self.client.expire(request) if done.cancelled() else None)
+        return future
+
+    def _run(self) -> None:
+        while self._resolve_next():
+            pass
+
+    def _resolve_next(self) -> bool:
+        request = self.client.next_watched()
+        with self._lock:
+            if request is None:  # The session is over, and `collect` will say so to each.
+                request = next(iter(self._pending))
+            ref, future = self._pending.pop(request)
+            more = bool(self._pending)
+        with contextlib.suppress(InvalidStateError):
+            try:
+                value = self.client.collect(request, ref)
+            except BaseException as error:
+                # The traceback would tie the error to this frame's handle.
+                future.set_exception(error.with_traceback(None))
+            else:
+                future.set_result(value)
+        return more
+
+
+# Only its thread keeps a resolver alive, so that none keeps an ended session's store mapped.
+_resolvers: WeakValueDictionary[int, _Resolver] = WeakValueDictionary()
+_lock = threading.Lock()
+
+
+def future(ref: ObjectRef[T]) -> Future[T]:
+    ref._check_usable()
+    client = _session.client()
+    with _lock:
+        resolver = _resolvers.setdefault(id(client), _Resolver(client))
+    return resolver.watch(ref)
+
+
+def awaited(ref: ObjectRef[T]) -> Generator[Any, None, T]:
+    import asyncio  # It is slow to import, and whoever awaits has done so.
+
+    return asyncio.wrap_future(future(ref)).__await__()

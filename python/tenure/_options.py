@@ -1,0 +1,112 @@
+"""A task's options, and the checks that turn a mistake in them into an error at the call."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from numbers import Integral, Real
+from typing import Any, Literal, NamedTuple, TypedDict
+
+
+class TaskOptions(TypedDict, total=False):
+    """What `remote` and `options` accept, besides `num_returns`. `None` stands for the default."""
+
+    num_cpus: float | None
+    memory: float | None
+    resources: Mapping[str, float] | None
+    name: str | None
+    max_retries: int | None
+    retry_exceptions: bool | Sequence[type[BaseException]] | None
+    scheduling_strategy: Literal["DEFAULT", "SPREAD"] | None
+    verify: bool | None
+
+
+class Options(NamedTuple):
+    """Options that have been checked, in a form that can be hashed."""
+
+    num_returns: int = 1
+    num_cpus: float = 1.0
+    memory: float = 0.0
+    resources: tuple[tuple[str, float], ...] = ()
+    name: str | None = None
+    max_retries: int = 3
+    retry_exceptions: tuple[type[BaseException], ...] = ()
+    scheduling_strategy: str = "DEFAULT"
+    verify: bool = True
+
+    def updated(self, changes: Mapping[str, object]) -> "Options":
+        checked = {}
+        for option, value in changes.items():
+            if option not in _CHECKS:
+                raise ValueError(f"Unknown option {option!r}. The options are: {', '.join(self._fields)}.")
+            checked[option] = (
+                self._field_defaults[option] if value is None else _CHECKS[option](option, value)
+            )
+        return self._replace(**checked)
+
+
+def check_amount(option: str, value: object) -> float:
+    if isinstance(value, bool) or not isinstance(value, Real):
+        raise TypeError(f"{option} must be a number, not {value!r}.")
+    amount = float(value)
+    if not 0 <= amount < math.inf:
+        raise ValueError(f"{option} must be finite and at least 0, not {value!r}.")
+    return amount
+
+
+def check_resources(option: str, value: object) -> tuple[tuple[str, float], ...]:
+    if not isinstance(value, Mapping) or not all(isinstance(name, str) for name in value):
+        raise TypeError(f"{option} must be a dict from names to amounts, not {value!r}.")
+    for name, own_option in (("CPU", "num_cpus"), ("memory", "memory")):
+        if name in value:
+            raise ValueError(f"{option} may not name {name!r}. Use the {own_option} option.")
+    return tuple(
+        sorted((name, check_amount(f"{option}[{name!r}]", amount)) for name, amount in value.items())
+    )
+
+
+def _whole_number(least: int, most: int) -> Callable[[str, object], int]:
+    def check(option: str, value: object) -> int:
+        if isinstance(value, bool) or not isinstance(value, Integral):
+            raise TypeError(f"{option} must be a whole number, not {value!r}.")
+        if not least <= int(value) <= most:
+            raise ValueError(f"{option} must be from {least} to {most}, not {value!r}.")
+        return int(value)
+
+    return check
+
+
+def _instance_of(kind: type) -> Callable[[str, object], object]:
+    def check(option: str, value: object) -> object:
+        if not isinstance(value, kind):
+            raise TypeError(f"{option} must be a {kind.__name__}, not {value!r}.")
+        return value
+
+    return check
+
+
+def _exception_classes(option: str, value: object) -> tuple[type[BaseException], ...]:
+    if isinstance(value, bool):
+        return (Exception,) if value else ()
+    if isinstance(value, list | tuple) and all(
+        isinstance(kind, type) and issubclass(kind, BaseException) for kind in value
+    ):
+        return tuple(value)
+    raise TypeError(f"{option} must be True, False or a list of exception classes, not {value!r}.")
+
+
+def _strategy(option: str, value: object) -> object:
+    if value not in ("DEFAULT", "SPREAD"):
+        raise ValueError(f'{option} must be "DEFAULT" or "SPREAD", not {value!r}.')
+    return value
+
+
+_CHECKS: dict[str, Callable[[str, object], Any]] = {
+    "num_returns": _whole_number(0, 1_000_000),
+    "num_cpus": check_amount,
+    "memory": check_amount,
+    "resources": check_resources,
+    "name": _instance_of(str),
+    "max_retries": _whole_number(-1, 2**32 - 1),  # -1 is no limit
+    "retry_exceptions": _exception_classes,
+    "scheduling_strategy": _strategy,
+    "verify": _instance_of(bool),
+}

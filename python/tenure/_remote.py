@@ -1,0 +1,156 @@
+"""`remote`, and the functions that it makes.
+
+A function is pickled once, at its first call, and each set of options makes one template of it. After
+that a call costs one set lookup here and one call into Rust.
+"""
+
+import functools
+import inspect
+from collections.abc import Callable
+from typing import Any, Generic, NoReturn, Protocol, TypeVar, Unpack, overload
+
+from tenure import _session
+from tenure._native import Client, Code, ObjectRef, Template
+from tenure._options import Options, TaskOptions
+
+R = TypeVar("R")
+Handles_co = TypeVar("Handles_co", covariant=True)
+
+# A program that gives every call its own name must not fill memory with templates.
+_TEMPLATES_PER_FUNCTION = 256
+
+
+class _Function:
+    """What is worth remembering of a callable, shared by all its sets of options."""
+
+    def __init__(self, function: Callable[..., object]) -> None:
+        self.function = function
+        self.accepted_shapes: set[object] = set()
+        self._code: Code | None = None
+        self._templates: dict[Options, Template] = {}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Function, (self.function,)
+
+    @property
+    def name(self) -> str:
+        function = self.function.func if isinstance(self.function, functools.partial) else self.function
+        return getattr(function, "__name__", type(function).__name__)
+
+    def check_call(self, shape: object, args: tuple[object, ...], kwargs: dict[str, object]) -> None:
+        try:
+            # A decorator may well change the signature, so what it wraps is no guide.
+            signature = inspect.signature(self.function, follow_wrapped=False)
+        except (TypeError, ValueError):
+            pass  # Some built-in functions do not publish one.
+        else:
+            try:
+                signature.bind(*args, **kwargs)
+            except TypeError as error:
+                raise TypeError(f"{self.name}{signature} cannot be called like this: {error}") from None
+        self.accepted_shapes.add(shape)
+
+    def template(self, client: Client, options: Options) -> Template:
+        template = self._templates.get(options)
+        if template is not None and client.defined(template):
+            return template
+        if self._code is None:
+            self._code = Code(self.function, self.name)
+        if len(self._templates) >= _TEMPLATES_PER_FUNCTION:
+            self._templates.clear()
+        template = self._templates[options] = client.define(self._code, options.name or self.name, options)
+        return template
+
+
+class RemoteFunction(Generic[Handles_co]):
+    """A function that runs as a task. The type parameter is what `remote` returns."""
+
+    _template: Template | None = None
+
+    def __init__(self, function: _Function, options: Options) -> None:
+        self._function = function
+        self._options = options
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> Handles_co:
+        """Submits a task, and returns at once with a handle for each of its results.
+
+        An argument that is itself a handle arrives as its value. One inside an argument stays a handle.
+        """
+        shape = (len(args), *kwargs) if kwargs else len(args)
+        if shape not in self._function.accepted_shapes:
+            self._function.check_call(shape, args, kwargs)
+        client = _session.current or _session.client()
+        template = self._template
+        if template is None or not client.defined(template):
+            template = self._template = self._function.template(client, self._options)
+        handles: Handles_co = client.submit(template, args, kwargs)
+        return handles
+
+    @overload
+    def options(self, **options: Unpack[TaskOptions]) -> "RemoteFunction[Handles_co]": ...
+    @overload
+    def options(
+        self, *, num_returns: int | None, **options: Unpack[TaskOptions]
+    ) -> "RemoteFunction[Any]": ...
+    def options(self, **options: object) -> "RemoteFunction[Any]":
+        """The same function with some options changed. This one is left as it is."""
+        return RemoteFunction(self._function, self._options.updated(options))
+
+    def __call__(self, /, *args: object, **kwargs: object) -> NoReturn:
+        name = self._function.name
+        raise TypeError(f"A remote function cannot be called directly. Use {name}.remote(...).")
+
+    def __getstate__(self) -> dict[str, object]:
+        return {name: value for name, value in vars(self).items() if name != "_template"}
+
+    def __repr__(self) -> str:
+        return f"<remote function {self._function.name}>"
+
+
+class _Decorator(Protocol):
+    def __call__(self, function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
+
+
+@overload
+def remote(function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
+@overload
+def remote(**options: Unpack[TaskOptions]) -> _Decorator: ...
+@overload
+def remote(
+    *, num_returns: int | None, **options: Unpack[TaskOptions]
+) -> Callable[[Callable[..., object]], RemoteFunction[Any]]: ...
+def remote(function: Callable[..., object] | None = None, /, **options: object) -> object:
+    """Makes a remote function of any picklable callable: `remote(f)`, or `remote(**options)(f)`.
+
+    Options:
+        num_returns: How many results the task has (1). With 0, `remote` returns `None`.
+        num_cpus: The CPUs that it takes while it runs (1). Fractions and 0 are allowed.
+        memory: The bytes of memory to set aside for it.
+        resources: How much it takes of other resources that nodes offer, by name.
+        name: What to call it in errors and output.
+        max_retries: How often it may run again after its worker dies under it (3). -1 is no limit.
+        retry_exceptions: `True` or a list of classes, for exceptions to use those retries too.
+        scheduling_strategy: `"SPREAD"` deals its calls out over the nodes.
+        verify: Whether a rebuilt result must equal the one that was handed out (`True`).
+    """
+    checked = Options().updated(options)
+    return functools.partial(_wrap, options=checked) if function is None else _wrap(function, checked)
+
+
+def _wrap(function: object, options: Options) -> RemoteFunction[Any]:
+    if isinstance(function, RemoteFunction):
+        raise TypeError(f"{function!r} is already remote. Use its .options(...) to change how it runs.")
+    if inspect.isclass(function) and function.__module__ != "builtins":
+        raise TypeError(
+            f"{function.__name__} is a class, and tenure has no actors. Make a function remote instead, and "
+            "pass its state from task to task as a result."
+        )
+    if not callable(function):
+        raise TypeError(f"remote() takes a function, or options by keyword, not {function!r}.")
+    if inspect.iscoroutinefunction(function):
+        raise TypeError(f"{function!r} is `async def`. Wrap it in a function that calls asyncio.run.")
+    wrapper: RemoteFunction[Any] = RemoteFunction(_Function(function), options)
+    for attribute in ("__module__", "__name__", "__qualname__", "__doc__"):
+        if hasattr(function, attribute):
+            setattr(wrapper, attribute, getattr(function, attribute))
+    return wrapper

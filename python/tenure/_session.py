@@ -1,0 +1,151 @@
+"""This process's one connection to a cluster: `init`, `shutdown`, and the client in between."""
+
+import atexit
+import os
+import threading
+from collections.abc import Mapping
+
+from tenure import _output
+from tenure._native import Client
+from tenure._options import check_amount, check_resources
+from tenure._setup import Setup
+
+_HARMLESS_RAY_OPTIONS = {
+    "configure_logging",
+    "dashboard_host",
+    "dashboard_port",
+    "include_dashboard",
+    "logging_config",
+    "logging_format",
+    "logging_level",
+    "namespace",
+}
+
+current: Client | None = None
+"""In a forked child this is still the parent's client, which refuses every call and says why."""
+
+_notices: threading.Thread | None = None  # Only a driver has it.
+_lock = threading.RLock()
+
+
+def init(
+    address: str | None = None,
+    *,
+    num_cpus: float | None = None,
+    object_store_memory: int | None = None,
+    resources: Mapping[str, float] | None = None,
+    runtime_env: Mapping[str, object] | None = None,
+    ignore_reinit_error: bool = False,
+    log_to_driver: bool = True,
+    weight: float = 1.0,
+    **ignored: object,
+) -> None:
+    """Joins a cluster as a driver, or starts one on this machine that ends with this process.
+
+    Args:
+        address: The head's `host:port`, or several separated by commas. The default, and the meaning of
+            `"auto"`, is `TENURE_ADDRESS`. With neither, or with `"local"`, a cluster is started.
+        num_cpus: The CPUs of a cluster that is started here. The default is all that this process may use.
+        object_store_memory: The bytes of shared memory for this process's own store.
+        resources: Other resources that a cluster started here offers, by name.
+        runtime_env: `{"env_vars": {...}}` sets environment variables in this job's workers.
+        ignore_reinit_error: Do nothing if there is a session already, rather than raise.
+        log_to_driver: Whether what tasks print is shown here, rather than by their nodes.
+        weight: This job's share of contended nodes, relative to other jobs.
+        ignored: Those of Ray's options that mean nothing here, such as `include_dashboard`.
+
+    Raises:
+        ClusterConnectionError: The cluster is unreachable, or has another secret or version.
+    """
+    global current, _notices
+    if unknown := sorted(ignored.keys() - _HARMLESS_RAY_OPTIONS):
+        raise TypeError(f"init() has no option {', '.join(map(repr, unknown))}.")
+    with _lock:
+        if is_initialized():
+            if ignore_reinit_error:
+                return
+            raise RuntimeError(
+                "tenure.init() has been called already. Call tenure.shutdown() first, or pass "
+                "ignore_reinit_error=True."
+            )
+        address = _resolve(address)
+        if address is not None and (num_cpus is not None or resources is not None):
+            raise ValueError(
+                f"num_cpus and resources describe a new local cluster, but this driver is joining {address}. "
+                "Give them to `tenure node` instead."
+            )
+        current = Client.start_driver(
+            address=address,
+            port=_port(),
+            cpus=None if num_cpus is None else check_amount("num_cpus", num_cpus),
+            resources=() if resources is None else check_resources("resources", resources),
+            store_bytes=None if object_store_memory is None else _store_bytes(object_store_memory),
+            weight=_positive("weight", weight),
+            setup=Setup.of_this_process(runtime_env, bool(log_to_driver)).encode(),
+        )
+        _notices = _output.show_notices(current)
+
+
+def shutdown() -> None:
+    """Leaves the cluster. Pending tasks are cancelled and handles become unusable, but views stay valid."""
+    global current, _notices
+    with _lock:
+        if current is None or _notices is None:
+            return
+        leaving, notices, current, _notices = current, _notices, None, None
+        leaving.close()
+        if notices is not threading.current_thread():
+            notices.join()
+
+
+def is_initialized() -> bool:
+    """Whether this process is a driver or a worker now."""
+    return current is not None and current.is_open
+
+
+def client() -> Client:
+    """The current client, after `init()` if nobody has called it."""
+    if (existing := current) is not None:
+        return existing
+    with _lock:
+        if current is None:
+            init()
+        assert current is not None
+        return current
+
+
+def _resolve(address: str | None) -> str | None:
+    if address is not None and not isinstance(address, str):
+        raise TypeError(f"address must be a string such as 'host:7411', not {address!r}.")
+    if address in (None, "auto"):
+        configured = os.environ.get("TENURE_ADDRESS") or None
+        if address == "auto" and configured is None:
+            raise ValueError("address='auto' needs TENURE_ADDRESS. Set it to what `tenure up` printed.")
+        address = configured
+    return None if address == "local" else address
+
+
+def _port() -> int:
+    port = os.environ.get("TENURE_PORT") or "0"
+    if not (port.isdecimal() and int(port) < 1 << 16):
+        raise ValueError(f"TENURE_PORT must be a port number, not {port!r}.")
+    return int(port)
+
+
+def _store_bytes(value: object) -> int:
+    return int(_positive("object_store_memory", value))
+
+
+def _positive(option: str, value: object) -> float:
+    if (amount := check_amount(option, value)) == 0:
+        raise ValueError(f"{option} must be more than 0.")
+    return amount
+
+
+def _after_fork() -> None:
+    global _lock
+    _lock = threading.RLock()  # Whichever thread held it did not come along.
+
+
+os.register_at_fork(after_in_child=_after_fork)
+atexit.register(shutdown)

@@ -1,0 +1,115 @@
+"""Carries a task's exception to its readers, who get a `TaskError` that is also of the original class.
+
+Neither direction can fail. Whatever part of an exception will not travel, its traceback still does.
+"""
+
+import contextlib
+import os
+import pickle
+import traceback
+import types
+from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
+
+import cloudpickle
+from tblib import Traceback
+
+from tenure.exceptions import TaskError
+
+_task_error_classes: WeakValueDictionary[type[BaseException], type[TaskError]] = WeakValueDictionary()
+
+
+class _Report(NamedTuple):
+    pid: int
+    text: str
+    frames: dict[str, Any] | None
+    pickles: list[bytes]
+    """The exception, then its parts with less and less detail. The first that loads is used."""
+
+
+def pack(error: BaseException) -> bytes:
+    """The worker's side."""
+    text = "".join(traceback.format_exception(error))
+    frames = None
+    with contextlib.suppress(Exception):
+        frames = Traceback(error.__traceback__).to_dict()
+    # Its frames may be in a cycle with it, which would keep the task's arguments held.
+    traceback.clear_frames(error.__traceback__)
+    # An error that passes down through nested tasks keeps the class that it began with.
+    if isinstance(error, TaskError) and (cause := getattr(error, "cause", None)) is not None:
+        error = cause
+    kind = type(error)
+    pickles = []
+    for form in (error, (kind, error.args, vars(error)), (kind, (_summary(error),), {})):
+        with contextlib.suppress(Exception):
+            pickles.append(cloudpickle.dumps(form))
+    return pickle.dumps(_Report(os.getpid(), text, frames, pickles))
+
+
+def unpack(packed: bytes, task: str, result: str, node: str) -> TaskError:
+    """The reader's side."""
+    report: _Report = pickle.loads(packed)
+    cause = _load_cause(report)
+    error = TaskError() if cause is None else _imitate(cause)
+    error.function_name, error.traceback_str, error.cause = task, report.text, cause
+    error._origin = (packed, task, result, node)
+    error._message = (
+        f"Task {task} (result {result}) raised an exception on node {node}, in process {report.pid}.\n\n"
+        + report.text.rstrip()
+    )
+    if cause is None:
+        error._message += (
+            "\n\nThe exception could not be unpickled here. Make its class importable to catch it."
+        )
+    return error
+
+
+def _summary(error: BaseException) -> str:
+    try:
+        return str(error)
+    except Exception:
+        return type(error).__name__
+
+
+def _load_cause(report: _Report) -> BaseException | None:
+    for data in report.pickles:
+        with contextlib.suppress(Exception):
+            form = pickle.loads(data)
+            cause = form if isinstance(form, BaseException) else _assemble(*form)
+            with contextlib.suppress(Exception):
+                cause.__traceback__ = Traceback.from_dict(report.frames).as_traceback()
+            return cause
+    return None
+
+
+def _assemble(kind: type[BaseException], args: tuple[Any, ...], attributes: dict[str, Any]) -> BaseException:
+    """Makes an exception without its `__init__`, which need not accept its own `args`."""
+    error = kind.__new__(kind, *args)
+    error.args = args
+    vars(error).update(attributes)
+    return error
+
+
+def _imitate(cause: BaseException) -> TaskError:
+    """A `TaskError` with the class and the attributes of `cause`, or a plain one if that class refuses."""
+    kind = type(cause)
+    try:
+        both = _task_error_classes.get(kind)
+        if both is None:
+            both = type(
+                f"TaskError({kind.__name__})", (TaskError, kind), {"__module__": TaskError.__module__}
+            )
+            _task_error_classes[kind] = both
+        error: Any = kind.__new__(both, *cause.args)
+        error.args = cause.args
+    except Exception:
+        return TaskError()
+    vars(error).update(vars(cause))
+    # Attributes such as `errno` live in slots.
+    for base in kind.__mro__:
+        for name, member in vars(base).items():
+            if isinstance(member, types.MemberDescriptorType):
+                with contextlib.suppress(AttributeError, TypeError):
+                    setattr(error, name, getattr(cause, name))
+    assert isinstance(error, TaskError)
+    return error

@@ -1,0 +1,29 @@
+"""The process that a node forks its workers from, run as `python -m tenure._template`.
+
+It imports what workers usually need, once, and starts no thread, so that it is always safe to fork.
+"""
+
+import contextlib
+import gc
+import os
+import signal
+
+from tenure import _native, _worker
+
+
+def main() -> None:
+    # Ctrl-C is for the driver or the node, which then stops its workers in order.
+    signal.signal(signal.SIGINT, lambda number, frame: None)
+    # A node runs a task on each core, so a pool of threads in each would only get in the way.
+    os.environ.setdefault("OMP_NUM_THREADS", "1")
+    with contextlib.suppress(Exception):  # If it is broken, the task that imports it will say so.
+        import numpy  # noqa: F401
+    # The collector writes to each object that it visits, which would copy these pages into every worker.
+    gc.freeze()
+    worker = _native.fork_workers()
+    if worker is not None:
+        _worker.run(worker)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,95 @@
+"""Every error that tenure raises of its own. Each says what failed, where, why, and what to do."""
+
+from typing import Any
+
+__all__ = [
+    "ClusterConnectionError",
+    "GetTimeoutError",
+    "NondeterministicTaskError",
+    "ObjectFreedError",
+    "ObjectLostError",
+    "ObjectStoreFullError",
+    "OutOfMemoryError",
+    "OwnerDiedError",
+    "OwnerLostError",
+    "RayError",
+    "RayTaskError",
+    "TaskCancelledError",
+    "TaskError",
+    "TenureError",
+    "WorkerCrashedError",
+]
+
+
+class TenureError(Exception):
+    """The base of them all."""
+
+
+class TaskError(TenureError):
+    """The task raised an exception. This one is also an instance of that one's class."""
+
+    function_name: str
+    """The name of the task that raised."""
+
+    traceback_str: str
+    """The traceback, as the worker would have printed it."""
+
+    cause: BaseException | None
+    """The original exception, unless it could not be carried to this process."""
+
+    _message: str
+    _origin: tuple[bytes, str, str, str]
+
+    def __str__(self) -> str:
+        return getattr(self, "_message", None) or super().__str__()
+
+    def __reduce__(self) -> str | tuple[Any, ...]:
+        # Its class is made on the spot, so it is pickled as the facts that it was made from.
+        from tenure import _task_errors
+
+        return (_task_errors.unpack, self._origin) if hasattr(self, "_origin") else super().__reduce__()
+
+
+class ObjectLostError(TenureError):
+    """A result cannot be delivered, now or later."""
+
+
+class OwnerLostError(ObjectLostError):
+    """The process that created the handle is dead."""
+
+
+class ObjectFreedError(ObjectLostError):
+    """The handle was unpickled from a name, after the last reference to its result had gone."""
+
+
+class NondeterministicTaskError(ObjectLostError):
+    """A lost result was rebuilt, and differed from the value that had been handed out."""
+
+
+class WorkerCrashedError(TenureError):
+    """The task's worker died under it, and `max_retries` is used up."""
+
+
+class OutOfMemoryError(TenureError):
+    """The task's worker was killed to save its machine, and `max_retries` is used up."""
+
+
+class ObjectStoreFullError(TenureError):
+    """One value can never fit in the store, or memory and disk are both full of held results."""
+
+
+class GetTimeoutError(TenureError, TimeoutError):
+    """`get` ran out of time. The tasks carry on."""
+
+
+class TaskCancelledError(TenureError):
+    """The task, or one that it depends on, was cancelled."""
+
+
+class ClusterConnectionError(TenureError, ConnectionError):
+    """The cluster could not be reached, or would not have this process."""
+
+
+RayError = TenureError
+RayTaskError = TaskError
+OwnerDiedError = OwnerLostError
