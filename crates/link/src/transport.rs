@@ -33,7 +33,8 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
 impl Transport {
     /// It reads nothing ahead until it is [settled](Self::settle), so a stranger is given no buffer.
     pub(crate) fn direct(socket: TcpStream) -> Self {
-        Self::Direct(BufReader::with_capacity(0, socket))
+        // Any read is at least this large, and so bypasses the buffer.
+        Self::Direct(BufReader::with_capacity(1, socket))
     }
 
     /// Moves the socket to the current runtime, and starts to read ahead: rustls by itself asks for
