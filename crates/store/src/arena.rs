@@ -13,7 +13,7 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use tenure_core::{DISK_BASE, DISK_BYTES, Extent};
 
 use crate::Filler;
-use crate::tier::Tier;
+use crate::tier::{Tier, Writable};
 
 /// One process's mappings of a store. Clones share them, and they last until the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -22,6 +22,7 @@ pub struct Arena(Arc<Tiers>);
 #[derive(Debug)]
 struct Tiers {
     memory: Tier,
+    writable_memory: Writable,
     disk: Tier,
 }
 
@@ -37,7 +38,7 @@ impl Arena {
     pub fn from_descriptors([memory, spill]: [OwnedFd; 2]) -> io::Result<Self> {
         let memory = Tier::map(memory.into(), DISK_BASE)?;
         let disk = Tier::map(spill.into(), DISK_BYTES)?;
-        Ok(Self(Arc::new(Tiers { memory, disk })))
+        Ok(Self(Arc::new(Tiers { writable_memory: Writable::map(&memory)?, memory, disk })))
     }
 
     pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
@@ -69,10 +70,10 @@ impl Arena {
         assert!(bytes.len() as u64 <= extent.len, "a write runs past the end of {extent:?}");
         let (tier, offset) = self.locate(extent);
         if extent.is_on_disk() {
-            // Through the mapping, a full or failing disk would be a `SIGBUS`.
+            // Through a mapping, a full or failing disk would be a `SIGBUS`.
             return tier.file.write_all_at(bytes, offset);
         }
-        tier.copy_in(offset, bytes);
+        self.0.writable_memory.copy_in(offset, bytes);
         Ok(())
     }
 

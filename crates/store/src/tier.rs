@@ -1,4 +1,4 @@
-//! One sparse file, mapped whole, twice: read-only for views, and writable for fillers.
+//! One sparse file, mapped whole and read-only, so that a stray write through a view cannot change a value.
 //!
 //! Every access is checked to lie within the mappings, and only read-only addresses leave this module.
 #![allow(unsafe_code)]
@@ -16,34 +16,47 @@ const FAULT_AROUND_BYTES: usize = 64 * 1024;
 #[derive(Debug)]
 pub(crate) struct Tier {
     pub(crate) file: File,
-    readable: MmapRaw,
-    writable: MmapRaw,
+    mapping: MmapRaw,
 }
 
 impl Tier {
     /// The file may be shorter than `len`, and grow later.
     pub(crate) fn map(file: File, len: u64) -> io::Result<Self> {
-        let mut options = MmapOptions::new();
-        options.len(len as usize).no_reserve_swap();
-        let readable = options.map_raw_read_only(&file)?;
-        let writable = options.map_raw(&file)?;
-        // A core dump would otherwise commit every page of both.
-        readable.advise(Advice::DontDump)?;
-        writable.advise(Advice::DontDump)?;
-        Ok(Self { file, readable, writable })
+        let mapping = MmapOptions::new().len(len as usize).no_reserve_swap().map_raw_read_only(&file)?;
+        // A core dump would otherwise commit every page.
+        mapping.advise(Advice::DontDump)?;
+        Ok(Self { file, mapping })
     }
 
     pub(crate) fn bytes(&self, offset: u64, len: usize) -> &[u8] {
-        let start = self.check(offset, len);
+        let start = check(&self.mapping, offset, len);
         // SAFETY: the range is within a mapping that lives as long as `self`, and the core lets nobody
         // write to an extent while it is being read.
-        unsafe { slice::from_raw_parts(self.readable.as_ptr().add(start), len) }
+        unsafe { slice::from_raw_parts(self.mapping.as_ptr().add(start), len) }
     }
 
-    /// Only for a file that is as long as its mappings.
+    pub(crate) fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
+        if len > 0 {
+            fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len)?;
+        }
+        Ok(())
+    }
+}
+
+/// A second, writable mapping of a tier whose file is as long as the mapping.
+#[derive(Debug)]
+pub(crate) struct Writable(MmapRaw);
+
+impl Writable {
+    pub(crate) fn map(tier: &Tier) -> io::Result<Self> {
+        let mapping = MmapOptions::new().len(tier.mapping.len()).no_reserve_swap().map_raw(&tier.file)?;
+        mapping.advise(Advice::DontDump)?;
+        Ok(Self(mapping))
+    }
+
     pub(crate) fn copy_in(&self, offset: u64, bytes: &[u8]) {
-        let start = self.check(offset, bytes.len());
-        let base = self.writable.as_mut_ptr();
+        let start = check(&self.0, offset, bytes.len());
+        let base = self.0.as_mut_ptr();
         // A write fault maps one page, but a read fault maps all its warm neighbours too, and writable.
         // Where they are mapped already, as they mostly are, the read is free. See journal/filling-the-store.md.
         let mut probe = start;
@@ -56,20 +69,11 @@ impl Tier {
         // so `bytes` cannot overlap it, and the core gives an unsealed extent to one writer only.
         unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), base.add(start), bytes.len()) }
     }
+}
 
-    pub(crate) fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
-        if len > 0 {
-            fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len)?;
-        }
-        Ok(())
-    }
-
-    fn check(&self, offset: u64, len: usize) -> usize {
-        let start = offset as usize;
-        assert!(
-            start.checked_add(len).is_some_and(|end| end <= self.readable.len()),
-            "{len} bytes at {offset} lie outside the store"
-        );
-        start
-    }
+fn check(mapping: &MmapRaw, offset: u64, len: usize) -> usize {
+    let start = offset as usize;
+    let fits = start.checked_add(len).is_some_and(|end| end <= mapping.len());
+    assert!(fits, "{len} bytes at {offset} lie outside the store");
+    start
 }
