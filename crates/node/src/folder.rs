@@ -102,6 +102,13 @@ pub fn default_root() -> PathBuf {
     temp.join(format!("tenure-{}", rustix::process::geteuid().as_raw()))
 }
 
+/// The place for default folders, made if need be, and checked to be this user's own.
+pub fn private_root() -> io::Result<PathBuf> {
+    let root = std::path::absolute(default_root())?;
+    make_private(&root)?;
+    Ok(root)
+}
+
 /// Anybody can make a name in the temporary folder, so one that is already there has to be ours.
 fn make_private(root: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(root)?;

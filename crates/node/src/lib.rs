@@ -23,5 +23,6 @@ mod workers;
 
 pub use driver::{Backlog, Driver, Requests};
 pub use error::{StartError, Stopped};
+pub use folder::private_root;
 pub use options::NodeOptions;
 pub use running::{RunningNode, start};
