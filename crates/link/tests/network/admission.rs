@@ -1,0 +1,83 @@
+use std::net::{Ipv4Addr, SocketAddr};
+
+use tenure_core::{Event, FromHead, Peer, ToHead};
+use tenure_link::{Credentials, DialError, Listener, Notice, is_gone, raise_descriptor_limit, serve_as_head};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+
+use crate::harness::{NOWHERE, Node, credentials, member, numbered};
+use crate::proxy::{Fault, Proxy};
+
+const ACK: FromHead = FromHead::Ack { vouches: true };
+
+/// A head that acknowledges everything.
+fn start_head() -> SocketAddr {
+    let listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), 0).unwrap();
+    let address = listener.address();
+    tokio::spawn(serve_as_head(listener, member(), |call| async move {
+        let (sender, outgoing) = mpsc::channel(1);
+        let _ = call.converse(outgoing, |_| async { sender.send(ACK).await.unwrap() }).await;
+    }));
+    address
+}
+
+async fn refusal(head: SocketAddr, credentials: Credentials) -> DialError {
+    match Node::start_with(head.into(), credentials).notice().await {
+        Notice::Fatal(error) => error.cause,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_secret_version_or_address_is_fatal_and_says_which() {
+    let (head, node) = (start_head(), Node::start());
+    assert!(matches!(refusal(head, credentials("guess", 11)).await, DialError::WrongSecret));
+    let versions = refusal(head, credentials("secret", 12)).await.to_string();
+    assert!(versions.contains("Python 3.11") && versions.contains("Python 3.12"), "{versions}");
+    assert!(refusal(node.peer.address, member()).await.to_string().contains("not a head"));
+}
+
+#[tokio::test]
+async fn a_node_finds_the_live_head_and_keeps_coming_back() {
+    let proxy = Proxy::to(start_head()).await;
+    let heads = format!("{},localhost:{}", SocketAddr::from(NOWHERE), proxy.address.port());
+    let mut node = Node::start_with(heads.parse().unwrap(), member());
+    for round in 0..4 {
+        assert_eq!(node.event().await, Event::HeadConnected);
+        node.effect(|network| network.to_head(ToHead::Status));
+        assert_eq!(node.event().await, Event::FromHead(ACK));
+        if round % 2 == 0 {
+            proxy.inflict(Fault::Reset);
+        } else {
+            proxy.inflict(Fault::Silence);
+            node.effect(|network| network.redial_head());
+        }
+    }
+}
+
+#[tokio::test]
+async fn strangers_do_not_keep_a_member_out() {
+    let (a, mut b) = (Node::start(), Node::start());
+    let mut strangers = Vec::new();
+    for number in 0..(raise_descriptor_limit() / 4).min(1500) {
+        let mut stranger = TcpStream::connect(b.peer.address).await.unwrap();
+        let garbage: [&[u8]; 5] =
+            [b"", b"", b"\x16\x03\x01\x3f\xff", &[0xff; 4096], b"GET / HTTP/1.1\r\n\r\n"];
+        let _ = stranger.write_all(garbage[number as usize % garbage.len()]).await;
+        strangers.push(stranger);
+    }
+    a.send(b.peer, numbered(0));
+    assert_eq!(b.received().await, numbered(0));
+}
+
+#[tokio::test]
+async fn a_node_is_gone_if_its_port_refuses_or_is_anothers_but_not_if_it_is_silent() {
+    let (node, other) = (Node::start(), Node::start());
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let gone_at = async |address| is_gone(Peer { address, ..node.peer }, &member()).await;
+    assert!(!gone_at(node.peer.address).await);
+    assert!(gone_at(NOWHERE.into()).await);
+    assert!(gone_at(other.peer.address).await);
+    assert!(!gone_at(paused.local_addr().unwrap()).await);
+}

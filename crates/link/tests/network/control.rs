@@ -1,0 +1,156 @@
+use std::net::Ipv4Addr;
+
+use tenure_core::{Event, Incarnation, Message, Peer, Resources};
+use tenure_link::{Listener, Notice, serve_as_head};
+
+use crate::harness::{NOWHERE, Node, member, numbered, until};
+use crate::proxy::{Fault, Proxy};
+
+#[tokio::test]
+async fn dials_that_cross_lose_and_repeat_nothing() {
+    for _ in 0..20 {
+        let (mut a, mut b) = (Node::start(), Node::start());
+        for number in 0..50 {
+            a.send(b.peer, numbered(number));
+            b.send(a.peer, numbered(number));
+        }
+        for number in 0..50 {
+            let expected = |from: Peer, to: Peer| Event::Received {
+                from,
+                to: to.incarnation,
+                messages: numbered(number),
+            };
+            assert_eq!(a.event().await, expected(b.peer, a.peer));
+            assert_eq!(b.event().await, expected(a.peer, b.peer));
+        }
+    }
+}
+
+#[tokio::test]
+async fn resets_lose_and_repeat_nothing() {
+    let (mut a, mut b) = (Node::start(), Node::start());
+    let proxy = Proxy::to(b.peer.address).await;
+    a.send(proxy.fronting(b.peer), numbered(0));
+    b.received().await;
+    for round in 0..20 {
+        let numbers = 100 * round..100 * (round + 1);
+        for number in numbers.clone() {
+            a.send(proxy.fronting(b.peer), numbered(number));
+            b.send(a.peer, numbered(number));
+            if number % 100 == round {
+                proxy.inflict(Fault::Reset);
+            }
+            tokio::task::yield_now().await;
+        }
+        for number in numbers {
+            assert_eq!((a.received().await, b.received().await), (numbered(number), numbered(number)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn huge_batches_cross_in_both_directions_at_once() {
+    let (mut a, mut b) = (Node::start(), Node::start());
+    let huge = vec![Message::Unplaceable { task: "x".repeat(100 << 20), needs: Resources::default() }];
+    a.send(b.peer, huge.clone());
+    b.send(a.peer, huge.clone());
+    assert!(a.received().await == huge && b.received().await == huge);
+}
+
+#[tokio::test]
+async fn a_connection_that_falls_silent_is_replaced() {
+    let (a, mut b) = (Node::start(), Node::start());
+    let proxy = Proxy::to(b.peer.address).await;
+    for number in 0..3 {
+        a.send(proxy.fronting(b.peer), numbered(number));
+        assert_eq!(b.received().await, numbered(number));
+        proxy.inflict(Fault::Silence);
+    }
+}
+
+/// Sends across a cut that only the dialler meets: it heals once the direct dial has been lost.
+async fn send_across_a_cut(a: &mut Node, b: &mut Node, relays: Vec<Peer>) {
+    let front = Proxy::to(b.peer.address).await;
+    front.drop_dials();
+    a.send(front.fronting(b.peer), numbered(0));
+    assert!(matches!(a.notice().await, Notice::RelaysWanted));
+    front.take_dials();
+    a.effect(|network| network.set_relays(relays));
+    assert_eq!(b.received().await, numbered(0));
+    // The proxy resets its connections when it is dropped.
+    std::mem::forget(front);
+}
+
+#[tokio::test]
+async fn a_link_goes_round_a_cut_and_comes_back_when_it_heals() {
+    let (mut a, mut b, relay) = (Node::start(), Node::start(), Node::start());
+    let to_relay = Proxy::to(relay.peer.address).await;
+    let dead_relay = Peer { address: NOWHERE.into(), ..relay.peer };
+    send_across_a_cut(&mut a, &mut b, vec![dead_relay, to_relay.fronting(relay.peer)]).await;
+    assert_eq!(to_relay.accepted(), 1);
+    until(|| to_relay.open() == 0).await;
+    b.send(a.peer, numbered(1));
+    assert_eq!(a.received().await, numbered(1));
+}
+
+#[tokio::test]
+async fn the_head_is_the_relay_of_last_resort() {
+    let listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), 0).unwrap();
+    let to_head = Proxy::to(listener.address()).await;
+    tokio::spawn(serve_as_head(listener, member(), |call| async move {
+        let (_open, outgoing) = tokio::sync::mpsc::channel(1);
+        let _ = call.converse(outgoing, async |_| ()).await;
+    }));
+    let (mut a, mut b) = (Node::start_with(to_head.address.into(), member()), Node::start());
+    assert_eq!(a.event().await, Event::HeadConnected);
+    send_across_a_cut(&mut a, &mut b, Vec::new()).await;
+    assert_eq!(to_head.accepted(), 2);
+}
+
+#[tokio::test]
+async fn a_refusal_is_reported() {
+    let (mut a, b) = (Node::start(), Node::start());
+    a.send(Peer { address: NOWHERE.into(), ..b.peer }, numbered(0));
+    assert_eq!(a.event().await, Event::LinkBroke(b.peer.incarnation));
+}
+
+#[tokio::test]
+async fn a_new_process_on_the_same_port_is_not_taken_for_the_old() {
+    let (mut a, old, mut new) = (Node::start(), Node::start(), Node::start());
+    a.send(Peer { address: new.peer.address, ..old.peer }, numbered(0));
+    assert_eq!(a.event().await, Event::LinkBroke(old.peer.incarnation));
+    a.send(new.peer, numbered(1));
+    assert_eq!(new.received().await, numbered(1));
+}
+
+#[tokio::test]
+async fn a_forgotten_incarnation_is_neither_heard_nor_reached_and_the_next_is() {
+    let (mut a, mut b) = (Node::start(), Node::start());
+    let dead = a.peer;
+    a.send(b.peer, numbered(0));
+    assert_eq!(b.received().await, numbered(0));
+
+    b.effect(move |network| network.forget(dead.incarnation));
+    assert_eq!(a.event().await, Event::LinkBroke(b.peer.incarnation));
+    a.send(b.peer, numbered(1));
+    a.effect(move |network| network.forget(dead.incarnation));
+    a.peer.incarnation = Incarnation { number: 1, ..dead.incarnation };
+    a.send(b.peer, numbered(2));
+    assert_eq!(b.received().await, numbered(2));
+
+    let mut c = Node::start();
+    c.send(dead, numbered(3));
+    assert_eq!(c.event().await, Event::LinkBroke(dead.incarnation));
+    c.send(a.peer, numbered(4));
+    assert_eq!(a.received().await, numbered(4));
+}
+
+#[tokio::test]
+async fn what_was_sent_before_closing_arrives() {
+    let (a, mut b) = (Node::start(), Node::start());
+    a.send(b.peer, numbered(0));
+    b.received().await;
+    a.send(b.peer, numbered(1));
+    drop(a);
+    assert_eq!(b.received().await, numbered(1));
+}
