@@ -26,7 +26,7 @@ class _ToDriver(io.RawIOBase):
         return self._descriptor
 
     def write(self, data: "ReadableBuffer", /) -> int:
-        if not self._client.is_open:  # A forked child has no way to the driver.
+        if not self._client.is_open:  # A forked child's output goes by way of its parent.
             return os.write(self._descriptor, data)
         data = bytes(data)
         self._client.print(data, self._descriptor == 2)

@@ -1,6 +1,7 @@
 """A worker's life, from the fork to its exit. The loop over tasks is in Rust."""
 
 import contextlib
+import faulthandler
 import os
 import signal
 import sys
@@ -15,6 +16,9 @@ from tenure._setup import Setup
 
 def run(worker: Worker) -> NoReturn:
     code = 1
+    # A dying worker cannot forward its last words, so they go where the node's own do.
+    node_log = os.fdopen(os.dup(2), "w", buffering=1)
+    faulthandler.enable(node_log, all_threads=False)
     try:
         _prepare(worker)
         worker.serve(_has_user_threads)
@@ -22,7 +26,7 @@ def run(worker: Worker) -> NoReturn:
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
     except BaseException:
-        traceback.print_exc(file=sys.__stderr__)
+        traceback.print_exc(file=node_log)
     finally:
         for stream in (sys.stdout, sys.stderr):
             with contextlib.suppress(Exception):
@@ -36,6 +40,7 @@ def _prepare(worker: Worker) -> None:
     setup.apply()
     _session.current = worker.client
     if setup.log_to_driver:
+        worker.forward_descriptors()
         _output.forward_streams(worker.client)
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:

@@ -1,5 +1,7 @@
 //! The one object through which the Python package talks to its node, in a driver or a worker.
 
+use std::sync::Arc;
+
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use tenure_core::{Cover, Reply, Request, RequestId};
@@ -20,14 +22,14 @@ use crate::{errors, output, reads};
 pub struct Client {
     pub session: Session,
     /// A driver's stays empty.
-    pub activity: Activity,
+    pub activity: Arc<Activity>,
     /// A worker has none.
     embedded: Option<Embedded>,
 }
 
 impl Client {
     pub fn for_worker(session: Session) -> Self {
-        Self { session, activity: Activity::default(), embedded: None }
+        Self { session, activity: Arc::default(), embedded: None }
     }
 
     fn open_session(&self) -> PyResult<&Session> {
@@ -52,7 +54,7 @@ impl Client {
     ) -> PyResult<Self> {
         let options = driver::Options { address, port, cpus, resources, store_bytes, weight, setup };
         let (session, embedded) = driver::start(py, options)?;
-        Ok(Self { session, activity: Activity::default(), embedded: Some(embedded) })
+        Ok(Self { session, activity: Arc::default(), embedded: Some(embedded) })
     }
 
     fn close(&self, py: Python<'_>) {
@@ -169,10 +171,7 @@ impl Client {
     /// A line is sent as soon as it is whole, so that it survives a crash that follows.
     fn print(&self, py: Python<'_>, data: &[u8], to_stderr: bool) {
         if let Some(lines) = self.activity.print(data, to_stderr) {
-            let channel = &self.session.channel;
-            channel.cork();
-            channel.post(Request::Print(lines));
-            py.detach(|| channel.flush());
+            py.detach(|| self.session.channel.send(Request::Print(lines)));
         }
     }
 

@@ -98,6 +98,13 @@ impl Channel {
         }
     }
 
+    /// Sends a request now. It may block, so call it without the GIL.
+    pub fn send(&self, request: Request) {
+        self.cork();
+        self.post(request);
+        self.flush();
+    }
+
     /// Sends what is queued. It may block, so call it without the GIL.
     pub fn flush(&self) {
         if let Transport::Socket(socket) = &self.transport {

@@ -2,7 +2,8 @@
 //!
 //! It runs the pickle on a machine whose objects are hashes, in one pass. So it is blind to whether equal
 //! objects were one or several, to the order of sets and dicts, and to what cloudpickle notes about the
-//! process at hand. A cycle closes on the hash that its first object had so far.
+//! process at hand. A cycle closes on the hash that its first object had so far, so a list that contains
+//! only itself is taken for `[[]]`.
 //!
 //! A false alarm would deny a reader a good value, so where the two conflict it overlooks a difference:
 //! a class that is pickled by value counts only by name, and a function without its globals.

@@ -55,9 +55,12 @@ impl Activity {
 
     /// The lines that this output finishes.
     pub fn print(&self, data: &[u8], to_stderr: bool) -> Option<Printed> {
-        let text = self.lines.write(data, to_stderr)?;
+        self.lines.write(data, to_stderr).map(|text| self.label(text, to_stderr))
+    }
+
+    pub fn label(&self, text: String, to_stderr: bool) -> Printed {
         let task = self.running().map_or_else(|| "worker".to_owned(), |(_, template)| template.name.clone());
-        Some(Printed { pid: std::process::id(), task, to_stderr, text })
+        Printed { pid: std::process::id(), task, to_stderr, text }
     }
 
     /// What a task printed without ending the line.

@@ -1,6 +1,7 @@
 //! A worker: forked from the template, it takes its node's orders until it is retired or killed.
 
 mod activity;
+mod descriptors;
 mod function;
 mod process;
 mod runner;
@@ -61,6 +62,12 @@ impl Worker {
     #[getter]
     fn setup(&self) -> &[u8] {
         &self.client.get().session.job.setup
+    }
+
+    /// Sends the driver whatever is written to descriptors 1 and 2 from now on.
+    fn forward_descriptors(&self) -> io::Result<()> {
+        let Client { session, activity, .. } = self.client.get();
+        descriptors::forward(&session.channel, activity)
     }
 
     /// Runs tasks, and returns when it is retired. A task's `SystemExit` passes through.
