@@ -17,6 +17,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use tenure_core::NodeId;
 use tenure_store::Arena;
 use tokio::sync::oneshot;
+use tokio::task::unconstrained;
 
 use crate::folder::{self, Folder};
 use crate::phase::{Phase, SharedPhase};
@@ -137,7 +138,9 @@ fn live(
     };
     let _ = started.send(Ok(shell.address()));
 
-    let why = catch_unwind(AssertUnwindSafe(|| runtime.block_on(shell.run(options.driver.as_deref_mut()))))
+    // The loop bounds its own bites. The runtime's budget would starve whichever source it asks last.
+    let run = unconstrained(shell.run(options.driver.as_deref_mut()));
+    let why = catch_unwind(AssertUnwindSafe(|| runtime.block_on(run)))
         .unwrap_or_else(|panic| Stopped::Panicked(describe(&*panic)));
     // A name lookup cannot be interrupted, so it is not waited for.
     runtime.shutdown_background();
