@@ -89,8 +89,10 @@ $(VENV)/.tools: $(VENV)/.build-tools
 	$(PIP) install --requirement $(LOCK)
 	@touch $@
 
+# The stamp dates from the start of the build, so that an edit made meanwhile is not missed.
 $(VENV)/.tenure: $(VENV)/.build-tools $(SOURCES)
+	@touch $@.started
 	rm -rf $(VENV)/wheel
 	$(BIN)/maturin build --locked --release --interpreter $(BIN)/python --out $(VENV)/wheel
 	$(PIP) install --force-reinstall --no-deps $(VENV)/wheel/*.whl
-	@touch $@
+	@mv $@.started $@
