@@ -50,7 +50,7 @@ pub enum Message {
         attempt: AttemptId,
         how: Stop,
     },
-    /// Hand back this much CPU's worth of attempts that have not started. Answered by `Load`.
+    /// Hand back this much CPU's worth of attempts that have not started.
     Recall {
         cpu: u64,
     },

@@ -56,6 +56,11 @@ impl Resources {
         self.cpu > 0 && self.cpu >= needs.cpu && self.has_named(needs, &Self::default())
     }
 
+    /// The CPU that a task counts for when load is compared. Even one that asks for none takes a process.
+    pub(crate) fn weight(&self) -> u64 {
+        self.cpu.max(UNIT / 20)
+    }
+
     /// Whether the named resources suffice for `needs` on top of `used`.
     pub(crate) fn has_named(&self, needs: &Self, used: &Self) -> bool {
         needs.named.iter().all(|(name, need)| need.saturating_add(used.amount(name)) <= self.amount(name))
@@ -78,5 +83,32 @@ impl Resources {
 
     fn amount(&self, name: &str) -> u64 {
         self.named.get(name).copied().unwrap_or(0)
+    }
+}
+
+/// The templates that a node or a worker has been sent. It is bounded by starting again when it is full.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Defined {
+    ids: crate::Set<TemplateId>,
+    bytes: usize,
+}
+
+impl Defined {
+    const LIMIT_BYTES: usize = 32 << 20;
+    /// About what a template costs besides its code, once it has been loaded.
+    const OVERHEAD_BYTES: usize = 8 << 10;
+
+    /// `None` if the other end has it. Otherwise, whether that must first be told to forget the rest.
+    pub fn add(&mut self, template: &Template) -> Option<bool> {
+        if self.ids.contains(&template.id) {
+            return None;
+        }
+        let is_full = self.bytes > Self::LIMIT_BYTES;
+        if is_full {
+            *self = Self::default();
+        }
+        self.ids.insert(template.id);
+        self.bytes += template.code.len() + Self::OVERHEAD_BYTES;
+        Some(is_full)
     }
 }

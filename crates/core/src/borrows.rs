@@ -1,0 +1,328 @@
+//! This node's holds on other processes' results, and whether their owners have listed it.
+//!
+//! Holds are counted here, and the owner hears only of the first and the last. Both wait for the next
+//! tick, so a handle that is used and dropped sends nothing. That is safe because an unlisted hold is
+//! always covered, and whatever would end its cover first waits at a [`Gate`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::context::{Context, Signal};
+use crate::runner::{Doom, SlotId};
+use crate::{AttemptId, Map, Message, NodeId, ProcessId, Refusal, RequestId, ResultId, Seq, Sizes};
+
+/// Something that must not happen until this node is listed for some results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Gate {
+    /// Releasing the value that the handles came out of.
+    Container(ResultId),
+    /// Sending an attempt's outcome, which ends the pending task's cover.
+    Outcome(SlotId),
+    /// Making ready a result that contains the handles.
+    Output { owner: ProcessId, task: Seq, attempt: AttemptId },
+    /// Letting a process see the handles.
+    Reply { process: ProcessId, request: RequestId, by_name: bool },
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Borrows {
+    lenders: BTreeMap<NodeId, Lender>,
+    gates: Gates,
+    /// The lenders with news for the next tick.
+    due: BTreeSet<NodeId>,
+}
+
+/// The loans from the owners on one node.
+#[derive(Clone, Debug, Default)]
+struct Lender {
+    loans: Map<ResultId, Loan>,
+    /// Those that may need a `Hold` or a `Release`.
+    changed: Vec<ResultId>,
+    /// Each `Hold` that has not been answered, oldest first.
+    asked: VecDeque<Vec<ResultId>>,
+}
+
+#[derive(Clone, Debug)]
+struct Loan {
+    holds: u32,
+    state: State,
+    claims: Vec<Claim>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Unlisted,
+    /// A refusal will apply to the first `claims` claims. Later ones had a later cover, so they ask again.
+    Asked {
+        claims: usize,
+    },
+    Listed,
+    Refused(Refusal),
+}
+
+/// Who cares how the listing turns out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Claim {
+    Gate(u64),
+    /// A worker that was promised the handle, and must not live to see it refused.
+    Worker(ProcessId),
+}
+
+impl Borrows {
+    pub fn hold(&mut self, result: ResultId, cx: &Context) {
+        let node = result.owner.node;
+        let lender = self.lenders.entry(node).or_default();
+        let loan = lender.loans.entry(result).or_insert_with(|| {
+            lender.changed.push(result);
+            self.due.insert(node);
+            let state =
+                if cx.roster.is_dead(node) { State::Refused(Refusal::OwnerLost) } else { State::Unlisted };
+            Loan { holds: 0, state, claims: Vec::new() }
+        });
+        loan.holds += 1;
+    }
+
+    /// A hold that has just come from elsewhere. A rebuild may have revived a result that was refused
+    /// before, so it is asked for afresh. `worker` dies if it turns out to have been freed.
+    pub fn hold_arrival(&mut self, result: ResultId, worker: Option<ProcessId>, cx: &Context) {
+        self.hold(result, cx);
+        let lender = self.lenders.get_mut(&result.owner.node).expect("it is held");
+        let loan = lender.loans.get_mut(&result).expect("it is held");
+        if matches!(loan.state, State::Refused(Refusal::Freed | Refusal::Lapsed)) {
+            loan.state = State::Unlisted;
+            lender.changed.push(result);
+            self.due.insert(result.owner.node);
+        }
+        if loan.is_pending() {
+            loan.claims.extend(worker.map(Claim::Worker));
+        }
+    }
+
+    pub fn release(&mut self, result: ResultId, cx: &mut Context) {
+        let node = result.owner.node;
+        let lender = self.lenders.get_mut(&node).expect("only a hold is released");
+        let loan = lender.loans.get_mut(&result).expect("only a hold is released");
+        loan.holds -= 1;
+        match (loan.holds, loan.state) {
+            (1.., _) | (0, State::Asked { .. }) => return,
+            (0, State::Listed) => lender.changed.push(result),
+            (0, State::Unlisted | State::Refused(_)) => {
+                let claims = lender.loans.remove(&result).expect("it was just found").claims;
+                self.gates.settle(claims, result, None, cx);
+            }
+        }
+        self.due.insert(node);
+    }
+
+    /// Makes `gate` wait for those of `results` that are held here and not yet listed. Returns whether it
+    /// has to wait. If it does, [`Signal::Opened`] follows.
+    pub fn wait(&mut self, gate: Gate, results: &[ResultId], cx: &mut Context) -> bool {
+        let (id, mut pending, mut hurried) = (self.gates.next, 0, BTreeMap::<NodeId, Vec<ResultId>>::new());
+        for &result in results {
+            let node = result.owner.node;
+            let Some(loan) = self.loan_mut(result).filter(|loan| loan.is_pending()) else { continue };
+            // A `Hold` that is sent ahead of an outcome to the same node arrives ahead of it.
+            if !matches!(gate, Gate::Outcome(slot) if slot.submitter == node) {
+                loan.claims.push(Claim::Gate(id));
+                pending += 1;
+            }
+            if loan.state == State::Unlisted && !matches!(gate, Gate::Container(_)) {
+                hurried.entry(node).or_default().push(result);
+            }
+        }
+        for (node, results) in hurried {
+            self.lenders.get_mut(&node).expect("it has loans").ask(node, results, cx);
+        }
+        self.gates.close(gate, pending)
+    }
+
+    /// Asks to be listed now, and returns the refusal if there has been one already.
+    pub fn hurry(&mut self, result: ResultId, cx: &mut Context) -> Result<(), Refusal> {
+        match self.loan_mut(result).ok_or(Refusal::Freed)?.state {
+            State::Refused(refusal) => Err(refusal),
+            _ => {
+                let node = result.owner.node;
+                self.lenders.get_mut(&node).expect("it has a loan").ask(node, vec![result], cx);
+                Ok(())
+            }
+        }
+    }
+
+    pub fn on_listed(&mut self, node: NodeId, refused: Vec<(ResultId, Refusal)>, cx: &mut Context) {
+        let Some(lender) = self.lenders.get_mut(&node) else { return };
+        let refused: Map<_, _> = refused.into_iter().collect();
+        let mut again = Vec::new();
+        for result in lender.asked.pop_front().unwrap_or_default() {
+            let loan = lender.loans.get_mut(&result).expect("a loan outlasts its question");
+            let State::Asked { claims } = loan.state else { unreachable!("{result:?} was asked for") };
+            let refusal = refused.get(&result).copied();
+            let later = if refusal.is_some() { loan.claims.split_off(claims) } else { Vec::new() };
+            self.gates.settle(std::mem::replace(&mut loan.claims, later), result, refusal, cx);
+            loan.state = refusal.map_or(State::Listed, State::Refused);
+            if !loan.claims.is_empty() {
+                loan.state = State::Unlisted;
+                again.push(result);
+            } else if loan.holds == 0 {
+                lender.changed.push(result);
+            }
+        }
+        lender.ask(node, again, cx);
+        self.due.insert(node);
+    }
+
+    /// Sends each lender one batch of holds and one of releases.
+    pub fn flush(&mut self, cx: &mut Context) {
+        for node in std::mem::take(&mut self.due) {
+            let Some(lender) = self.lenders.get_mut(&node) else { continue };
+            let changed = std::mem::take(&mut lender.changed);
+            let released: Vec<_> =
+                changed.iter().copied().filter(|&result| lender.end_if_unheld(result)).collect();
+            lender.ask(node, changed, cx);
+            if !released.is_empty() {
+                cx.send(node, Message::Release(released));
+            }
+            if lender.loans.is_empty() {
+                self.lenders.remove(&node);
+            }
+        }
+    }
+
+    /// A dead owner delays nothing: whatever waited for it goes ahead.
+    pub fn on_verdict(&mut self, node: NodeId, cx: &mut Context) {
+        let Some(lender) = self.lenders.get_mut(&node) else { return };
+        lender.asked.clear();
+        lender.loans.retain(|&result, loan| {
+            self.gates.settle(std::mem::take(&mut loan.claims), result, Some(Refusal::OwnerLost), cx);
+            loan.state = State::Refused(Refusal::OwnerLost);
+            loan.holds > 0
+        });
+        self.due.insert(node);
+    }
+
+    /// One of the two nodes is a new incarnation, so the lender's list no longer has this node on it.
+    pub fn ask_again(&mut self, node: NodeId, cx: &mut Context) {
+        let Some(lender) = self.lenders.get_mut(&node) else { return };
+        lender.asked.clear();
+        lender.loans.values_mut().for_each(|loan| loan.state = State::Unlisted);
+        lender.ask(node, lender.loans.keys().copied().collect(), cx);
+    }
+
+    /// Stops making the driver wait for an owner that it presumes lost.
+    pub fn presume_lost(&mut self, node: NodeId, cx: &mut Context) {
+        let claims = self.lenders.get(&node).into_iter().flat_map(|lender| lender.loans.values());
+        for &claim in claims.flat_map(|loan| &loan.claims) {
+            if let Claim::Gate(id) = claim {
+                self.gates.open_if_drivers(id, cx);
+            }
+        }
+    }
+
+    pub fn lenders(&self) -> impl Iterator<Item = NodeId> {
+        self.lenders.keys().copied()
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        self.lenders.iter().filter(|(_, lender)| !lender.asked.is_empty()).map(|(&node, _)| node)
+    }
+
+    pub fn has_news(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    pub fn explain(&self, result: ResultId) -> Option<String> {
+        let loan = self.lenders.get(&result.owner.node)?.loans.get(&result)?;
+        Some(format!("borrowed: {loan:?}"))
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        let loans = self.lenders.values().map(|lender| lender.loans.len()).sum();
+        vec![("lenders", self.lenders.len()), ("loans", loans), ("gates", self.gates.closed.len())]
+    }
+
+    fn loan_mut(&mut self, result: ResultId) -> Option<&mut Loan> {
+        self.lenders.get_mut(&result.owner.node)?.loans.get_mut(&result)
+    }
+}
+
+impl Lender {
+    /// Sends one `Hold` for those of `results` that are unlisted.
+    fn ask(&mut self, node: NodeId, mut results: Vec<ResultId>, cx: &mut Context) {
+        results.retain(|result| match self.loans.get_mut(result) {
+            Some(loan) if loan.state == State::Unlisted => {
+                loan.state = State::Asked { claims: loan.claims.len() };
+                true
+            }
+            _ => false,
+        });
+        if !results.is_empty() {
+            cx.send(node, Message::Hold(results.clone()));
+            self.asked.push_back(results);
+        }
+    }
+
+    /// Forgets a loan that is over. Returns whether the owner must be told.
+    fn end_if_unheld(&mut self, result: ResultId) -> bool {
+        let is_over = self.loans.get(&result).is_some_and(|loan| loan.holds == 0 && !loan.is_pending());
+        is_over && self.loans.remove(&result).is_some_and(|loan| loan.state == State::Listed)
+    }
+}
+
+impl Loan {
+    fn is_pending(&self) -> bool {
+        matches!(self.state, State::Unlisted | State::Asked { .. })
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Gates {
+    closed: Map<u64, Closed>,
+    next: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Closed {
+    gate: Gate,
+    pending: usize,
+    refused: Vec<(ResultId, Refusal)>,
+}
+
+impl Gates {
+    fn close(&mut self, gate: Gate, pending: usize) -> bool {
+        if pending > 0 {
+            self.closed.insert(self.next, Closed { gate, pending, refused: Vec::new() });
+            self.next += 1;
+        }
+        pending > 0
+    }
+
+    fn settle(&mut self, claims: Vec<Claim>, result: ResultId, refusal: Option<Refusal>, cx: &mut Context) {
+        for claim in claims {
+            match claim {
+                Claim::Worker(process) if refusal == Some(Refusal::Freed) => {
+                    cx.signal(Signal::Kill(process, Doom::TooLate(result)));
+                }
+                Claim::Worker(_) => {}
+                Claim::Gate(id) => {
+                    let Some(closed) = self.closed.get_mut(&id) else { continue };
+                    closed.refused.extend(refusal.map(|refusal| (result, refusal)));
+                    closed.pending -= 1;
+                    if closed.pending == 0 {
+                        self.open(id, cx);
+                    }
+                }
+            }
+        }
+    }
+
+    fn open_if_drivers(&mut self, id: u64, cx: &mut Context) {
+        if let Some(Closed { gate: Gate::Reply { process: ProcessId::DRIVER, .. }, .. }) =
+            self.closed.get(&id)
+        {
+            self.open(id, cx);
+        }
+    }
+
+    fn open(&mut self, id: u64, cx: &mut Context) {
+        let Closed { gate, refused, .. } = self.closed.remove(&id).expect("it is closed");
+        cx.signal(Signal::Opened { gate, refused });
+    }
+}

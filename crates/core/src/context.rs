@@ -1,0 +1,133 @@
+//! What every part of a node shares: the time, the view of the cluster, and the ways out.
+//!
+//! A part never calls back into the one that called it. It raises a [`Signal`], which the node routes
+//! before it takes the next event. A message to the node itself travels the same way, so a local owner,
+//! runner or store is no special case.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::borrows::{Borrows, Gate};
+use crate::cluster::{Roster, Suspicion};
+use crate::locator::{Asker, Locator};
+use crate::placement::Placement;
+use crate::processes::Processes;
+use crate::runner::Doom;
+use crate::store::{Store, Taker, Unavailable};
+use crate::{
+    Answer, Effect, Extent, Incarnation, Message, NodeId, ProcessId, Refusal, Reply, RequestId, ResultId,
+    Seq, StoreFull, Time,
+};
+
+#[derive(Clone, Debug)]
+pub(crate) enum Signal {
+    Loopback(Message),
+    /// Everything that the gate waited for has been listed, let go, or refused.
+    Opened {
+        gate: Gate,
+        refused: Vec<(ResultId, Refusal)>,
+    },
+    Located {
+        asker: Asker,
+        result: ResultId,
+        answer: Answer,
+    },
+    /// The extent is pinned for the taker.
+    Acquired {
+        taker: Taker,
+        extent: Result<Extent, Unavailable>,
+    },
+    Created {
+        process: ProcessId,
+        request: RequestId,
+        extent: Result<Extent, StoreFull>,
+    },
+    Answered {
+        process: ProcessId,
+        request: RequestId,
+    },
+    Kill(ProcessId, Doom),
+    CancelChildren {
+        process: ProcessId,
+        children: Vec<Seq>,
+        force: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Context {
+    pub now: Time,
+    pub me: Incarnation,
+    pub roster: Roster,
+    pub suspicion: Suspicion,
+    pub signals: VecDeque<Signal>,
+    pub effects: Vec<Effect>,
+    outbox: BTreeMap<NodeId, Vec<Message>>,
+}
+
+/// The parts that owners, reads and the runner all draw on.
+#[derive(Clone, Debug)]
+pub(crate) struct Services {
+    pub cx: Context,
+    pub borrows: Borrows,
+    pub locator: Locator,
+    pub placement: Placement,
+    pub processes: Processes,
+    pub store: Store,
+}
+
+impl Context {
+    pub fn new(me: Incarnation, now: Time) -> Self {
+        Self {
+            now,
+            me,
+            roster: Roster::default(),
+            suspicion: Suspicion::default(),
+            signals: VecDeque::new(),
+            effects: Vec::new(),
+            outbox: BTreeMap::new(),
+        }
+    }
+
+    /// Sends to whichever incarnation of the node is alive now, if any is.
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.me.node {
+            self.signal(Signal::Loopback(message));
+        } else if let Some(batch) = self.outbox.get_mut(&to) {
+            batch.push(message);
+        } else if !self.roster.is_dead(to) {
+            self.outbox.insert(to, vec![message]);
+        }
+    }
+
+    pub fn reply(&mut self, to: ProcessId, reply: Reply) {
+        self.effects.push(Effect::Reply(to, reply));
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        self.signals.push_back(signal);
+    }
+
+    /// Notes that something depends on this node, so that its silence comes to be suspected.
+    pub fn expect(&mut self, node: NodeId) {
+        if node != self.me.node && self.roster.peer(node).is_some() {
+            self.suspicion.expect(node, self.now);
+        }
+    }
+
+    /// Turns the outbox into one batch a peer. Messages for strangers wait until the head names them.
+    pub fn flush(&mut self) {
+        self.outbox.retain(|&node, messages| {
+            let Some(to) = self.roster.peer(node) else { return true };
+            self.effects.push(Effect::Send { from: self.me, to, messages: std::mem::take(messages) });
+            false
+        });
+    }
+
+    pub fn unsent(&self) -> impl Iterator<Item = NodeId> {
+        self.outbox.keys().copied()
+    }
+
+    pub fn drop_unsent(&mut self, node: NodeId) {
+        self.outbox.remove(&node);
+    }
+}

@@ -1,0 +1,131 @@
+//! The questions that this node has put to owners: where is this result, or has it finished?
+//!
+//! However many ask, one question is outstanding. No answer is remembered, so nobody reads a result
+//! without fresh word from its owner.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use crate::borrows::Borrows;
+use crate::context::{Context, Signal};
+use crate::reads::Item;
+use crate::{Answer, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Seq, Sizes};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Asker {
+    Read(Item),
+    /// A pending task, for an input that another process owns.
+    Task {
+        owner: ProcessId,
+        task: Seq,
+    },
+}
+
+type Questions = Map<(ResultId, Need), SmallVec<[Asker; 1]>>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Locator {
+    by_node: BTreeMap<NodeId, Questions>,
+}
+
+impl Locator {
+    /// [`Signal::Located`] follows. Returns whether the question is new.
+    pub fn ask(&mut self, result: ResultId, need: Need, asker: Asker, cx: &mut Context) -> bool {
+        let node = result.owner.node;
+        if cx.roster.is_dead(node) {
+            cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+            return false;
+        }
+        let mut is_new = false;
+        let askers = self.by_node.entry(node).or_default().entry((result, need)).or_insert_with(|| {
+            is_new = true;
+            cx.send(node, Message::Locate { result, need });
+            SmallVec::new()
+        });
+        askers.push(asker);
+        is_new
+    }
+
+    /// The question stays, since its answer is on its way.
+    pub fn withdraw(&mut self, result: ResultId, need: Need, asker: Asker) {
+        let questions = self.by_node.get_mut(&result.owner.node);
+        if let Some(askers) = questions.and_then(|questions| questions.get_mut(&(result, need))) {
+            askers.retain(|each| *each != asker);
+        }
+    }
+
+    pub fn on_located(
+        &mut self,
+        result: ResultId,
+        need: Need,
+        mut answer: Answer,
+        borrows: &mut Borrows,
+        cx: &mut Context,
+    ) {
+        let node = result.owner.node;
+        let Some(questions) = self.by_node.get_mut(&node) else { return };
+        let Some(askers) = questions.remove(&(result, need)) else { return };
+        // "Freed" may answer an earlier asker, and a rebuild may have revived the result since. Only a
+        // refusal to list this node is to be believed, and that also stops a worker from seeing it.
+        if matches!(answer, Answer::Refused(Refusal::Freed | Refusal::Lapsed)) && !askers.is_empty() {
+            let Err(refusal) = borrows.hurry(result, cx) else {
+                questions.insert((result, need), askers);
+                return cx.send(node, Message::Locate { result, need });
+            };
+            answer = Answer::Refused(refusal);
+        }
+        if questions.is_empty() {
+            self.by_node.remove(&node);
+        }
+        for asker in askers {
+            cx.signal(Signal::Located { asker, result, answer: answer.clone() });
+        }
+    }
+
+    pub fn on_verdict(&mut self, node: NodeId, cx: &mut Context) {
+        for ((result, _), askers) in self.by_node.remove(&node).unwrap_or_default() {
+            for asker in askers {
+                cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+            }
+        }
+    }
+
+    /// Ends the driver's reads. Tasks and workers go on waiting, since they would act on the error.
+    pub fn presume_lost(&mut self, node: NodeId, cx: &mut Context) {
+        for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
+            askers.retain(|&mut asker| {
+                let is_drivers = matches!(asker, Asker::Read(item) if item.read.process == ProcessId::DRIVER);
+                if is_drivers {
+                    cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+                }
+                !is_drivers
+            });
+        }
+    }
+
+    /// This node is a new incarnation, and the old one's questions will not be answered.
+    pub fn ask_again(&self, cx: &mut Context) {
+        let me = cx.me.node;
+        for (&node, questions) in self.by_node.iter().filter(|(node, _)| **node != me) {
+            for &(result, need) in questions.keys() {
+                cx.send(node, Message::Locate { result, need });
+            }
+        }
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        self.by_node.keys().copied()
+    }
+
+    pub fn explain(&self, result: ResultId) -> Option<String> {
+        let questions = self.by_node.get(&result.owner.node)?;
+        let askers =
+            [Need::Value, Need::Finished].into_iter().find_map(|need| questions.get(&(result, need)))?;
+        Some(format!("its owner has been asked, for {askers:?}"))
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        vec![("questions", self.by_node.values().map(Questions::len).sum())]
+    }
+}

@@ -1,0 +1,200 @@
+//! What a suspicion, a verdict or a process's death means for each part of the node.
+//!
+//! Suspicion is enough to run work again. Only a verdict frees.
+
+use super::Node;
+use crate::context::Services;
+use crate::runner::Doom;
+use crate::timing::PRESUME_LOST_AFTER;
+use crate::{Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, ProcessId, Verdict};
+
+impl Node {
+    // Suspicion
+
+    pub(super) fn watch_peers(&mut self) {
+        let Services { cx, borrows, locator, placement, .. } = &mut self.services;
+        placement
+            .awaited()
+            .chain(locator.awaited())
+            .chain(borrows.awaited())
+            .for_each(|node| cx.expect(node));
+        let overdue = cx.suspicion.tick(cx.now);
+        overdue.to_ping.into_iter().for_each(|node| cx.send(node, Message::Ping));
+        if !self.membership.head_vouches() {
+            for node in cx.suspicion.silent_for(PRESUME_LOST_AFTER, cx.now).collect::<Vec<_>>() {
+                locator.presume_lost(node, cx);
+                borrows.presume_lost(node, cx);
+            }
+        }
+        overdue.suspected.into_iter().for_each(|node| self.on_suspected(node));
+        // Work that had nowhere else to go may have somewhere now.
+        for node in self.services.cx.suspicion.suspects().collect::<Vec<_>>() {
+            self.abandon_attempts(node);
+        }
+    }
+
+    pub(super) fn on_link_broke(&mut self, peer: Incarnation) {
+        let is_alive = self.is_alive(peer);
+        let cx = &mut self.services.cx;
+        if is_alive && peer.node != cx.me.node && cx.suspicion.suspect(peer.node, cx.now) {
+            cx.send(peer.node, Message::Ping);
+            self.on_suspected(peer.node);
+            self.abandon_attempts(peer.node);
+        }
+    }
+
+    pub(super) fn on_heard(&mut self, node: NodeId) {
+        if self.services.cx.suspicion.clear(node) {
+            self.services.placement.set_suspect(node, false);
+            self.owners.on_cleared();
+        }
+    }
+
+    fn on_suspected(&mut self, node: NodeId) {
+        self.services.placement.set_suspect(node, true);
+        self.services.store.abort_downloads(|source| source == node, &mut self.services.cx);
+    }
+
+    fn abandon_attempts(&mut self, node: NodeId) {
+        for (attempt, task) in self.services.placement.abandon(node) {
+            if let Some(owner) = self.owners.get_mut(task.owner) {
+                owner.abandon(node, attempt, task.seq, &mut self.services.cx);
+            }
+        }
+    }
+
+    // The roster
+
+    pub(super) fn is_alive(&self, incarnation: Incarnation) -> bool {
+        self.services.cx.roster.peer(incarnation.node).is_some_and(|peer| peer.incarnation == incarnation)
+    }
+
+    pub(super) fn on_head_message(&mut self, message: FromHead) {
+        self.membership.on_message(&message, &mut self.services.cx);
+        let (FromHead::Welcome(mut news) | FromHead::News(mut news)) = message else { return };
+        // If this node is dead, its workers go before they can be told of anybody else's death.
+        news.sort_by_key(|member| member.peer.incarnation.node != self.services.cx.me.node);
+        news.into_iter().for_each(|member| self.learn(member));
+    }
+
+    pub(super) fn learn(&mut self, news: Member) {
+        let (me, of) = (self.services.cx.me, news.peer.incarnation);
+        if of.node == me.node {
+            return match news.verdict {
+                None if of == me => self.membership.on_admitted(&mut self.services.cx),
+                Some(_) if of.number >= me.number => self.rejoin(of.number + 1),
+                _ => {}
+            };
+        }
+        // The verdict is dealt with on its own, so that nothing meant for the dead reaches its successor.
+        if let Some(verdict) = self.services.cx.roster.implied_verdict(of) {
+            self.learn(verdict);
+        }
+        let was_dead = self.services.cx.roster.is_dead(of.node);
+        let Some(change) = self.services.cx.roster.merge(news) else { return };
+        if let Some(dead) = change.died {
+            self.on_verdict(&dead);
+        }
+        let Services { cx, borrows, placement, .. } = &mut self.services;
+        if change.joined && was_dead {
+            borrows.ask_again(of.node, cx);
+        }
+        if let Some(Member { profile: Some(profile), verdict: None, .. }) = cx.roster.get(of.node) {
+            placement.on_joined(of.node, profile, cx);
+        }
+    }
+
+    fn on_verdict(&mut self, dead: &Member) {
+        let node = dead.peer.incarnation.node;
+        // Its job's workers go first. If they saw the driver's death they might catch the error, and
+        // turn it into a different result for a driver that comes back.
+        self.kill_workers(|job| job == node);
+        let may_return =
+            dead.verdict == Some(Verdict::Silent) && dead.profile.as_ref().is_none_or(|it| it.has_driver);
+        self.part_from(node, may_return);
+        let Services { cx, borrows, locator, store, .. } = &mut self.services;
+        cx.effects.push(Effect::Forget(dead.peer.incarnation));
+        store.free_owners(|owner| owner.node == node);
+        borrows.on_verdict(node, cx);
+        locator.on_verdict(node, cx);
+        // It may have been the cover for anything that is unlisted here.
+        borrows.flush(cx);
+        self.route_signals();
+    }
+
+    /// This node has been declared dead, and everybody else has acted on that. Only the driver survives.
+    fn rejoin(&mut self, number: u32) {
+        let old = self.services.cx.me;
+        self.services.cx.effects.push(Effect::Forget(old));
+        self.kill_workers(|_| true);
+        let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
+        peers.iter().for_each(|&node| self.part_from(node, false));
+        self.route_signals();
+        self.owners.of(ProcessId::DRIVER).into_iter().for_each(|driver| driver.on_reborn());
+
+        let Services { cx, borrows, locator, placement, store, .. } = &mut self.services;
+        store.free_owners(|owner| owner.node != old.node);
+        cx.me.number = number;
+        cx.unsent().collect::<Vec<_>>().into_iter().for_each(|node| cx.drop_unsent(node));
+        for member in cx.roster.members().filter(|member| member.verdict.is_none()) {
+            member
+                .profile
+                .iter()
+                .for_each(|profile| placement.on_joined(member.peer.incarnation.node, profile, cx));
+        }
+        for node in
+            borrows.lenders().filter(|&node| node != old.node && !cx.roster.is_dead(node)).collect::<Vec<_>>()
+        {
+            borrows.ask_again(node, cx);
+        }
+        locator.ask_again(cx);
+        self.membership.on_reborn(cx);
+    }
+
+    /// One of the two nodes has died, so nothing that either was doing for the other stands.
+    fn part_from(&mut self, node: NodeId, may_return: bool) {
+        let services = &mut self.services;
+        services.cx.suspicion.clear(node);
+        services.cx.drop_unsent(node);
+        services.store.abort_downloads(|source| source == node, &mut services.cx);
+        self.runner.on_submitter_gone(node, services);
+        self.owners.on_lost(node, may_return, &services.cx);
+        for ended in services.placement.on_lost(node) {
+            self.owners.on_ended(node, ended, Outcome::HandedBack, services);
+        }
+    }
+
+    // Processes
+
+    pub(super) fn on_spawned(&mut self, process: ProcessId) {
+        if !self.runner.is_doomed(process) {
+            self.owners.open(process);
+            self.services.processes.open(process);
+            self.runner.on_spawned(process, &mut self.services);
+        }
+    }
+
+    pub(super) fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
+        self.dispossess(process);
+        let Services { cx, borrows, processes, store, .. } = &mut self.services;
+        processes.close(process, borrows, store, cx);
+        self.runner.on_exited(process, exit, claimed, &mut self.services);
+    }
+
+    pub(super) fn kill(&mut self, process: ProcessId, doom: Doom) {
+        if self.runner.kill(process, doom, &mut self.services) {
+            self.dispossess(process);
+        }
+    }
+
+    fn kill_workers(&mut self, mut is_of: impl FnMut(NodeId) -> bool) {
+        let workers: Vec<_> = self.runner.workers().filter(|(_, job)| is_of(*job)).collect();
+        workers.into_iter().for_each(|(process, _)| self.kill(process, Doom::Unwanted));
+    }
+
+    /// What a process owns ends as soon as it is as good as dead. What it can still touch waits for its exit.
+    fn dispossess(&mut self, process: ProcessId) {
+        self.reads.forget(process, &mut self.services);
+        self.owners.close(process, &mut self.services);
+    }
+}

@@ -1,0 +1,121 @@
+//! What nodes say to this one. Only the live incarnation of a peer is heard, and only by the one it meant.
+
+use super::Node;
+use crate::runner::SlotId;
+use crate::{
+    Answer, CopyId, Incarnation, Member, Message, NodeId, Peer, ProcessId, Refusal, Reply, ResultId,
+};
+
+impl Node {
+    pub(super) fn on_received(&mut self, from: Peer, to: Incarnation, messages: Vec<Message>) {
+        let node = from.incarnation.node;
+        if to != self.services.cx.me || node == to.node {
+            return;
+        }
+        if self.services.cx.roster.peer(node) != Some(from) {
+            // The head's news may be on its way. A newer incarnation proves the verdict on the older.
+            self.learn(Member { peer: from, profile: None, verdict: None });
+            if !self.is_alive(from.incarnation) {
+                return;
+            }
+        }
+        self.on_heard(node);
+        for message in messages {
+            self.on_message(node, message);
+            self.route_signals();
+        }
+    }
+
+    pub(super) fn on_message(&mut self, from: NodeId, message: Message) {
+        let services = &mut self.services;
+        let slot = |attempt| SlotId { submitter: from, attempt };
+        match message {
+            Message::Hold(results) => self.on_holder(from, results),
+            Message::Listed { refused } => services.borrows.on_listed(from, refused, &mut services.cx),
+            Message::Release(results) => {
+                for result in results {
+                    self.owners
+                        .get_mut(result.owner)
+                        .into_iter()
+                        .for_each(|owner| owner.unlist(from, result.seq));
+                }
+            }
+            Message::Locate { result, need } => match self.owners.get_mut(result.owner) {
+                Some(owner) => owner.locate(from, result.seq, need, services),
+                None => {
+                    let answer = Answer::Refused(Refusal::OwnerLost);
+                    services.cx.send(from, Message::Located { result, need, answer });
+                }
+            },
+            Message::Located { result, need, answer } => {
+                services.locator.on_located(result, need, answer, &mut services.borrows, &mut services.cx);
+            }
+            Message::Cancel { result, force, recursive } => {
+                if let Some(owner) = self.owners.get_mut(result.owner) {
+                    owner.cancel(result.seq, force, recursive, services);
+                }
+            }
+
+            Message::Define(template) => self.runner.define(from, template),
+            Message::UndefineAll => self.runner.undefine_all(from),
+            Message::Run(attempt) => self.runner.on_run(from, attempt, services),
+            Message::Ended { attempt, outcome } => {
+                let ended =
+                    services.placement.on_ended(from, attempt, &outcome).expect("an attempt ends once");
+                self.owners.on_ended(from, ended, outcome, services);
+            }
+            Message::Settled(attempt) => self.runner.on_settled(slot(attempt), services),
+            Message::Stop { attempt, how } => self.runner.on_stop(slot(attempt), how, services),
+            Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
+            Message::Load { others, stalled } => services.placement.on_load(from, others, stalled),
+
+            Message::Copied(copy) => match self.owners.get_mut(copy.result.owner) {
+                Some(owner) => owner.on_copied(from, copy, &mut services.cx),
+                None => services.cx.send(from, Message::Free(copy)),
+            },
+            Message::Dropped(copy) => self.on_dropped(from, copy),
+            Message::Free(copy) => self.on_free(from, copy),
+            Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
+            Message::OwnerGone(gone) => {
+                services.store.free_owners(|owner| owner == gone);
+                self.runner.on_owner_gone(gone, services);
+            }
+
+            Message::Ping => services.cx.send(from, Message::Pong),
+            Message::Pong => {}
+            Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
+            Message::Unplaceable { task, needs } => self.tell_driver(Reply::Unplaceable { task, needs }),
+        }
+    }
+
+    fn on_holder(&mut self, holder: NodeId, results: Vec<ResultId>) {
+        let refused = results.into_iter().filter_map(|result| {
+            let owner = self.owners.get_mut(result.owner).ok_or(Refusal::OwnerLost);
+            Some((result, owner.and_then(|owner| owner.list(holder, result.seq)).err()?))
+        });
+        let refused = refused.collect();
+        self.services.cx.send(holder, Message::Listed { refused });
+    }
+
+    // Between two nodes, a report that crosses a `Free` costs a copy that can be made again. A copy on the
+    // owner's own node may be the only one there will ever be, so there the present state decides.
+
+    fn on_dropped(&mut self, node: NodeId, copy: CopyId) {
+        let is_stale = node == self.services.cx.me.node && self.services.store.has(copy);
+        if let Some(owner) = self.owners.get_mut(copy.result.owner).filter(|_| !is_stale) {
+            owner.on_dropped(node, copy, &mut self.services);
+        }
+    }
+
+    fn on_free(&mut self, node: NodeId, copy: CopyId) {
+        if !self.owners.get(copy.result.owner).is_some_and(|owner| owner.lists_copy(copy, node)) {
+            self.services.store.free(copy);
+        }
+    }
+
+    fn tell_driver(&mut self, reply: Reply) {
+        if self.services.processes.get(ProcessId::DRIVER).is_some() {
+            self.services.cx.reply(ProcessId::DRIVER, reply);
+        }
+    }
+}

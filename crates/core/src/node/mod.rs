@@ -1,0 +1,251 @@
+//! One node: its parts, and the routing between them. The parts make the decisions.
+//!
+//! | File | Routes |
+//! |---|---|
+//! | `requests` | what local processes ask |
+//! | `messages` | what nodes say, this one included |
+//! | `signals` | what one part has to tell another |
+//! | `fates` | suspicions, verdicts, and deaths of processes |
+
+mod fates;
+mod messages;
+mod requests;
+mod signals;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use crate::borrows::Borrows;
+use crate::cluster::Membership;
+use crate::context::{Context, Services};
+use crate::locator::Locator;
+use crate::owner::Owners;
+use crate::placement::{Placement, Ticket};
+use crate::processes::Processes;
+use crate::reads::Reads;
+use crate::runner::Runner;
+use crate::store::Store;
+use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
+use crate::{
+    Effect, Event, Incarnation, NodeId, Peer, ProcessId, Profile, ResultId, Sizes, Time, ToHead, Usage,
+};
+
+/// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
+/// delays nothing else.
+const WORK_BUDGET: usize = 2048;
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub id: NodeId,
+    pub address: SocketAddr,
+    /// With `has_driver`, `ProcessId::DRIVER` exists from the start and gets no `Welcome`.
+    pub profile: Profile,
+}
+
+/// One node. Call `handle` for each event that is at hand, then `poll`, and start the effects.
+#[derive(Clone, Debug)]
+pub struct Node {
+    services: Services,
+    owners: Owners,
+    reads: Reads,
+    runner: Runner,
+    membership: Membership,
+    ticked: Time,
+    /// Whether anything has happened since the last tick that the next may have to follow up.
+    is_stirred: bool,
+    has_left: bool,
+}
+
+impl Node {
+    pub fn new(NodeConfig { id, address, profile }: NodeConfig, now: Time) -> Self {
+        let mut services = Services {
+            cx: Context::new(Incarnation { node: id, number: 0 }, now),
+            borrows: Borrows::default(),
+            locator: Locator::default(),
+            placement: Placement::new(id),
+            processes: Processes::default(),
+            store: Store::new(profile.store_bytes),
+        };
+        services.placement.on_joined(id, &Arc::new(profile.clone()), &services.cx);
+        let mut owners = Owners::new(id);
+        if profile.has_driver {
+            owners.open(ProcessId::DRIVER);
+            services.processes.open(ProcessId::DRIVER);
+        }
+        Self {
+            services,
+            owners,
+            reads: Reads::default(),
+            runner: Runner::new(profile.resources.clone()),
+            membership: Membership::new(address, profile),
+            ticked: now,
+            is_stirred: false,
+            has_left: false,
+        }
+    }
+
+    pub fn handle(&mut self, now: Time, event: Event) {
+        if self.has_left {
+            return;
+        }
+        self.is_stirred |= !matches!(event, Event::FromHead(_));
+        let Services { cx, store, .. } = &mut self.services;
+        cx.now = now;
+        match event {
+            Event::Received { from, to, messages } => self.on_received(from, to, messages),
+            Event::LinkBroke(peer) => self.on_link_broke(peer),
+            Event::HeadConnected => self.membership.on_connected(cx),
+            Event::FromHead(message) => self.on_head_message(message),
+            Event::Request(process, request) => self.on_request(process, request),
+            Event::Spawned(process) => self.on_spawned(process),
+            Event::Exited { process, exit, claimed } => self.on_exited(process, exit, claimed),
+            Event::Revoked { process, claimed } => {
+                self.runner.on_revoked(process, claimed, &mut self.services)
+            }
+            Event::MemoryLow(usage) => self.runner.on_memory_low(&usage, cx),
+            Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),
+            Event::UploadWanted(transfer, copy) => store.on_upload_wanted(transfer, copy, cx),
+            Event::Uploaded(transfer) => store.on_uploaded(transfer),
+            Event::DiskDone { ok } => store.on_disk_done(ok, cx),
+        }
+        self.route_signals();
+    }
+
+    /// Does the work that is due, appends the effects, and says when to be called next at the latest
+    /// (`now`, if a large job was split and is not finished).
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
+        self.services.cx.now = now;
+        let wake = if self.has_left { now + HEARTBEAT } else { self.work() };
+        if self.membership.is_admitted() {
+            self.services.cx.flush();
+        }
+        effects.append(&mut self.services.cx.effects);
+        wake
+    }
+
+    /// Says goodbye to the head and to peers, and ends the driver's tasks. Poll once more, then stop.
+    pub fn leave(&mut self, now: Time) {
+        self.services.cx.now = now;
+        self.owners.close(ProcessId::DRIVER, &mut self.services);
+        self.services.cx.effects.push(Effect::ToHead(ToHead::Leave));
+        self.has_left = true;
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.services.cx.me
+    }
+
+    /// Live peers, any of which may be asked to carry a link round a cut.
+    pub fn relays(&self) -> Vec<Peer> {
+        let Context { roster, suspicion, me, .. } = &self.services.cx;
+        let is_fit = |node| node != me.node && !suspicion.is_suspect(node);
+        roster.live_peers().filter(|peer| is_fit(peer.incarnation.node)).collect()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let (mut usage, tally) = (self.services.store.usage(), self.owners.tally());
+        self.runner.report(&mut usage);
+        Usage { tasks_finished_total: tally.finished, tasks_rebuilt_total: tally.rebuilt, ..usage }
+    }
+
+    /// The tables that are not empty, with their sizes. At rest, with every handle dropped, there are none.
+    pub fn leftovers(&self) -> Sizes {
+        let Services { borrows, locator, placement, processes, store, .. } = &self.services;
+        let shared = [borrows.sizes(), locator.sizes(), placement.sizes(), processes.sizes(), store.sizes()];
+        let own = [self.owners.sizes(), self.reads.sizes(), self.runner.sizes()];
+        shared.into_iter().chain(own).flatten().filter(|(_, size)| *size > 0).collect()
+    }
+
+    /// What this node knows of a result, a line for each part that knows something.
+    pub fn explain(&self, result: ResultId) -> Vec<String> {
+        let mut lines =
+            self.owners.get(result.owner).map(|owner| owner.explain(result.seq)).unwrap_or_default();
+        lines.extend(self.services.borrows.explain(result));
+        lines.extend(self.services.processes.explain(result));
+        lines.extend(self.services.locator.explain(result));
+        lines.extend(self.services.store.explain(result));
+        lines.extend(self.runner.explain(result));
+        lines
+    }
+
+    /// Whether this node is the result's owner's, and still counts it as held.
+    pub fn is_held(&self, result: ResultId) -> bool {
+        self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
+    }
+
+    /// Cross-checks every index, and panics if two disagree. It is slow.
+    pub fn validate(&self) {
+        self.owners.validate();
+        self.services.store.validate();
+    }
+
+    /// Returns when there will next be work to do.
+    fn work(&mut self) -> Time {
+        let now = self.services.cx.now;
+        if now >= self.ticked + TICK {
+            self.tick();
+        }
+        if self.membership.next_beat().is_some_and(|due| due <= now) {
+            self.membership.beat(self.usage(), &mut self.services.cx);
+        }
+        self.owners.work(WORK_BUDGET, &mut self.services);
+        self.route_signals();
+        self.place_tasks();
+        let recall = self.services.placement.rebalance(&mut self.services.cx);
+        let expiry = self.reads.poll(&mut self.services);
+        self.services.store.admit(&mut self.services.cx);
+        self.route_signals();
+        let dispatch = self.runner.poll(&mut self.services);
+        let has_signals = !self.services.cx.signals.is_empty();
+        self.route_signals();
+        if has_signals || !self.owners.is_settled() {
+            return now;
+        }
+        let tick = self.ticked + if self.needs_ticks() { TICK } else { HEARTBEAT };
+        [recall, expiry, dispatch, self.membership.next_beat()].into_iter().flatten().fold(tick, Time::min)
+    }
+
+    fn place_tasks(&mut self) {
+        for needs in self.services.placement.kinds() {
+            while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.next(&needs) {
+                if let Some(owner) = self.owners.of(owner) {
+                    owner.place(task.0, best, &mut self.services);
+                }
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        let now = self.services.cx.now;
+        let gap = now - std::mem::replace(&mut self.ticked, now);
+        if gap >= OWN_PAUSE {
+            self.services.cx.suspicion.excuse(gap, now);
+        }
+        self.is_stirred = false;
+        self.watch_peers();
+        self.owners.tick(&mut self.services);
+        let Services { cx, borrows, placement, store, .. } = &mut self.services;
+        borrows.flush(cx);
+        store.tick(cx);
+        placement.warn(
+            |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
+            cx,
+        );
+        for process in self.runner.tick(&mut self.services) {
+            let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());
+            if owns_nothing && self.services.processes.account(process).holds.is_empty() {
+                self.runner.retire(process, &mut self.services.cx);
+            }
+        }
+        self.route_signals();
+    }
+
+    fn needs_ticks(&self) -> bool {
+        let Services { cx, borrows, store, .. } = &self.services;
+        self.is_stirred
+            || cx.suspicion.is_watching()
+            || borrows.has_news()
+            || store.needs_ticks()
+            || self.runner.needs_ticks()
+    }
+}

@@ -1,0 +1,144 @@
+//! What local processes ask of their node.
+
+use super::Node;
+use crate::borrows::Gate;
+use crate::context::Services;
+use crate::reads::{Mode, ReadId};
+use crate::{Cover, Message, OwnerId, Payload, ProcessId, Refusal, Reply, Request, RequestId, ResultId};
+
+impl Node {
+    pub(super) fn on_request(&mut self, process: ProcessId, request: Request) {
+        // A doomed worker has no table, and all that it has is taken back when it exits.
+        let Some(owner) = self.owners.of(process) else { return };
+        let services = &mut self.services;
+        let account = services.processes.account(process);
+        match request {
+            Request::Define(template) => drop(account.templates.insert(template.id, template)),
+            Request::Undefine(template) => drop(account.templates.remove(&template)),
+            Request::Submit(call) => {
+                let template =
+                    account.templates.get(&call.template).expect("a template comes before its use");
+                let depth = self.runner.on_submit(process, call.seq);
+                owner.submit(call, template.clone(), depth, services);
+            }
+            Request::Create { request, size } => {
+                services.store.create(process, request, size, &mut services.cx)
+            }
+            Request::Discard(extent) => {
+                if account.drafts.remove(&extent) {
+                    services.store.unpin(extent);
+                }
+            }
+            Request::Put { seq, value } => {
+                if let Payload::Written(extent) = value.payload {
+                    assert!(account.drafts.remove(&extent), "{extent:?} was not {process:?}'s to write");
+                }
+                owner.put(seq, value, services);
+            }
+            Request::Hold { request, results, cover } => self.on_hold(process, request, results, cover),
+            Request::Release(results) => {
+                for result in results {
+                    if account.holds.remove(result) {
+                        services.borrows.release(result, &mut services.cx);
+                    } else {
+                        assert_eq!(result.owner.process, process, "{process:?} does not hold {result:?}");
+                        owner.release(result.seq);
+                    }
+                }
+            }
+            Request::Unpin(extents) => {
+                extents
+                    .into_iter()
+                    .for_each(|extent| services.processes.unpin(process, extent, &mut services.store));
+            }
+            Request::Get { request, results } => {
+                self.on_read(ReadId { process, request }, Mode::Get, results.len(), results);
+            }
+            Request::Wait { request, results, enough, fetch } => {
+                self.on_read(ReadId { process, request }, Mode::Wait { fetch }, enough as usize, results);
+            }
+            Request::Expire(request) => {
+                if services.store.withdraw(process, request) {
+                    services.cx.reply(process, Reply::Created { request, extent: None });
+                }
+                self.reads.expire(ReadId { process, request }, services);
+            }
+            Request::Cancel { result, force, recursive } => {
+                services.cx.send(result.owner.node, Message::Cancel { result, force, recursive });
+            }
+            Request::Done(ending) => self.runner.on_done(process, ending, services),
+            Request::Print(printed) => {
+                if let Some(job) = self.runner.job_of(process) {
+                    services.cx.send(job, Message::Print(printed));
+                }
+            }
+            Request::Stay => self.runner.on_stay(process, &services.cx),
+        }
+    }
+
+    /// Handles have arrived in a process. Whatever covered them on the way must outlast their listing.
+    fn on_hold(
+        &mut self,
+        process: ProcessId,
+        request: Option<RequestId>,
+        mut results: Vec<ResultId>,
+        cover: Cover,
+    ) {
+        let Services { cx, borrows, processes, .. } = &mut self.services;
+        let (owner, account) = (self.owners.of(process).expect("it is alive"), processes.account(process));
+        let me = OwnerId { node: cx.me.node, process };
+        results.retain(|result| result.owner != me || !owner.hold(result.seq));
+        let promised = (cover != Cover::Name && process != ProcessId::DRIVER).then_some(process);
+        for &result in &results {
+            account.holds.add(result);
+            borrows.hold_arrival(result, promised, cx);
+        }
+        match cover {
+            Cover::Attempt => self.runner.on_covered(process, &results),
+            // A value of the process's own holds what is inside it.
+            Cover::Value(container) if account.holds.contains(container) => {
+                if borrows.wait(Gate::Container(container), &results, cx) {
+                    borrows.hold(container, cx);
+                }
+            }
+            Cover::Value(_) | Cover::Name => {}
+        }
+        if let Some(request) = request {
+            let gate = Gate::Reply { process, request, by_name: cover == Cover::Name };
+            if !borrows.wait(gate, &results, cx) {
+                cx.reply(process, Reply::Held { request, refused: Vec::new() });
+            }
+        }
+    }
+
+    /// Tells a process which of the handles that it has unpickled had been freed, and ends those holds.
+    pub(super) fn answer_hold(
+        &mut self,
+        process: ProcessId,
+        request: RequestId,
+        by_name: bool,
+        refused: Vec<(ResultId, Refusal)>,
+    ) {
+        if self.owners.of(process).is_none() {
+            return;
+        }
+        let Services { cx, borrows, processes, .. } = &mut self.services;
+        let is_freed = |refusal| refusal == Refusal::Freed || (by_name && refusal == Refusal::Lapsed);
+        let refused: Vec<_> =
+            refused.into_iter().filter(|(_, why)| is_freed(*why)).map(|(result, _)| result).collect();
+        for &result in refused.iter().filter(|&&result| processes.account(process).holds.remove(result)) {
+            borrows.release(result, cx);
+        }
+        cx.reply(process, Reply::Held { request, refused });
+    }
+
+    fn on_read(&mut self, id: ReadId, mode: Mode, enough: usize, results: Vec<ResultId>) {
+        let known = |result: ResultId, need, services: &mut Services| {
+            self.owners.get_mut(result.owner)?.answer(result.seq, need, &mut services.cx)
+        };
+        self.reads.open(id, mode, results, enough, known, &mut self.services);
+        if self.reads.is_open(id) {
+            self.runner.on_blocked(id.process, id.request, &mut self.services.cx);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! What one part of the node has to tell another. Every signal is routed before the next event is taken.
+
+use super::Node;
+use crate::borrows::Gate;
+use crate::context::Signal;
+use crate::locator::Asker;
+use crate::store::{Taker, Unavailable};
+use crate::{Extent, ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull};
+
+impl Node {
+    pub(super) fn route_signals(&mut self) {
+        while let Some(signal) = self.services.cx.signals.pop_front() {
+            let services = &mut self.services;
+            match signal {
+                Signal::Loopback(message) => self.on_message(self.services.cx.me.node, message),
+                Signal::Opened { gate, refused } => self.on_opened(gate, refused),
+                Signal::Located { asker: Asker::Read(item), answer, .. } => {
+                    self.reads.on_located(item, answer, services)
+                }
+                Signal::Located { asker: Asker::Task { owner, task }, result, answer } => {
+                    if let Some(owner) = self.owners.of(owner) {
+                        owner.on_located(task, result, answer, services);
+                    }
+                }
+                Signal::Acquired { taker, extent } => self.on_acquired(taker, extent),
+                Signal::Created { process, request, extent } => self.on_created(process, request, extent),
+                Signal::Answered { process, request } => {
+                    self.runner.on_answered(process, request, &services.cx)
+                }
+                Signal::Kill(process, doom) => self.kill(process, doom),
+                Signal::CancelChildren { process, children, force } => {
+                    if let Some(owner) = self.owners.of(process) {
+                        children.into_iter().for_each(|child| owner.cancel(child, force, true, services));
+                    }
+                }
+            }
+        }
+    }
+
+    fn on_opened(&mut self, gate: Gate, refused: Vec<(ResultId, Refusal)>) {
+        let services = &mut self.services;
+        match gate {
+            Gate::Container(container) => services.borrows.release(container, &mut services.cx),
+            Gate::Outcome(slot) => self.runner.on_listed(slot, services),
+            Gate::Output { owner, task, attempt } => {
+                let freed =
+                    refused.into_iter().find(|(_, why)| *why == Refusal::Freed).map(|(result, _)| result);
+                if let Some(owner) = self.owners.of(owner) {
+                    owner.on_listed(task, attempt, freed, services);
+                }
+            }
+            Gate::Reply { process, request, by_name } => self.answer_hold(process, request, by_name, refused),
+        }
+    }
+
+    fn on_acquired(&mut self, taker: Taker, extent: Result<Extent, Unavailable>) {
+        let services = &mut self.services;
+        match taker {
+            Taker::Read(item) => self.reads.on_acquired(item, extent, services),
+            Taker::Input { slot, index } => self.runner.on_input(slot, index, extent, services),
+            Taker::Upload(transfer) => services.store.upload(transfer, extent.ok(), &mut services.cx),
+            Taker::Owner { copy, securing } => {
+                if let Some(owner) = self.owners.get_mut(copy.result.owner) {
+                    owner.on_fetched(copy, securing, extent, services);
+                }
+                extent.into_iter().for_each(|extent| services.store.unpin(extent));
+            }
+        }
+    }
+
+    fn on_created(&mut self, process: ProcessId, request: RequestId, extent: Result<Extent, StoreFull>) {
+        let services = &mut self.services;
+        if self.owners.of(process).is_none() {
+            return extent.into_iter().for_each(|extent| services.store.unpin(extent));
+        }
+        services.processes.account(process).drafts.extend(extent);
+        services.cx.reply(process, Reply::Created { request, extent: Some(extent) });
+    }
+}

@@ -1,0 +1,48 @@
+//! The tables that starting a task and ending one both work on.
+
+use std::collections::VecDeque;
+
+use super::results::Results;
+use super::tasks::Tasks;
+use super::waiters::Waiters;
+use crate::{OwnerId, Seq, Time};
+
+#[derive(Clone, Debug)]
+pub(super) struct Books {
+    pub results: Results,
+    pub tasks: Tasks,
+    pub waiters: Waiters,
+    /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
+    pub stirred: VecDeque<Seq>,
+    /// Results whose rebuild has failed, and when each may be tried again.
+    pub failed_rebuilds: VecDeque<(Time, Seq)>,
+    pub attempts_outstanding: usize,
+    pub tally: Tally,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tally {
+    pub finished: u64,
+    pub rebuilt: u64,
+}
+
+impl Books {
+    pub fn new(owner: OwnerId) -> Self {
+        Self {
+            results: Results::new(owner),
+            tasks: Tasks::default(),
+            waiters: Waiters::default(),
+            stirred: VecDeque::new(),
+            failed_rebuilds: VecDeque::new(),
+            attempts_outstanding: 0,
+            tally: Tally::default(),
+        }
+    }
+}
+
+impl std::ops::AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.finished += other.finished;
+        self.rebuilt += other.rebuilt;
+    }
+}

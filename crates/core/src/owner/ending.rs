@@ -1,0 +1,380 @@
+//! From an attempt's outcome to results that are ready.
+//!
+//! The first outputs to arrive are accepted, from whichever attempt. Once a value may have been seen, no
+//! other replaces it. Outputs that could not be rebuilt from this owner's results alone are *secured*
+//! first: they are fetched to the owner's node, which is listed for the handles inside them.
+
+use std::sync::Arc;
+
+use smallvec::smallvec;
+
+use super::books::Books;
+use super::entry::{Stage, Stored, Value};
+use super::starting;
+use super::tasks::Phase;
+use crate::borrows::Gate;
+use crate::context::{Context, Services};
+use crate::placement::Ended;
+use crate::store::{Taker, Unavailable};
+use crate::timing::REBUILD_FAILURE_LASTS;
+use crate::{AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, ResultId, Seq, Stop};
+
+/// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
+const REBUILD_RETRIES: u32 = 8;
+
+/// A handle that is refused this often was not lost in a gap: it is gone.
+const TOO_LATE_LIMIT: u8 = 3;
+
+pub(super) fn on_ended(
+    books: &mut Books,
+    runner: NodeId,
+    ended: Ended,
+    outcome: Outcome,
+    services: &mut Services,
+) {
+    let seq = ended.task.seq;
+    let phase = books.tasks.phase(seq);
+    let is_current = phase == Some(Phase::Placed(runner, ended.id));
+    if phase.is_some() {
+        books.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
+    }
+    let mut can_be_followed = false;
+    match outcome {
+        Outcome::Returned { outputs, loaded_names, .. } => {
+            if ended.is_void || matches!(phase, None | Some(Phase::Securing { .. })) {
+                discard(books, runner, ended, &outputs, &mut services.cx);
+            } else {
+                accept(books, runner, ended, &outputs, loaded_names, services);
+            }
+            can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, &outputs);
+        }
+        outcome if is_current && !ended.is_void => on_setback(books, seq, runner, outcome, services),
+        _ => {}
+    }
+    if books.tasks.phase(seq) == Some(Phase::Placed(runner, ended.id)) {
+        starting::restart(books, seq);
+    }
+    if let Some(follower) = ended.follower.filter(|_| !can_be_followed) {
+        services.placement.void(runner, follower);
+    }
+    books.attempts_outstanding -= 1;
+    books.tasks.uncover(seq, &mut books.results, services);
+    if let Some(last) = ended.extend.filter(|_| can_be_followed) {
+        starting::extend_lane(books, last.seq, services);
+    }
+}
+
+/// Tells a runner that an owner has no use for an attempt's outputs.
+pub(crate) fn refuse_outputs(runner: NodeId, ended: Ended, outputs: &[Output], cx: &mut Context) {
+    for copy in copies(ended.task, outputs) {
+        cx.send(runner, Message::Free(copy));
+    }
+    settle(runner, ended.id, outputs, cx);
+}
+
+/// Fails the task if this was its last chance. Otherwise it is left to run again.
+fn on_setback(books: &mut Books, seq: Seq, runner: NodeId, outcome: Outcome, services: &mut Services) {
+    let max_retries = books.tasks.task(seq).template.max_retries;
+    let run = books.tasks.run(seq);
+    let max_retries =
+        max_retries.map(|limit| if run.is_rebuild { limit.max(REBUILD_RETRIES) } else { limit });
+    let (cause, may_retry) = match outcome {
+        Outcome::Raised { exception, retry } => (Cause::Raised(exception), retry || run.is_rebuild),
+        Outcome::WorkerDied(exit) => (Cause::WorkerDied { times: run.failures + 1, exit }, true),
+        Outcome::NoRoom(full) => (Cause::StoreFull(full), full.size <= full.capacity),
+        Outcome::TooLate(handle) => return on_too_late(books, seq, handle, services),
+        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return,
+    };
+    run.failures += 1;
+    if !may_retry || max_retries.is_some_and(|limit| run.failures > limit) {
+        let failure = failure(books, seq, runner, cause);
+        fail(books, seq, failure, services);
+    }
+}
+
+fn on_too_late(books: &mut Books, seq: Seq, handle: ResultId, services: &mut Services) {
+    let run = books.tasks.run(seq);
+    run.times_too_late += 1;
+    if run.times_too_late > TOO_LATE_LIMIT {
+        fail(books, seq, Arc::new(Failure::of(handle, Cause::Freed)), services);
+    }
+}
+
+fn accept(
+    books: &mut Books,
+    runner: NodeId,
+    ended: Ended,
+    outputs: &[Output],
+    loaded_names: bool,
+    services: &mut Services,
+) {
+    let (seq, attempt) = (ended.task.seq, ended.id);
+    let task = books.tasks.get(seq).expect("it has a run");
+    assert_eq!(outputs.len(), task.template.returns as usize, "{:?} returned the wrong number", ended.task);
+    let is_rebuild = task.rank().rebuild;
+    let must_keep = outputs.iter().any(|output| !output.inner.is_empty())
+        || (!is_rebuild
+            && (loaded_names
+                || !task.handles().iter().all(|&handle| books.results.is_self_contained(handle))));
+    let mut pending = 0;
+    for (index, output) in outputs.iter().enumerate() {
+        let result = seq.nth(index);
+        if is_news(books, seq, result, runner, output, services) {
+            books.results.set(result, value(output, runner), &mut services.cx);
+            books.results.entry(result).stage = Stage::Securing(output.digest);
+            books.results.hold(result);
+            pending += if must_keep { secure(books, ended, result, output, services) } else { 0 };
+        } else if let Body::Stored { checksum, .. } = output.body {
+            books.results.add_copy(books.results.copy(result, checksum), runner, &mut services.cx);
+        }
+    }
+    if pending > 0 {
+        books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
+    } else {
+        settle(runner, attempt, outputs, &mut services.cx);
+        commit(books, seq, must_keep, services);
+    }
+}
+
+/// Whether an output should become a result's value. If it contradicts one that was seen, that is recorded.
+fn is_news(
+    books: &mut Books,
+    task: Seq,
+    result: Seq,
+    runner: NodeId,
+    output: &Output,
+    services: &mut Services,
+) -> bool {
+    let Some(entry) = books.results.get(result) else { return false };
+    let is_same_copy =
+        |stored: &Stored| matches!(output.body, Body::Stored { checksum, .. } if checksum == stored.checksum);
+    if entry.output.is_none() || entry.is_available(&services.cx) || entry.stored().is_some_and(is_same_copy)
+    {
+        return false;
+    }
+    // Of several outputs, one may have been seen and then forgotten. The rest must agree with it.
+    let template = &books.tasks.get(task).expect("it has a run").template;
+    let is_fixed = template.verify && (entry.is_seen || template.returns > 1);
+    if !is_fixed || !matches!(entry.stage, Stage::Finished(Some(digest)) if digest != output.digest) {
+        return true;
+    }
+    let (task, cause) = (Some(template.name.clone()), Cause::Nondeterministic);
+    let failure = Failure { result: books.results.owner.result(result), task, node: runner, cause };
+    fail_rebuild(books, result, &Arc::new(failure), services);
+    false
+}
+
+/// Starts to get what the owner's node needs to keep an output. Returns how many things it must wait for.
+fn secure(books: &mut Books, ended: Ended, result: Seq, output: &Output, services: &mut Services) -> u32 {
+    let (task, attempt) = (ended.task.seq, ended.id);
+    let borrowed = books.results.contain(result, &output.inner, services);
+    let gate = Gate::Output { owner: ended.task.owner.process, task, attempt };
+    let listing = services.borrows.wait(gate, &borrowed, &mut services.cx);
+    let fetching = keep(books, result, Some((task, attempt)), services);
+    u32::from(listing) + u32::from(fetching)
+}
+
+/// Gets a stored value a copy on the owner's node that will not be dropped. Returns whether that takes time.
+pub(super) fn keep(
+    books: &mut Books,
+    seq: Seq,
+    securing: Option<(Seq, AttemptId)>,
+    services: &mut Services,
+) -> bool {
+    let Some(location) = books.results.location(seq, &mut services.cx) else { return false };
+    let taker = Taker::Owner { copy: location.copy, securing };
+    let extent = services.store.acquire(&location, taker, &mut services.cx);
+    if let Some(extent) = extent {
+        on_fetched(books, location.copy, extent, services);
+        services.store.unpin(extent);
+    }
+    extent.is_none()
+}
+
+/// Returns whether the copy is still wanted.
+pub(super) fn on_fetched(
+    books: &mut Books,
+    copy: CopyId,
+    extent: crate::Extent,
+    services: &mut Services,
+) -> bool {
+    let is_wanted = books.results.stored_as(copy).is_some();
+    if is_wanted {
+        services.store.keep(copy, extent);
+        books.results.add_copy(copy, copy.result.owner.node, &mut services.cx);
+        books.waiters.wake(copy.result.seq);
+    }
+    is_wanted
+}
+
+/// Why an attempt's outputs could not be secured.
+pub(super) enum Insecure {
+    Unavailable(Unavailable),
+    Freed(ResultId),
+}
+
+/// One of the things that an attempt's outputs waited for has come about, or never will.
+pub(super) fn on_secured(
+    books: &mut Books,
+    seq: Seq,
+    attempt: AttemptId,
+    step: Result<(), Insecure>,
+    services: &mut Services,
+) {
+    let Some(Phase::Securing { runner, attempt: securing, pending }) = books.tasks.phase(seq) else { return };
+    if securing != attempt {
+        return;
+    }
+    let Err(why) = step else {
+        if pending > 1 {
+            books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending: pending - 1 };
+        } else {
+            services.cx.send(runner, Message::Settled(attempt));
+            commit(books, seq, true, services);
+        }
+        return;
+    };
+    undo_securing(books, seq, services);
+    starting::restart(books, seq);
+    match why {
+        Insecure::Unavailable(Unavailable::NoSource) => {}
+        Insecure::Unavailable(Unavailable::NoRoom(full)) => {
+            let failure = failure(books, seq, services.cx.me.node, Cause::StoreFull(full));
+            fail(books, seq, failure, services);
+        }
+        Insecure::Freed(handle) => on_too_late(books, seq, handle, services),
+    }
+}
+
+/// Makes the accepted outputs ready, and ends the run.
+fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut Services) {
+    for result in books.tasks.task(seq).outputs(seq) {
+        books.waiters.wake(result);
+        let Some(entry) = books.results.get_mut(result) else { continue };
+        let Stage::Securing(digest) = entry.stage else { continue };
+        entry.stage = Stage::Finished(Some(digest));
+        if are_kept || matches!(entry.value, Value::Inline(_)) {
+            entry.output = None;
+            books.tasks.lose_dependent(seq, &mut books.results);
+        }
+        books.results.release(result);
+    }
+    end_run(books, seq, Stop::IfQueued, services);
+}
+
+/// Puts back as it was each result that was being secured.
+fn undo_securing(books: &mut Books, seq: Seq, services: &mut Services) {
+    let Some(Phase::Securing { runner, attempt, .. }) = books.tasks.phase(seq) else { return };
+    let is_rebuild = books.tasks.run(seq).is_rebuild;
+    for result in books.tasks.task(seq).outputs(seq) {
+        let Some(entry) = books.results.get_mut(result) else { continue };
+        let Stage::Securing(digest) = entry.stage else { continue };
+        entry.stage = if is_rebuild { Stage::Finished(Some(digest)) } else { Stage::Pending };
+        books.results.drop_inner(result, services);
+        books.results.set(result, Value::Absent, &mut services.cx);
+        books.results.release(result);
+    }
+    services.cx.send(runner, Message::Settled(attempt));
+}
+
+/// Ends a run with no value. The first run's failure is its results' for good.
+pub(super) fn fail(books: &mut Books, seq: Seq, failure: Arc<Failure>, services: &mut Services) {
+    stop(books, seq, failure, Stop::IfQueued, services);
+}
+
+/// Does nothing to a task that has finished, even if it is being rebuilt.
+pub(super) fn cancel(books: &mut Books, seq: Seq, force: bool, recursive: bool, services: &mut Services) {
+    if books.tasks.get(seq).and_then(|task| task.run.as_ref()).is_some_and(|run| !run.is_rebuild) {
+        let failure = failure(books, seq, services.cx.me.node, Cause::Cancelled);
+        stop(books, seq, failure, Stop::Cancel { force, recursive }, services);
+    }
+}
+
+fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
+    undo_securing(books, seq, services);
+    for result in books.tasks.task(seq).outputs(seq) {
+        match books.results.get_mut(result) {
+            Some(entry) if entry.stage == Stage::Pending => {
+                (entry.stage, entry.value, entry.output) =
+                    (Stage::Finished(None), Value::Failed(failure.clone()), None);
+                books.tasks.lose_dependent(seq, &mut books.results);
+                books.waiters.wake(result);
+            }
+            Some(entry) if entry.output.is_some() && !entry.is_available(&services.cx) => {
+                fail_rebuild(books, result, &failure, services);
+            }
+            _ => {}
+        }
+    }
+    end_run(books, seq, how, services);
+}
+
+/// A copy on a suspect may yet come back. Failing that, readers get the error, and later ones try again.
+fn fail_rebuild(books: &mut Books, result: Seq, failure: &Arc<Failure>, services: &Services) {
+    let entry = books.results.entry(result);
+    if let Some(stored) = entry.stored_mut() {
+        stored.is_irreplaceable = true;
+    } else {
+        entry.value = Value::Failed(failure.clone());
+        books.failed_rebuilds.push_back((services.cx.now + REBUILD_FAILURE_LASTS, result));
+    }
+    books.waiters.wake(result);
+}
+
+fn end_run(books: &mut Books, seq: Seq, how: Stop, services: &mut Services) {
+    let run = books.tasks.task(seq).run.take().expect("it has a run");
+    for (node, attempt) in run.attempts {
+        services.cx.send(node, Message::Stop { attempt, how });
+    }
+    books.tally.finished += u64::from(!run.is_rebuild);
+    books.tasks.uncover(seq, &mut books.results, services);
+}
+
+/// Outputs that are not needed may still be copies of the values that stand.
+fn discard(books: &mut Books, runner: NodeId, ended: Ended, outputs: &[Output], cx: &mut Context) {
+    for copy in copies(ended.task, outputs) {
+        books.results.add_copy(copy, runner, cx);
+        books.waiters.wake(copy.result.seq);
+    }
+    settle(runner, ended.id, outputs, cx);
+}
+
+/// Whether these outputs are the values that stand. If so, a follower has now seen them.
+fn vouch_for(books: &mut Books, seq: Seq, outputs: &[Output]) -> bool {
+    outputs.iter().enumerate().all(|(index, output)| {
+        books.results.get_mut(seq.nth(index)).is_none_or(|entry| {
+            let stands = entry.stage == Stage::Finished(Some(output.digest));
+            entry.is_seen |= stands;
+            stands
+        })
+    })
+}
+
+fn settle(runner: NodeId, attempt: AttemptId, outputs: &[Output], cx: &mut Context) {
+    if outputs.iter().any(|output| !output.inner.is_empty()) {
+        cx.send(runner, Message::Settled(attempt));
+    }
+}
+
+fn copies(task: ResultId, outputs: &[Output]) -> impl Iterator<Item = CopyId> {
+    outputs.iter().enumerate().filter_map(move |(index, output)| match output.body {
+        Body::Stored { checksum, .. } => {
+            Some(CopyId { result: task.owner.result(task.seq.nth(index)), checksum })
+        }
+        Body::Inline(_) => None,
+    })
+}
+
+fn value(output: &Output, runner: NodeId) -> Value {
+    match output.body {
+        Body::Inline(ref bytes) => Value::Inline(bytes.clone()),
+        Body::Stored { checksum, size } => {
+            Value::Stored(Stored { checksum, size, copies: smallvec![runner], is_irreplaceable: false })
+        }
+    }
+}
+
+fn failure(books: &mut Books, seq: Seq, node: NodeId, cause: Cause) -> Arc<Failure> {
+    let task = Some(books.tasks.task(seq).template.name.clone());
+    Arc::new(Failure { result: books.results.owner.result(seq), task, node, cause })
+}

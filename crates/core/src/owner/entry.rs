@@ -1,0 +1,102 @@
+//! All that an owner knows of one result.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::{Blob, Checksum, Digest, Failure, NodeId, ResultId};
+
+#[derive(Clone, Debug)]
+pub(super) struct Entry {
+    pub value: Value,
+    pub stage: Stage,
+    /// The owner's handles, pending tasks and held containers, and one for each listed node.
+    pub holds: u32,
+    /// The recipes, containers and silent drivers that may want the value again one day.
+    pub retains: u32,
+    /// Which of its task's results it is, for as long as it depends on that task.
+    pub output: Option<u32>,
+    /// Whether anybody may have seen the value, after which it must never change.
+    pub is_seen: bool,
+    pub inner: Option<Box<Inner>>,
+}
+
+/// Where a result's bytes are. A rebuild is an ordinary run, so it has no state of its own.
+#[derive(Clone, Debug)]
+pub(super) enum Value {
+    /// Not made yet, lost, or freed.
+    Absent,
+    Inline(Blob),
+    Stored(Stored),
+    Failed(Arc<Failure>),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Stored {
+    pub checksum: Checksum,
+    pub size: u64,
+    /// Never empty.
+    pub copies: SmallVec<[NodeId; 2]>,
+    /// A rebuild has not matched, so if these copies are on suspects, wait to see what becomes of them.
+    pub is_irreplaceable: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// Its task has not ended yet.
+    Pending,
+    /// It has a value, which nobody may see until the owner's node has all that it needs to keep it.
+    Securing(Digest),
+    /// It has been ready, with a value of this digest unless it failed.
+    Finished(Option<Digest>),
+}
+
+/// The handles inside a value.
+#[derive(Clone, Debug)]
+pub(super) struct Inner {
+    /// The same owner's. They are retained, and also held while `is_holding`.
+    pub own: Vec<crate::Seq>,
+    /// Other owners'. They are held until the value is first unheld.
+    pub borrowed: Vec<ResultId>,
+    pub is_holding: bool,
+    /// Whether it is known for good that no other owner's result can be reached from here.
+    pub is_self_contained: bool,
+}
+
+impl Entry {
+    /// It starts with the hold of the handle that was made with it.
+    pub fn new(output: Option<u32>) -> Self {
+        Self {
+            value: Value::Absent,
+            stage: Stage::Pending,
+            holds: 1,
+            retains: 0,
+            output,
+            is_seen: false,
+            inner: None,
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        matches!(self.stage, Stage::Finished(_))
+    }
+
+    /// Whether it can be read now, even if as an error.
+    pub fn is_available(&self, cx: &Context) -> bool {
+        self.is_finished()
+            && match &self.value {
+                Value::Absent => false,
+                Value::Inline(_) | Value::Failed(_) => true,
+                Value::Stored(stored) => stored.copies.iter().any(|&node| !cx.suspicion.is_suspect(node)),
+            }
+    }
+
+    pub fn stored(&self) -> Option<&Stored> {
+        if let Value::Stored(stored) = &self.value { Some(stored) } else { None }
+    }
+
+    pub fn stored_mut(&mut self) -> Option<&mut Stored> {
+        if let Value::Stored(stored) = &mut self.value { Some(stored) } else { None }
+    }
+}

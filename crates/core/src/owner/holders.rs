@@ -1,0 +1,86 @@
+//! The nodes that are listed as holding an owner's results.
+//!
+//! Each listing is one hold. A node is listed only for a result that is still held, so nothing that has
+//! been freed comes back. A dead node's holds outlast it by the slack, for the sake of those it covered.
+
+use std::collections::VecDeque;
+
+use super::results::Results;
+use crate::timing::{DORMANCY, SLACK};
+use crate::{Map, NodeId, Seq, Set, Sizes, Time};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Holders {
+    listed: Map<NodeId, Set<Seq>>,
+    /// The holds of dead nodes, and when each batch ends.
+    lingering: VecDeque<(Time, Set<Seq>)>,
+    /// What silent drivers had borrowed. It is retained, and may be held again if they come back.
+    dormant: Map<NodeId, Dormant>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Dormant {
+    until: Time,
+    results: Set<Seq>,
+}
+
+impl Holders {
+    /// Returns whether the node is now listed.
+    pub fn list(&mut self, node: NodeId, seq: Seq, results: &mut Results) -> bool {
+        if !results.is_held(seq) && !self.dormant.values().any(|dormant| dormant.results.contains(&seq)) {
+            return false;
+        }
+        if self.listed.entry(node).or_default().insert(seq) {
+            results.hold(seq);
+        }
+        if self.dormant.get_mut(&node).is_some_and(|dormant| dormant.results.remove(&seq)) {
+            results.unretain(seq);
+        }
+        true
+    }
+
+    pub fn unlist(&mut self, node: NodeId, seq: Seq, results: &mut Results) {
+        let Some(listed) = self.listed.get_mut(&node) else { return };
+        if listed.remove(&seq) {
+            results.release(seq);
+        }
+        if listed.is_empty() {
+            self.listed.remove(&node);
+        }
+    }
+
+    /// Strikes a dead node from every list that it is on.
+    pub fn strike(&mut self, node: NodeId, may_return: bool, results: &mut Results, now: Time) {
+        let Some(held) = self.listed.remove(&node) else { return };
+        if may_return {
+            let dormant = self.dormant.entry(node).or_default();
+            dormant.until = now + DORMANCY;
+            held.iter().filter(|&&seq| dormant.results.insert(seq)).for_each(|&seq| results.retain(seq));
+        }
+        self.lingering.push_back((now + SLACK, held));
+    }
+
+    pub fn tick(&mut self, results: &mut Results, now: Time) {
+        while self.lingering.front().is_some_and(|(until, _)| *until <= now) {
+            let (_, held) = self.lingering.pop_front().expect("it was just seen");
+            held.into_iter().for_each(|seq| results.release(seq));
+        }
+        for (_, dormant) in
+            self.dormant.extract_if(|_, dormant| dormant.until <= now || dormant.results.is_empty())
+        {
+            dormant.results.into_iter().for_each(|seq| results.unretain(seq));
+        }
+    }
+
+    pub fn explain(&self, seq: Seq) -> String {
+        let listed: Vec<_> =
+            self.listed.iter().filter(|(_, held)| held.contains(&seq)).map(|(node, _)| node).collect();
+        let lingering = self.lingering.iter().filter(|(_, held)| held.contains(&seq)).count();
+        let dormant = self.dormant.values().filter(|dormant| dormant.results.contains(&seq)).count();
+        format!("holders: {listed:?}, {lingering} that have died, {dormant} silent drivers")
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        vec![("holders", self.listed.len() + self.lingering.len() + self.dormant.len())]
+    }
+}

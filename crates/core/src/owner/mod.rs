@@ -1,0 +1,145 @@
+//! The owners on this node. Each process's table is kept here under its name, and goes when it dies.
+//!
+//! | File | Subject |
+//! |---|---|
+//! | `table` | one owner, as the rest of the node sees it |
+//! | `entry`, `results` | its results: holds, values and copies |
+//! | `holders` | the nodes that are listed for them |
+//! | `tasks` | its pending tasks and recipes, and what they hold |
+//! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
+
+mod books;
+mod ending;
+mod entry;
+mod holders;
+mod results;
+mod seq_map;
+mod starting;
+mod table;
+mod tasks;
+mod waiters;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use books::Tally;
+use table::Estate;
+pub(crate) use table::Owner;
+
+use crate::context::{Context, Services};
+use crate::placement::Ended;
+use crate::timing::SLACK;
+use crate::{NodeId, Outcome, OwnerId, ProcessId, Sizes, Time};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Owners {
+    node: NodeId,
+    living: BTreeMap<ProcessId, Owner>,
+    /// Those that may have work outstanding.
+    touched: BTreeSet<ProcessId>,
+    /// Each lasts until its attempts have ended, and at least until the time given.
+    estates: BTreeMap<ProcessId, (Estate, Time)>,
+    tally_of_dead: Tally,
+}
+
+impl Owners {
+    pub fn new(node: NodeId) -> Self {
+        let (living, touched, estates) = Default::default();
+        Self { node, living, touched, estates, tally_of_dead: Tally::default() }
+    }
+
+    pub fn open(&mut self, process: ProcessId) {
+        self.living.insert(process, Owner::new(OwnerId { node: self.node, process }));
+    }
+
+    /// `None` if it is dead, or is not on this node.
+    pub fn get(&self, id: OwnerId) -> Option<&Owner> {
+        self.living.get(&id.process).filter(|_| id.node == self.node)
+    }
+
+    pub fn get_mut(&mut self, id: OwnerId) -> Option<&mut Owner> {
+        (id.node == self.node).then(|| self.of(id.process))?
+    }
+
+    pub fn of(&mut self, process: ProcessId) -> Option<&mut Owner> {
+        let owner = self.living.get_mut(&process)?;
+        self.touched.insert(process);
+        Some(owner)
+    }
+
+    /// The process has died, or is about to be killed.
+    pub fn close(&mut self, process: ProcessId, services: &mut Services) {
+        let Some(owner) = self.living.remove(&process) else { return };
+        self.tally_of_dead += owner.tally();
+        let estate = owner.die(services);
+        if !estate.borrowed.is_empty() {
+            self.estates.insert(process, (estate, services.cx.now + SLACK));
+        }
+    }
+
+    pub fn on_ended(&mut self, runner: NodeId, ended: Ended, outcome: Outcome, services: &mut Services) {
+        let process = ended.task.owner.process;
+        if let Some(owner) = self.of(process) {
+            return owner.on_ended(runner, ended, outcome, services);
+        }
+        if let Outcome::Returned { outputs, .. } = outcome {
+            ending::refuse_outputs(runner, ended, &outputs, &mut services.cx);
+        }
+        if let Some((estate, _)) = self.estates.get_mut(&process) {
+            estate.attempts_outstanding -= 1;
+        }
+    }
+
+    /// A suspect has spoken, so its copies can be used again.
+    pub fn on_cleared(&mut self) {
+        self.each().for_each(Owner::on_cleared);
+    }
+
+    pub fn on_lost(&mut self, node: NodeId, may_return: bool, cx: &Context) {
+        self.each().for_each(|owner| owner.on_lost(node, may_return, cx));
+    }
+
+    /// Does at most `budget` small pieces of work for each owner, so that no event takes long.
+    pub fn work(&mut self, budget: usize, services: &mut Services) {
+        self.touched.retain(|process| {
+            let Some(owner) = self.living.get_mut(process) else { return false };
+            (0..budget).all(|_| owner.step(services))
+        });
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.touched.iter().all(|process| self.living.get(process).is_none_or(Owner::is_settled))
+    }
+
+    pub fn tick(&mut self, services: &mut Services) {
+        self.each().for_each(|owner| owner.tick(services));
+        self.estates.retain(|_, (estate, until)| {
+            let is_over = estate.attempts_outstanding == 0 && *until <= services.cx.now;
+            if is_over {
+                estate
+                    .borrowed
+                    .drain(..)
+                    .for_each(|result| services.borrows.release(result, &mut services.cx));
+            }
+            !is_over
+        });
+    }
+
+    pub fn tally(&self) -> Tally {
+        let mut tally = self.tally_of_dead;
+        self.living.values().for_each(|owner| tally += owner.tally());
+        tally
+    }
+
+    pub fn validate(&self) {
+        self.living.values().for_each(Owner::validate);
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        self.living.values().flat_map(Owner::sizes).chain([("estates", self.estates.len())]).collect()
+    }
+
+    fn each(&mut self) -> impl Iterator<Item = &mut Owner> {
+        self.touched.extend(self.living.keys());
+        self.living.values_mut()
+    }
+}

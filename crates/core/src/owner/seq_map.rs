@@ -1,0 +1,69 @@
+//! A map for keys that are mostly consecutive.
+//!
+//! Unlike a hash table it never moves its values, so growing to millions of entries causes no long pause,
+//! and its memory comes back as they go.
+
+use crate::{Map, Seq};
+
+const PAGE: u64 = 64;
+
+#[derive(Clone, Debug)]
+pub(super) struct SeqMap<T> {
+    pages: Map<u64, Box<Page<T>>>,
+    len: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Page<T> {
+    slots: [Option<Box<T>>; PAGE as usize],
+    len: usize,
+}
+
+impl<T> Default for SeqMap<T> {
+    fn default() -> Self {
+        Self { pages: Map::default(), len: 0 }
+    }
+}
+
+impl<T> SeqMap<T> {
+    pub fn get(&self, seq: Seq) -> Option<&T> {
+        self.pages.get(&(seq.0 / PAGE))?.slots[slot(seq)].as_deref()
+    }
+
+    pub fn get_mut(&mut self, seq: Seq) -> Option<&mut T> {
+        self.pages.get_mut(&(seq.0 / PAGE))?.slots[slot(seq)].as_deref_mut()
+    }
+
+    pub fn insert(&mut self, seq: Seq, value: T) {
+        let empty = || Box::new(Page { slots: [const { None }; PAGE as usize], len: 0 });
+        let page = self.pages.entry(seq.0 / PAGE).or_insert_with(empty);
+        assert!(page.slots[slot(seq)].replace(Box::new(value)).is_none(), "{seq:?} was used twice");
+        page.len += 1;
+        self.len += 1;
+    }
+
+    pub fn remove(&mut self, seq: Seq) -> Option<Box<T>> {
+        let page = self.pages.get_mut(&(seq.0 / PAGE))?;
+        let value = page.slots[slot(seq)].take()?;
+        page.len -= 1;
+        self.len -= 1;
+        if page.len == 0 {
+            self.pages.remove(&(seq.0 / PAGE));
+        }
+        Some(value)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Seq, &T)> {
+        self.pages.iter().flat_map(|(number, page)| {
+            (number * PAGE..).zip(&page.slots).filter_map(|(seq, value)| Some((Seq(seq), value.as_deref()?)))
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+}
+
+fn slot(seq: Seq) -> usize {
+    (seq.0 % PAGE) as usize
+}

@@ -1,0 +1,258 @@
+//! From a task that should run to an attempt on some node.
+//!
+//! A task waits at its owner, holding no CPU and no memory, until its inputs can be read. Wanting a lost
+//! input starts the task that made it, so rebuilding is on demand and from the nearest surviving copies.
+//! A task whose only missing inputs are being made by one attempt goes ahead to follow it.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::books::Books;
+use super::ending;
+use super::entry::Value;
+use super::tasks::Phase;
+use crate::context::Services;
+use crate::locator::Asker;
+use crate::placement::Ticket;
+use crate::{Answer, Attempt, AttemptId, Cause, Failure, Input, Need, NodeId, ResultId, Seq};
+
+/// Smaller inputs are as cheap to fetch as to go to.
+const WORTH_GOING_TO_BYTES: u64 = 32 << 10;
+
+/// A result with more copies than this is popular, and says nothing about where to run.
+const FEW_COPIES: usize = 2;
+
+/// Only this many of the tasks that wait for a result are considered for following its attempt.
+const FOLLOWER_CANDIDATES: usize = 4;
+
+enum Readiness {
+    Ready,
+    Missing { input: usize },
+    Failed(Arc<Failure>),
+}
+
+/// Makes sure that a result's value is on its way, if it cannot be read now.
+pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
+    let Some(entry) = books.results.get(seq).filter(|entry| entry.is_finished()) else { return };
+    if entry.is_available(&services.cx) {
+        return;
+    }
+    let stranded = entry.stored().map(|stored| stored.is_irreplaceable);
+    if stranded.is_some() {
+        books.waiters.strand(seq);
+    }
+    match (books.results.task_of(seq), stranded) {
+        (Some(task), None | Some(false)) if books.tasks.phase(task).is_none() => {
+            books.tasks.begin_run(task, true, &mut books.results, services);
+            books.tally.rebuilt += 1;
+            books.stirred.push_back(task);
+        }
+        (None, None) => {
+            let failure = Failure::of(books.results.owner.result(seq), Cause::Corrupt);
+            books.results.set(seq, Value::Failed(Arc::new(failure)), &mut services.cx);
+            books.waiters.wake(seq);
+        }
+        _ => {}
+    }
+}
+
+/// Sends a task back to look at all its inputs afresh.
+pub(super) fn restart(books: &mut Books, seq: Seq) {
+    let run = books.tasks.run(seq);
+    run.phase = Phase::Waiting { input: 0 };
+    run.borrowed.retain(|_, answer| answer.is_none());
+    books.stirred.push_back(seq);
+}
+
+/// Moves a waiting task on as far as its inputs allow.
+pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
+    let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
+    match readiness(books, seq, from as usize, None, services) {
+        Readiness::Failed(failure) => ending::fail(books, seq, failure, services),
+        Readiness::Ready => {
+            let task = books.tasks.task(seq);
+            let ticket = Ticket { rank: task.rank(), task: Reverse(seq), owner: books.results.owner.process };
+            services.placement.enqueue(ticket, &task.template, services.cx.now);
+            books.tasks.run(seq).phase = Phase::Ready;
+        }
+        Readiness::Missing { input } => {
+            books.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
+            // The first look asks for all that is missing, so that inputs are rebuilt side by side.
+            let inputs = books.tasks.task(seq).inputs();
+            let (missing, last) = (inputs[input], if from == 0 { inputs.len() } else { input + 1 });
+            (input..last).for_each(|input| ask_for(books, seq, input, services));
+            if books.results.own(missing).is_some() {
+                books.waiters.add_task(missing.seq, seq);
+                if books
+                    .results
+                    .task_of(missing.seq)
+                    .is_some_and(|leader| follow(books, leader, seq, services))
+                {
+                    extend_lane(books, seq, services);
+                }
+            }
+        }
+    }
+}
+
+/// The owner of a borrowed input has answered.
+pub(super) fn on_located(
+    books: &mut Books,
+    seq: Seq,
+    input: ResultId,
+    answer: Answer,
+    services: &mut Services,
+) {
+    let Some(phase) = books.tasks.phase(seq) else { return };
+    let failure = failure_of(&answer, input);
+    books.tasks.run(seq).borrowed.insert(input, Some(answer));
+    let Phase::Waiting { input: awaited } = phase else { return };
+    if let Some(failure) = failure {
+        ending::fail(books, seq, failure, services);
+    } else if books.tasks.task(seq).inputs()[awaited as usize] == input {
+        books.stirred.push_back(seq);
+    }
+}
+
+/// Sends a ready task to a node. `best` has room for it.
+pub(super) fn place(books: &mut Books, seq: Seq, best: NodeId, services: &mut Services) {
+    if books.tasks.phase(seq) != Some(Phase::Ready) {
+        return;
+    }
+    if !matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
+        return restart(books, seq);
+    }
+    let near = near(books, seq);
+    let node = services.placement.choose(best, &books.tasks.task(seq).template, &near);
+    send(books, seq, node, None, services);
+    extend_lane(books, seq, services);
+}
+
+/// Sends after a placed task as much of its chain as can follow.
+pub(super) fn extend_lane(books: &mut Books, mut leader: Seq, services: &mut Services) {
+    while let Some(task) = books.tasks.get(leader) {
+        let waiting = task.outputs(leader).flat_map(|output| books.waiters.tasks(output));
+        let candidates: SmallVec<[Seq; FOLLOWER_CANDIDATES]> =
+            waiting.take(FOLLOWER_CANDIDATES).copied().collect();
+        match candidates.into_iter().find(|&candidate| follow(books, leader, candidate, services)) {
+            Some(follower) => leader = follower,
+            None => return,
+        }
+    }
+}
+
+/// Sends a waiting task to follow the leader's attempt, if that will give it all that it lacks.
+fn follow(books: &mut Books, leader: Seq, seq: Seq, services: &mut Services) -> bool {
+    let (Some(ahead), Some(task)) = (books.tasks.get(leader), books.tasks.get(seq)) else { return false };
+    let (Some(Phase::Placed(node, attempt)), Some(Phase::Waiting { input })) = (ahead.phase(), task.phase())
+    else {
+        return false;
+    };
+    // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
+    let can_follow = services.placement.can_follow(node, attempt, &task.template)
+        && ahead.handles().iter().all(|handle| handle.owner == books.results.owner)
+        && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
+        && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
+    if can_follow {
+        send(books, seq, node, Some((leader, attempt)), services);
+    }
+    can_follow
+}
+
+/// Looks at a task's inputs from the `from`th, taking the outputs of `leader` for granted.
+fn readiness(books: &Books, seq: Seq, from: usize, leader: Option<Seq>, services: &Services) -> Readiness {
+    let task = books.tasks.get(seq).expect("it has a run");
+    for (index, &input) in task.inputs().iter().enumerate().skip(from) {
+        let failure = match books.results.own(input) {
+            Some(entry) if entry.is_available(&services.cx) => match &entry.value {
+                Value::Failed(failure) => Some(failure.clone()),
+                _ => None,
+            },
+            Some(_) if leader.is_some() && books.results.task_of(input.seq) == leader => None,
+            Some(_) => return Readiness::Missing { input: index },
+            None => match task.run.as_ref().and_then(|run| run.borrowed.get(&input)?.as_ref()) {
+                Some(answer) => failure_of(answer, input),
+                None => return Readiness::Missing { input: index },
+            },
+        };
+        if let Some(failure) = failure {
+            return Readiness::Failed(failure);
+        }
+    }
+    Readiness::Ready
+}
+
+fn failure_of(answer: &Answer, input: ResultId) -> Option<Arc<Failure>> {
+    match answer {
+        Answer::Failed(failure) => Some(failure.clone()),
+        Answer::Refused(refusal) => Some(refusal.into_failure(input)),
+        Answer::Finished | Answer::Inline(_) | Answer::Stored(_) => None,
+    }
+}
+
+fn ask_for(books: &mut Books, seq: Seq, index: usize, services: &mut Services) {
+    let input = books.tasks.task(seq).inputs()[index];
+    if books.results.own(input).is_some() {
+        return demand(books, input.seq, services);
+    }
+    books.tasks.run(seq).borrowed.entry(input).or_insert_with(|| {
+        let asker = Asker::Task { owner: books.results.owner.process, task: seq };
+        services.locator.ask(input, Need::Value, asker, &mut services.cx);
+        None
+    });
+}
+
+/// The nodes that have the task's largest input, of those that few nodes have.
+fn near(books: &Books, seq: Seq) -> SmallVec<[NodeId; 2]> {
+    let task = books.tasks.get(seq).expect("it has a run");
+    let places = task.inputs().iter().filter_map(|&input| match books.results.own(input) {
+        Some(entry) => entry.stored().map(|stored| (stored.size, &stored.copies)),
+        None => match task.run.as_ref()?.borrowed.get(&input)? {
+            Some(Answer::Stored(location)) => Some((location.size, &location.sources)),
+            _ => None,
+        },
+    });
+    let worth_going_to =
+        places.filter(|(size, nodes)| *size >= WORTH_GOING_TO_BYTES && nodes.len() <= FEW_COPIES);
+    worth_going_to.max_by_key(|(size, _)| *size).map(|(_, nodes)| nodes.clone()).unwrap_or_default()
+}
+
+fn send(
+    books: &mut Books,
+    seq: Seq,
+    node: NodeId,
+    leader: Option<(Seq, AttemptId)>,
+    services: &mut Services,
+) {
+    let id = services.placement.new_attempt();
+    books.tasks.cover(seq, &mut books.results, services);
+    books.attempts_outstanding += 1;
+    let run = books.tasks.run(seq);
+    run.phase = Phase::Placed(node, id);
+    run.attempts.push((node, id));
+    let task = books.tasks.get(seq).expect("it has a run");
+    let inputs = task.inputs().iter().map(|&input| {
+        let answer = match books.results.own(input) {
+            Some(_) => books.results.answer(input.seq, Need::Value, &mut services.cx),
+            None => task.run.as_ref().and_then(|run| run.borrowed[&input].clone()),
+        };
+        match (answer, leader) {
+            (Some(Answer::Inline(bytes)), _) => Input::Inline(bytes),
+            (Some(Answer::Stored(location)), _) => Input::Stored(location),
+            (None, Some((leader, _))) => Input::Followed((input.seq.0 - leader.0) as u32),
+            (answer, _) => unreachable!("{input:?} was ready, and is now {answer:?}"),
+        }
+    });
+    let attempt = Attempt {
+        inputs: inputs.collect(),
+        id,
+        task: books.results.owner.result(seq),
+        template: task.template.id,
+        args: task.args.clone(),
+        follows: leader.map(|(_, attempt)| attempt),
+        rank: task.rank(),
+    };
+    services.placement.send(node, attempt, &task.template, &mut services.cx);
+}

@@ -1,0 +1,335 @@
+//! One process's results, as the rest of the node sees them.
+
+use std::sync::Arc;
+
+use smallvec::smallvec;
+
+use super::books::{Books, Tally};
+use super::ending::{self, Insecure};
+use super::entry::{Entry, Stage, Stored, Value};
+use super::holders::Holders;
+use super::starting;
+use super::tasks::Phase;
+use crate::context::{Context, Services};
+use crate::placement::Ended;
+use crate::store::Unavailable;
+use crate::{
+    Answer, AttemptId, Call, CopyId, Extent, Message, Need, NodeId, Outcome, OwnerId, Payload, Refusal,
+    ResultId, Sealed, Seq, Set, Sizes, Stop, Template,
+};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Owner {
+    books: Books,
+    holders: Holders,
+    /// No result has a number this high.
+    next_seq: Seq,
+    /// Results below this were made before the owner was last declared dead.
+    lapsed_below: Seq,
+}
+
+/// What outlasts a dead owner: the covers that its tasks and values were giving.
+#[derive(Clone, Debug)]
+pub(super) struct Estate {
+    pub borrowed: Vec<ResultId>,
+    pub attempts_outstanding: usize,
+}
+
+impl Owner {
+    pub(super) fn new(id: OwnerId) -> Self {
+        Self { books: Books::new(id), holders: Holders::default(), next_seq: Seq(0), lapsed_below: Seq(0) }
+    }
+
+    // The owning process
+
+    pub fn submit(&mut self, call: Call, template: Arc<Template>, depth: u16, services: &mut Services) {
+        let (seq, returns, books) = (call.seq, template.returns, &mut self.books);
+        books.tasks.insert(call, template, depth, &mut books.results);
+        (0..returns).for_each(|index| books.results.insert(seq.nth(index as usize), Entry::new(Some(index))));
+        books.tasks.begin_run(seq, false, &mut books.results, services);
+        starting::advance(books, seq, services);
+        self.next_seq = self.next_seq.max(seq.nth(returns as usize));
+    }
+
+    pub fn put(&mut self, seq: Seq, sealed: Sealed, services: &mut Services) {
+        let results = &mut self.books.results;
+        let value = match sealed.payload {
+            Payload::Bytes(bytes) => Value::Inline(bytes),
+            Payload::Written(extent) => {
+                let (checksum, copies) = (sealed.checksum, smallvec![results.owner.node]);
+                services.store.insert(results.copy(seq, checksum), extent);
+                Value::Stored(Stored { checksum, size: extent.len, copies, is_irreplaceable: true })
+            }
+        };
+        results.insert(seq, Entry { stage: Stage::Finished(Some(sealed.digest)), ..Entry::new(None) });
+        results.set(seq, value, &mut services.cx);
+        results.contain(seq, &sealed.inner, services);
+        self.next_seq = self.next_seq.max(seq.nth(1));
+    }
+
+    /// One more handle, to a result that is still held. Returns whether it is.
+    pub fn hold(&mut self, seq: Seq) -> bool {
+        let is_held = self.is_held(seq);
+        if is_held {
+            self.books.results.hold(seq);
+        }
+        is_held
+    }
+
+    pub fn release(&mut self, seq: Seq) {
+        self.books.results.release(seq);
+    }
+
+    /// Cancels the task that makes this result.
+    pub fn cancel(&mut self, seq: Seq, force: bool, recursive: bool, services: &mut Services) {
+        let task = self.books.results.task_of(seq).unwrap_or(seq);
+        ending::cancel(&mut self.books, task, force, recursive, services);
+    }
+
+    // Borrowers and readers
+
+    pub fn list(&mut self, node: NodeId, seq: Seq) -> Result<(), Refusal> {
+        let is_listed = self.holders.list(node, seq, &mut self.books.results);
+        if is_listed { Ok(()) } else { Err(self.refusal(seq)) }
+    }
+
+    pub fn unlist(&mut self, node: NodeId, seq: Seq) {
+        self.holders.unlist(node, seq, &mut self.books.results);
+    }
+
+    /// The answer for a reader, if the result is held and it can be given now.
+    pub fn answer(&mut self, seq: Seq, need: Need, cx: &mut Context) -> Option<Answer> {
+        self.is_held(seq).then(|| self.books.results.answer(seq, need, cx))?
+    }
+
+    pub fn locate(&mut self, node: NodeId, seq: Seq, need: Need, services: &mut Services) {
+        let refusal = (!self.is_held(seq)).then(|| Answer::Refused(self.refusal(seq)));
+        if let Some(answer) = refusal.or_else(|| self.books.results.answer(seq, need, &mut services.cx)) {
+            let result = self.books.results.owner.result(seq);
+            return services.cx.send(node, Message::Located { result, need, answer });
+        }
+        self.books.waiters.add_node(seq, node, need);
+        if need == Need::Value {
+            starting::demand(&mut self.books, seq, services);
+        }
+    }
+
+    // Tasks
+
+    pub fn is_ready(&self, task: Seq) -> bool {
+        self.books.tasks.phase(task) == Some(Phase::Ready)
+    }
+
+    pub fn place(&mut self, task: Seq, best: NodeId, services: &mut Services) {
+        starting::place(&mut self.books, task, best, services);
+    }
+
+    pub fn on_located(&mut self, task: Seq, input: ResultId, answer: Answer, services: &mut Services) {
+        starting::on_located(&mut self.books, task, input, answer, services);
+    }
+
+    pub(super) fn on_ended(
+        &mut self,
+        runner: NodeId,
+        ended: Ended,
+        outcome: Outcome,
+        services: &mut Services,
+    ) {
+        ending::on_ended(&mut self.books, runner, ended, outcome, services);
+    }
+
+    /// Runs elsewhere a task whose attempt is on a suspect. Whichever ends first will count.
+    pub fn abandon(&mut self, runner: NodeId, attempt: AttemptId, task: Seq, cx: &mut Context) {
+        if self.books.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
+            starting::restart(&mut self.books, task);
+            cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
+        }
+    }
+
+    /// The owner's node is listed for the handles in an output, or has been refused one.
+    pub fn on_listed(
+        &mut self,
+        task: Seq,
+        attempt: AttemptId,
+        freed: Option<ResultId>,
+        services: &mut Services,
+    ) {
+        let step = freed.map_or(Ok(()), |handle| Err(Insecure::Freed(handle)));
+        ending::on_secured(&mut self.books, task, attempt, step, services);
+    }
+
+    /// A copy that the owner's node is to keep has arrived, or will not. The caller ends the pin.
+    pub fn on_fetched(
+        &mut self,
+        copy: CopyId,
+        securing: Option<(Seq, AttemptId)>,
+        extent: Result<Extent, Unavailable>,
+        services: &mut Services,
+    ) {
+        let is_kept = extent.map(|extent| ending::on_fetched(&mut self.books, copy, extent, services));
+        let step = is_kept.and_then(|is_kept| if is_kept { Ok(()) } else { Err(Unavailable::NoSource) });
+        match securing {
+            Some((task, attempt)) => {
+                ending::on_secured(
+                    &mut self.books,
+                    task,
+                    attempt,
+                    step.map_err(Insecure::Unavailable),
+                    services,
+                );
+            }
+            None if step == Err(Unavailable::NoSource) => self.keep_if_exposed(copy.result.seq, services),
+            None => {}
+        }
+    }
+
+    // Copies and nodes
+
+    pub fn on_copied(&mut self, node: NodeId, copy: CopyId, cx: &mut Context) {
+        self.books.results.add_copy(copy, node, cx);
+        self.books.waiters.wake(copy.result.seq);
+    }
+
+    pub fn on_dropped(&mut self, node: NodeId, copy: CopyId, services: &mut Services) {
+        if self.books.results.remove_copy(copy, node) {
+            self.books.waiters.wake(copy.result.seq);
+            self.keep_if_exposed(copy.result.seq, services);
+        }
+    }
+
+    pub(super) fn on_cleared(&mut self) {
+        self.books.waiters.wake_stranded();
+    }
+
+    /// The node has nothing of this owner's any more, and holds nothing.
+    pub(super) fn on_lost(&mut self, node: NodeId, may_return: bool, cx: &Context) {
+        self.holders.strike(node, may_return, &mut self.books.results, cx.now);
+        for seq in self.books.results.remove_node(node) {
+            self.books.waiters.wake(seq);
+        }
+    }
+
+    /// Borrowers were told that this owner was dead, and some may have let go too soon on that account.
+    pub fn on_reborn(&mut self) {
+        self.lapsed_below = self.next_seq;
+    }
+
+    /// Tells all who need to know that the process has died.
+    pub(super) fn die(mut self, services: &mut Services) -> Estate {
+        let Books { results, tasks, waiters, attempts_outstanding, .. } = &mut self.books;
+        waiters.refuse_all(results, Refusal::OwnerLost, &mut services.cx);
+        for (_, task) in tasks.iter() {
+            if let Some(Phase::Securing { runner, attempt, .. }) = task.phase() {
+                services.cx.send(runner, Message::Settled(attempt));
+            }
+        }
+        let mut nodes: Set<_> = results.nodes_with_copies().collect();
+        if tasks.len() > 0 {
+            nodes.extend(services.placement.on_owner_gone(results.owner));
+        }
+        nodes.into_iter().for_each(|node| services.cx.send(node, Message::OwnerGone(results.owner)));
+        let borrowed = results.borrowed().chain(tasks.borrowed(results)).collect();
+        Estate { borrowed, attempts_outstanding: *attempts_outstanding }
+    }
+
+    // Work that is done a little at a time
+
+    /// Does one small piece of outstanding work. Returns whether there was any.
+    pub(super) fn step(&mut self, services: &mut Services) -> bool {
+        let books = &mut self.books;
+        if let Some((seq, tasks, is_wanted)) =
+            books.waiters.next_changed(&mut books.results, &mut services.cx)
+        {
+            books.stirred.extend(tasks);
+            if is_wanted {
+                starting::demand(books, seq, services);
+            }
+        } else if let Some(task) = books.stirred.pop_front() {
+            starting::advance(books, task, services);
+        } else if let Some(swept) = books.results.sweep(services) {
+            books.waiters.refuse(swept.seq, &books.results, Refusal::Freed, &mut services.cx);
+            swept.task.into_iter().for_each(|task| books.tasks.lose_dependent(task, &mut books.results));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub(super) fn is_settled(&self) -> bool {
+        self.books.waiters.is_settled() && self.books.stirred.is_empty() && self.books.results.is_settled()
+    }
+
+    pub(super) fn tick(&mut self, services: &mut Services) {
+        let books = &mut self.books;
+        self.holders.tick(&mut books.results, services.cx.now);
+        books.results.park(services);
+        while let Some((_, seq)) =
+            books.failed_rebuilds.front().copied().filter(|(due, _)| *due <= services.cx.now)
+        {
+            books.failed_rebuilds.pop_front();
+            if let Some(entry) =
+                books.results.get_mut(seq).filter(|entry| matches!(entry.value, Value::Failed(_)))
+            {
+                entry.value = Value::Absent;
+            }
+        }
+    }
+
+    // Looking
+
+    pub fn is_held(&self, seq: Seq) -> bool {
+        self.books.results.is_held(seq)
+    }
+
+    pub fn lists_copy(&self, copy: CopyId, node: NodeId) -> bool {
+        let stored = self.books.results.get(copy.result.seq).and_then(Entry::stored);
+        stored.is_some_and(|stored| stored.checksum == copy.checksum && stored.copies.contains(&node))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.books.results.len() == 0 && self.books.tasks.len() == 0
+    }
+
+    pub(super) fn tally(&self) -> Tally {
+        self.books.tally
+    }
+
+    pub fn explain(&self, seq: Seq) -> Vec<String> {
+        let Some(entry) = self.books.results.get(seq) else { return Vec::new() };
+        let task = self.books.results.task_of(seq).and_then(|task| self.books.tasks.get(task));
+        let task = task
+            .map(|task| format!("made by {} from {:?}: {:?}", task.template.name, task.handles(), task.run));
+        let lines = [
+            Some(format!("owned: {entry:?}")),
+            Some(self.holders.explain(seq)),
+            task,
+            self.books.waiters.explain(seq),
+        ];
+        lines.into_iter().flatten().collect()
+    }
+
+    pub(super) fn validate(&self) {
+        self.books.results.validate();
+        self.books.tasks.validate(&self.books.results);
+    }
+
+    pub(super) fn sizes(&self) -> Sizes {
+        let mut sizes = self.holders.sizes();
+        let Books { results, tasks, waiters, .. } = &self.books;
+        sizes.extend([("results", results.len()), ("tasks", tasks.len()), ("waiters", waiters.len())]);
+        sizes
+    }
+
+    fn refusal(&self, seq: Seq) -> Refusal {
+        if seq < self.lapsed_below { Refusal::Lapsed } else { Refusal::Freed }
+    }
+
+    /// A kept value whose copy here was damaged is fetched back, while some other node still has one.
+    fn keep_if_exposed(&mut self, seq: Seq, services: &mut Services) {
+        let me = services.cx.me.node;
+        let kept = self.books.results.get(seq).filter(|entry| entry.output.is_none()).and_then(Entry::stored);
+        if kept.is_some_and(|stored| !stored.copies.contains(&me)) {
+            ending::keep(&mut self.books, seq, None, services);
+        }
+    }
+}

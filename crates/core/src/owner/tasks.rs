@@ -1,0 +1,208 @@
+//! An owner's tasks, pending and finished. A finished task is a recipe.
+//!
+//! A task *retains* the owner's results that it was given, for as long as it is remembered. It *holds*
+//! all that it was given, for as long as it has a run or any attempt of it is outstanding, even an
+//! abandoned one: that hold is the cover for whoever the attempt hands them to. It is remembered while
+//! it holds them, and while any result depends on it.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::results::Results;
+use super::seq_map::SeqMap;
+use crate::context::Services;
+use crate::{Answer, AttemptId, Blob, Map, NodeId, Rank, ResultId, Seq, Template};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Tasks {
+    all: SeqMap<Task>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Task {
+    pub template: Arc<Template>,
+    pub args: Blob,
+    /// The inputs, and then the carried handles.
+    handles: Box<[ResultId]>,
+    inputs: u32,
+    /// The run, if there is one, and each outstanding attempt.
+    covers: u32,
+    /// The results that depend on it.
+    dependents: u32,
+    pub depth: u16,
+    pub run: Option<Box<Run>>,
+}
+
+/// One effort to get a task's results. However many want them, there is one.
+#[derive(Clone, Debug)]
+pub(super) struct Run {
+    pub phase: Phase,
+    pub is_rebuild: bool,
+    /// The deaths and exceptions that count against `max_retries`.
+    pub failures: u32,
+    pub times_too_late: u8,
+    pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
+    /// What the owners of borrowed inputs have said. `None` while they are being asked.
+    pub borrowed: Map<ResultId, Option<Answer>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// For this input. Those before it were available when last looked at.
+    Waiting {
+        input: u32,
+    },
+    /// For room on a node.
+    Ready,
+    Placed(NodeId, AttemptId),
+    /// For this many things that the owner's node needs in order to keep the attempt's outputs.
+    Securing {
+        runner: NodeId,
+        attempt: AttemptId,
+        pending: u32,
+    },
+}
+
+impl Task {
+    pub fn inputs(&self) -> &[ResultId] {
+        &self.handles[..self.inputs as usize]
+    }
+
+    pub fn handles(&self) -> &[ResultId] {
+        &self.handles
+    }
+
+    pub fn outputs(&self, first: Seq) -> impl Iterator<Item = Seq> + use<> {
+        (0..self.template.returns as usize).map(move |index| first.nth(index))
+    }
+
+    pub fn phase(&self) -> Option<Phase> {
+        self.run.as_ref().map(|run| run.phase)
+    }
+
+    pub fn rank(&self) -> Rank {
+        Rank { depth: self.depth, rebuild: self.run.as_ref().is_some_and(|run| run.is_rebuild) }
+    }
+}
+
+impl Tasks {
+    pub fn insert(&mut self, call: crate::Call, template: Arc<Template>, depth: u16, results: &mut Results) {
+        let inputs = call.inputs.len() as u32;
+        let mut handles = call.inputs;
+        handles.extend(call.carried);
+        for &handle in &handles {
+            if results.own(handle).is_some() {
+                results.retain(handle.seq);
+            }
+        }
+        let (dependents, handles) = (template.returns, handles.into());
+        self.all.insert(
+            call.seq,
+            Task { template, args: call.args, handles, inputs, covers: 0, dependents, depth, run: None },
+        );
+    }
+
+    pub fn get(&self, seq: Seq) -> Option<&Task> {
+        self.all.get(seq)
+    }
+
+    /// A task that is held or depended on.
+    pub fn task(&mut self, seq: Seq) -> &mut Task {
+        self.all.get_mut(seq).unwrap_or_else(|| panic!("task {seq:?} has been forgotten"))
+    }
+
+    /// The run of a task that has one.
+    pub fn run(&mut self, seq: Seq) -> &mut Run {
+        self.task(seq).run.as_mut().unwrap_or_else(|| panic!("task {seq:?} has no run"))
+    }
+
+    pub fn phase(&self, seq: Seq) -> Option<Phase> {
+        self.get(seq)?.phase()
+    }
+
+    pub fn begin_run(&mut self, seq: Seq, is_rebuild: bool, results: &mut Results, services: &mut Services) {
+        let run = Run {
+            phase: Phase::Waiting { input: 0 },
+            is_rebuild,
+            failures: 0,
+            times_too_late: 0,
+            attempts: SmallVec::new(),
+            borrowed: Map::default(),
+        };
+        assert!(self.task(seq).run.replace(Box::new(run)).is_none(), "task {seq:?} has two runs");
+        self.cover(seq, results, services);
+    }
+
+    pub fn cover(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {
+        let task = self.task(seq);
+        task.covers += 1;
+        for &handle in task.handles.iter().filter(|_| task.covers == 1) {
+            match results.own(handle) {
+                Some(_) => results.hold(handle.seq),
+                None => services.borrows.hold(handle, &services.cx),
+            }
+        }
+    }
+
+    pub fn uncover(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {
+        let task = self.task(seq);
+        task.covers -= 1;
+        for &handle in task.handles.iter().filter(|_| task.covers == 0) {
+            match results.own(handle) {
+                Some(_) => results.release(handle.seq),
+                None => services.borrows.release(handle, &mut services.cx),
+            }
+        }
+        self.forget_if_unneeded(seq, results);
+    }
+
+    /// One of its results is gone, or is now kept.
+    pub fn lose_dependent(&mut self, seq: Seq, results: &mut Results) {
+        self.task(seq).dependents -= 1;
+        self.forget_if_unneeded(seq, results);
+    }
+
+    fn forget_if_unneeded(&mut self, seq: Seq, results: &mut Results) {
+        let task = self.task(seq);
+        if task.covers > 0 || task.dependents > 0 {
+            return;
+        }
+        for handle in self.all.remove(seq).expect("it was just found").handles {
+            if results.own(handle).is_some() {
+                results.unretain(handle.seq);
+            }
+        }
+    }
+
+    /// Every hold that tasks have on other owners' results.
+    pub fn borrowed<'a>(&'a self, results: &'a Results) -> impl Iterator<Item = ResultId> {
+        let holding = self.all.iter().filter(|(_, task)| task.covers > 0);
+        holding.flat_map(|(_, task)| &task.handles).copied().filter(|&handle| results.own(handle).is_none())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Seq, &Task)> {
+        self.all.iter()
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn validate(&self, results: &Results) {
+        for (seq, task) in self.all.iter() {
+            let dependents = task.outputs(seq).filter(|&output| results.task_of(output) == Some(seq)).count();
+            assert_eq!(dependents, task.dependents as usize, "{:?}: {task:?}", results.owner.result(seq));
+            assert!(
+                task.covers > 0 || (task.dependents > 0 && task.run.is_none()),
+                "{seq:?} has leaked: {task:?}"
+            );
+            for entry in task.handles.iter().filter_map(|&handle| results.own(handle)) {
+                assert!(
+                    entry.retains > 0 && (task.covers == 0 || entry.holds > 0),
+                    "{task:?} lost {entry:?}"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Who is waiting for each of an owner's results.
+//!
+//! A waiter may be stale. Waking one only makes it look again, so that does no harm.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+
+use super::results::Results;
+use crate::context::Context;
+use crate::{Answer, Map, Message, Need, NodeId, Refusal, Seq, Set};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Waiters {
+    by_result: Map<Seq, Waiting>,
+    /// Awaited results whose only copies are on suspects, which may yet speak.
+    stranded: Set<Seq>,
+    /// Results that have changed since their waiters last looked.
+    changed: VecDeque<Seq>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Waiting {
+    tasks: SmallVec<[Seq; 2]>,
+    nodes: SmallVec<[(NodeId, Need); 1]>,
+}
+
+impl Waiters {
+    pub fn add_task(&mut self, seq: Seq, task: Seq) {
+        let tasks = &mut self.by_result.entry(seq).or_default().tasks;
+        if tasks.last() != Some(&task) {
+            tasks.push(task);
+        }
+    }
+
+    pub fn add_node(&mut self, seq: Seq, node: NodeId, need: Need) {
+        self.by_result.entry(seq).or_default().nodes.push((node, need));
+    }
+
+    pub fn strand(&mut self, seq: Seq) {
+        self.stranded.insert(seq);
+    }
+
+    pub fn tasks(&self, seq: Seq) -> &[Seq] {
+        self.by_result.get(&seq).map_or(&[], |waiting| &waiting.tasks)
+    }
+
+    pub fn wake(&mut self, seq: Seq) {
+        if self.by_result.contains_key(&seq) {
+            self.changed.push_back(seq);
+        }
+    }
+
+    pub fn wake_stranded(&mut self) {
+        std::mem::take(&mut self.stranded).into_iter().for_each(|seq| self.wake(seq));
+    }
+
+    /// Answers the nodes that wait for the next changed result, if it can. Returns that result, the tasks
+    /// that should look again, and whether any node still waits for its value.
+    pub fn next_changed(
+        &mut self,
+        results: &mut Results,
+        cx: &mut Context,
+    ) -> Option<(Seq, SmallVec<[Seq; 2]>, bool)> {
+        let seq = self.changed.pop_front()?;
+        let Waiting { tasks, mut nodes } = self.by_result.remove(&seq).unwrap_or_default();
+        nodes.retain(|&mut (node, need)| {
+            let Some(answer) = results.answer(seq, need, cx) else { return true };
+            cx.send(node, Message::Located { result: results.owner.result(seq), need, answer });
+            false
+        });
+        let is_wanted = nodes.iter().any(|(_, need)| *need == Need::Value);
+        if !nodes.is_empty() {
+            self.by_result.insert(seq, Waiting { tasks: SmallVec::new(), nodes });
+        }
+        Some((seq, tasks, is_wanted))
+    }
+
+    /// Nothing holds the result, so no task waits for it, and any node that does has lost interest.
+    pub fn refuse(&mut self, seq: Seq, results: &Results, refusal: Refusal, cx: &mut Context) {
+        if self.by_result.is_empty() {
+            return;
+        }
+        self.stranded.remove(&seq);
+        for (node, need) in self.by_result.remove(&seq).into_iter().flat_map(|waiting| waiting.nodes) {
+            let answer = Answer::Refused(refusal);
+            cx.send(node, Message::Located { result: results.owner.result(seq), need, answer });
+        }
+    }
+
+    pub fn refuse_all(&mut self, results: &Results, refusal: Refusal, cx: &mut Context) {
+        for seq in self.by_result.keys().copied().collect::<Vec<_>>() {
+            self.refuse(seq, results, refusal, cx);
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.changed.is_empty()
+    }
+
+    pub fn explain(&self, seq: Seq) -> Option<String> {
+        Some(format!("awaited by {:?}", self.by_result.get(&seq)?))
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_result.len()
+    }
+}

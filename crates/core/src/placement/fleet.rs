@@ -1,0 +1,212 @@
+//! The nodes that run tasks, in the order in which they should be given more.
+//!
+//! A node with a free CPU comes first, and among those always the same few, so that a small job uses few
+//! nodes. The others follow by how full this node's window on them is. Choosing costs no more as the
+//! cluster grows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, Hash};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use rustc_hash::FxBuildHasher;
+
+use crate::{Map, NodeId, Profile, Resources, UNIT};
+
+/// A named resource that more nodes than this offer does not narrow the search.
+const RARE: usize = 32;
+
+#[derive(Clone, Debug)]
+pub(super) struct Fleet {
+    me: NodeId,
+    nodes: BTreeMap<NodeId, Load>,
+    /// Suspects are left out.
+    by_room: BTreeSet<Standing>,
+    offering: Map<String, BTreeSet<NodeId>>,
+    /// Where the last task that takes turns went.
+    turn: NodeId,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Load {
+    profile: Arc<Profile>,
+    /// What this node's lanes there need.
+    pub mine: Resources,
+    /// As the node last reported them.
+    pub others: u64,
+    pub stalled: u64,
+    pub is_suspect: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Standing {
+    /// Zero if a CPU is free, and otherwise more than zero and growing with this node's share of its queue.
+    fill: u64,
+    preference: u64,
+    node: NodeId,
+}
+
+/// What one task asks of the fleet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request<'a> {
+    pub needs: &'a Resources,
+    /// How many lanes may queue behind each CPU, in sixteenths.
+    pub backlog_16ths: u64,
+}
+
+impl Load {
+    fn cpus(&self) -> u64 {
+        self.profile.resources.cpu
+    }
+
+    /// The CPU that this node's lanes there could use now.
+    pub fn active(&self) -> u64 {
+        self.mine.cpu.saturating_sub(self.stalled)
+    }
+
+    pub fn free_cpu(&self) -> u64 {
+        self.cpus().saturating_sub(self.active() + self.others)
+    }
+
+    /// The CPU's worth of this node's lanes that must be waiting there.
+    pub fn excess(&self) -> u64 {
+        (self.active() + self.others).saturating_sub(self.cpus()).min(self.active())
+    }
+
+    /// The CPU that this node can count on. A node that others keep busy still gets some work, or a
+    /// newcomer could never claim its fair share.
+    fn share(&self) -> u64 {
+        self.cpus().saturating_sub(self.others).max(self.cpus().div_ceil(2))
+    }
+
+    fn fill(&self) -> u64 {
+        if self.free_cpu() >= UNIT.min(self.cpus()) { 0 } else { 1 + self.active() * 8 / self.share() }
+    }
+
+    fn has_window(&self, request: Request) -> bool {
+        self.active() < self.share() + self.share() * request.backlog_16ths / 16
+    }
+
+    /// Named resources get no backlog: nobody would know to recall it.
+    fn takes(&self, request: Request) -> bool {
+        let offer = &self.profile.resources;
+        !self.is_suspect
+            && self.has_window(request)
+            && offer.cpu >= request.needs.cpu
+            && offer.has_named(request.needs, &self.mine)
+    }
+}
+
+impl Fleet {
+    pub fn new(me: NodeId) -> Self {
+        Self { me, nodes: BTreeMap::new(), by_room: BTreeSet::new(), offering: Map::default(), turn: me }
+    }
+
+    pub fn add(&mut self, node: NodeId, profile: &Arc<Profile>, is_suspect: bool) {
+        if profile.resources.cpu == 0 || self.nodes.contains_key(&node) {
+            return;
+        }
+        for name in profile.resources.named.keys() {
+            self.offering.entry(name.clone()).or_default().insert(node);
+        }
+        let load =
+            Load { profile: profile.clone(), mine: Resources::default(), others: 0, stalled: 0, is_suspect };
+        self.by_room.extend(standing(self.me, node, &load));
+        self.nodes.insert(node, load);
+    }
+
+    pub fn remove(&mut self, node: NodeId) {
+        self.update(node, |load| load.is_suspect = true);
+        for name in self.nodes.remove(&node).iter().flat_map(|load| load.profile.resources.named.keys()) {
+            let nodes = self.offering.get_mut(name).expect("it was added");
+            nodes.remove(&node);
+            if nodes.is_empty() {
+                self.offering.remove(name);
+            }
+        }
+    }
+
+    pub fn update(&mut self, node: NodeId, change: impl FnOnce(&mut Load)) {
+        let Some(load) = self.nodes.get_mut(&node) else { return };
+        let before = standing(self.me, node, load);
+        change(load);
+        let after = standing(self.me, node, load);
+        if before != after {
+            before.map(|before| self.by_room.remove(&before));
+            self.by_room.extend(after);
+        }
+    }
+
+    /// The node with the most room for this task, if any has room.
+    pub fn best(&self, request: Request) -> Option<NodeId> {
+        if let Some(rare) = self.rare(request.needs) {
+            let takers = rare.filter(|node| self.nodes[node].takes(request));
+            return takers.min_by_key(|node| (self.nodes[node].fill(), *node <= self.turn));
+        }
+        let open = self
+            .by_room
+            .iter()
+            .take_while(|each| each.fill == 0 || self.nodes[&each.node].has_window(request));
+        open.map(|each| each.node).find(|node| self.nodes[node].takes(request))
+    }
+
+    /// Whether the task would start on `node` about as soon as on `best`.
+    pub fn is_as_good(&self, node: NodeId, best: NodeId, request: Request) -> bool {
+        let is_good = |load: &Load| load.takes(request) && (load.fill() == 0 || self.nodes[&best].fill() > 0);
+        self.nodes.get(&node).is_some_and(is_good)
+    }
+
+    /// The next node in turn that is as good as `best`.
+    pub fn take_turn(&mut self, best: NodeId, request: Request) -> NodeId {
+        let later = self.nodes.range((Bound::Excluded(self.turn), Bound::Unbounded));
+        let mut round = later.chain(self.nodes.range(..=self.turn)).map(|(&node, _)| node);
+        self.turn = round.find(|&node| self.is_as_good(node, best, request)).unwrap_or(best);
+        self.turn
+    }
+
+    pub fn note_turn(&mut self, node: NodeId) {
+        self.turn = node;
+    }
+
+    /// Whether some live node, which need not have room now, could run such a task.
+    pub fn can_run(&self, needs: &Resources, mut is_eligible: impl FnMut(&Load) -> bool) -> bool {
+        let can_run = |load: &Load| is_eligible(load) && load.profile.resources.can_run(needs);
+        match self.rare(needs) {
+            Some(rare) => rare.map(|node| &self.nodes[&node]).any(can_run),
+            None => self.nodes.values().any(can_run),
+        }
+    }
+
+    /// How much CPU is free, counting no further than `enough`.
+    pub fn free_cpu(&self, enough: u64) -> u64 {
+        let mut total = 0;
+        for each in self.by_room.iter().take_while(|each| each.fill == 0) {
+            total += self.nodes[&each.node].free_cpu();
+            if total >= enough {
+                break;
+            }
+        }
+        total
+    }
+
+    pub fn load(&self, node: NodeId) -> Option<&Load> {
+        self.nodes.get(&node)
+    }
+
+    /// The few nodes that offer the rarest of the named resources, if there are only few.
+    fn rare(&self, needs: &Resources) -> Option<impl Iterator<Item = NodeId>> {
+        let offers = needs.named.keys().map(|name| self.offering.get(name));
+        let rarest = offers.min_by_key(|nodes| nodes.map_or(0, BTreeSet::len))?;
+        rarest.is_none_or(|nodes| nodes.len() <= RARE).then(|| rarest.into_iter().flatten().copied())
+    }
+}
+
+/// Each node prefers itself, and then the others in an order of its own, so that small jobs spread out.
+fn standing(me: NodeId, node: NodeId, load: &Load) -> Option<Standing> {
+    let preference = if node == me { 0 } else { scramble((me, node)) };
+    (!load.is_suspect).then(|| Standing { fill: load.fill(), preference, node })
+}
+
+fn scramble(value: impl Hash) -> u64 {
+    FxBuildHasher.hash_one(FxBuildHasher.hash_one(value))
+}

@@ -1,0 +1,132 @@
+//! The attempts that are outstanding on one node.
+//!
+//! An attempt may follow another there, and wait for its outputs. Such a line of attempts is a *lane*.
+//! It runs one attempt at a time, so it takes one place in the window however long it is.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{AttemptId, Map, ResultId, Template, Time};
+
+/// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
+const LANE_LIMIT: u32 = 64;
+
+/// A node must have been overloaded for this long before work is recalled, and longer each time.
+pub(super) const FIRST_RECALL_AFTER: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lanes {
+    attempts: Map<AttemptId, Placed>,
+    /// By their first attempts.
+    lanes: Map<AttemptId, Lane>,
+    pub recall: Option<Recall>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Recall {
+    pub due: Time,
+    pub pause: Duration,
+}
+
+#[derive(Clone, Debug)]
+struct Placed {
+    task: ResultId,
+    lane: AttemptId,
+    follower: Option<AttemptId>,
+    is_void: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Lane {
+    /// That of its first attempt. All of them have the same needs.
+    pub template: Arc<Template>,
+    pub ran_us: u64,
+    len: u32,
+    last: AttemptId,
+    is_abandoned: bool,
+}
+
+/// An attempt that is no longer outstanding.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ended {
+    pub id: AttemptId,
+    pub task: ResultId,
+    /// It followed an attempt whose outputs were not accepted, so its own do not count.
+    pub is_void: bool,
+    pub follower: Option<AttemptId>,
+    /// The last task of its lane, if it is time to top that up.
+    pub extend: Option<ResultId>,
+}
+
+impl Lanes {
+    pub fn start(&mut self, id: AttemptId, task: ResultId, template: Arc<Template>) {
+        self.attempts.insert(id, Placed { task, lane: id, follower: None, is_void: false });
+        self.lanes.insert(id, Lane { template, ran_us: 0, len: 1, last: id, is_abandoned: false });
+    }
+
+    pub fn can_follow(&self, leader: AttemptId, template: &Template) -> bool {
+        self.attempts.get(&leader).is_some_and(|placed| {
+            let lane = &self.lanes[&placed.lane];
+            let has_room = placed.follower.is_none() && lane.len < LANE_LIMIT;
+            has_room && !placed.is_void && !lane.is_abandoned && lane.template.needs == template.needs
+        })
+    }
+
+    pub fn follow(&mut self, leader: AttemptId, id: AttemptId, task: ResultId) {
+        let leader = self.attempts.get_mut(&leader).expect("it can be followed");
+        leader.follower = Some(id);
+        let placed = Placed { task, lane: leader.lane, follower: None, is_void: false };
+        let lane = self.lanes.get_mut(&placed.lane).expect("a lane outlasts its attempts");
+        lane.len += 1;
+        lane.last = id;
+        self.attempts.insert(id, placed);
+    }
+
+    /// Also returns the lane, if that was the last of it.
+    pub fn end(&mut self, id: AttemptId, ran_us: u32) -> Option<(Ended, Option<Lane>)> {
+        let Placed { task, lane: first, follower, is_void } = self.attempts.remove(&id)?;
+        let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
+        lane.len -= 1;
+        lane.ran_us += u64::from(ran_us);
+        let last = self.attempts.get(&lane.last).filter(|_| lane.len == LANE_LIMIT / 2);
+        let ended = Ended { id, task, is_void, follower, extend: last.map(|placed| placed.task) };
+        Some((ended, if lane.len == 0 { self.lanes.remove(&first) } else { None }))
+    }
+
+    pub fn void(&mut self, id: AttemptId) {
+        if let Some(placed) = self.attempts.get_mut(&id) {
+            placed.is_void = true;
+        }
+    }
+
+    /// Gives up on the lanes that `can_move`, and returns their attempts, oldest first.
+    pub fn abandon(&mut self, mut can_move: impl FnMut(&Template) -> bool) -> Vec<(AttemptId, ResultId)> {
+        let mut moved = crate::Set::default();
+        for (&first, lane) in &mut self.lanes {
+            if !lane.is_abandoned && can_move(&lane.template) {
+                lane.is_abandoned = true;
+                moved.insert(first);
+            }
+        }
+        if moved.is_empty() {
+            return Vec::new();
+        }
+        let attempts = self.attempts.iter().filter(|(_, placed)| moved.contains(&placed.lane));
+        sorted(attempts.map(|(&id, placed)| (id, placed.task)))
+    }
+
+    /// Oldest first.
+    pub fn attempts(&self) -> Vec<(AttemptId, ResultId)> {
+        sorted(self.attempts.iter().map(|(&id, placed)| (id, placed.task)))
+    }
+
+    pub fn len(&self) -> usize {
+        self.attempts.len()
+    }
+}
+
+fn sorted(attempts: impl Iterator<Item = (AttemptId, ResultId)>) -> Vec<(AttemptId, ResultId)> {
+    let mut attempts: Vec<_> = attempts.collect();
+    attempts.sort_unstable();
+    attempts
+}

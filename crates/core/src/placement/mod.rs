@@ -1,0 +1,266 @@
+//! Which node each of this node's tasks goes to.
+//!
+//! Tasks are pushed straight to runners, within a window on each that is just deep enough to hide a round
+//! trip. When a CPU is free somewhere and nothing is left to send there, queued work is recalled. Every
+//! attempt is remembered until its runner has ended it, or has had its verdict.
+
+mod fleet;
+mod lanes;
+mod ready;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fleet::{Fleet, Request};
+pub(crate) use lanes::Ended;
+use lanes::{FIRST_RECALL_AFTER, Lanes, Recall};
+use ready::Ready;
+pub(crate) use ready::Ticket;
+
+use crate::context::Context;
+use crate::timing::WARN_UNPLACEABLE_AFTER;
+use crate::{
+    Attempt, AttemptId, Defined, Map, Message, NodeId, Outcome, OwnerId, Profile, Resources, ResultId, Sizes,
+    Template, TemplateId, Time,
+};
+
+/// A window holds about this much work for each CPU, beyond what is running.
+const HORIZON_US: u64 = 4_000;
+const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
+const LAST_RECALL_AFTER: Duration = Duration::from_secs(1);
+const ESTIMATES_LIMIT: usize = 4096;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Placement {
+    ready: Ready,
+    fleet: Fleet,
+    /// Only the nodes with attempts outstanding.
+    outstanding: BTreeMap<NodeId, Lanes>,
+    defined: Map<NodeId, Defined>,
+    /// How long a lane that begins with each template has lately taken.
+    lane_us: Map<TemplateId, u64>,
+    next_attempt: u64,
+    next_recalls: Time,
+}
+
+impl Placement {
+    pub fn new(me: NodeId) -> Self {
+        Self {
+            ready: Ready::default(),
+            fleet: Fleet::new(me),
+            outstanding: BTreeMap::new(),
+            defined: Map::default(),
+            lane_us: Map::default(),
+            next_attempt: 0,
+            next_recalls: Time::default(),
+        }
+    }
+
+    // Choosing
+
+    pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>, now: Time) {
+        self.ready.push(ticket, template, now);
+    }
+
+    /// The kinds of task that are waiting, the most urgent first.
+    pub fn kinds(&self) -> Vec<Resources> {
+        self.ready.kinds()
+    }
+
+    /// The next task with these needs and a node with room for it, if there are both.
+    pub fn next(&mut self, needs: &Resources) -> Option<(Ticket, NodeId)> {
+        let node = self.fleet.best(self.request(&self.ready.lines.get(needs)?.template))?;
+        Some((self.ready.pop(needs)?, node))
+    }
+
+    /// Improves on the node from [`Self::next`], given those that have the task's bytes.
+    pub fn choose(&mut self, best: NodeId, template: &Arc<Template>, near: &[NodeId]) -> NodeId {
+        if let Some(line) =
+            self.ready.lines.get_mut(&template.needs).filter(|line| line.template.id != template.id)
+        {
+            line.template = template.clone();
+        }
+        let request = self.request(template);
+        if template.spread {
+            return self.fleet.take_turn(best, request);
+        }
+        let node =
+            near.iter().copied().find(|&node| self.fleet.is_as_good(node, best, request)).unwrap_or(best);
+        if !template.needs.named.is_empty() {
+            self.fleet.note_turn(node);
+        }
+        node
+    }
+
+    pub fn can_follow(&self, node: NodeId, leader: AttemptId, template: &Template) -> bool {
+        !template.spread
+            && self.outstanding.get(&node).is_some_and(|lanes| lanes.can_follow(leader, template))
+    }
+
+    // Attempts
+
+    pub fn new_attempt(&mut self) -> AttemptId {
+        self.next_attempt += 1;
+        AttemptId(self.next_attempt)
+    }
+
+    pub fn send(&mut self, node: NodeId, attempt: Attempt, template: &Arc<Template>, cx: &mut Context) {
+        let lanes = self.outstanding.entry(node).or_default();
+        if let Some(leader) = attempt.follows {
+            lanes.follow(leader, attempt.id, attempt.task);
+        } else {
+            lanes.start(attempt.id, attempt.task, template.clone());
+            self.fleet.update(node, |load| {
+                load.mine.cpu += template.needs.weight();
+                load.mine.add_named(&template.needs);
+            });
+        }
+        if let Some(must_forget) = self.defined.entry(node).or_default().add(template) {
+            if must_forget {
+                cx.send(node, Message::UndefineAll);
+            }
+            cx.send(node, Message::Define(template.clone()));
+        }
+        cx.send(node, Message::Run(attempt));
+    }
+
+    pub fn on_ended(&mut self, node: NodeId, attempt: AttemptId, outcome: &Outcome) -> Option<Ended> {
+        let ran_us = if let Outcome::Returned { ran_us, .. } = outcome { *ran_us } else { 0 };
+        let lanes = self.outstanding.get_mut(&node)?;
+        let (ended, finished) = lanes.end(attempt, ran_us)?;
+        if lanes.len() == 0 {
+            self.outstanding.remove(&node);
+        }
+        if let Some(lane) = finished {
+            self.fleet.update(node, |load| {
+                load.mine.cpu -= lane.template.needs.weight();
+                load.mine.subtract_named(&lane.template.needs);
+            });
+            if ran_us > 0 {
+                self.estimate(lane.template.id, lane.ran_us);
+            }
+        }
+        Some(ended)
+    }
+
+    pub fn void(&mut self, node: NodeId, attempt: AttemptId) {
+        if let Some(lanes) = self.outstanding.get_mut(&node) {
+            lanes.void(attempt);
+        }
+    }
+
+    // Nodes
+
+    pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, cx: &Context) {
+        self.fleet.add(node, profile, cx.suspicion.is_suspect(node));
+    }
+
+    pub fn on_load(&mut self, node: NodeId, others: u64, stalled: u64) {
+        self.fleet.update(node, |load| (load.others, load.stalled) = (others, stalled));
+    }
+
+    pub fn set_suspect(&mut self, node: NodeId, is_suspect: bool) {
+        self.fleet.update(node, |load| load.is_suspect = is_suspect);
+    }
+
+    /// The attempts on a suspect that should now be made elsewhere. They stay outstanding.
+    pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, ResultId)> {
+        let can_move = |template: &Template| self.fleet.can_run(&template.needs, |load| !load.is_suspect);
+        self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
+    }
+
+    /// Forgets a node, and returns the attempts that it will never end.
+    pub fn on_lost(&mut self, node: NodeId) -> Vec<Ended> {
+        self.fleet.remove(node);
+        self.defined.remove(&node);
+        let attempts = self.outstanding.remove(&node).map(|lanes| lanes.attempts()).unwrap_or_default();
+        let ended = |(id, task)| Ended { id, task, is_void: true, follower: None, extend: None };
+        attempts.into_iter().map(ended).collect()
+    }
+
+    /// Drops a dead owner's ready tasks, and returns the nodes that have attempts of it.
+    pub fn on_owner_gone(&mut self, owner: OwnerId) -> impl Iterator<Item = NodeId> {
+        self.ready.retain(|ticket| ticket.owner != owner.process);
+        let has_attempts = move |lanes: &Lanes| lanes.attempts().iter().any(|(_, task)| task.owner == owner);
+        self.outstanding.iter().filter(move |(_, lanes)| has_attempts(lanes)).map(|(&node, _)| node)
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        self.outstanding.keys().copied()
+    }
+
+    // Clocks
+
+    /// Recalls work that has waited while a CPU is free elsewhere. Says when to be called again.
+    pub fn rebalance(&mut self, cx: &mut Context) -> Option<Time> {
+        if self.outstanding.is_empty() || self.fleet.free_cpu(1) == 0 {
+            return None;
+        }
+        if cx.now < self.next_recalls {
+            return Some(self.next_recalls);
+        }
+        self.next_recalls = cx.now + FIRST_RECALL_AFTER;
+        let (mut recalled, mut wake) = (0, None::<Time>);
+        for (&node, lanes) in &mut self.outstanding {
+            let excess =
+                self.fleet.load(node).filter(|load| !load.is_suspect).map_or(0, |load| load.excess());
+            if excess == 0 {
+                lanes.recall = None;
+                continue;
+            }
+            let recall =
+                lanes.recall.get_or_insert(Recall { due: self.next_recalls, pause: FIRST_RECALL_AFTER });
+            let cpu = excess.min(self.fleet.free_cpu(recalled + excess).saturating_sub(recalled));
+            if cx.now >= recall.due && cpu > 0 {
+                cx.send(node, Message::Recall { cpu });
+                recalled += cpu;
+                recall.pause = LAST_RECALL_AFTER.min(2 * recall.pause);
+                recall.due = cx.now + recall.pause;
+            }
+            let due = recall.due.max(self.next_recalls);
+            wake = Some(wake.map_or(due, |wake| wake.min(due)));
+        }
+        wake
+    }
+
+    /// Warns drivers of tasks that no node can fit. `is_waiting` tells a ticket from a stale one.
+    pub fn warn(&mut self, mut is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
+        self.ready.lines.retain(|needs, line| {
+            while line.tickets.peek().is_some_and(|ticket| !is_waiting(ticket)) {
+                line.tickets.pop();
+            }
+            if self.fleet.can_run(needs, |_| true) {
+                line.unplaceable_since = Some(cx.now);
+            } else if line
+                .unplaceable_since
+                .take_if(|since| cx.now - *since >= WARN_UNPLACEABLE_AFTER)
+                .is_some()
+            {
+                let warning = Message::Unplaceable { task: line.template.name.clone(), needs: needs.clone() };
+                cx.send(line.template.job.driver, warning);
+            }
+            !line.tickets.is_empty()
+        });
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        vec![("ready tasks", self.ready.len()), ("attempts", self.outstanding.values().map(Lanes::len).sum())]
+    }
+
+    fn request<'a>(&self, template: &'a Template) -> Request<'a> {
+        let backlog = self.lane_us.get(&template.id).map_or(0, |lane_us| 16 * HORIZON_US / lane_us.max(&1));
+        Request {
+            needs: &template.needs,
+            backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
+        }
+    }
+
+    fn estimate(&mut self, template: TemplateId, lane_us: u64) {
+        if self.lane_us.len() >= ESTIMATES_LIMIT {
+            self.lane_us.clear();
+        }
+        let estimate = self.lane_us.entry(template).or_insert(lane_us.max(HORIZON_US));
+        *estimate = (7 * *estimate + lane_us) / 8;
+    }
+}

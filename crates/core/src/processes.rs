@@ -1,0 +1,113 @@
+//! What each local process has borrowed, pinned and begun to write, so that its death leaks nothing.
+
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use crate::borrows::Borrows;
+use crate::context::Context;
+use crate::store::Store;
+use crate::{Extent, Map, ProcessId, ResultId, Set, Sizes, Template, TemplateId};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Processes {
+    accounts: Map<ProcessId, Account>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Account {
+    /// Its holds that are counted in [`Borrows`]. Those on its own results are in its own table.
+    pub holds: Counts<ResultId>,
+    pub pins: Counts<Extent>,
+    /// Extents that it has been given to write in.
+    pub drafts: Set<Extent>,
+    pub templates: Map<TemplateId, Arc<Template>>,
+}
+
+impl Processes {
+    pub fn open(&mut self, process: ProcessId) {
+        self.accounts.insert(process, Account::default());
+    }
+
+    pub fn get(&self, process: ProcessId) -> Option<&Account> {
+        self.accounts.get(&process)
+    }
+
+    pub fn account(&mut self, process: ProcessId) -> &mut Account {
+        self.accounts.get_mut(&process).expect("a process has an account until it has exited")
+    }
+
+    pub fn pin(&mut self, process: ProcessId, extent: Extent, store: &mut Store) {
+        store.pin(extent);
+        self.account(process).pins.add(extent);
+    }
+
+    pub fn unpin(&mut self, process: ProcessId, extent: Extent, store: &mut Store) {
+        if self.account(process).pins.remove(extent) {
+            store.unpin(extent);
+        }
+    }
+
+    /// The process has exited.
+    pub fn close(&mut self, process: ProcessId, borrows: &mut Borrows, store: &mut Store, cx: &mut Context) {
+        let Some(account) = self.accounts.remove(&process) else { return };
+        account.holds.into_each().for_each(|result| borrows.release(result, cx));
+        account.pins.into_each().chain(account.drafts).for_each(|extent| store.unpin(extent));
+    }
+
+    pub fn explain(&self, result: ResultId) -> impl Iterator<Item = String> {
+        self.accounts.iter().filter_map(move |(process, account)| {
+            Some(format!("{process:?} has {} handles", account.holds.0.get(&result)?))
+        })
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        let sum = |size: fn(&Account) -> usize| self.accounts.values().map(size).sum();
+        vec![
+            ("process holds", sum(|account| account.holds.0.len())),
+            ("process pins", sum(|account| account.pins.0.len())),
+            ("drafts", sum(|account| account.drafts.len())),
+        ]
+    }
+}
+
+/// A set in which an item may be more than once.
+#[derive(Clone, Debug)]
+pub(crate) struct Counts<T>(Map<T, u32>);
+
+impl<T> Default for Counts<T> {
+    fn default() -> Self {
+        Self(Map::default())
+    }
+}
+
+impl<T: Copy + Eq + Hash> Counts<T> {
+    pub fn add(&mut self, item: T) {
+        *self.0.entry(item).or_default() += 1;
+    }
+
+    /// Returns whether it was there.
+    pub fn remove(&mut self, item: T) -> bool {
+        if self.0.is_empty() {
+            return false;
+        }
+        let Entry::Occupied(mut count) = self.0.entry(item) else { return false };
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
+        }
+        true
+    }
+
+    pub fn contains(&self, item: T) -> bool {
+        self.0.contains_key(&item)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn into_each(self) -> impl Iterator<Item = T> {
+        self.0.into_iter().flat_map(|(item, count)| std::iter::repeat_n(item, count as usize))
+    }
+}

@@ -1,0 +1,112 @@
+//! How much CPU each submitter wants of this node, and what each has been told of the others.
+//!
+//! A submitter knows its own attempts, so it is told only what it cannot work out: how much others want,
+//! and how much of its own is stalled. One that has the node to itself hears next to nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::context::Context;
+use crate::{Message, NodeId, UNIT};
+
+/// When the node has CPU to spare, this many who think otherwise are told at a time.
+const INVITATIONS: usize = 2;
+
+/// What an attempt is doing about the CPU that it needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Activity {
+    /// It follows another, which stands for it, or it has finished.
+    None,
+    Fetching,
+    Active,
+    /// It has started, and waits in `get` or `wait`.
+    Blocked,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Demand {
+    cpus: u64,
+    submitters: BTreeMap<NodeId, Submitter>,
+    active: u64,
+    changed: BTreeSet<NodeId>,
+    /// Those who were last told that others want something.
+    warned: BTreeSet<NodeId>,
+    last_invited: NodeId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Submitter {
+    fetching: u64,
+    active: u64,
+    blocked: u64,
+    told: (u64, u64),
+}
+
+impl Demand {
+    pub fn new(cpus: u64) -> Self {
+        let (submitters, changed, warned, last_invited) = Default::default();
+        Self { cpus, submitters, active: 0, changed, warned, last_invited }
+    }
+
+    pub fn shift(&mut self, node: NodeId, cpu: u64, from: Activity, to: Activity) {
+        let submitter = self.submitters.entry(node).or_default();
+        self.active -= submitter.active;
+        submitter.account(from).into_iter().for_each(|total| *total -= cpu);
+        submitter.account(to).into_iter().for_each(|total| *total += cpu);
+        self.active += submitter.active;
+        self.changed.insert(node);
+    }
+
+    /// The node's next incarnation will know nothing of what this one was told.
+    pub fn forget_told(&mut self, node: NodeId) {
+        if let Some(submitter) = self.submitters.get_mut(&node) {
+            submitter.told = (0, 0);
+            self.changed.insert(node);
+        }
+    }
+
+    pub fn report(&mut self, cx: &mut Context) {
+        if self.has_invitations() {
+            let later = self.warned.iter().filter(|&&node| node > self.last_invited);
+            let invited: Vec<_> = later.chain(&self.warned).copied().take(INVITATIONS).collect();
+            self.last_invited = invited[invited.len() - 1];
+            self.changed.extend(invited);
+        }
+        while let Some(node) = self.changed.pop_first() {
+            let submitter = self.submitters.entry(node).or_default();
+            // Beyond a full node and a short queue, the exact figure changes nothing.
+            let others = (self.active - submitter.active).min(self.cpus + self.cpus.max(UNIT));
+            // Slow transfers widen a window only so far, or they would draw in the whole job.
+            let stalled = submitter.blocked + submitter.fetching.min(self.cpus);
+            if std::mem::replace(&mut submitter.told, (others, stalled)) != (others, stalled) {
+                cx.send(node, Message::Load { others, stalled });
+            }
+            if *submitter == Submitter::default() {
+                self.submitters.remove(&node);
+            }
+            if others > 0 {
+                self.warned.insert(node);
+            } else {
+                self.warned.remove(&node);
+            }
+        }
+    }
+
+    pub fn has_invitations(&self) -> bool {
+        self.active < self.cpus && !self.warned.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.submitters.len()
+    }
+}
+
+impl Submitter {
+    fn account(&mut self, activity: Activity) -> Option<&mut u64> {
+        match activity {
+            Activity::None => None,
+            Activity::Fetching => Some(&mut self.fetching),
+            Activity::Active => Some(&mut self.active),
+            Activity::Blocked => Some(&mut self.blocked),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Which attempt starts next, and on which worker.
+//!
+//! Free resources go to the queue's first attempt. Once none are free, busy workers are sent a little more,
+//! so that they go from task to task without waiting for the node. That is a bet that their tasks are
+//! short, and if one turns out long, whatever could run elsewhere is taken back from behind it.
+
+use std::time::Duration;
+
+use super::pool::Pool;
+use super::slots::{Leader, SlotId, Slots, Stage};
+use super::worker::State;
+use crate::context::Services;
+use crate::{ProcessId, Rank, Time};
+
+/// A worker is sent unrelated tasks until it has about this much to do...
+const BACKLOG: Duration = Duration::from_micros(1_000);
+
+/// ...and the rest of a chain, which could run nowhere sooner, until it has this much.
+const CHAIN_BACKLOG: Duration = Duration::from_millis(8);
+
+const LINE_LIMIT: usize = 64;
+
+/// A task that has run this long has lost the bet.
+const LONG: Duration = Duration::from_millis(4);
+
+/// When nothing has started or finished for this long, the rules that make attempts wait are relaxed.
+const STALLED: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Dispatch {
+    /// When a task last started on free resources, or finished.
+    pub progressed: Time,
+}
+
+impl Dispatch {
+    /// Starts all that can start, and says when to look again if that is soon.
+    pub fn run(&mut self, slots: &mut Slots, pool: &mut Pool, services: &mut Services) -> Option<Time> {
+        // Producers are held back while the store is making room.
+        if !services.store.is_congested() {
+            while slots.queue.len() > 0 && self.start_next(slots, pool, services) {}
+            for process in pool.running.iter().copied().collect::<Vec<_>>() {
+                while let Some(id) = next_in_line(process, slots, pool, services) {
+                    assign(id, process, slots, pool, services);
+                }
+            }
+        }
+        take_back_from_long_tasks(slots, pool, services)
+    }
+
+    fn start_next(&mut self, slots: &mut Slots, pool: &mut Pool, services: &mut Services) -> bool {
+        let (now, roster) = (services.cx.now, &services.cx.roster);
+        let is_stalled = now - self.progressed >= STALLED;
+        let is_full = !pool.has_cpu(1);
+        // The workers of a dead driver would be shown its death, and it may be coming back.
+        let heads = slots.queue.heads(now, |job, needs| {
+            (needs.cpu == 0 || !is_full) && !roster.is_dead(job) && pool.offer.has_named(needs, &pool.in_use)
+        });
+        let mut is_reserved = false;
+        for place in heads {
+            let template = slots.slot(place.slot).template.clone();
+            if !pool.has_cpu(template.needs.cpu) || (is_reserved && template.needs.cpu > 0) {
+                // CPUs are saved up for a large task, unless those in use show no sign of coming free.
+                is_reserved |= !is_stalled;
+                continue;
+            }
+            if let Some(process) = pool.take_idle(template.job.driver, now) {
+                pool.grant(process, &template, &mut slots.queue, now);
+                assign(place.slot, process, slots, pool, services);
+            } else if is_stalled || deserves_process(place.rank.0, slots, pool) {
+                let process = pool.spawn(place.slot, &template, &mut services.cx);
+                pool.grant(process, &template, &mut slots.queue, now);
+                slots.assign(place.slot, process);
+            } else {
+                continue;
+            }
+            self.progressed = now;
+            return true;
+        }
+        false
+    }
+}
+
+pub(super) fn assign(
+    id: SlotId,
+    process: ProcessId,
+    slots: &mut Slots,
+    pool: &mut Pool,
+    services: &mut Services,
+) {
+    slots.assign(id, process);
+    pool.worker(process).assign(id, slots.slot(id), services);
+}
+
+/// On a node crowded with blocked tasks, only what they may be waiting for gets a new process.
+fn deserves_process(rank: Rank, slots: &Slots, pool: &Pool) -> bool {
+    if !pool.is_crowded() {
+        return true;
+    }
+    let blocked = pool.iter().filter(|worker| !worker.reads.is_empty()).filter_map(|worker| worker.running());
+    blocked
+        .filter_map(|id| slots.get(id))
+        .map(|slot| slot.attempt.rank)
+        .max()
+        .is_none_or(|blocked| rank > blocked)
+}
+
+/// What a busy worker should be sent now, if anything.
+fn next_in_line(
+    process: ProcessId,
+    slots: &mut Slots,
+    pool: &Pool,
+    services: &mut Services,
+) -> Option<SlotId> {
+    let worker = pool.get(process).filter(|worker| worker.state == State::Busy && !worker.is_revoking)?;
+    let job = worker.job.driver;
+    if worker.line.len() >= LINE_LIMIT || slots.queue.has_other_than(job) {
+        return None;
+    }
+    let last = slots.get(worker.line.back()?.slot).filter(|last| last.halt.is_none())?;
+    let head = slots.queue.head_of(job);
+    let Some(id) = last.follower else {
+        let is_short = worker.backlog() < BACKLOG && services.cx.now - worker.since < LONG;
+        let (needs, place) = head.filter(|_| is_short && last.covered.is_empty())?;
+        return (*needs == last.template.needs).then_some(place.slot);
+    };
+    let is_outranked = head.is_some_and(|(_, place)| place.rank.0 > last.attempt.rank);
+    let has_enough = worker.line.len() > 1 && worker.backlog() >= CHAIN_BACKLOG;
+    slots.get(id).filter(|_| worker.last().is_some() && !is_outranked && !has_enough)?;
+    let follower = slots.slot(id);
+    (follower.stage == Stage::Following && follower.leader == Leader::Awaited && follower.gather(services))
+        .then_some(id)
+}
+
+fn take_back_from_long_tasks(slots: &Slots, pool: &mut Pool, services: &mut Services) -> Option<Time> {
+    let at_stake = pool.running.iter().filter_map(|&process| {
+        let worker = pool.get(process).filter(|worker| worker.line.len() > 1 && !worker.is_revoking)?;
+        let has_unrelated = worker.line.iter().skip(1).any(|turn| turn.previous.is_empty());
+        let is_in_the_way = has_unrelated || slots.queue.has_other_than(worker.job.driver);
+        (is_in_the_way && worker.state == State::Busy).then_some((worker.since + LONG, process))
+    });
+    let (overdue, later): (Vec<_>, Vec<_>) = at_stake.partition(|(due, _)| *due <= services.cx.now);
+    overdue.into_iter().for_each(|(_, process)| pool.worker(process).revoke(&mut services.cx));
+    later.into_iter().map(|(due, _)| due).min()
+}

@@ -1,0 +1,74 @@
+//! From what a worker says at the end of a task to an outcome, with the outputs in the store.
+
+use smallvec::SmallVec;
+
+use crate::context::Services;
+use crate::{
+    Body, CopyId, Ending, Extent, INLINE_BYTES, Outcome, Output, Payload, ProcessId, ResultId, Sealed,
+};
+
+/// The outputs that the worker's next assignment may read directly.
+pub(super) fn followable(ending: &Ending) -> Option<&[Sealed]> {
+    let Ending::Returned { outputs, loaded_names: false } = ending else { return None };
+    outputs.iter().all(|output| output.inner.is_empty()).then_some(outputs)
+}
+
+/// Throws the outputs away, leaving the store as it was.
+pub(super) fn discard(process: ProcessId, ending: Ending, services: &mut Services) {
+    let Ending::Returned { outputs, .. } = ending else { return };
+    for output in outputs {
+        if let Payload::Written(extent) = output.payload {
+            take_draft(process, extent, services);
+            services.store.unpin(extent);
+        }
+    }
+}
+
+/// Stores all the outputs, or none.
+pub(super) fn store(
+    process: ProcessId,
+    task: ResultId,
+    ending: Ending,
+    ran_us: u32,
+    services: &mut Services,
+) -> Outcome {
+    let (sealed, loaded_names) = match ending {
+        Ending::Returned { outputs, loaded_names } => (outputs, loaded_names),
+        Ending::Raised { exception, retry } => return Outcome::Raised { exception, retry },
+        Ending::NoRoom(full) => return Outcome::NoRoom(full),
+        Ending::Abandoned => return Outcome::HandedBack,
+    };
+    let (mut outputs, mut copies, mut refusal) = (SmallVec::new(), SmallVec::<[_; 1]>::new(), None);
+    for (index, Sealed { payload, checksum, digest, inner }) in sealed.into_iter().enumerate() {
+        let extent = match payload {
+            Payload::Bytes(bytes) if (bytes.len() as u64) < INLINE_BYTES => {
+                outputs.push(Output { body: Body::Inline(bytes), digest, inner });
+                continue;
+            }
+            Payload::Bytes(bytes) => services.store.write(bytes, &mut services.cx),
+            Payload::Written(extent) => Ok(take_draft(process, extent, services)),
+        };
+        match extent {
+            Ok(extent) => {
+                copies.push((CopyId { result: task.owner.result(task.seq.nth(index)), checksum }, extent));
+                outputs.push(Output { body: Body::Stored { checksum, size: extent.len }, digest, inner });
+            }
+            Err(full) => refusal = Some(full),
+        }
+    }
+    if let Some(full) = refusal {
+        copies.into_iter().for_each(|(_, extent)| services.store.unpin(extent));
+        return Outcome::NoRoom(full);
+    }
+    copies.into_iter().for_each(|(copy, extent)| services.store.insert(copy, extent));
+    Outcome::Returned { outputs, loaded_names, ran_us }
+}
+
+/// The draft's pin passes to the caller.
+fn take_draft(process: ProcessId, extent: Extent, services: &mut Services) -> Extent {
+    assert!(
+        services.processes.account(process).drafts.remove(&extent),
+        "{extent:?} was not {process:?}'s to write"
+    );
+    extent
+}

@@ -1,0 +1,141 @@
+//! This node's workers, and the resources that they have been granted.
+//!
+//! A worker has its grant from its first assignment until its line is empty. While its task is blocked it
+//! lends out the CPU, and it takes that back without waiting, so the node may briefly be oversubscribed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::SlotId;
+use super::queue::Queue;
+use super::worker::{State, Worker};
+use crate::context::Context;
+use crate::{Effect, Map, NodeId, ProcessId, Resources, Template, Time, UNIT};
+
+/// Workers beyond one for each CPU are retired once they have been idle this long.
+const SURPLUS_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug)]
+pub(super) struct Pool {
+    pub offer: Resources,
+    pub in_use: Resources,
+    workers: BTreeMap<ProcessId, Worker>,
+    /// For each job, the most lately used last.
+    idle: Map<NodeId, Vec<ProcessId>>,
+    /// Those that are using a CPU.
+    pub running: BTreeSet<ProcessId>,
+    last_id: ProcessId,
+}
+
+impl Pool {
+    pub fn new(offer: Resources) -> Self {
+        let (in_use, workers, idle, running) = Default::default();
+        Self { offer, in_use, workers, idle, running, last_id: ProcessId::DRIVER }
+    }
+
+    pub fn get(&self, id: ProcessId) -> Option<&Worker> {
+        self.workers.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: ProcessId) -> Option<&mut Worker> {
+        self.workers.get_mut(&id)
+    }
+
+    /// A worker that has not exited.
+    pub fn worker(&mut self, id: ProcessId) -> &mut Worker {
+        self.workers.get_mut(&id).unwrap_or_else(|| panic!("{id:?} has exited"))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Worker> {
+        self.workers.values()
+    }
+
+    pub fn len(&self) -> usize {
+        self.workers.len()
+    }
+
+    pub fn has_cpu(&self, cpu: u64) -> bool {
+        cpu == 0 || self.in_use.cpu + cpu <= self.offer.cpu
+    }
+
+    /// Beyond this many processes, a new one needs a good reason.
+    pub fn is_crowded(&self) -> bool {
+        self.workers.len() as u64 >= 32 + 8 * self.offer.cpu / UNIT
+    }
+
+    pub fn spawn(&mut self, first: SlotId, template: &Template, cx: &mut Context) -> ProcessId {
+        self.last_id.0 += 1;
+        self.workers.insert(self.last_id, Worker::new(self.last_id, template.job.clone(), first, cx.now));
+        cx.effects.push(Effect::Spawn(self.last_id, template.job.clone()));
+        self.last_id
+    }
+
+    pub fn take_idle(&mut self, job: NodeId, now: Time) -> Option<ProcessId> {
+        let id = *self.idle.get(&job)?.last()?;
+        self.set_state(id, State::Busy, now);
+        Some(id)
+    }
+
+    pub fn set_state(&mut self, id: ProcessId, state: State, now: Time) {
+        let worker = self.worker(id);
+        let (job, before) = (worker.job.driver, std::mem::replace(&mut worker.state, state));
+        worker.since = now;
+        if before == State::Idle {
+            let idle = self.idle.get_mut(&job).expect("it was idle");
+            idle.remove(idle.iter().rposition(|each| *each == id).expect("it was idle"));
+        }
+        if state == State::Idle {
+            self.idle.entry(job).or_default().push(id);
+        }
+    }
+
+    pub fn grant(&mut self, id: ProcessId, template: &Arc<Template>, queue: &mut Queue, now: Time) {
+        self.worker(id).grant = Some(template.clone());
+        self.in_use.add_named(&template.needs);
+        self.set_running(id, true, queue, now);
+    }
+
+    pub fn end_grant(&mut self, id: ProcessId, queue: &mut Queue, now: Time) {
+        self.set_running(id, false, queue, now);
+        if let Some(template) = self.worker(id).grant.take() {
+            self.in_use.subtract_named(&template.needs);
+        }
+    }
+
+    /// Takes or lends out the CPU of a worker's grant.
+    pub fn set_running(&mut self, id: ProcessId, is_running: bool, queue: &mut Queue, now: Time) {
+        let Some(template) = &self.workers[&id].grant else { return };
+        if is_running && self.running.insert(id) {
+            self.in_use.cpu += template.needs.cpu;
+            queue.start_charging(&template.job, template.needs.weight(), now);
+        } else if !is_running && self.running.remove(&id) {
+            self.in_use.cpu -= template.needs.cpu;
+            queue.stop_charging(&template.job, template.needs.weight(), now);
+        }
+    }
+
+    pub fn remove(&mut self, id: ProcessId, queue: &mut Queue, now: Time) -> Worker {
+        self.end_grant(id, queue, now);
+        let state = self.worker(id).state;
+        self.set_state(id, State::Retiring, now);
+        self.idle.retain(|_, idle| !idle.is_empty());
+        let mut worker = self.workers.remove(&id).expect("it was just found");
+        worker.state = state;
+        worker
+    }
+
+    /// The idle workers that could go, the longest idle first. A crowded node does not wait.
+    pub fn surplus(&self, now: Time) -> Vec<ProcessId> {
+        let excess = self.workers.len().saturating_sub(self.offer.cpu.div_ceil(UNIT) as usize);
+        if excess == 0 {
+            return Vec::new();
+        }
+        let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
+        let stale =
+            self.iter().filter(|worker| worker.state == State::Idle && now - worker.since >= patience);
+        let mut stale: Vec<_> = stale.map(|worker| (worker.since, worker.id)).collect();
+        stale.sort_unstable();
+        stale.into_iter().take(excess).map(|(_, id)| id).collect()
+    }
+}

@@ -1,0 +1,147 @@
+//! The attempts that lack only a CPU, and whose turn it is.
+//!
+//! Jobs share the node by weighted CPU time: the one that has had least goes next. Within a job, the
+//! highest rank goes first, and then the oldest task.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::SlotId;
+use crate::{Job, NodeId, Rank, Resources, Seq, Template, Time, UNIT};
+
+/// A running task is charged this much in advance, so that several free CPUs go to several jobs.
+const ADVANCE_US: u64 = 5_000;
+
+/// A job that has wanted nothing for this long is forgotten, and its debt with it.
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+
+/// The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    pub rank: Reverse<Rank>,
+    pub task: Seq,
+    pub slot: SlotId,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Queue {
+    jobs: BTreeMap<NodeId, Share>,
+    len: usize,
+    /// What the job that was last served had had. A job that has been idle starts from here.
+    floor: u128,
+}
+
+#[derive(Clone, Debug)]
+struct Share {
+    /// One for each kind of need, with the time at which each attempt joined it.
+    lines: Vec<(Resources, BTreeMap<Place, Time>)>,
+    len: usize,
+    weight: u64,
+    running_cpu: u64,
+    /// Its CPU time over its weight, up to `since`.
+    had: u128,
+    since: Time,
+}
+
+impl Share {
+    fn had_by(&self, then: Time) -> u128 {
+        self.had + (then - self.since).as_micros() * u128::from(self.running_cpu * UNIT / self.weight)
+    }
+
+    fn heads(&self) -> impl Iterator<Item = (&Resources, Place)> {
+        self.lines.iter().filter_map(|(needs, line)| Some((needs, *line.first_key_value()?.0)))
+    }
+}
+
+impl Queue {
+    pub fn push(&mut self, place: Place, template: &Template, now: Time) {
+        let floor = self.floor;
+        let share = self.share(&template.job, now);
+        if share.len == 0 && share.running_cpu == 0 {
+            share.had = share.had.max(floor);
+        }
+        let index = share.lines.iter().position(|(needs, _)| *needs == template.needs).unwrap_or_else(|| {
+            share.lines.push((template.needs.clone(), BTreeMap::new()));
+            share.lines.len() - 1
+        });
+        share.lines[index].1.insert(place, now);
+        share.len += 1;
+        self.len += 1;
+    }
+
+    pub fn remove(&mut self, place: Place, template: &Template) {
+        let share = self.jobs.get_mut(&template.job.driver).expect("it is queued");
+        let (_, line) =
+            share.lines.iter_mut().find(|(needs, _)| *needs == template.needs).expect("it is queued");
+        line.remove(&place).expect("it is queued");
+        share.len -= 1;
+        self.len -= 1;
+    }
+
+    /// The first of each job's lines that `is_eligible`, in the order in which they should be served.
+    pub fn heads(&self, now: Time, mut is_eligible: impl FnMut(NodeId, &Resources) -> bool) -> Vec<Place> {
+        let mut heads = Vec::new();
+        for (&job, share) in self.jobs.iter().filter(|(_, share)| share.len > 0) {
+            let had = share.had_by(now + Duration::from_micros(ADVANCE_US));
+            heads.extend(
+                share.heads().filter(|(needs, _)| is_eligible(job, needs)).map(|(_, place)| (had, place)),
+            );
+        }
+        heads.sort_unstable();
+        heads.into_iter().map(|(_, place)| place).collect()
+    }
+
+    /// The attempt that a job would start next, and what it needs.
+    pub fn head_of(&self, job: NodeId) -> Option<(&Resources, Place)> {
+        self.jobs.get(&job)?.heads().min_by_key(|(_, place)| *place)
+    }
+
+    pub fn has_other_than(&self, job: NodeId) -> bool {
+        self.len > self.jobs.get(&job).map_or(0, |share| share.len)
+    }
+
+    /// Every attempt with its needs and when it joined, each line from its back.
+    pub fn backwards(&self) -> impl Iterator<Item = (&Resources, SlotId, Time)> {
+        let lines = self.jobs.values().flat_map(|share| &share.lines);
+        lines.flat_map(|(needs, line)| {
+            line.iter().rev().map(move |(place, &since)| (needs, place.slot, since))
+        })
+    }
+
+    pub fn start_charging(&mut self, job: &Job, cpu: u64, now: Time) {
+        let share = self.share(job, now);
+        share.running_cpu += cpu;
+        self.floor = share.had.max(self.floor);
+    }
+
+    pub fn stop_charging(&mut self, job: &Job, cpu: u64, now: Time) {
+        self.share(job, now).running_cpu -= cpu;
+    }
+
+    pub fn prune(&mut self, now: Time) {
+        self.jobs.retain(|_, share| {
+            share.lines.retain(|(_, line)| !line.is_empty());
+            share.len > 0 || share.running_cpu > 0 || now - share.since < FORGET_AFTER
+        });
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// The job's share, brought up to date.
+    fn share(&mut self, job: &Job, now: Time) -> &mut Share {
+        let new = || Share {
+            lines: Vec::new(),
+            len: 0,
+            weight: job.weight.max(1),
+            running_cpu: 0,
+            had: 0,
+            since: now,
+        };
+        let share = self.jobs.entry(job.driver).or_insert_with(new);
+        (share.had, share.since) = (share.had_by(now), now);
+        share
+    }
+}

@@ -1,0 +1,178 @@
+//! One worker process, and the line of assignments that it has been sent.
+//!
+//! The first in line is running. The rest are there so that the worker need not wait for the node between
+//! tasks, and can be taken back through the turnstile for as long as it has not claimed them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::slots::{Slot, SlotId};
+use crate::context::{Context, Services};
+use crate::{
+    Argument, Assignment, Defined, Effect, Extent, Input, Job, Payload, ProcessId, Reply, RequestId,
+    ResultId, Sealed, Seq, Template, Time, View,
+};
+
+/// A new worker's tasks are taken to be this long, and no longer task counts for more than ten times it.
+const FIRST_PACE_US: u64 = 2_000;
+
+#[derive(Clone, Debug)]
+pub(super) struct Worker {
+    pub id: ProcessId,
+    pub job: Arc<Job>,
+    pub state: State,
+    /// When it entered that state, or began its running task.
+    pub since: Time,
+    pub line: VecDeque<Turn>,
+    /// The resources that it has, which every task in its line needs alike.
+    pub grant: Option<Arc<Template>>,
+    /// The running task's unanswered reads. While there are any, its CPU is lent out.
+    pub reads: SmallVec<[RequestId; 1]>,
+    /// The tasks that the running task has submitted.
+    pub children: Vec<Seq>,
+    pub is_revoking: bool,
+    pub kill_at: Option<Time>,
+    /// How long its tasks have lately taken.
+    pace_us: u64,
+    next_turn: u64,
+    defined: Defined,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum State {
+    /// It is being forked for this attempt.
+    Starting(SlotId),
+    Idle,
+    Busy,
+    /// It has been asked to exit.
+    Retiring,
+    /// It is being killed, and nothing that it says counts.
+    Doomed(Doom),
+}
+
+/// Why a node kills one of its workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Doom {
+    /// Its job or its task is over, or its node has been declared dead.
+    Unwanted,
+    /// It would have found that this handle had been freed.
+    TooLate(ResultId),
+    OutOfMemory,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Turn {
+    pub number: u64,
+    pub slot: SlotId,
+    /// Which outputs of the turn before it reads. Empty unless it is a follower.
+    pub previous: SmallVec<[u32; 1]>,
+    /// The pins that the worker has been given for it, which are void if it is taken back.
+    pub pins: SmallVec<[Extent; 2]>,
+}
+
+impl Worker {
+    pub fn new(id: ProcessId, job: Arc<Job>, first: SlotId, now: Time) -> Self {
+        Self {
+            id,
+            job,
+            state: State::Starting(first),
+            since: now,
+            line: VecDeque::new(),
+            grant: None,
+            reads: SmallVec::new(),
+            children: Vec::new(),
+            is_revoking: false,
+            kill_at: None,
+            pace_us: FIRST_PACE_US,
+            next_turn: 0,
+            defined: Defined::default(),
+        }
+    }
+
+    pub fn running(&self) -> Option<SlotId> {
+        self.line.front().map(|turn| turn.slot)
+    }
+
+    /// The attempt that the next assignment could follow directly.
+    pub fn last(&self) -> Option<SlotId> {
+        self.line.back().filter(|turn| turn.number + 1 == self.next_turn).map(|turn| turn.slot)
+    }
+
+    /// About how long it will take to get through its line.
+    pub fn backlog(&self) -> Duration {
+        Duration::from_micros(self.pace_us * self.line.len() as u64)
+    }
+
+    /// Sends an attempt whose inputs have all been gathered, apart from those that the last will make.
+    pub fn assign(&mut self, id: SlotId, slot: &Slot, services: &mut Services) {
+        if let Some(must_forget) = self.defined.add(&slot.template) {
+            if must_forget {
+                services.cx.reply(self.id, Reply::UndefineAll);
+            }
+            services.cx.reply(self.id, Reply::Define(slot.template.clone()));
+        }
+        let mut turn =
+            Turn { number: self.next_turn, slot: id, previous: SmallVec::new(), pins: SmallVec::new() };
+        let inputs = slot.attempt.inputs.iter().zip(&slot.views).map(|pair| match pair {
+            (_, Some(view)) => {
+                if let &View::Mapped(extent) = view {
+                    turn.pin(self.id, extent, services);
+                }
+                Argument::View(view.clone())
+            }
+            (&Input::Followed(index), None) => {
+                turn.previous.push(index);
+                Argument::Previous(index)
+            }
+            (input, None) => unreachable!("{input:?} has not been gathered"),
+        });
+        let (task, template, args) = (slot.attempt.task, slot.template.id, slot.attempt.args.clone());
+        let assignment = Assignment { inputs: inputs.collect(), turn: self.next_turn, task, template, args };
+        services.cx.reply(self.id, Reply::Run(assignment));
+        self.line.push_back(turn);
+        self.next_turn += 1;
+    }
+
+    /// Ends the running turn, and returns its attempt and how long it took.
+    pub fn finish(&mut self, followable: Option<&[Sealed]>, services: &mut Services) -> (SlotId, u32) {
+        let done = self.line.pop_front().expect("a worker finishes only what it was assigned");
+        if let (Some(next), Some(outputs)) = (self.line.front_mut(), followable) {
+            for index in next.previous.clone() {
+                if let Payload::Written(extent) = outputs[index as usize].payload {
+                    next.pin(self.id, extent, services);
+                }
+            }
+        }
+        let ran_us =
+            (services.cx.now - std::mem::replace(&mut self.since, services.cx.now)).as_micros() as u64;
+        self.pace_us = (3 * self.pace_us + ran_us.min(10 * FIRST_PACE_US)) / 4;
+        self.kill_at = None;
+        (done.slot, ran_us.clamp(1, u32::MAX.into()) as u32)
+    }
+
+    /// Asks for every assignment back that the worker has not claimed.
+    pub fn revoke(&mut self, cx: &mut Context) {
+        if self.state == State::Busy && !std::mem::replace(&mut self.is_revoking, true) {
+            cx.effects.push(Effect::Revoke { process: self.id, turn: self.next_turn });
+        }
+    }
+
+    /// Takes the unclaimed attempts out of the line, in order.
+    pub fn take_back(&mut self, claimed: u64, services: &mut Services) -> Vec<SlotId> {
+        let unclaimed = self.line.split_off(self.line.partition_point(|turn| turn.number < claimed));
+        for &extent in unclaimed.iter().flat_map(|turn| &turn.pins) {
+            services.processes.unpin(self.id, extent, &mut services.store);
+        }
+        unclaimed.into_iter().map(|turn| turn.slot).collect()
+    }
+}
+
+impl Turn {
+    fn pin(&mut self, process: ProcessId, extent: Extent, services: &mut Services) {
+        services.processes.pin(process, extent, &mut services.store);
+        self.pins.push(extent);
+    }
+}

@@ -1,0 +1,275 @@
+//! A node's store: which copies it has, where they are, and who may have room.
+//!
+//! Shared memory and the spill file are one address space, so a spilled copy is read where it lies and
+//! never needs room to come back. This module decides, and the `tenure-store` crate moves the bytes.
+
+mod arrivals;
+mod copies;
+mod extents;
+mod room;
+mod shelf;
+mod space;
+
+use arrivals::Arrivals;
+use copies::Kind;
+use room::{Applicant, Purpose, Room};
+use shelf::{Finished, Lookup, Shelf};
+
+use crate::context::{Context, Signal};
+use crate::reads::Item;
+use crate::runner::SlotId;
+use crate::{
+    AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, NodeId, OwnerId, ProcessId,
+    RequestId, ResultId, Seq, Sizes, StoreFull, TransferId, Usage,
+};
+
+/// Who wants a copy pinned on this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Taker {
+    Read(Item),
+    Input {
+        slot: SlotId,
+        index: u32,
+    },
+    /// A local owner, which will keep it. `securing` is the attempt that made it, if it is not ready yet.
+    Owner {
+        copy: CopyId,
+        securing: Option<(Seq, AttemptId)>,
+    },
+    Upload(TransferId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unavailable {
+    NoSource,
+    NoRoom(StoreFull),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Store {
+    shelf: Shelf,
+    room: Room,
+    arrivals: Arrivals,
+    uploads: Map<TransferId, Extent>,
+}
+
+impl Store {
+    pub fn new(budget: u64) -> Self {
+        Self {
+            shelf: Shelf::new(),
+            room: Room::new(budget),
+            arrivals: Arrivals::default(),
+            uploads: Map::default(),
+        }
+    }
+
+    // Making copies
+
+    /// [`Signal::Created`] follows, unless it is withdrawn.
+    pub fn create(&mut self, process: ProcessId, request: RequestId, size: u64, cx: &mut Context) {
+        self.room.apply(Applicant { size, purpose: Purpose::Create(process, request), since: cx.now });
+        self.admit(cx);
+    }
+
+    /// Returns whether the request was still in line.
+    pub fn withdraw(&mut self, process: ProcessId, request: RequestId) -> bool {
+        self.room.withdraw(|purpose| purpose == Purpose::Create(process, request))
+    }
+
+    /// Puts bytes in a new extent, pinned for the caller.
+    pub fn write(&mut self, bytes: Blob, cx: &mut Context) -> Result<Extent, StoreFull> {
+        let extent = self.room.admit_now(bytes.len() as u64, &mut self.shelf, cx)?;
+        cx.effects.push(Effect::Write(extent, bytes));
+        Ok(extent)
+    }
+
+    /// Makes a copy of a filled extent, taking over the caller's pin. The caller tells the owner.
+    pub fn insert(&mut self, copy: CopyId, extent: Extent) {
+        self.shelf.insert(copy, extent, Kind::Primary);
+    }
+
+    /// Makes sure that the copy in this pinned extent is not dropped for lack of room.
+    pub fn keep(&mut self, copy: CopyId, extent: Extent) {
+        match self.shelf.copies.get_mut(copy) {
+            Some(found) if found.kind == Kind::Primary => {}
+            Some(found) => {
+                found.kind = Kind::Primary;
+                self.shelf.copies.enqueue(copy);
+            }
+            None => {
+                self.pin(extent);
+                self.insert(copy, extent);
+            }
+        }
+    }
+
+    /// Moves a copy to disk because nobody needs it at hand. Returns whether it has left shared memory.
+    pub fn park(&mut self, copy: CopyId, cx: &mut Context) -> bool {
+        let has_left = self.shelf.copies.get(copy).is_none_or(|copy| copy.extent.is_on_disk());
+        if !has_left && !self.shelf.is_disk_full(cx.now) {
+            self.shelf.spill(copy, false, cx);
+        }
+        has_left
+    }
+
+    // Using them
+
+    /// Pins a copy that is at hand.
+    pub fn try_acquire(&mut self, copy: CopyId, cx: &Context) -> Option<Extent> {
+        match self.shelf.look_up(copy, cx.now) {
+            Lookup::Here(extent) => Some(extent),
+            Lookup::Unverified | Lookup::Absent => None,
+        }
+    }
+
+    /// Pins a copy. If it is not at hand, [`Signal::Acquired`] follows.
+    pub fn acquire(&mut self, location: &Location, taker: Taker, cx: &mut Context) -> Option<Extent> {
+        let extent = self.try_acquire(location.copy, cx);
+        if extent.is_none() {
+            self.arrivals.want(location, taker, &mut self.shelf, &mut self.room, cx);
+            self.admit(cx);
+        }
+        extent
+    }
+
+    pub fn pin(&mut self, extent: Extent) {
+        self.shelf.extents.pin(extent);
+    }
+
+    pub fn unpin(&mut self, extent: Extent) {
+        self.shelf.extents.unpin(extent);
+    }
+
+    // Ending them
+
+    pub fn free(&mut self, copy: CopyId) {
+        self.shelf.remove(copy);
+    }
+
+    pub fn free_owners(&mut self, is_gone: impl FnMut(OwnerId) -> bool) {
+        self.shelf.copies.remove_owners(is_gone, &mut self.shelf.extents);
+    }
+
+    /// A peer says that what it was sent was damaged. If the damage is here, the copy is dropped.
+    pub fn doubt(&mut self, copy: CopyId, cx: &mut Context) {
+        self.arrivals.verify(copy, &mut self.shelf, cx);
+    }
+
+    // Transfers and the disk
+
+    pub fn on_upload_wanted(&mut self, transfer: TransferId, copy: CopyId, cx: &mut Context) {
+        let Some(size) = self.shelf.copies.get(copy).map(|copy| copy.extent.len) else {
+            self.shelf.drop_and_report(copy, cx);
+            return self.upload(transfer, None, cx);
+        };
+        let here = Location { copy, size, sources: Default::default() };
+        if let Some(extent) = self.acquire(&here, Taker::Upload(transfer), cx) {
+            self.upload(transfer, Some(extent), cx);
+        }
+    }
+
+    /// The upload takes over the caller's pin.
+    pub fn upload(&mut self, transfer: TransferId, extent: Option<Extent>, cx: &mut Context) {
+        self.uploads.extend(extent.map(|extent| (transfer, extent)));
+        cx.effects.push(Effect::Upload(transfer, extent));
+    }
+
+    pub fn on_uploaded(&mut self, transfer: TransferId) {
+        if let Some(extent) = self.uploads.remove(&transfer) {
+            self.unpin(extent);
+        }
+    }
+
+    pub fn on_downloaded(
+        &mut self,
+        transfer: TransferId,
+        result: Result<(), DownloadError>,
+        cx: &mut Context,
+    ) {
+        self.arrivals.on_downloaded(transfer, result, &mut self.shelf, cx);
+    }
+
+    pub fn abort_downloads(&self, is_lost: impl FnMut(NodeId) -> bool, cx: &mut Context) {
+        self.arrivals.abort_from(is_lost, cx);
+    }
+
+    pub fn on_disk_done(&mut self, ok: bool, cx: &mut Context) {
+        match self.shelf.on_disk_done(ok, cx) {
+            Finished::Spill => {}
+            Finished::Reserve(applicant, Some(extent)) => self.decide(applicant.purpose, Ok(extent), cx),
+            Finished::Reserve(applicant, None) => self.room.apply(applicant),
+            Finished::Verify(copy) => self.arrivals.advance(copy, &mut self.shelf, &mut self.room, cx),
+        }
+    }
+
+    pub fn admit(&mut self, cx: &mut Context) {
+        while let Some((purpose, extent)) = self.room.admit(&mut self.shelf, cx) {
+            self.decide(purpose, extent, cx);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.arrivals.tick(cx);
+        self.shelf.extents.trim(self.room.budget, cx);
+    }
+
+    fn decide(&mut self, purpose: Purpose, extent: Result<Extent, StoreFull>, cx: &mut Context) {
+        match (purpose, extent) {
+            (Purpose::Create(process, request), extent) => {
+                cx.signal(Signal::Created { process, request, extent })
+            }
+            (Purpose::Download(copy), Ok(into)) => self.arrivals.download(copy, into, &mut self.shelf, cx),
+            (Purpose::Download(copy), Err(full)) => self.arrivals.refuse(copy, Unavailable::NoRoom(full), cx),
+        }
+    }
+
+    // Looking
+
+    pub fn has(&self, copy: CopyId) -> bool {
+        self.shelf.copies.get(copy).is_some()
+    }
+
+    /// Whether producers should wait for the disk to catch up.
+    pub fn is_congested(&self) -> bool {
+        self.shelf.spilling_bytes > 0 && self.room.is_overdrawn(&self.shelf)
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        self.room.waiting() > 0 || self.arrivals.is_waiting() || self.shelf.extents.is_trimming()
+    }
+
+    pub fn usage(&self) -> Usage {
+        Usage {
+            store_bytes: self.shelf.extents.memory_bytes(),
+            store_objects: self.shelf.extents.count_in_memory(),
+            disk_bytes: self.shelf.extents.disk_bytes(),
+            spilled_bytes_total: self.shelf.spilled_bytes_total,
+            ..Usage::default()
+        }
+    }
+
+    pub fn explain(&self, result: ResultId) -> impl Iterator<Item = String> {
+        let copies = self.shelf.copies.iter().filter(move |(each, _)| *each == result);
+        copies
+            .map(|(_, copy)| format!("stored: {copy:?}, with {} pins", self.shelf.extents.pins(copy.extent)))
+    }
+
+    pub fn validate(&self) {
+        for (result, copy) in self.shelf.copies.iter() {
+            assert!(self.shelf.extents.pins(copy.extent) > 0, "the extent of {result:?} has been freed");
+        }
+        assert_eq!(self.shelf.copies.iter().count(), self.shelf.copies.len());
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        let mut sizes = self.arrivals.sizes();
+        sizes.extend([
+            ("copies", self.shelf.copies.len()),
+            ("extents", self.shelf.extents.count()),
+            ("disk jobs", self.shelf.jobs()),
+            ("applicants", self.room.waiting()),
+            ("uploads", self.uploads.len()),
+        ]);
+        sizes
+    }
+}

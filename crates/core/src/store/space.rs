@@ -1,0 +1,200 @@
+//! The allocator for one tier of the store. Its books are here, where no worker can reach them.
+//!
+//! The address space is far larger than any budget, so nothing fails for fragmentation. Freed ranges
+//! are *warm*: their pages are still committed, and are reused first because a first touch costs many
+//! times a copy. Those that stay unused turn *cold*, and their pages go back to the system.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::{ALIGNMENT_BYTES, Extent, Time};
+
+const PAGE_BYTES: u64 = 4096;
+
+/// At most this much is given back at once, so that the node stays responsive.
+const TRIM_STEP_BYTES: u64 = 128 << 20;
+const TRIM_STEP_RANGES: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub(super) struct Space {
+    warm: Ranges,
+    cold: Ranges,
+    used_bytes: u64,
+    keep_warm: Duration,
+    period_start: Time,
+    /// The least that was warm at any time in this period: nobody needed that much.
+    unneeded_bytes: u64,
+    to_trim_bytes: u64,
+}
+
+impl Space {
+    pub fn new(all: Extent, keep_warm: Duration) -> Self {
+        let mut cold = Ranges::default();
+        cold.add(all);
+        Self {
+            warm: Ranges::default(),
+            cold,
+            used_bytes: 0,
+            keep_warm,
+            period_start: Time::default(),
+            unneeded_bytes: 0,
+            to_trim_bytes: 0,
+        }
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn allocate(&mut self, len: u64) -> Option<Extent> {
+        let padded = padded(len);
+        let offset = self.warm.take(padded).or_else(|| self.cold.take(padded))?;
+        self.used_bytes += padded;
+        self.unneeded_bytes = self.unneeded_bytes.min(self.warm.bytes);
+        Some(Extent { offset, len })
+    }
+
+    pub fn free(&mut self, extent: Extent) {
+        let len = padded(extent.len);
+        self.used_bytes -= len;
+        self.warm.add(Extent { len, ..extent });
+    }
+
+    /// The pages to give back now: those that nobody has needed lately, and those beyond `budget`.
+    pub fn trim(&mut self, budget: u64, now: Time) -> Vec<Extent> {
+        if now - self.period_start >= self.keep_warm {
+            self.to_trim_bytes = std::mem::replace(&mut self.unneeded_bytes, self.warm.bytes);
+            self.period_start = now;
+        }
+        let excess = (self.used_bytes + self.warm.bytes).saturating_sub(budget);
+        self.to_trim_bytes = self.to_trim_bytes.max(excess).min(self.warm.bytes);
+        let (mut pages, mut step) = (Vec::new(), self.to_trim_bytes.min(TRIM_STEP_BYTES));
+        while step > 0 && pages.len() < TRIM_STEP_RANGES {
+            let range = self.warm.take_largest(padded(step));
+            step = step.saturating_sub(range.len);
+            self.to_trim_bytes = self.to_trim_bytes.saturating_sub(range.len);
+            pages.extend(whole_pages(range, self.cold.add(range)));
+        }
+        self.unneeded_bytes = self.unneeded_bytes.min(self.warm.bytes);
+        pages
+    }
+
+    pub fn is_trimming(&self) -> bool {
+        self.to_trim_bytes > 0
+    }
+}
+
+pub(super) fn padded(len: u64) -> u64 {
+    len.max(1).next_multiple_of(ALIGNMENT_BYTES)
+}
+
+/// The pages that `range` touches and that lie wholly inside `free`.
+fn whole_pages(range: Extent, free: Extent) -> Option<Extent> {
+    let round_down = |offset: u64| offset - offset % PAGE_BYTES;
+    let start = round_down(range.offset).max(free.offset.next_multiple_of(PAGE_BYTES));
+    let end = (range.offset + range.len).next_multiple_of(PAGE_BYTES).min(round_down(free.offset + free.len));
+    (start < end).then(|| Extent { offset: start, len: end - start })
+}
+
+/// Free ranges, of which no two touch.
+#[derive(Clone, Debug, Default)]
+struct Ranges {
+    by_offset: BTreeMap<u64, u64>,
+    by_len: BTreeSet<(u64, u64)>,
+    bytes: u64,
+}
+
+impl Ranges {
+    /// Returns the range that it has become part of.
+    fn add(&mut self, Extent { mut offset, mut len }: Extent) -> Extent {
+        if let Some((&before, &before_len)) = self.by_offset.range(..offset).next_back() {
+            assert!(before + before_len <= offset, "{offset} was freed twice");
+            if before + before_len == offset {
+                self.remove(before, before_len);
+                (offset, len) = (before, before_len + len);
+            }
+        }
+        if let Some(&after_len) = self.by_offset.get(&(offset + len)) {
+            self.remove(offset + len, after_len);
+            len += after_len;
+        }
+        self.insert(offset, len);
+        Extent { offset, len }
+    }
+
+    /// Best fit.
+    fn take(&mut self, len: u64) -> Option<u64> {
+        let &(found, offset) = self.by_len.range((len, 0)..).next()?;
+        self.remove(offset, found);
+        if found > len {
+            self.insert(offset + len, found - len);
+        }
+        Some(offset)
+    }
+
+    /// The end of the largest range, since allocation starts from the other.
+    fn take_largest(&mut self, at_most: u64) -> Extent {
+        let &(found, offset) = self.by_len.last().expect("there are free bytes");
+        let len = found.min(at_most);
+        self.remove(offset, found);
+        if found > len {
+            self.insert(offset, found - len);
+        }
+        Extent { offset: offset + found - len, len }
+    }
+
+    fn insert(&mut self, offset: u64, len: u64) {
+        self.by_offset.insert(offset, len);
+        self.by_len.insert((len, offset));
+        self.bytes += len;
+    }
+
+    fn remove(&mut self, offset: u64, len: u64) {
+        self.by_offset.remove(&offset);
+        self.by_len.remove(&(len, offset));
+        self.bytes -= len;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn space() -> Space {
+        Space::new(Extent { offset: 0, len: 1 << 40 }, SECOND)
+    }
+
+    #[test]
+    fn freed_neighbours_are_reused_as_one_before_any_new_page() {
+        let mut space = space();
+        let extents = [1000, 5000, 1000].map(|len| space.allocate(len).unwrap());
+        space.free(extents[0]);
+        space.free(extents[1]);
+        assert_eq!(space.allocate(6000).unwrap().offset, 0);
+    }
+
+    #[test]
+    fn only_pages_that_stay_free_are_given_back_and_none_that_is_shared() {
+        let mut space = space();
+        let [_before, freed, _after] = [100, 5 * PAGE_BYTES, 100].map(|len| space.allocate(len).unwrap());
+        space.free(freed);
+        let start = Time::default();
+        assert_eq!(space.trim(u64::MAX, start + SECOND), []);
+        assert_eq!(
+            space.trim(u64::MAX, start + 2 * SECOND),
+            [Extent { offset: PAGE_BYTES, len: 4 * PAGE_BYTES }]
+        );
+    }
+
+    #[test]
+    fn warm_pages_beyond_the_budget_are_given_back_at_once() {
+        let mut space = space();
+        let freed = space.allocate(8 * PAGE_BYTES).unwrap();
+        space.free(freed);
+        space.allocate(9 * PAGE_BYTES).unwrap();
+        let trimmed: u64 = space.trim(10 * PAGE_BYTES, Time::default()).iter().map(|pages| pages.len).sum();
+        assert_eq!(trimmed, 7 * PAGE_BYTES);
+    }
+}

@@ -1,0 +1,49 @@
+//! The clocks behind the promises. No value depends on them for being right: they only bound waits.
+
+use std::time::Duration;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// How often a node with short waits outstanding looks at its clocks. Holds and releases gather this long.
+pub const TICK: Duration = millis(50);
+
+/// A gap this long between ticks was the process's own pause, and is not counted as others' silence.
+pub const OWN_PAUSE: Duration = millis(800);
+
+pub const HEARTBEAT: Duration = millis(500);
+
+/// A connection on which the head has been silent this long is replaced, and the head counts as absent.
+pub const HEAD_SILENCE: Duration = millis(2_000);
+
+/// A peer from which something is expected is pinged after this much silence...
+pub const PING_AFTER: Duration = millis(250);
+
+/// ...and suspected after this much.
+pub const SUSPECT_AFTER: Duration = millis(1_200);
+
+/// The head's verdict comes after this much silence. It is most of promise 4's 10 seconds.
+pub const VERDICT_AFTER: Duration = millis(6_000);
+
+/// With no head to give a verdict, a driver gives up on an owner after this much silence.
+pub const PRESUME_LOST_AFTER: Duration = millis(8_000);
+
+/// A dead holder's holds last this long, so that those whom they covered can be listed. With the
+/// verdict and [`PARK_AFTER`], it makes up promise 3's 30 seconds.
+pub const SLACK: Duration = millis(10_000);
+
+/// A kept value that only recipes need moves to disk after this long. Most are dropped sooner.
+pub const PARK_AFTER: Duration = millis(3_000);
+
+/// What a silent driver borrowed stays rebuildable this long.
+pub const DORMANCY: Duration = millis(3_600_000);
+
+/// A failed rebuild is reported for this long. After that, a read tries again.
+pub const REBUILD_FAILURE_LASTS: Duration = millis(10_000);
+
+/// A task whose owner has died is interrupted, and its worker killed if it is still running after this.
+pub const ORPHAN_GRACE: Duration = millis(2_000);
+
+/// The driver is warned of a task that no node has been able to fit for this long.
+pub const WARN_UNPLACEABLE_AFTER: Duration = millis(3_000);
