@@ -30,7 +30,7 @@ and 5.5 with the read. In an earlier run `MADV_POPULATE_WRITE` made 2.3 on warm 
 - `MADV_COLLAPSE`, to get huge pages, returned errors here, so it was not pursued.
 
 **The choice.** A read fault on shared memory maps the warm pages in the 64 KiB around it, and maps them
-writable, where a write fault maps one. So `Tier::copy_in` reads a byte in each 64 KiB before it copies.
+writable, where a write fault maps one. So `Writable::copy_in` reads a byte in each 64 KiB before it copies.
 It makes no system call, and was never far from the best method in any column but the first.
 
 Readers just touch their view, and get the same help from the kernel: 3.0 GB/s on warm pages, against 2.7

@@ -27,9 +27,7 @@ pub enum StartError {
 pub enum Stopped {
     #[error("the node was shut down")]
     Asked,
-    #[error(
-        "no head answered at {heads} within {waited:?} ({trouble}); check the address, and that it is up"
-    )]
+    #[error("no head answered at {heads} within {waited:?}: {trouble}")]
     NoHead { heads: Heads, waited: Duration, trouble: String },
     #[error(transparent)]
     Refused(Arc<HeadError>),

@@ -135,7 +135,10 @@ impl Shell {
     fn check_patience(&mut self) -> Result<(), Stopped> {
         match self.patience.take_if(|(_, patience)| self.born.elapsed() >= *patience) {
             Some((heads, waited)) => {
-                let trouble = self.network.head_trouble().unwrap_or_else(|| "it is silent".into());
+                let trouble = self
+                    .network
+                    .head_trouble()
+                    .unwrap_or_else(|| "check the address, and that the head is not paused".into());
                 Err(Stopped::NoHead { heads, waited, trouble })
             }
             None => Ok(()),
