@@ -119,6 +119,9 @@ fn size(text: &str) -> Result<u64, &'static str> {
 fn resources(text: &str) -> Result<BTreeMap<String, f64>, String> {
     let named: BTreeMap<String, f64> = serde_json::from_str(text)
         .map_err(|error| format!(r#"{error}; give names and numbers, as in '{{"licence": 2}}'"#))?;
+    if named.values().any(|amount| *amount < 0.0) {
+        return Err("give amounts of 0 or more".into());
+    }
     if named.contains_key("CPU") { Err("give CPUs with --cpus".into()) } else { Ok(named) }
 }
 
