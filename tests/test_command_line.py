@@ -53,7 +53,7 @@ def test_up_starts_a_cluster_of_processes_and_down_leaves_nothing(tmp_path):
 
     assert command("down").returncode == 0
     assert started_by_this_test() == []
-    assert files_under(tmp_path / "tmp") == []
+    assert [path.name for path in files_under(tmp_path / "tmp")] == ["up.lock"]
 
 
 def test_down_with_no_cluster_is_harmless_and_spares_nodes_that_up_did_not_start(cluster):

@@ -9,9 +9,10 @@ import pytest
 
 import tenure
 from support import MIB
-from support.tasks import add, echo, fail, get
+from support.privileges import with_mount
+from support.tasks import add, digest, digest_of, echo, fail, finish, gated, get, noise
 from tenure import exceptions
-from tenure.exceptions import TaskError, WorkerCrashedError
+from tenure.exceptions import OutOfMemoryError, TaskError, WorkerCrashedError
 
 BASES = {
     "TaskError": [],
@@ -180,3 +181,26 @@ def test_an_exception_that_cannot_travel_is_still_described(local, make_error, w
     assert words in str(caught.value)
     assert "in raise_it" in printed(caught.value)
     assert get(echo.remote(1)) == 1
+
+
+@pytest.mark.privileged
+def test_a_task_is_killed_before_its_machine_runs_out_of_memory(cluster, trace, tmp_path):
+    """The node is shown a `/proc/meminfo` of the test's making, so that the real machine is in no danger."""
+
+    def leave_available(kib: int) -> None:
+        meminfo.write_text(f"MemTotal: 16000000 kB\nMemAvailable: {kib} kB\n")
+
+    meminfo = tmp_path / "meminfo"
+    leave_available(15_000_000)
+    [node] = cluster.start(prefix=with_mount("--bind", meminfo, "/proc/meminfo"))
+    held = tenure.remote(noise).remote(1)
+    finish(held)
+    hog = gated.options(name="hog", max_retries=0).remote(trace, "gate", bytes(64 * MIB))
+    trace.wait_for("gate")
+    leave_available(1000)
+    for reader in (hog, echo.remote(hog)):
+        with pytest.raises(OutOfMemoryError, match="hog"):
+            get(reader)
+    leave_available(15_000_000)
+    node.check_running()
+    assert get(digest_of.remote(held)) == digest(noise(1))

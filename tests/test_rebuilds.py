@@ -8,7 +8,7 @@ import os
 import random
 import signal
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, is_dataclass
 
 import numpy as np
 import pandas as pd
@@ -96,7 +96,9 @@ DETERMINISTIC = {
 def same(a, b) -> bool:
     if isinstance(a, pd.DataFrame | pa.Table):
         return a.equals(b)
-    return repr(a) == repr(b) if isinstance(a, list) else a == b
+    if isinstance(a, list) and is_dataclass(a[0]):  # each call has made a class of its own
+        return list(map(vars, a)) == list(map(vars, b))
+    return a == b
 
 
 @pytest.mark.parametrize("kind", DETERMINISTIC)

@@ -12,6 +12,7 @@ import pytest
 import tenure
 from support import MIB, RECLAIM_LIMIT_S
 from support.clusters import disk_bytes, files_under
+from support.privileges import with_mount
 from support.tasks import digest, digest_of, echo, finish, get, make, noise
 from support.trace import eventually
 from tenure.exceptions import ObjectLostError, ObjectStoreFullError
@@ -177,15 +178,7 @@ def test_a_damaged_put_is_an_error_and_never_a_wrong_value(tmp_path):
 
 @pytest.mark.privileged
 def test_a_full_store_and_a_full_disk_are_an_error_that_loses_nothing_held(cluster, trace):
-    folder = cluster.folder / "n0"
-    small_disk = [
-        "unshare",
-        "--mount",
-        "sh",
-        "-c",
-        f'mount -t tmpfs -o size=16m disk {folder} && exec "$@"',
-        "sh",
-    ]
+    small_disk = with_mount("-t", "tmpfs", "-o", "size=16m", "disk", cluster.folder / "n0")
     cluster.start(store_bytes=STORE_BYTES, prefix=small_disk)
     held = []
     with pytest.raises(ObjectStoreFullError):

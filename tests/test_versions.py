@@ -18,8 +18,8 @@ ENTRANCES = {
 
 
 def assert_turned_away(cluster, newcomer, *versions):
-    [node] = cluster.start()
     assert newcomer.exit_code() != 0
+    [node] = cluster.start()
     assert [version for version in versions if version not in newcomer.stderr] == []
     assert len(cluster.members()) == 2
     assert get(where.remote()) == node.name
@@ -43,7 +43,8 @@ def test_another_tenure_is_refused(cluster, script, tmp_path, entrance):
     ours = importlib.metadata.version("tenure")
     theirs = "9" + ours[1:]
     [library] = shutil.copytree(Path(tenure.__file__).parent, tmp_path / "release/tenure").glob("*.so")
-    library.write_bytes(library.read_bytes().replace(ours.encode(), theirs.encode()))
+    # The compiler may put so short a string into instructions, four bytes at a time.
+    library.write_bytes(library.read_bytes().replace(ours[:4].encode(), theirs[:4].encode()))
     newcomer = script(
         f"import sys, tenure.__main__; {ENTRANCES[entrance].format(address=cluster.address)}",
         PYTHONPATH=os.fspath(tmp_path / "release"),

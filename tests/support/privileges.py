@@ -4,6 +4,7 @@ As a command, it runs its arguments if so, and otherwise says why not. In CI tha
 """
 
 import os
+import shlex
 import shutil
 import sys
 
@@ -15,6 +16,11 @@ def lacking() -> str | None:
     if os.geteuid() != 0:
         needs.insert(0, "root")
     return f"needs {' and '.join(needs)}" if needs else None
+
+
+def with_mount(*arguments) -> list[str]:
+    """Put before a command to give it a mount that nothing else sees."""
+    return ["unshare", "--mount", "sh", "-c", f'mount {shlex.join(map(str, arguments))} && exec "$@"', "sh"]
 
 
 def may_skip() -> bool:
