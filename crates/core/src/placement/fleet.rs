@@ -36,6 +36,8 @@ pub(super) struct Load {
     pub others: u64,
     pub stalled: u64,
     pub is_suspect: bool,
+    /// It has finished nothing since work was recalled from it, so its window has no backlog.
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,11 +82,16 @@ impl Load {
     }
 
     fn fill(&self) -> u64 {
-        if self.free_cpu() >= UNIT.min(self.cpus()) { 0 } else { 1 + self.active() * 8 / self.share() }
+        match self.active() * 8 / self.share() {
+            _ if self.free_cpu() >= UNIT.min(self.cpus()) => 0,
+            8.. if self.is_stuck => u64::MAX,
+            eighths => 1 + eighths,
+        }
     }
 
     fn has_window(&self, request: Request) -> bool {
-        self.active() < self.share() + self.share() * request.backlog_16ths / 16
+        let backlog = if self.is_stuck { 0 } else { self.share() * request.backlog_16ths / 16 };
+        self.active() < self.share() + backlog
     }
 
     /// Named resources get no backlog: nobody would know to recall it.
@@ -109,8 +116,14 @@ impl Fleet {
         for name in profile.resources.named.keys() {
             self.offering.entry(name.clone()).or_default().insert(node);
         }
-        let load =
-            Load { profile: profile.clone(), mine: Resources::default(), others: 0, stalled: 0, is_suspect };
+        let load = Load {
+            profile: profile.clone(),
+            mine: Resources::default(),
+            others: 0,
+            stalled: 0,
+            is_suspect,
+            is_stuck: false,
+        };
         self.by_room.extend(standing(self.me, node, &load));
         self.nodes.insert(node, load);
     }

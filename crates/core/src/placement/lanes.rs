@@ -11,8 +11,10 @@ use crate::{AttemptId, Map, ResultId, Template, Time};
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
 const LANE_LIMIT: u32 = 64;
 
-/// A node must have been overloaded for this long before work is recalled, and longer each time.
+/// A node must have been overloaded for this long before work is recalled. While that does no good, as
+/// when the work can run nowhere else, the pause grows to the second figure.
 pub(super) const FIRST_RECALL_AFTER: Duration = Duration::from_millis(2);
+const LAST_RECALL_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lanes {
@@ -25,7 +27,11 @@ pub(super) struct Lanes {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Recall {
     pub due: Time,
-    pub pause: Duration,
+    pause: Duration,
+    /// The excess when work was last recalled.
+    excess: u64,
+    /// Whether the node has finished anything since then.
+    pub has_progressed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -58,6 +64,24 @@ pub(crate) struct Ended {
     pub extend: Option<ResultId>,
 }
 
+impl Recall {
+    pub fn new(now: Time) -> Self {
+        Self {
+            due: now + FIRST_RECALL_AFTER,
+            pause: FIRST_RECALL_AFTER,
+            excess: u64::MAX,
+            has_progressed: false,
+        }
+    }
+
+    /// Work has just been recalled.
+    pub fn note(&mut self, excess: u64, now: Time) {
+        let pause =
+            if excess < self.excess { FIRST_RECALL_AFTER } else { LAST_RECALL_AFTER.min(2 * self.pause) };
+        *self = Self { due: now + pause, pause, excess, has_progressed: false };
+    }
+}
+
 impl Lanes {
     pub fn start(&mut self, id: AttemptId, task: ResultId, template: Arc<Template>) {
         self.attempts.insert(id, Placed { task, lane: id, follower: None, is_void: false });
@@ -86,6 +110,9 @@ impl Lanes {
     pub fn end(&mut self, id: AttemptId, ran_us: u32) -> Option<(Ended, Option<Lane>)> {
         let Placed { task, lane: first, follower, is_void } = self.attempts.remove(&id)?;
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
+        if let Some(recall) = &mut self.recall {
+            recall.has_progressed |= ran_us > 0;
+        }
         lane.len -= 1;
         lane.ran_us += u64::from(ran_us);
         let last = self.attempts.get(&lane.last).filter(|_| lane.len == LANE_LIMIT / 2);

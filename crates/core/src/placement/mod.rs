@@ -10,7 +10,6 @@ mod ready;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fleet::{Fleet, Request};
 pub(crate) use lanes::Ended;
@@ -28,7 +27,6 @@ use crate::{
 /// A window holds about this much work for each CPU, beyond what is running.
 const HORIZON_US: u64 = 4_000;
 const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
-const LAST_RECALL_AFTER: Duration = Duration::from_secs(1);
 const ESTIMATES_LIMIT: usize = 4096;
 
 #[derive(Clone, Debug)]
@@ -132,6 +130,9 @@ impl Placement {
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
         }
+        if ran_us > 0 && self.fleet.load(node).is_some_and(|load| load.is_stuck) {
+            self.fleet.update(node, |load| load.is_stuck = false);
+        }
         if let Some(lane) = finished {
             self.fleet.update(node, |load| {
                 load.mine.cpu -= lane.template.needs.weight();
@@ -201,7 +202,7 @@ impl Placement {
             return Some(self.next_recalls);
         }
         self.next_recalls = cx.now + FIRST_RECALL_AFTER;
-        let (mut recalled, mut wake) = (0, None::<Time>);
+        let (mut spoken_for, mut wake) = (0, None::<Time>);
         for (&node, lanes) in &mut self.outstanding {
             let excess =
                 self.fleet.load(node).filter(|load| !load.is_suspect).map_or(0, |load| load.excess());
@@ -209,14 +210,16 @@ impl Placement {
                 lanes.recall = None;
                 continue;
             }
-            let recall =
-                lanes.recall.get_or_insert(Recall { due: self.next_recalls, pause: FIRST_RECALL_AFTER });
-            let cpu = excess.min(self.fleet.free_cpu(recalled + excess).saturating_sub(recalled));
-            if cx.now >= recall.due && cpu > 0 {
+            let recall = lanes.recall.get_or_insert(Recall::new(cx.now));
+            let free = self.fleet.free_cpu(spoken_for + excess).saturating_sub(spoken_for);
+            if cx.now >= recall.due && free > 0 {
+                // A node that is getting on keeps half of its backlog.
+                let is_stuck = !recall.has_progressed;
+                let cpu = if is_stuck { excess } else { free.clamp(excess / 2, excess) };
                 cx.send(node, Message::Recall { cpu });
-                recalled += cpu;
-                recall.pause = LAST_RECALL_AFTER.min(2 * recall.pause);
-                recall.due = cx.now + recall.pause;
+                self.fleet.update(node, |load| load.is_stuck = is_stuck);
+                spoken_for += cpu;
+                recall.note(excess, cx.now);
             }
             let due = recall.due.max(self.next_recalls);
             wake = Some(wake.map_or(due, |wake| wake.min(due)));
