@@ -282,11 +282,32 @@ pub(super) fn fail(books: &mut Books, seq: Seq, failure: Arc<Failure>, services:
     stop(books, seq, failure, Stop::IfQueued, services);
 }
 
-/// Does nothing to a task that has finished, even if it is being rebuilt.
-pub(super) fn cancel(books: &mut Books, seq: Seq, force: bool, recursive: bool, services: &mut Services) {
-    if books.tasks.get(seq).and_then(|task| task.run.as_ref()).is_some_and(|run| !run.is_rebuild) {
-        let failure = failure(books, seq, services.cx.me.node, Cause::Cancelled);
-        stop(books, seq, failure, Stop::Cancel { force, recursive }, services);
+/// Cancels the task that makes a result. Does nothing if it has finished, even if it is being rebuilt.
+pub(super) fn cancel(books: &mut Books, result: Seq, force: bool, recursive: bool, services: &mut Services) {
+    let how = Stop::Cancel { force, recursive };
+    let seq = match books.results.get(result).map(|entry| &entry.value) {
+        // It no longer depends on its task, but a cancellation says which that was.
+        Some(Value::Failed(failure)) if failure.result.owner == books.results.owner => failure.result.seq,
+        _ => books.results.task_of(result).unwrap_or(result),
+    };
+    let Some(task) =
+        books.tasks.get(seq).filter(|task| (seq..seq.nth(task.template.returns as usize)).contains(&result))
+    else {
+        return;
+    };
+    match &task.run {
+        Some(run) if run.is_rebuild => {}
+        Some(_) => {
+            let failure = failure(books, seq, services.cx.me.node, Cause::Cancelled);
+            stop(books, seq, failure, how, services);
+        }
+        // It may have been cancelled already, and have taken no notice.
+        None if force && task.is_covering() => {
+            for (node, attempt) in services.placement.attempts_of(books.results.owner.result(seq)) {
+                services.cx.send(node, Message::Stop { attempt, how });
+            }
+        }
+        None => {}
     }
 }
 

@@ -82,8 +82,7 @@ impl Owner {
 
     /// Cancels the task that makes this result.
     pub fn cancel(&mut self, seq: Seq, force: bool, recursive: bool, services: &mut Services) {
-        let task = self.books.results.task_of(seq).unwrap_or(seq);
-        ending::cancel(&mut self.books, task, force, recursive, services);
+        ending::cancel(&mut self.books, seq, force, recursive, services);
     }
 
     // Borrowers and readers

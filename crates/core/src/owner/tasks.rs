@@ -81,6 +81,11 @@ impl Task {
         self.run.as_ref().map(|run| run.phase)
     }
 
+    /// Whether it has a run, or an attempt that has not ended.
+    pub fn is_covering(&self) -> bool {
+        self.covers > 0
+    }
+
     pub fn rank(&self) -> Rank {
         Rank { depth: self.depth, rebuild: self.run.as_ref().is_some_and(|run| run.is_rebuild) }
     }
@@ -177,7 +182,7 @@ impl Tasks {
 
     /// Every hold that tasks have on other owners' results.
     pub fn borrowed<'a>(&'a self, results: &'a Results) -> impl Iterator<Item = ResultId> {
-        let holding = self.all.iter().filter(|(_, task)| task.covers > 0);
+        let holding = self.all.iter().filter(|(_, task)| task.is_covering());
         holding.flat_map(|(_, task)| &task.handles).copied().filter(|&handle| results.own(handle).is_none())
     }
 

@@ -187,6 +187,15 @@ impl Placement {
         self.outstanding.iter().filter(move |(_, lanes)| has_attempts(lanes)).map(|(&node, _)| node)
     }
 
+    /// It looks at every attempt, so it is for rare occasions.
+    pub fn attempts_of(&self, task: ResultId) -> Vec<(NodeId, AttemptId)> {
+        let all = self
+            .outstanding
+            .iter()
+            .flat_map(|(&node, lanes)| lanes.attempts().into_iter().map(move |each| (node, each)));
+        all.filter(|(_, (_, of))| *of == task).map(|(node, (attempt, _))| (node, attempt)).collect()
+    }
+
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
         self.outstanding.keys().copied()
     }
