@@ -85,7 +85,7 @@ pub fn pack(
     let (mut table, mut handles, mut rest) = (Vec::new(), Vec::new(), Rest::Empty);
     if !others.is_empty() {
         let what = || format!("the arguments of {task}");
-        let mut pickled = Pickled::out_of_band(PyList::new(py, others)?.as_any())
+        let mut pickled = Pickled::value(PyList::new(py, others)?.as_any())
             .map_err(|error| errors::unpicklable(py, &what(), error))?;
         handles = std::mem::take(&mut pickled.handles);
         table = handle::list(&handles)?;

@@ -43,7 +43,7 @@ pub struct Code {
 impl Code {
     #[new]
     fn new(function: &Bound<'_, PyAny>, name: &str) -> PyResult<Self> {
-        let Pickled { pickle, handles, .. } = Pickled::in_band(function).map_err(|error| {
+        let Pickled { pickle, handles, .. } = Pickled::function(function).map_err(|error| {
             errors::unpicklable(
                 function.py(),
                 &format!("the function {name}, or something that it uses"),
@@ -89,7 +89,7 @@ impl Template {
         let py = code.py();
         let Options { num_returns, retry_exceptions, .. } = &options;
         let retry_on =
-            (!retry_exceptions.is_empty()).then(|| Pickled::in_band(retry_exceptions)).transpose()?;
+            (!retry_exceptions.is_empty()).then(|| Pickled::function(retry_exceptions)).transpose()?;
         let program = Program {
             table: handle::list(&code.get().handles)?,
             function: code.get().pickle.as_bytes(py),

@@ -20,20 +20,20 @@ pub struct Pickled {
 }
 
 impl Pickled {
-    pub fn out_of_band(value: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::new(value, true)
+    pub fn value(value: &Bound<'_, PyAny>) -> PyResult<Self> {
+        static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        Self::from_parts(DUMP.import(value.py(), "tenure._pickling", "dump_value")?.call1((value,))?)
     }
 
-    /// With its buffers inside the pickle, so that they are writable when it is loaded.
-    pub fn in_band(value: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::new(value, false)
+    /// It leaves no buffers out.
+    pub fn function(function: &Bound<'_, PyAny>) -> PyResult<Self> {
+        Self::from_parts(
+            function.py().import("tenure._pickling")?.call_method1("dump_function", (function,))?,
+        )
     }
 
-    fn new(value: &Bound<'_, PyAny>, out_of_band: bool) -> PyResult<Self> {
-        static DUMPS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        let dumps = DUMPS.import(value.py(), "tenure._pickling", "dumps")?;
-        let (pickle, buffers, handles): (_, Vec<Bound<'_, PyAny>>, _) =
-            dumps.call1((value, out_of_band))?.extract()?;
+    fn from_parts(parts: Bound<'_, PyAny>) -> PyResult<Self> {
+        let (pickle, buffers, handles): (_, Vec<Bound<'_, PyAny>>, _) = parts.extract()?;
         let buffers = buffers.iter().map(PyUntypedBuffer::get).collect::<PyResult<_>>()?;
         Ok(Self { pickle, handles, buffers })
     }
@@ -62,7 +62,7 @@ impl Encoded {
         } else if let Some((form, buffer)) = as_array(value) {
             Ok(Self::assemble(form, Body::Array(buffer), Vec::new(), Vec::new()))
         } else {
-            Self::from_pickled(value.py(), Pickled::out_of_band(value)?)
+            Self::from_pickled(value.py(), Pickled::value(value)?)
         }
     }
 
