@@ -1,4 +1,5 @@
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use tenure_core::{Event, Incarnation, Message, Peer, Resources};
 use tenure_link::{Listener, Notice, serve_as_head};
@@ -66,6 +67,27 @@ async fn a_connection_that_falls_silent_is_replaced() {
         assert_eq!(b.received().await, numbered(number));
         proxy.inflict(Fault::Silence);
     }
+}
+
+#[tokio::test]
+async fn an_idle_link_closes_without_alarm_and_opens_again() {
+    let (mut a, mut b) = (Node::start(), Node::start());
+    let proxy = Proxy::to(b.peer.address).await;
+    let (from, to) = (a.peer, b.peer.incarnation);
+    for number in 0..3 {
+        a.send(proxy.fronting(b.peer), numbered(number));
+        assert_eq!(b.event().await, Event::Received { from, to, messages: numbered(number) });
+        // Time passes in steps too short to look like a stall.
+        for _ in 0..1000 {
+            tokio::time::pause();
+            tokio::time::advance(Duration::from_millis(100)).await;
+            tokio::time::resume();
+            tokio::task::yield_now().await;
+        }
+        until(|| proxy.open() == 0).await;
+    }
+    b.send(a.peer, numbered(3));
+    assert!(matches!(a.event().await, Event::Received { .. }));
 }
 
 /// Sends across a cut that only the dialler meets: it heals once the direct dial has been lost.
