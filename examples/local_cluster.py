@@ -36,13 +36,13 @@ class LocalCluster:
 @contextlib.contextmanager
 def local_cluster(nodes: int, cpus: int) -> Iterator[LocalCluster]:
     """A head and its nodes, with a secret and a folder of their own. Nothing outlasts the block."""
-    os.environ["TENURE_TOKEN"] = secrets.token_hex(32)
     with socket.create_server(("127.0.0.1", 0)) as probe:
         host, port = probe.getsockname()
     address = f"{host}:{port}"
 
     with contextlib.ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tenure-example-")))
+        os.environ.update(TENURE_TOKEN=secrets.token_hex(32), TMPDIR=str(folder))  # for the driver too
         log = cleanup.enter_context((folder / "log").open("wb"))
 
         def start(name: str, *arguments: str) -> subprocess.Popen[bytes]:

@@ -4,7 +4,6 @@ import re
 import sys
 from pathlib import Path
 
-from support.clusters import files_under
 from support.processes import Program, started_by_this_test
 
 ROOT = Path(__file__).parent.parent
@@ -17,7 +16,7 @@ def test_the_demo_rebuilds_what_it_lost_and_leaves_nothing(tmp_path):
     assert re.search(r"Rebuilt: [1-9]", output)
     assert "equals the serial run" in output
     assert started_by_this_test() == []
-    assert files_under(tmp_path / "tmp") + files_under(tmp_path / "home") == []
+    assert [*(tmp_path / "tmp").iterdir(), *(tmp_path / "home").iterdir()] == []
 
 
 def test_the_readmes_example_prints_what_it_says(script):
