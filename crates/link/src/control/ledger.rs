@@ -5,7 +5,6 @@
 //! connections come and go, each batch is delivered once, whole and in order.
 
 use std::collections::VecDeque;
-use std::mem;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -75,7 +74,14 @@ impl Ledger {
     }
 
     /// Takes a frame from any connection, old or new, and returns the batch that it completes.
-    pub fn receive(&mut self, header: Header, payload: Bytes) -> Result<Option<Bytes>, Violation> {
+    ///
+    /// A batch that cannot be decoded is never acknowledged, so it is not skipped in silence.
+    pub fn receive<Batch>(
+        &mut self,
+        header: Header,
+        payload: &[u8],
+        decode: impl FnOnce(&[u8]) -> Result<Batch, Violation>,
+    ) -> Result<Option<Batch>, Violation> {
         self.strike_acked(header.ack)?;
         let Some(segment) = header.segment else { return Ok(None) };
         if segment.number > self.received {
@@ -89,12 +95,21 @@ impl Ledger {
         if self.partial.len() + payload.len() > BATCH_LIMIT_BYTES {
             return Err(Violation::TooLong(self.partial.len() + payload.len()));
         }
+        let batch = match (segment.ends_batch, self.partial.len()) {
+            (true, 0) => Some(decode(payload)?),
+            (true, len) => {
+                self.partial.extend_from_slice(payload);
+                let batch = decode(&self.partial).inspect_err(|_| self.partial.truncate(len))?;
+                self.partial = Vec::new();
+                Some(batch)
+            }
+            (false, _) => {
+                self.partial.extend_from_slice(payload);
+                None
+            }
+        };
         self.received += 1;
-        if segment.ends_batch && self.partial.is_empty() {
-            return Ok(Some(payload));
-        }
-        self.partial.extend_from_slice(&payload);
-        Ok(segment.ends_batch.then(|| mem::take(&mut self.partial).into()))
+        Ok(batch)
     }
 
     pub fn acked(&self) -> u64 {
@@ -168,7 +183,7 @@ mod tests {
                 Step::Ack => self.connections[newest].push_back((self.ledger.bare_ack(), Bytes::new())),
                 Step::Deliver(age) => {
                     if let Some((header, bytes)) = self.connections[newest.saturating_sub(age)].pop_front() {
-                        other.delivered.extend(other.ledger.receive(header, bytes).unwrap());
+                        other.delivered.extend(other.ledger.receive(header, &bytes, copy).unwrap());
                     }
                 }
                 Step::Reconnect => {
@@ -177,6 +192,10 @@ mod tests {
                 }
             }
         }
+    }
+
+    fn copy(batch: &[u8]) -> Result<Bytes, Violation> {
+        Ok(Bytes::copy_from_slice(batch))
     }
 
     fn step() -> impl Strategy<Value = Step> {
@@ -210,10 +229,21 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_that_cannot_be_decoded_is_refused_and_stays_owed() {
+        let header = |number, ends_batch| Header { ack: 0, segment: Some(Segment { number, ends_batch }) };
+        let refuse = |_: &[u8]| Err::<(), _>(Violation::Unexpected("garbage"));
+        let mut ledger = Ledger::default();
+        assert_eq!(ledger.receive(header(0, false), b"sta", refuse), Ok(None));
+        assert!(ledger.receive(header(1, true), b"xx", refuse).is_err());
+        assert_eq!(ledger.bare_ack().ack, 1);
+        assert_eq!(ledger.receive(header(1, true), b"rt", copy), Ok(Some("start".into())));
+    }
+
+    #[test]
     fn numbers_from_the_future_are_refused() {
         let segment = Some(Segment { number: 1, ends_batch: true });
         for header in [Header { ack: 0, segment }, Header { ack: u64::MAX, segment: None }] {
-            assert!(Ledger::default().receive(header, Bytes::new()).is_err());
+            assert!(Ledger::default().receive(header, &[], copy).is_err());
         }
     }
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tenure_core::{Event, NodeId, Peer};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use super::{Ledger, SEGMENT_BYTES};
 use crate::alarm::Alarm;
@@ -188,15 +188,15 @@ impl Link {
     async fn on_frame(&mut self, body: Bytes) -> io::Result<()> {
         let (header, payload) = frame::decode(&body)?;
         let acked = self.ledger.acked();
-        let batch = self.ledger.receive(header, body.slice_ref(payload))?;
+        let batch = self.ledger.receive(header, payload, |batch| Ok(frame::decode(batch)?.0)).inspect_err(
+            |why| warn!(peer = %self.peer.address, "{why}; install the same build on every machine"),
+        )?;
         self.last_used = Instant::now();
         if self.ledger.acked() > acked {
             self.last_progress = self.last_used;
             self.pause = Duration::ZERO;
         }
-        if let Some(batch) = batch {
-            // It is counted as received, so to skip it would break the promise of delivery in silence.
-            let (messages, _) = frame::decode(&batch).expect("a peer of the same version sent a bad batch");
+        if let Some(messages) = batch {
             self.router
                 .post
                 .event(Event::Received { from: self.peer, to: self.us.incarnation, messages })
