@@ -18,6 +18,7 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
 use crate::arguments::{Arguments, Command};
+pub use crate::local::decode_processes;
 
 /// Runs the command, and returns its exit code. `interpreter` is the Python that this process runs in.
 pub fn run(argv: Vec<OsString>, interpreter: PathBuf, python: PythonVersion) -> i32 {

@@ -21,6 +21,7 @@ use tenure_link::Credentials;
 
 use self::process::Process;
 pub(crate) use self::record::address;
+pub use self::record::decode_processes;
 use self::record::{Record, Role};
 use crate::arguments::Up;
 

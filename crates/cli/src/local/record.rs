@@ -17,7 +17,7 @@ const PROCESSES: &str = "processes.jsonl";
 const ADDRESS: &str = "address";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Role {
+pub enum Role {
     Head,
     Node,
 }
@@ -76,7 +76,23 @@ impl Record {
     }
 
     pub(super) fn processes(&self) -> Vec<(Role, Process)> {
-        let lines = fs::read_to_string(self.folder.join(PROCESSES)).unwrap_or_default();
-        lines.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+        decode_processes(&fs::read(self.folder.join(PROCESSES)).unwrap_or_default())
+    }
+}
+
+/// The processes on the lines that can be read. Damage to one line hides no other from `down`.
+pub fn decode_processes(lines: &[u8]) -> Vec<(Role, Process)> {
+    lines.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_that_is_not_text_hides_no_other() {
+        let process = Process::identify(std::process::id()).unwrap();
+        let line = serde_json::to_vec(&(Role::Head, &process)).unwrap();
+        assert_eq!(decode_processes(&[b"\xff\n", &line[..]].concat()), [(Role::Head, process)]);
     }
 }
