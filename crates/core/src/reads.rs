@@ -18,6 +18,9 @@ use crate::{
 /// polling a borrowed handle with no timeout could never succeed.
 const ROUND_TRIP: Duration = Duration::from_millis(20);
 
+/// This many of a long read's results are hurried at a time.
+const HURRIED: usize = 256;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ReadId {
     pub process: ProcessId,
@@ -102,6 +105,15 @@ impl Reads {
 
     pub fn is_open(&self, id: ReadId) -> bool {
         self.open.contains_key(&id)
+    }
+
+    /// Some of the results whose owners a read is waiting to hear from.
+    pub fn awaited(&self, id: ReadId) -> impl Iterator<Item = ResultId> {
+        let items = self.open.get(&id).into_iter().flat_map(|read| &read.items);
+        items
+            .filter(|(_, progress)| matches!(progress, Progress::Locating))
+            .map(|(result, _)| *result)
+            .take(HURRIED)
     }
 
     pub fn on_located(&mut self, item: Item, answer: Answer, services: &mut Services) {

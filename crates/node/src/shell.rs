@@ -26,6 +26,9 @@ use crate::{Driver, NodeOptions, Requests, StartError, Stopped};
 /// The most notices that one turn takes from the network. Each may be a batch of messages.
 const NETWORK_BITE: usize = 64;
 
+/// About 400,000 recipes. Beyond this an owner cuts lineage, by keeping values on its disk.
+const RECIPE_BUDGET_BYTES: u64 = 128 << 20;
+
 /// What the loop shares with its [`RunningNode`](crate::RunningNode).
 pub struct Tether {
     pub id: NodeId,
@@ -75,7 +78,12 @@ impl Shell {
         }
         Ok(Self {
             core: Node::new(
-                NodeConfig { id: tether.id, address: network.address(), profile },
+                NodeConfig {
+                    id: tether.id,
+                    address: network.address(),
+                    profile,
+                    recipe_budget_bytes: RECIPE_BUDGET_BYTES,
+                },
                 Time::default(),
             ),
             born: Instant::now(),

@@ -4,7 +4,7 @@ use bytesize::ByteSize;
 use pyo3::exceptions::{PyException, PyTypeError};
 use pyo3::import_exception;
 use pyo3::prelude::*;
-use tenure_core::{Cause, Exit, Failure, ResultId, StoreFull};
+use tenure_core::{Cause, Exit, Failure, OwnerId, ProcessId, ResultId, StoreFull};
 
 import_exception!(tenure.exceptions, ClusterConnectionError);
 import_exception!(tenure.exceptions, GetTimeoutError);
@@ -51,7 +51,7 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
             how_it_ended(*exit),
             how_often(*times)
         )),
-        Cause::StoreFull(full) => store_full(&format!("{subject} could not be stored on node {node}"), *full),
+        Cause::StoreFull(full) => store_full(&format!("{subject} could not be stored on node {node}"), full),
         Cause::Cancelled => TaskCancelledError::new_err(format!(
             "{subject} was cancelled, on node {node}. Submit it again if its result is still wanted."
         )),
@@ -66,8 +66,13 @@ pub fn freed(result: ResultId) -> PyErr {
     ))
 }
 
-pub fn store_full(what_failed: &str, StoreFull { size, capacity }: StoreFull) -> PyErr {
-    let (size, capacity) = (ByteSize(size), ByteSize(capacity));
+pub fn store_full(what_failed: &str, StoreFull { size, capacity, largest }: &StoreFull) -> PyErr {
+    let (size, capacity) = (ByteSize(*size), ByteSize(*capacity));
+    let holders = largest.iter().map(|&(OwnerId { node, process }, bytes)| match process {
+        ProcessId::DRIVER => format!("{} of the driver of job {node}", ByteSize(bytes)),
+        ProcessId(worker) => format!("{} of worker {worker} on node {node}", ByteSize(bytes)),
+    });
+    let holders = holders.collect::<Vec<_>>().join(", ");
     ObjectStoreFullError::new_err(if size > capacity {
         format!(
             "{what_failed}: it takes {size}, and the whole store has {capacity}. Split it up, or raise \
@@ -76,7 +81,8 @@ pub fn store_full(what_failed: &str, StoreFull { size, capacity }: StoreFull) ->
     } else {
         format!(
             "{what_failed}: it takes {size}, and the store ({capacity}) and its disk are both full of held \
-             results. Drop handles and views that are no longer needed, or make room on the disk."
+             results. The largest holders: {holders}. Drop handles and views that are no longer needed, or \
+             make room on the disk."
         )
     })
 }

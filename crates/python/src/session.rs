@@ -72,7 +72,7 @@ impl Session {
     pub fn put(&self, py: Python<'_>, value: Encoded, what: &str) -> PyResult<ObjectRef> {
         // It is never rebuilt, so there is nothing to compare a digest with.
         let unsent = self.seal(py, value, INLINE_BYTES - 1, Digesting::Bytes)?.map_err(|full| {
-            errors::store_full(&format!("Could not store {what} on node {}", self.owner.node), full)
+            errors::store_full(&format!("Could not store {what} on node {}", self.owner.node), &full)
         })?;
         let (value, _inner) = unsent.send();
         let seq = self.number(1);

@@ -167,8 +167,8 @@ impl Node {
     // Processes
 
     pub(super) fn on_spawned(&mut self, process: ProcessId) {
-        if !self.runner.is_doomed(process) {
-            self.owners.open(process);
+        if let Some(job) = self.runner.job_of(process).filter(|_| !self.runner.is_doomed(process)) {
+            self.owners.open(process, job);
             self.services.processes.open(process);
             self.runner.on_spawned(process, &mut self.services);
         }

@@ -56,6 +56,13 @@ impl Node {
                 }
             }
 
+            Message::Hurry { result, depth } => {
+                self.owners
+                    .get_mut(result.owner)
+                    .into_iter()
+                    .for_each(|owner| owner.hurry(result.seq, depth, services));
+            }
+
             Message::Define(template) => self.runner.define(from, template),
             Message::UndefineAll => self.runner.undefine_all(from),
             Message::Run(attempt) => self.runner.on_run(from, attempt, services),
@@ -66,6 +73,9 @@ impl Node {
             }
             Message::Settled(attempt) => self.runner.on_settled(slot(attempt), services),
             Message::Stop { attempt, how } => self.runner.on_stop(slot(attempt), how, services),
+            Message::Promote { attempt, depth } => {
+                self.runner.on_promote(slot(attempt), depth, services.cx.now)
+            }
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load { others, stalled } => services.placement.on_load(from, others, stalled),
 

@@ -27,7 +27,8 @@ use crate::runner::Runner;
 use crate::store::Store;
 use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
 use crate::{
-    Effect, Event, Incarnation, NodeId, Peer, ProcessId, Profile, ResultId, Sizes, Time, ToHead, Usage,
+    Effect, Event, Incarnation, Message, NodeId, Peer, ProcessId, Profile, ResultId, Sizes, Time, ToHead,
+    Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -40,6 +41,8 @@ pub struct NodeConfig {
     pub address: SocketAddr,
     /// With `has_driver`, `ProcessId::DRIVER` exists from the start and gets no `Welcome`.
     pub profile: Profile,
+    /// For each owner, how much memory the recipes of results that nothing holds may take.
+    pub recipe_budget_bytes: u64,
 }
 
 /// One node. Call `handle` for each event that is at hand, then `poll`, and start the effects.
@@ -57,7 +60,7 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(NodeConfig { id, address, profile }: NodeConfig, now: Time) -> Self {
+    pub fn new(NodeConfig { id, address, profile, recipe_budget_bytes }: NodeConfig, now: Time) -> Self {
         let mut services = Services {
             cx: Context::new(Incarnation { node: id, number: 0 }, now),
             borrows: Borrows::default(),
@@ -67,9 +70,9 @@ impl Node {
             store: Store::new(profile.store_bytes),
         };
         services.placement.on_joined(id, &Arc::new(profile.clone()), &services.cx);
-        let mut owners = Owners::new(id);
+        let mut owners = Owners::new(id, recipe_budget_bytes);
         if profile.has_driver {
-            owners.open(ProcessId::DRIVER);
+            owners.open(ProcessId::DRIVER, id);
             services.processes.open(ProcessId::DRIVER);
         }
         Self {
@@ -231,6 +234,11 @@ impl Node {
             |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
             cx,
         );
+        for (read, depth) in self.runner.overdue_reads(now) {
+            self.reads
+                .awaited(read)
+                .for_each(|result| cx.send(result.owner.node, Message::Hurry { result, depth }));
+        }
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());
             if owns_nothing && self.services.processes.account(process).holds.is_empty() {

@@ -59,12 +59,13 @@ impl Node {
             Taker::Read(item) => self.reads.on_acquired(item, extent, services),
             Taker::Input { slot, index } => self.runner.on_input(slot, index, extent, services),
             Taker::Upload(transfer) => services.store.upload(transfer, extent.ok(), &mut services.cx),
-            Taker::Owner { copy, securing } => {
+            Taker::Owner { copy, keeping } => {
                 if let Some(owner) = self.owners.get_mut(copy.result.owner) {
-                    owner.on_fetched(copy, securing, extent, services);
+                    owner.on_fetched(copy, keeping, extent.clone(), services);
                 }
                 extent.into_iter().for_each(|extent| services.store.unpin(extent));
             }
+            Taker::Nobody => extent.into_iter().for_each(|extent| services.store.unpin(extent)),
         }
     }
 
@@ -73,7 +74,7 @@ impl Node {
         if self.owners.of(process).is_none() {
             return extent.into_iter().for_each(|extent| services.store.unpin(extent));
         }
-        services.processes.account(process).drafts.extend(extent);
+        services.processes.account(process).drafts.extend(&extent);
         services.cx.reply(process, Reply::Created { request, extent: Some(extent) });
     }
 }

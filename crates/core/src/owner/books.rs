@@ -2,16 +2,20 @@
 
 use std::collections::VecDeque;
 
+use super::lineage::Lineage;
 use super::results::Results;
+use super::stand_ins::StandIns;
 use super::tasks::Tasks;
 use super::waiters::Waiters;
-use crate::{OwnerId, Seq, Time};
+use crate::{NodeId, OwnerId, Seq, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Books {
     pub results: Results,
     pub tasks: Tasks,
     pub waiters: Waiters,
+    pub lineage: Lineage,
+    pub stand_ins: StandIns,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<Seq>,
     /// Results whose rebuild has failed, and when each may be tried again.
@@ -27,9 +31,11 @@ pub(crate) struct Tally {
 }
 
 impl Books {
-    pub fn new(owner: OwnerId) -> Self {
+    pub fn new(owner: OwnerId, job: NodeId, recipe_budget_bytes: u64) -> Self {
         Self {
-            results: Results::new(owner),
+            results: Results::new(owner, job),
+            lineage: Lineage::new(recipe_budget_bytes),
+            stand_ins: StandIns::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),
             stirred: VecDeque::new(),

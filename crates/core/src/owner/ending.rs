@@ -10,14 +10,17 @@ use smallvec::smallvec;
 
 use super::books::Books;
 use super::entry::{Stage, Stored, Value};
-use super::starting;
 use super::tasks::Phase;
+use super::{lineage, stand_ins, starting};
 use crate::borrows::Gate;
 use crate::context::{Context, Services};
 use crate::placement::Ended;
-use crate::store::{Taker, Unavailable};
+use crate::store::{Keeping, Taker, Unavailable};
 use crate::timing::REBUILD_FAILURE_LASTS;
-use crate::{AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, ResultId, Seq, Stop};
+use crate::{
+    AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, Reach, ResultId, Seq, Stop,
+    StoreFull,
+};
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
 const REBUILD_RETRIES: u32 = 8;
@@ -40,11 +43,11 @@ pub(super) fn on_ended(
     }
     let mut can_be_followed = false;
     match outcome {
-        Outcome::Returned { outputs, loaded_names, .. } => {
+        Outcome::Returned { outputs, reach, .. } => {
             if ended.is_void || matches!(phase, None | Some(Phase::Securing { .. })) {
                 discard(books, runner, ended, &outputs, &mut services.cx);
             } else {
-                accept(books, runner, ended, &outputs, loaded_names, services);
+                accept(books, runner, ended, &outputs, reach, services);
             }
             can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, &outputs);
         }
@@ -81,7 +84,9 @@ fn on_setback(books: &mut Books, seq: Seq, runner: NodeId, outcome: Outcome, ser
     let (cause, may_retry) = match outcome {
         Outcome::Raised { exception, retry } => (Cause::Raised(exception), retry || run.is_rebuild),
         Outcome::WorkerDied(exit) => (Cause::WorkerDied { times: run.failures + 1, exit }, true),
-        Outcome::NoRoom(full) => (Cause::StoreFull(full), full.size <= full.capacity),
+        Outcome::NoRoom(full @ StoreFull { size, capacity, .. }) => {
+            (Cause::StoreFull(full), size <= capacity)
+        }
         Outcome::TooLate(handle) => return on_too_late(books, seq, handle, services),
         Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return,
     };
@@ -105,7 +110,7 @@ fn accept(
     runner: NodeId,
     ended: Ended,
     outputs: &[Output],
-    loaded_names: bool,
+    reach: Reach,
     services: &mut Services,
 ) {
     let (seq, attempt) = (ended.task.seq, ended.id);
@@ -113,9 +118,7 @@ fn accept(
     assert_eq!(outputs.len(), task.template.returns as usize, "{:?} returned the wrong number", ended.task);
     let is_rebuild = task.rank().rebuild;
     let must_keep = outputs.iter().any(|output| !output.inner.is_empty())
-        || (!is_rebuild
-            && (loaded_names
-                || !task.handles().iter().all(|&handle| books.results.is_self_contained(handle))));
+        || !(is_rebuild || can_be_recipe(books, seq, outputs, reach, services));
     let mut pending = 0;
     for (index, output) in outputs.iter().enumerate() {
         let result = seq.nth(index);
@@ -133,6 +136,27 @@ fn accept(
     } else {
         settle(runner, attempt, outputs, &mut services.cx);
         commit(books, seq, must_keep, services);
+    }
+}
+
+/// Whether the task could run again with nothing but its owner's results, once it has stand-ins.
+fn can_be_recipe(
+    books: &mut Books,
+    seq: Seq,
+    outputs: &[Output],
+    reach: Reach,
+    services: &mut Services,
+) -> bool {
+    let task = books.tasks.get(seq).expect("it has a run");
+    match reach {
+        Reach::Names => false,
+        Reach::Handles => task.handles().iter().all(|&handle| books.results.is_self_contained(handle)),
+        Reach::Inputs if task.inputs().iter().all(|&input| books.results.own(input).is_some()) => true,
+        Reach::Inputs => {
+            let size = |output: &Output| if let Body::Stored { size, .. } = output.body { size } else { 0 };
+            let bytes = outputs.iter().map(size).sum();
+            bytes > 0 && stand_ins::substitute(books, seq, bytes, services)
+        }
     }
 }
 
@@ -170,19 +194,14 @@ fn secure(books: &mut Books, ended: Ended, result: Seq, output: &Output, service
     let borrowed = books.results.contain(result, &output.inner, services);
     let gate = Gate::Output { owner: ended.task.owner.process, task, attempt };
     let listing = services.borrows.wait(gate, &borrowed, &mut services.cx);
-    let fetching = keep(books, result, Some((task, attempt)), services);
+    let fetching = keep(books, result, Keeping::Output { task, attempt }, services);
     u32::from(listing) + u32::from(fetching)
 }
 
 /// Gets a stored value a copy on the owner's node that will not be dropped. Returns whether that takes time.
-pub(super) fn keep(
-    books: &mut Books,
-    seq: Seq,
-    securing: Option<(Seq, AttemptId)>,
-    services: &mut Services,
-) -> bool {
+pub(super) fn keep(books: &mut Books, seq: Seq, keeping: Keeping, services: &mut Services) -> bool {
     let Some(location) = books.results.location(seq, &mut services.cx) else { return false };
-    let taker = Taker::Owner { copy: location.copy, securing };
+    let taker = Taker::Owner { copy: location.copy, keeping };
     let extent = services.store.acquire(&location, taker, &mut services.cx);
     if let Some(extent) = extent {
         on_fetched(books, location.copy, extent, services);
@@ -200,7 +219,7 @@ pub(super) fn on_fetched(
 ) -> bool {
     let is_wanted = books.results.stored_as(copy).is_some();
     if is_wanted {
-        services.store.keep(copy, extent);
+        services.store.keep(copy, extent, books.results.job);
         books.results.add_copy(copy, copy.result.owner.node, &mut services.cx);
         books.waiters.wake(copy.result.seq);
     }
@@ -248,14 +267,18 @@ pub(super) fn on_secured(
 
 /// Makes the accepted outputs ready, and ends the run.
 fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut Services) {
+    let lineage_bytes = lineage::weigh(books, seq);
     for result in books.tasks.task(seq).outputs(seq) {
         books.waiters.wake(result);
         let Some(entry) = books.results.get_mut(result) else { continue };
         let Stage::Securing(digest) = entry.stage else { continue };
         entry.stage = Stage::Finished(Some(digest));
         if are_kept || matches!(entry.value, Value::Inline(_)) {
-            entry.output = None;
+            (entry.output, entry.lineage_bytes) = (None, 0);
             books.tasks.lose_dependent(seq, &mut books.results);
+        } else {
+            entry.lineage_bytes = lineage_bytes;
+            lineage::on_ready(books, result, services);
         }
         books.results.release(result);
     }

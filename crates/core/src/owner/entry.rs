@@ -20,6 +20,8 @@ pub(super) struct Entry {
     /// Whether anybody may have seen the value, after which it must never change.
     pub is_seen: bool,
     pub inner: Option<Box<Inner>>,
+    /// About how many bytes of recipe would go if it were kept.
+    pub lineage_bytes: u32,
 }
 
 /// Where a result's bytes are. A rebuild is an ordinary run, so it has no state of its own.
@@ -75,6 +77,7 @@ impl Entry {
             output,
             is_seen: false,
             inner: None,
+            lineage_bytes: 0,
         }
     }
 

@@ -7,13 +7,16 @@
 //! | `holders` | the nodes that are listed for them |
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
+//! | `stand_ins`, `lineage` | what is kept so that recipes need no other owner, and stay within a budget |
 
 mod books;
 mod ending;
 mod entry;
 mod holders;
+mod lineage;
 mod results;
 mod seq_map;
+mod stand_ins;
 mod starting;
 mod table;
 mod tasks;
@@ -33,6 +36,7 @@ use crate::{NodeId, Outcome, OwnerId, ProcessId, Sizes, Time};
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
     node: NodeId,
+    recipe_budget_bytes: u64,
     living: BTreeMap<ProcessId, Owner>,
     /// Those that may have work outstanding.
     touched: BTreeSet<ProcessId>,
@@ -42,13 +46,14 @@ pub(crate) struct Owners {
 }
 
 impl Owners {
-    pub fn new(node: NodeId) -> Self {
+    pub fn new(node: NodeId, recipe_budget_bytes: u64) -> Self {
         let (living, touched, estates) = Default::default();
-        Self { node, living, touched, estates, tally_of_dead: Tally::default() }
+        Self { node, recipe_budget_bytes, living, touched, estates, tally_of_dead: Tally::default() }
     }
 
-    pub fn open(&mut self, process: ProcessId) {
-        self.living.insert(process, Owner::new(OwnerId { node: self.node, process }));
+    pub fn open(&mut self, process: ProcessId, job: NodeId) {
+        self.living
+            .insert(process, Owner::new(OwnerId { node: self.node, process }, job, self.recipe_budget_bytes));
     }
 
     /// `None` if it is dead, or is not on this node.

@@ -22,7 +22,10 @@ const SOURCES: usize = 2;
 #[derive(Clone, Debug)]
 pub(super) struct Results {
     pub owner: OwnerId,
+    pub job: NodeId,
     entries: SeqMap<Entry>,
+    /// How many entries have no holds.
+    unheld: usize,
     /// So that a node's death costs no more than what it had.
     copies_on: Map<NodeId, Set<Seq>>,
     /// Those that may have lost their last hold, or their last retainer.
@@ -36,15 +39,19 @@ pub(super) struct Results {
 /// What became of a result that nothing holds.
 pub(super) struct Swept {
     pub seq: Seq,
+    /// Whether its entry went too.
+    pub is_gone: bool,
     /// The task on which it no longer depends.
     pub task: Option<Seq>,
 }
 
 impl Results {
-    pub fn new(owner: OwnerId) -> Self {
+    pub fn new(owner: OwnerId, job: NodeId) -> Self {
         Self {
             owner,
+            job,
             entries: SeqMap::default(),
+            unheld: 0,
             copies_on: Map::default(),
             loose: Vec::new(),
             parking: VecDeque::new(),
@@ -86,10 +93,12 @@ impl Results {
         while let Some(seq) = revived.pop() {
             let entry = self.entry(seq);
             entry.holds += 1;
+            let is_revived = entry.holds == 1;
             if let Some(inner) = entry.inner.as_mut().filter(|inner| !inner.is_holding) {
                 inner.is_holding = true;
                 revived.extend_from_slice(&inner.own);
             }
+            self.unheld -= usize::from(is_revived);
         }
     }
 
@@ -97,6 +106,7 @@ impl Results {
         let entry = self.entry(seq);
         entry.holds -= 1;
         if entry.holds == 0 {
+            self.unheld += 1;
             self.loose.push(seq);
         }
     }
@@ -127,7 +137,8 @@ impl Results {
             self.drop_inner(seq, services);
             self.free_copies(seq, |_| true, &mut services.cx);
             self.entries.remove(seq);
-            return Some(Swept { seq, task });
+            self.unheld -= 1;
+            return Some(Swept { seq, task, is_gone: true });
         }
         let me = self.owner.node;
         let stored = self.entry(seq).stored();
@@ -137,7 +148,7 @@ impl Results {
             self.free_copies(seq, |node| node != me, &mut services.cx);
             self.parking.push_back((services.cx.now + PARK_AFTER, seq));
         }
-        Some(Swept { seq, task: None })
+        Some(Swept { seq, task: None, is_gone: false })
     }
 
     /// Moves to disk the kept values that have gone unheld for long enough.
@@ -237,7 +248,7 @@ impl Results {
         let sources: SmallVec<_> = alive.take(SOURCES).collect();
         // If the reader finds a source silent, this node must come to suspect it too.
         sources.iter().for_each(|&source| cx.expect(source));
-        Some(Location { copy: self.copy(seq, stored.checksum), size: stored.size, sources })
+        Some(Location { copy: self.copy(seq, stored.checksum), size: stored.size, job: self.job, sources })
     }
 
     /// Replaces the value, freeing any copies of the old one.
@@ -325,11 +336,21 @@ impl Results {
         self.entries.iter().flat_map(|(_, entry)| &entry.inner).flat_map(|inner| &inner.borrowed).copied()
     }
 
+    /// The first result from this number on.
+    pub fn next_from(&self, seq: Seq) -> Option<Seq> {
+        self.entries.next_from(seq)
+    }
+
+    pub fn unheld(&self) -> usize {
+        self.unheld
+    }
+
     pub fn len(&self) -> usize {
         self.entries.len()
     }
 
     pub fn validate(&self) {
+        assert_eq!(self.entries.iter().filter(|(_, entry)| entry.holds == 0).count(), self.unheld);
         let mut copies = 0;
         for (seq, entry) in self.entries.iter() {
             let result = self.owner.result(seq);

@@ -3,6 +3,8 @@
 //! Unlike a hash table it never moves its values, so growing to millions of entries causes no long pause,
 //! and its memory comes back as they go.
 
+use std::collections::BTreeSet;
+
 use crate::{Map, Seq};
 
 const PAGE: u64 = 64;
@@ -10,6 +12,7 @@ const PAGE: u64 = 64;
 #[derive(Clone, Debug)]
 pub(super) struct SeqMap<T> {
     pages: Map<u64, Box<Page<T>>>,
+    page_numbers: BTreeSet<u64>,
     len: usize,
 }
 
@@ -21,7 +24,7 @@ struct Page<T> {
 
 impl<T> Default for SeqMap<T> {
     fn default() -> Self {
-        Self { pages: Map::default(), len: 0 }
+        Self { pages: Map::default(), page_numbers: BTreeSet::new(), len: 0 }
     }
 }
 
@@ -35,8 +38,10 @@ impl<T> SeqMap<T> {
     }
 
     pub fn insert(&mut self, seq: Seq, value: T) {
-        let empty = || Box::new(Page { slots: [const { None }; PAGE as usize], len: 0 });
-        let page = self.pages.entry(seq.0 / PAGE).or_insert_with(empty);
+        let page = self.pages.entry(seq.0 / PAGE).or_insert_with(|| {
+            self.page_numbers.insert(seq.0 / PAGE);
+            Box::new(Page { slots: [const { None }; PAGE as usize], len: 0 })
+        });
         assert!(page.slots[slot(seq)].replace(Box::new(value)).is_none(), "{seq:?} was used twice");
         page.len += 1;
         self.len += 1;
@@ -49,8 +54,20 @@ impl<T> SeqMap<T> {
         self.len -= 1;
         if page.len == 0 {
             self.pages.remove(&(seq.0 / PAGE));
+            self.page_numbers.remove(&(seq.0 / PAGE));
         }
         Some(value)
+    }
+
+    /// The first key from this one on.
+    pub fn next_from(&self, from: Seq) -> Option<Seq> {
+        self.page_numbers.range(from.0 / PAGE..).find_map(|number| {
+            let slots = (number * PAGE..).zip(&self.pages[number].slots);
+            slots
+                .skip(from.0.saturating_sub(number * PAGE) as usize)
+                .find(|(_, slot)| slot.is_some())
+                .map(|(seq, _)| Seq(seq))
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Seq, &T)> {

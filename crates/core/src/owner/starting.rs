@@ -16,7 +16,7 @@ use super::tasks::Phase;
 use crate::context::Services;
 use crate::locator::Asker;
 use crate::placement::Ticket;
-use crate::{Answer, Attempt, AttemptId, Cause, Failure, Input, Need, NodeId, ResultId, Seq};
+use crate::{Answer, Attempt, AttemptId, Cause, Failure, Input, Message, Need, NodeId, ResultId, Seq};
 
 /// Smaller inputs are as cheap to fetch as to go to.
 const WORTH_GOING_TO_BYTES: u64 = 32 << 10;
@@ -71,12 +71,7 @@ pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     match readiness(books, seq, from as usize, None, services) {
         Readiness::Failed(failure) => ending::fail(books, seq, failure, services),
-        Readiness::Ready => {
-            let task = books.tasks.task(seq);
-            let ticket = Ticket { rank: task.rank(), task: Reverse(seq), owner: books.results.owner.process };
-            services.placement.enqueue(ticket, &task.template, services.cx.now);
-            books.tasks.run(seq).phase = Phase::Ready;
-        }
+        Readiness::Ready => enqueue(books, seq, services),
         Readiness::Missing { input } => {
             books.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
             // The first look asks for all that is missing, so that inputs are rebuilt side by side.
@@ -95,6 +90,34 @@ pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
             }
         }
     }
+}
+
+/// Raises the rank of every task that a result waits for, so that they go before whoever is blocked on it.
+pub(super) fn hurry(books: &mut Books, result: Seq, depth: u16, services: &mut Services) {
+    let mut awaited = Vec::from_iter(books.results.get(result).map(|_| books.results.owner.result(result)));
+    while let Some(result) = awaited.pop() {
+        if books.results.own(result).is_none() {
+            services.cx.send(result.owner.node, Message::Hurry { result, depth });
+            continue;
+        }
+        let Some(seq) = books.results.task_of(result.seq) else { continue };
+        let task = books.tasks.task(seq);
+        let Some(phase) = task.phase().filter(|_| task.depth < depth) else { continue };
+        task.depth = depth;
+        awaited.extend(task.inputs());
+        match phase {
+            Phase::Ready => enqueue(books, seq, services),
+            Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, depth }),
+            Phase::Waiting { .. } | Phase::Securing { .. } => {}
+        }
+    }
+}
+
+fn enqueue(books: &mut Books, seq: Seq, services: &mut Services) {
+    let task = books.tasks.task(seq);
+    let ticket = Ticket { rank: task.rank(), task: Reverse(seq), owner: books.results.owner.process };
+    services.placement.enqueue(ticket, &task.template, services.cx.now);
+    books.tasks.run(seq).phase = Phase::Ready;
 }
 
 /// The owner of a borrowed input has answered.

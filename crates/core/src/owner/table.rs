@@ -8,11 +8,11 @@ use super::books::{Books, Tally};
 use super::ending::{self, Insecure};
 use super::entry::{Entry, Stage, Stored, Value};
 use super::holders::Holders;
-use super::starting;
 use super::tasks::Phase;
+use super::{lineage, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
-use crate::store::Unavailable;
+use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Call, CopyId, Extent, Message, Need, NodeId, Outcome, OwnerId, Payload, Refusal,
     ResultId, Sealed, Seq, Set, Sizes, Stop, Template,
@@ -36,8 +36,13 @@ pub(super) struct Estate {
 }
 
 impl Owner {
-    pub(super) fn new(id: OwnerId) -> Self {
-        Self { books: Books::new(id), holders: Holders::default(), next_seq: Seq(0), lapsed_below: Seq(0) }
+    pub(super) fn new(id: OwnerId, job: NodeId, recipe_budget_bytes: u64) -> Self {
+        Self {
+            books: Books::new(id, job, recipe_budget_bytes),
+            holders: Holders::default(),
+            next_seq: Seq(0),
+            lapsed_below: Seq(0),
+        }
     }
 
     // The owning process
@@ -57,7 +62,7 @@ impl Owner {
             Payload::Bytes(bytes) => Value::Inline(bytes),
             Payload::Written(extent) => {
                 let (checksum, copies) = (sealed.checksum, smallvec![results.owner.node]);
-                services.store.insert(results.copy(seq, checksum), extent);
+                services.store.insert(results.copy(seq, checksum), extent, results.job);
                 Value::Stored(Stored { checksum, size: extent.len, copies, is_irreplaceable: true })
             }
         };
@@ -115,6 +120,11 @@ impl Owner {
 
     // Tasks
 
+    /// A task of this depth, less one, is blocked on the result.
+    pub fn hurry(&mut self, seq: Seq, depth: u16, services: &mut Services) {
+        starting::hurry(&mut self.books, seq, depth, services);
+    }
+
     pub fn is_ready(&self, task: Seq) -> bool {
         self.books.tasks.phase(task) == Some(Phase::Ready)
     }
@@ -161,24 +171,22 @@ impl Owner {
     pub fn on_fetched(
         &mut self,
         copy: CopyId,
-        securing: Option<(Seq, AttemptId)>,
+        keeping: Keeping,
         extent: Result<Extent, Unavailable>,
         services: &mut Services,
     ) {
         let is_kept = extent.map(|extent| ending::on_fetched(&mut self.books, copy, extent, services));
         let step = is_kept.and_then(|is_kept| if is_kept { Ok(()) } else { Err(Unavailable::NoSource) });
-        match securing {
-            Some((task, attempt)) => {
-                ending::on_secured(
-                    &mut self.books,
-                    task,
-                    attempt,
-                    step.map_err(Insecure::Unavailable),
-                    services,
-                );
+        let books = &mut self.books;
+        match keeping {
+            Keeping::Output { task, attempt } => {
+                ending::on_secured(books, task, attempt, step.map_err(Insecure::Unavailable), services);
             }
-            None if step == Err(Unavailable::NoSource) => self.keep_if_exposed(copy.result.seq, services),
-            None => {}
+            Keeping::Cut { size } => lineage::on_fetched(books, copy, size, step.is_ok(), services),
+            Keeping::Repair if step == Err(Unavailable::NoSource) => {
+                self.keep_if_exposed(copy.result.seq, services)
+            }
+            Keeping::Repair => {}
         }
     }
 
@@ -247,6 +255,9 @@ impl Owner {
             starting::advance(books, task, services);
         } else if let Some(swept) = books.results.sweep(services) {
             books.waiters.refuse(swept.seq, &books.results, Refusal::Freed, &mut services.cx);
+            if swept.is_gone {
+                books.stand_ins.forget(swept.seq);
+            }
             swept.task.into_iter().for_each(|task| books.tasks.lose_dependent(task, &mut books.results));
         } else {
             return false;
@@ -262,6 +273,7 @@ impl Owner {
         let books = &mut self.books;
         self.holders.tick(&mut books.results, services.cx.now);
         books.results.park(services);
+        lineage::scan(books, self.next_seq, services);
         while let Some((_, seq)) =
             books.failed_rebuilds.front().copied().filter(|(due, _)| *due <= services.cx.now)
         {
@@ -314,8 +326,13 @@ impl Owner {
 
     pub(super) fn sizes(&self) -> Sizes {
         let mut sizes = self.holders.sizes();
-        let Books { results, tasks, waiters, .. } = &self.books;
-        sizes.extend([("results", results.len()), ("tasks", tasks.len()), ("waiters", waiters.len())]);
+        let Books { results, tasks, waiters, stand_ins, .. } = &self.books;
+        sizes.extend([
+            ("results", results.len()),
+            ("tasks", tasks.len()),
+            ("waiters", waiters.len()),
+            ("stand-ins", stand_ins.len()),
+        ]);
         sizes
     }
 
@@ -328,7 +345,7 @@ impl Owner {
         let me = services.cx.me.node;
         let kept = self.books.results.get(seq).filter(|entry| entry.output.is_none()).and_then(Entry::stored);
         if kept.is_some_and(|stored| !stored.copies.contains(&me)) {
-            ending::keep(&mut self.books, seq, None, services);
+            ending::keep(&mut self.books, seq, Keeping::Repair, services);
         }
     }
 }

@@ -14,16 +14,20 @@ use super::seq_map::SeqMap;
 use crate::context::Services;
 use crate::{Answer, AttemptId, Blob, Map, NodeId, Rank, ResultId, Seq, Template};
 
+/// About what a task and the entry of one result take, besides its arguments and handles.
+const OVERHEAD_BYTES: u64 = 280;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tasks {
     all: SeqMap<Task>,
+    bytes: u64,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Task {
     pub template: Arc<Template>,
     pub args: Blob,
-    /// The inputs, and then the carried handles.
+    /// The inputs, and then the carried handles. A borrowed input with a stand-in counts as carried.
     handles: Box<[ResultId]>,
     inputs: u32,
     /// The run, if there is one, and each outstanding attempt.
@@ -77,6 +81,10 @@ impl Task {
         (0..self.template.returns as usize).map(move |index| first.nth(index))
     }
 
+    pub fn bytes(&self) -> u64 {
+        OVERHEAD_BYTES + (self.args.len() + size_of_val(self.inputs())) as u64
+    }
+
     pub fn phase(&self) -> Option<Phase> {
         self.run.as_ref().map(|run| run.phase)
     }
@@ -106,6 +114,27 @@ impl Tasks {
             call.seq,
             Task { template, args: call.args, handles, inputs, covers: 0, dependents, depth, run: None },
         );
+        self.bytes += self.task(call.seq).bytes();
+    }
+
+    /// Makes a task that has a run read these results of its owner's in place of borrowed inputs. It goes on
+    /// holding the borrowed ones for as long as it covers an attempt.
+    pub fn substitute(&mut self, seq: Seq, stand_ins: &Map<ResultId, Seq>, results: &mut Results) {
+        let task = self.task(seq);
+        let mut handles = std::mem::take(&mut task.handles).into_vec();
+        for index in 0..task.inputs as usize {
+            if let Some(&stand_in) = stand_ins.get(&handles[index]) {
+                results.hold(stand_in);
+                results.retain(stand_in);
+                handles.push(handles[index]);
+                handles[index] = results.owner.result(stand_in);
+            }
+        }
+        task.handles = handles.into();
+    }
+
+    pub fn mean_bytes(&self) -> u64 {
+        self.bytes / self.all.len().max(1) as u64
     }
 
     pub fn get(&self, seq: Seq) -> Option<&Task> {
@@ -159,6 +188,12 @@ impl Tasks {
                 None => services.borrows.release(handle, &mut services.cx),
             }
         }
+        // A recipe never names another owner's result.
+        let is_own = |handle: &ResultId| results.own(*handle).is_some();
+        if task.covers == 0 && task.dependents > 0 && !task.handles.iter().all(is_own) {
+            assert!(task.inputs().iter().all(is_own), "{seq:?} cannot be rebuilt: {task:?}");
+            task.handles = task.handles.iter().copied().filter(is_own).collect();
+        }
         self.forget_if_unneeded(seq, results);
     }
 
@@ -173,6 +208,7 @@ impl Tasks {
         if task.covers > 0 || task.dependents > 0 {
             return;
         }
+        self.bytes -= task.bytes();
         for handle in self.all.remove(seq).expect("it was just found").handles {
             if results.own(handle).is_some() {
                 results.unretain(handle.seq);

@@ -26,6 +26,8 @@ const LONG: Duration = Duration::from_millis(4);
 /// When nothing has started or finished for this long, the rules that make attempts wait are relaxed.
 const STALLED: Duration = Duration::from_millis(250);
 
+const NAMED_PATIENCE: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Dispatch {
     /// When a task last started on free resources, or finished.
@@ -47,6 +49,20 @@ impl Dispatch {
         take_back_from_long_tasks(slots, pool, services)
     }
 
+    /// The queued attempts that should go back, to try another node or to let a more urgent one into the
+    /// window: those that have long lacked a named resource or a process.
+    pub fn hopeless(&self, slots: &Slots, pool: &Pool, now: Time) -> Vec<SlotId> {
+        let is_barred = pool.running.is_empty() && now - self.progressed >= STALLED / 2 && pool.is_crowded();
+        if !is_barred && pool.in_use.named.values().all(|amount| *amount == 0) {
+            return Vec::new();
+        }
+        let hopeless = slots.queue.backwards().filter(|&(needs, _, since)| {
+            let lacks_named = now - since >= NAMED_PATIENCE && !pool.offer.has_named(needs, &pool.in_use);
+            lacks_named || (is_barred && now - since >= STALLED)
+        });
+        hopeless.map(|(_, id, _)| id).collect()
+    }
+
     fn start_next(&mut self, slots: &mut Slots, pool: &mut Pool, services: &mut Services) -> bool {
         let (now, roster) = (services.cx.now, &services.cx.roster);
         let is_stalled = now - self.progressed >= STALLED;
@@ -66,7 +82,8 @@ impl Dispatch {
             if let Some(process) = pool.take_idle(template.job.driver, now) {
                 pool.grant(process, &template, &mut slots.queue, now);
                 assign(place.slot, process, slots, pool, services);
-            } else if is_stalled || deserves_process(place.rank.0, slots, pool) {
+            } else if (is_stalled && !pool.is_full()) || bar(slots, pool).is_none_or(|bar| place.rank.0 > bar)
+            {
                 let process = pool.spawn(place.slot, &template, &mut services.cx);
                 pool.grant(process, &template, &mut slots.queue, now);
                 slots.assign(place.slot, process);
@@ -91,17 +108,11 @@ pub(super) fn assign(
     pool.worker(process).assign(id, slots.slot(id), services);
 }
 
-/// On a node crowded with blocked tasks, only what they may be waiting for gets a new process.
-fn deserves_process(rank: Rank, slots: &Slots, pool: &Pool) -> bool {
-    if !pool.is_crowded() {
-        return true;
-    }
-    let blocked = pool.iter().filter(|worker| !worker.reads.is_empty()).filter_map(|worker| worker.running());
-    blocked
-        .filter_map(|id| slots.get(id))
-        .map(|slot| slot.attempt.rank)
-        .max()
-        .is_none_or(|blocked| rank > blocked)
+/// The rank that a task must exceed to get a new process on a crowded node. Whatever the highest blocked
+/// task waits for is hurried above it, so this bounds the processes and cannot deadlock.
+fn bar(slots: &Slots, pool: &Pool) -> Option<Rank> {
+    let blocked = pool.is_crowded().then(|| pool.iter().filter(|worker| !worker.reads.is_empty()))?;
+    blocked.filter_map(|worker| slots.get(worker.running()?)).map(|slot| slot.attempt.rank).max()
 }
 
 /// What a busy worker should be sent now, if anything.

@@ -27,18 +27,20 @@ pub(crate) use worker::Doom;
 use worker::State;
 
 use crate::context::{Context, Services, Signal};
+use crate::reads::ReadId;
 use crate::store::Unavailable;
 use crate::timing::ORPHAN_GRACE;
 use crate::{
-    Attempt, Effect, Ending, Exit, Extent, Map, NodeId, Outcome, OwnerId, ProcessId, Reply, RequestId,
+    Attempt, Effect, Ending, Exit, Extent, Map, NodeId, Outcome, OwnerId, ProcessId, Reach, Reply, RequestId,
     Resources, ResultId, Seq, Sizes, Stop, Template, TemplateId, Time, Usage,
 };
 
 /// After this many workers have died before starting an attempt, that counts as a death under it.
 const FALSE_STARTS_LIMIT: u8 = 3;
 
-/// An attempt that has waited this long for a named resource goes back, in case another node has it free.
-const NAMED_PATIENCE: Duration = Duration::from_secs(2);
+/// What a task has been blocked on for this long is hurried, and again after each longer pause.
+const HURRY_AFTER: Duration = Duration::from_millis(100);
+const HURRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Runner {
@@ -84,6 +86,12 @@ impl Runner {
             Stop::Cancel { force, recursive } => Halt::Cancelled { force, recursive },
         };
         self.halt(id, halt, services);
+    }
+
+    pub fn on_promote(&mut self, id: SlotId, depth: u16, now: Time) {
+        if let Some(process) = self.slots.promote(id, depth, now) {
+            self.pool.worker(process).hurry_at = now;
+        }
     }
 
     pub fn on_settled(&mut self, id: SlotId, services: &mut Services) {
@@ -164,7 +172,7 @@ impl Runner {
             services.cx.signal(Signal::CancelChildren { process, children, force });
         }
         let outcome = if slot.leader == Leader::Met && slot.halt < Some(Halt::OwnerGone) {
-            outputs::store(process, slot.attempt.task, ending, ran_us, services)
+            outputs::store(process, slot, ending, ran_us, services)
         } else {
             outputs::discard(process, ending, services);
             Outcome::HandedBack
@@ -254,10 +262,12 @@ impl Runner {
         self.slots.slot(parent).attempt.rank.depth.saturating_add(1)
     }
 
-    /// The running task has taken up these handles under its attempt's cover.
+    /// The running task has taken up handles under its attempt's cover, and these are other processes'.
     pub fn on_covered(&mut self, process: ProcessId, handles: &[ResultId]) {
         if let Some(id) = self.pool.get(process).and_then(|worker| worker.running()) {
-            self.slots.slot(id).covered.extend(handles);
+            let slot = self.slots.slot(id);
+            slot.covered.extend(handles);
+            slot.reach = Reach::Handles;
         }
     }
 
@@ -265,6 +275,7 @@ impl Runner {
         let Some(worker) = self.pool.get_mut(process) else { return };
         let Some(id) = worker.running() else { return };
         worker.reads.push(request);
+        worker.hurry_at = cx.now + HURRY_AFTER;
         // What it waits for may be in line behind it.
         if worker.line.len() > 1 {
             worker.revoke(cx);
@@ -293,20 +304,28 @@ impl Runner {
         wake
     }
 
+    /// The reads that have blocked their tasks for long, each with the depth that its results deserve.
+    pub fn overdue_reads(&mut self, now: Time) -> Vec<(ReadId, u16)> {
+        let mut overdue = Vec::new();
+        for worker in self.pool.iter_mut().filter(|worker| !worker.reads.is_empty() && worker.hurry_at <= now)
+        {
+            let Some(id) = worker.running() else { continue };
+            let depth = self.slots.slot(id).attempt.rank.depth.saturating_add(1);
+            overdue
+                .extend(worker.reads.iter().map(|&request| (ReadId { process: worker.id, request }, depth)));
+            worker.hurry_at = now + HURRY_AGAIN_AFTER;
+        }
+        overdue
+    }
+
     /// Returns the workers that could be retired.
     pub fn tick(&mut self, services: &mut Services) -> Vec<ProcessId> {
         let now = services.cx.now;
         for worker in self.pool.iter().filter(|worker| worker.kill_at.is_some_and(|due| due <= now)) {
             services.cx.signal(Signal::Kill(worker.id, Doom::Unwanted));
         }
-        if self.pool.in_use.named.values().any(|amount| *amount > 0) {
-            let is_stuck = |needs, since| {
-                now - since >= NAMED_PATIENCE && !self.pool.offer.has_named(needs, &self.pool.in_use)
-            };
-            let stuck = self.slots.queue.backwards().filter(|&(needs, _, since)| is_stuck(needs, since));
-            for id in stuck.map(|(_, id, _)| id).collect::<Vec<_>>() {
-                self.slots.end(id, Outcome::HandedBack, services);
-            }
+        for id in self.dispatch.hopeless(&self.slots, &self.pool, now) {
+            self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
         self.slots.age();

@@ -2,10 +2,9 @@
 
 use smallvec::SmallVec;
 
+use super::slots::Slot;
 use crate::context::Services;
-use crate::{
-    Body, CopyId, Ending, Extent, INLINE_BYTES, Outcome, Output, Payload, ProcessId, ResultId, Sealed,
-};
+use crate::{Body, CopyId, Ending, Extent, INLINE_BYTES, Outcome, Output, Payload, ProcessId, Reach, Sealed};
 
 /// The outputs that the worker's next assignment may read directly.
 pub(super) fn followable(ending: &Ending) -> Option<&[Sealed]> {
@@ -27,7 +26,7 @@ pub(super) fn discard(process: ProcessId, ending: Ending, services: &mut Service
 /// Stores all the outputs, or none.
 pub(super) fn store(
     process: ProcessId,
-    task: ResultId,
+    slot: &Slot,
     ending: Ending,
     ran_us: u32,
     services: &mut Services,
@@ -38,6 +37,7 @@ pub(super) fn store(
         Ending::NoRoom(full) => return Outcome::NoRoom(full),
         Ending::Abandoned => return Outcome::HandedBack,
     };
+    let (task, job) = (slot.attempt.task, slot.template.job.driver);
     let (mut outputs, mut copies, mut refusal) = (SmallVec::new(), SmallVec::<[_; 1]>::new(), None);
     for (index, Sealed { payload, checksum, digest, inner }) in sealed.into_iter().enumerate() {
         let extent = match payload {
@@ -60,8 +60,8 @@ pub(super) fn store(
         copies.into_iter().for_each(|(_, extent)| services.store.unpin(extent));
         return Outcome::NoRoom(full);
     }
-    copies.into_iter().for_each(|(copy, extent)| services.store.insert(copy, extent));
-    Outcome::Returned { outputs, loaded_names, ran_us }
+    copies.into_iter().for_each(|(copy, extent)| services.store.insert(copy, extent, job));
+    Outcome::Returned { outputs, reach: if loaded_names { Reach::Names } else { slot.reach }, ran_us }
 }
 
 /// The draft's pin passes to the caller.

@@ -51,6 +51,10 @@ impl Pool {
         self.workers.values()
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Worker> {
+        self.workers.values_mut()
+    }
+
     pub fn len(&self) -> usize {
         self.workers.len()
     }
@@ -61,7 +65,16 @@ impl Pool {
 
     /// Beyond this many processes, a new one needs a good reason.
     pub fn is_crowded(&self) -> bool {
-        self.workers.len() as u64 >= 32 + 8 * self.offer.cpu / UNIT
+        self.workers.len() >= self.crowd()
+    }
+
+    /// Beyond this many, only a task that a blocked one may be waiting for gets a new one.
+    pub fn is_full(&self) -> bool {
+        self.workers.len() >= 2 * self.crowd()
+    }
+
+    fn crowd(&self) -> usize {
+        (16 + 4 * self.offer.cpu / UNIT) as usize
     }
 
     pub fn spawn(&mut self, first: SlotId, template: &Template, cx: &mut Context) -> ProcessId {

@@ -14,8 +14,8 @@ use crate::borrows::Gate;
 use crate::context::Services;
 use crate::store::{Taker, Unavailable};
 use crate::{
-    Attempt, AttemptId, Body, CopyId, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId,
-    ResultId, Sizes, Template, View,
+    Attempt, AttemptId, Body, CopyId, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Reach,
+    ResultId, Sizes, Template, Time, View,
 };
 
 /// How many finished attempts' outputs are remembered, at the least, for followers that are on their way.
@@ -38,6 +38,7 @@ pub(super) struct Slot {
     pub views: SmallVec<[Option<View>; 2]>,
     /// The handles that its worker took up under its cover.
     pub covered: Vec<ResultId>,
+    pub reach: Reach,
     pub halt: Option<Halt>,
     /// How many workers died before they could start it.
     pub false_starts: u8,
@@ -160,6 +161,7 @@ impl Slots {
             leader: Leader::Met,
             follower: None,
             covered: Vec::new(),
+            reach: Reach::Inputs,
             halt: None,
             false_starts: 0,
             activity: Activity::None,
@@ -228,6 +230,20 @@ impl Slots {
     pub fn assign(&mut self, id: SlotId, process: ProcessId) {
         self.dequeue(id);
         self.slot(id).stage = Stage::Assigned(process);
+    }
+
+    /// Raises an attempt's depth, and returns the worker that has it, if one does.
+    pub fn promote(&mut self, id: SlotId, depth: u16, now: Time) -> Option<ProcessId> {
+        self.get(id)?;
+        self.dequeue(id);
+        let slot = self.all.get_mut(&id)?;
+        slot.attempt.rank.depth = depth.max(slot.attempt.rank.depth);
+        match slot.stage {
+            Stage::Queued => self.queue.push(slot.place(id), &slot.template, now),
+            Stage::Assigned(process) => return Some(process),
+            _ => {}
+        }
+        None
     }
 
     pub fn set_activity(&mut self, id: SlotId, activity: Activity) {
@@ -324,7 +340,7 @@ impl Slots {
             }
         }
         let (outputs, loaded_names) = match &outcome {
-            Outcome::Returned { outputs, loaded_names, .. } => (Some(outputs), *loaded_names),
+            Outcome::Returned { outputs, reach, .. } => (Some(outputs), *reach == Reach::Names),
             _ => (None, false),
         };
         let inner: Vec<_> = outputs.into_iter().flatten().flat_map(|output| &output.inner).copied().collect();

@@ -31,6 +31,8 @@ pub(super) struct Worker {
     pub grant: Option<Arc<Template>>,
     /// The running task's unanswered reads. While there are any, its CPU is lent out.
     pub reads: SmallVec<[RequestId; 1]>,
+    /// When to hurry what those reads wait for.
+    pub hurry_at: Time,
     /// The tasks that the running task has submitted.
     pub children: Vec<Seq>,
     pub is_revoking: bool,
@@ -83,6 +85,7 @@ impl Worker {
             line: VecDeque::new(),
             grant: None,
             reads: SmallVec::new(),
+            hurry_at: now,
             children: Vec::new(),
             is_revoking: false,
             kill_at: None,

@@ -26,6 +26,7 @@ pub(super) struct Arrivals {
 #[derive(Clone, Debug)]
 struct Arrival {
     size: u64,
+    job: NodeId,
     /// Those not yet tried, best last.
     sources: SmallVec<[NodeId; 2]>,
     takers: SmallVec<[Taker; 1]>,
@@ -52,7 +53,8 @@ impl Arrivals {
         }
         let sources = location.sources.iter().rev().copied().collect();
         let takers = SmallVec::from_elem(taker, 1);
-        self.pending.insert(location.copy, Arrival { size: location.size, sources, takers });
+        self.pending
+            .insert(location.copy, Arrival { size: location.size, job: location.job, sources, takers });
         self.advance(location.copy, shelf, room, cx);
     }
 
@@ -61,6 +63,7 @@ impl Arrivals {
         if let (Some(found), Entry::Vacant(vacant)) = (shelf.copies.get(copy), self.pending.entry(copy)) {
             vacant.insert(Arrival {
                 size: found.extent.len,
+                job: found.job,
                 sources: SmallVec::new(),
                 takers: SmallVec::new(),
             });
@@ -121,7 +124,7 @@ impl Arrivals {
         let owner = copy.result.owner.node;
         if shelf.copies.get(copy).is_none() && !cx.roster.is_dead(owner) {
             shelf.extents.pin(into);
-            shelf.insert(copy, into, Kind::Cached);
+            shelf.insert(copy, into, Kind::Cached, self.pending[&copy].job);
             cx.send(owner, Message::Copied(copy));
         }
         self.deliver(copy, into, shelf, cx);
@@ -129,7 +132,7 @@ impl Arrivals {
 
     pub fn refuse(&mut self, copy: CopyId, why: Unavailable, cx: &mut Context) {
         for taker in self.take(copy) {
-            cx.signal(Signal::Acquired { taker, extent: Err(why) });
+            cx.signal(Signal::Acquired { taker, extent: Err(why.clone()) });
         }
     }
 

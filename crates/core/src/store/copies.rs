@@ -1,9 +1,12 @@
 //! The copies on this node, by owner, and the order in which they leave shared memory.
+//!
+//! Room is made at the expense of the job that has most there, so one job cannot take the store from others.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::extents::Extents;
-use crate::{Checksum, CopyId, Extent, Map, OwnerId, ResultId, Seq, Time};
+use crate::{Checksum, CopyId, Extent, Map, NodeId, OwnerId, ResultId, Seq, Set, Time};
 
 /// How many pinned copies one search for a victim passes over before it gives up.
 const SEARCH_LIMIT: usize = 4096;
@@ -21,6 +24,7 @@ pub(super) struct Copy {
     /// The copy has one pin on it.
     pub extent: Extent,
     pub kind: Kind,
+    pub job: NodeId,
     /// Whether it has been read since it was last passed over as a victim.
     pub is_hot: bool,
     /// For a copy on disk, when its bytes were last known to be right.
@@ -29,66 +33,125 @@ pub(super) struct Copy {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Copies {
-    by_owner: Map<OwnerId, Map<(Seq, Checksum), Copy>>,
+    by_owner: Map<OwnerId, Owned>,
+    shares: BTreeMap<NodeId, Share>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Owned {
+    copies: Map<(Seq, Checksum), Copy>,
+    bytes: u64,
+}
+
+/// What one job has in shared memory.
+#[derive(Clone, Debug, Default)]
+struct Share {
+    bytes: u64,
     count: usize,
     /// Oldest first, for each kind. An entry whose copy has gone or moved is skipped when it comes up.
-    cached: VecDeque<(CopyId, u64)>,
-    primary: VecDeque<(CopyId, u64)>,
+    lines: [VecDeque<(CopyId, u64)>; 2],
 }
 
 impl Copies {
     pub fn get(&self, id: CopyId) -> Option<&Copy> {
-        self.by_owner.get(&id.result.owner)?.get(&(id.result.seq, id.checksum))
+        self.by_owner.get(&id.result.owner)?.copies.get(&(id.result.seq, id.checksum))
     }
 
+    /// To change a copy's extent or kind, insert it again.
     pub fn get_mut(&mut self, id: CopyId) -> Option<&mut Copy> {
-        self.by_owner.get_mut(&id.result.owner)?.get_mut(&(id.result.seq, id.checksum))
+        self.by_owner.get_mut(&id.result.owner)?.copies.get_mut(&(id.result.seq, id.checksum))
     }
 
     /// Returns the copy that it replaces.
     pub fn insert(&mut self, id: CopyId, copy: Copy) -> Option<Copy> {
-        let replaced =
-            self.by_owner.entry(id.result.owner).or_default().insert((id.result.seq, id.checksum), copy);
-        self.count += usize::from(replaced.is_none());
+        if !copy.extent.is_on_disk() {
+            let share = self.shares.entry(copy.job).or_default();
+            share.bytes += copy.extent.len;
+            share.count += 1;
+        }
+        let owned = self.by_owner.entry(id.result.owner).or_default();
+        owned.bytes += copy.extent.len;
+        let replaced = owned.copies.insert((id.result.seq, id.checksum), copy);
+        if let Some(replaced) = &replaced {
+            owned.bytes -= replaced.extent.len;
+            uncharge(&mut self.shares, replaced);
+        }
         self.enqueue(id);
         replaced
     }
 
     pub fn remove(&mut self, id: CopyId) -> Option<Copy> {
-        let copies = self.by_owner.get_mut(&id.result.owner)?;
-        let copy = copies.remove(&(id.result.seq, id.checksum))?;
-        if copies.is_empty() {
+        let owned = self.by_owner.get_mut(&id.result.owner)?;
+        let copy = owned.copies.remove(&(id.result.seq, id.checksum))?;
+        owned.bytes -= copy.extent.len;
+        if owned.copies.is_empty() {
             self.by_owner.remove(&id.result.owner);
         }
-        self.count -= 1;
+        uncharge(&mut self.shares, &copy);
         Some(copy)
     }
 
     pub fn remove_owners(&mut self, mut is_gone: impl FnMut(OwnerId) -> bool, extents: &mut Extents) {
-        for (_, copies) in self.by_owner.extract_if(|&owner, _| is_gone(owner)) {
-            self.count -= copies.len();
-            copies.into_values().for_each(|copy| extents.unpin(copy.extent));
+        let gone = self.by_owner.extract_if(|&owner, _| is_gone(owner));
+        for copy in gone.flat_map(|(_, owned)| owned.copies.into_values()) {
+            uncharge(&mut self.shares, &copy);
+            extents.unpin(copy.extent);
         }
     }
 
     /// Puts a copy in line to leave shared memory, if it is there.
     pub fn enqueue(&mut self, id: CopyId) {
-        let Some(&Copy { extent, kind, .. }) = self.get(id).filter(|copy| !copy.extent.is_on_disk()) else {
+        let Some(&Copy { extent, kind, job, .. }) = self.get(id).filter(|copy| !copy.extent.is_on_disk())
+        else {
             return;
         };
-        let mut line = std::mem::take(self.line(kind));
-        if line.len() > 2 * self.count + 64 {
-            line.retain(|&(id, offset)| self.is_current(id, offset, kind));
+        let mut line = std::mem::take(self.line(job, kind));
+        if line.len() > 2 * self.shares[&job].count + 64 {
+            // An extent that is used again for the same copy makes an old entry current once more.
+            let mut seen = Set::default();
+            line.retain(|&(id, offset)| self.is_current(id, offset, kind) && seen.insert(offset));
         }
         line.push_back((id, extent.offset));
-        *self.line(kind) = line;
+        *self.line(job, kind) = line;
     }
 
-    /// Takes from the line the oldest copy that is not in use. A hot one gets a second chance.
+    /// Takes from its line the copy that should leave next. A job's cached copies are spared while it has
+    /// under half of what the largest has.
     pub fn next_victim(&mut self, kind: Kind, extents: &Extents) -> Option<CopyId> {
-        let (mut pinned, limit) = (0, SEARCH_LIMIT.min(2 * self.line(kind).len()));
+        let mut jobs: Vec<_> = self.shares.iter().map(|(&job, share)| (Reverse(share.bytes), job)).collect();
+        jobs.sort_unstable();
+        let spared_below = if kind == Kind::Cached { jobs.first()?.0.0 / 2 } else { 0 };
+        let mut liable = jobs.into_iter().take_while(|(bytes, _)| bytes.0 >= spared_below);
+        liable.find_map(|(_, job)| self.oldest_unused(job, kind, extents))
+    }
+
+    /// The owners with the most bytes here, in either tier.
+    pub fn largest_owners(&self, count: usize) -> Vec<(OwnerId, u64)> {
+        let mut owners: Vec<_> = self.by_owner.iter().map(|(&owner, owned)| (owner, owned.bytes)).collect();
+        owners.sort_unstable_by_key(|&(owner, bytes)| (Reverse(bytes), owner));
+        owners.truncate(count);
+        owners
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ResultId, &Copy)> {
+        let owners = self.by_owner.iter();
+        owners
+            .flat_map(|(owner, owned)| owned.copies.iter().map(|((seq, _), copy)| (owner.result(*seq), copy)))
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_owner.values().map(|owned| owned.copies.len()).sum()
+    }
+
+    pub fn bytes_in_memory(&self) -> u64 {
+        self.shares.values().map(|share| share.bytes).sum()
+    }
+
+    /// A hot copy gets a second chance.
+    fn oldest_unused(&mut self, job: NodeId, kind: Kind, extents: &Extents) -> Option<CopyId> {
+        let (mut pinned, limit) = (0, SEARCH_LIMIT.min(2 * self.line(job, kind).len()));
         while pinned < limit {
-            let (id, offset) = self.line(kind).pop_front()?;
+            let (id, offset) = self.line(job, kind).pop_front()?;
             if !self.is_current(id, offset, kind) {
                 continue;
             }
@@ -98,28 +161,26 @@ impl Copies {
             } else if !std::mem::take(&mut copy.is_hot) {
                 return Some(id);
             }
-            self.line(kind).push_back((id, offset));
+            self.line(job, kind).push_back((id, offset));
         }
         None
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (ResultId, &Copy)> {
-        let owners = self.by_owner.iter();
-        owners.flat_map(|(owner, copies)| copies.iter().map(|((seq, _), copy)| (owner.result(*seq), copy)))
-    }
-
-    pub fn len(&self) -> usize {
-        self.count
     }
 
     fn is_current(&self, id: CopyId, offset: u64, kind: Kind) -> bool {
         self.get(id).is_some_and(|copy| copy.extent.offset == offset && copy.kind == kind)
     }
 
-    fn line(&mut self, kind: Kind) -> &mut VecDeque<(CopyId, u64)> {
-        match kind {
-            Kind::Cached => &mut self.cached,
-            Kind::Primary => &mut self.primary,
+    fn line(&mut self, job: NodeId, kind: Kind) -> &mut VecDeque<(CopyId, u64)> {
+        &mut self.shares.get_mut(&job).expect("it has a copy in shared memory").lines[kind as usize]
+    }
+}
+
+fn uncharge(shares: &mut BTreeMap<NodeId, Share>, copy: &Copy) {
+    if let Some(share) = shares.get_mut(&copy.job).filter(|_| !copy.extent.is_on_disk()) {
+        share.bytes -= copy.extent.len;
+        share.count -= 1;
+        if share.count == 0 {
+            shares.remove(&copy.job);
         }
     }
 }

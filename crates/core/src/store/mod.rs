@@ -31,15 +31,28 @@ pub(crate) enum Taker {
         slot: SlotId,
         index: u32,
     },
-    /// A local owner, which will keep it. `securing` is the attempt that made it, if it is not ready yet.
+    /// A local owner, which will keep it.
     Owner {
         copy: CopyId,
-        securing: Option<(Seq, AttemptId)>,
+        keeping: Keeping,
     },
+    /// It is only wanted at hand for later.
+    Nobody,
     Upload(TransferId),
 }
 
+/// Why an owner is to keep a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Keeping {
+    /// It could not be rebuilt, and is not ready until it is kept.
+    Output { task: Seq, attempt: AttemptId },
+    /// So that its recipe can go.
+    Cut { size: u64 },
+    /// It was kept already, but that copy was damaged.
+    Repair,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Unavailable {
     NoSource,
     NoRoom(StoreFull),
@@ -84,23 +97,22 @@ impl Store {
     }
 
     /// Makes a copy of a filled extent, taking over the caller's pin. The caller tells the owner.
-    pub fn insert(&mut self, copy: CopyId, extent: Extent) {
-        self.shelf.insert(copy, extent, Kind::Primary);
+    pub fn insert(&mut self, copy: CopyId, extent: Extent, job: NodeId) {
+        self.shelf.insert(copy, extent, Kind::Primary, job);
     }
 
     /// Makes sure that the copy in this pinned extent is not dropped for lack of room.
-    pub fn keep(&mut self, copy: CopyId, extent: Extent) {
-        match self.shelf.copies.get_mut(copy) {
-            Some(found) if found.kind == Kind::Primary => {}
-            Some(found) => {
-                found.kind = Kind::Primary;
-                self.shelf.copies.enqueue(copy);
-            }
-            None => {
-                self.pin(extent);
-                self.insert(copy, extent);
-            }
+    pub fn keep(&mut self, copy: CopyId, extent: Extent, job: NodeId) {
+        if self.shelf.copies.get(copy).is_none_or(|found| found.kind == Kind::Cached) {
+            self.pin(extent);
+            self.insert(copy, extent, job);
         }
+    }
+
+    /// Keeps a copy that is at hand under a second name. The two share an extent until one of them moves.
+    pub fn duplicate(&mut self, original: CopyId, copy: CopyId, job: NodeId) {
+        let extent = self.shelf.copies.get(original).expect("it is at hand").extent;
+        self.keep(copy, extent, job);
     }
 
     /// Moves a copy to disk because nobody needs it at hand. Returns whether it has left shared memory.
@@ -158,11 +170,11 @@ impl Store {
     // Transfers and the disk
 
     pub fn on_upload_wanted(&mut self, transfer: TransferId, copy: CopyId, cx: &mut Context) {
-        let Some(size) = self.shelf.copies.get(copy).map(|copy| copy.extent.len) else {
+        let Some((size, job)) = self.shelf.copies.get(copy).map(|copy| (copy.extent.len, copy.job)) else {
             self.shelf.drop_and_report(copy, cx);
             return self.upload(transfer, None, cx);
         };
-        let here = Location { copy, size, sources: Default::default() };
+        let here = Location { copy, size, job, sources: Default::default() };
         if let Some(extent) = self.acquire(&here, Taker::Upload(transfer), cx) {
             self.upload(transfer, Some(extent), cx);
         }
@@ -225,6 +237,10 @@ impl Store {
 
     // Looking
 
+    pub fn is_disk_full(&self, cx: &Context) -> bool {
+        self.shelf.is_disk_full(cx.now)
+    }
+
     pub fn has(&self, copy: CopyId) -> bool {
         self.shelf.copies.get(copy).is_some()
     }
@@ -258,7 +274,9 @@ impl Store {
         for (result, copy) in self.shelf.copies.iter() {
             assert!(self.shelf.extents.pins(copy.extent) > 0, "the extent of {result:?} has been freed");
         }
-        assert_eq!(self.shelf.copies.iter().count(), self.shelf.copies.len());
+        let in_memory =
+            self.shelf.copies.iter().map(|(_, copy)| copy.extent).filter(|extent| !extent.is_on_disk());
+        assert_eq!(in_memory.map(|extent| extent.len).sum::<u64>(), self.shelf.copies.bytes_in_memory());
     }
 
     pub fn sizes(&self) -> Sizes {

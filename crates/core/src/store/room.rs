@@ -67,7 +67,7 @@ impl Room {
             let Applicant { size, purpose, since } = *self.line.front()?;
             let can_fit = size <= self.budget;
             let decision = if !can_fit && matches!(purpose, Purpose::Create(..)) {
-                Err(self.full(size))
+                Err(self.full(size, shelf))
             } else if can_fit && self.evict_for(size, shelf, cx) {
                 Ok(shelf.extents.allocate_memory(size))
             } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, shelf, cx)) {
@@ -80,7 +80,7 @@ impl Room {
                 // A full disk must not make held results unreadable.
                 Ok(shelf.extents.allocate_memory(size))
             } else if cx.now - since >= PATIENCE {
-                Err(self.full(size))
+                Err(self.full(size, shelf))
             } else {
                 return None;
             };
@@ -93,7 +93,7 @@ impl Room {
     pub fn admit_now(&mut self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> Result<Extent, StoreFull> {
         let fits = size <= self.budget && self.evict_for(size, shelf, cx);
         if size > self.budget || (!fits && shelf.is_disk_full(cx.now) && !self.has_margin(shelf)) {
-            return Err(self.full(size));
+            return Err(self.full(size, shelf));
         }
         if !fits {
             self.spill_for(size, shelf, cx);
@@ -144,7 +144,7 @@ impl Room {
         shelf.extents.memory_bytes() <= self.budget + self.margin()
     }
 
-    fn full(&self, size: u64) -> StoreFull {
-        StoreFull { size, capacity: self.budget }
+    fn full(&self, size: u64, shelf: &Shelf) -> StoreFull {
+        StoreFull { size, capacity: self.budget, largest: shelf.copies.largest_owners(3) }
     }
 }

@@ -9,7 +9,7 @@ use super::copies::{Copies, Copy, Kind};
 use super::extents::Extents;
 use super::room::Applicant;
 use crate::context::Context;
-use crate::{CopyId, DiskOp, Effect, Extent, Message, Time};
+use crate::{CopyId, DiskOp, Effect, Extent, Message, NodeId, Time};
 
 /// After a write has failed, the disk is left alone for this long.
 const DISK_REST: Duration = Duration::from_secs(1);
@@ -62,8 +62,10 @@ impl Shelf {
     }
 
     /// The copy takes over the caller's pin.
-    pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind) {
-        if let Some(replaced) = self.copies.insert(id, Copy { extent, kind, is_hot: false, verified: None }) {
+    pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind, job: NodeId) {
+        if let Some(replaced) =
+            self.copies.insert(id, Copy { extent, kind, job, is_hot: false, verified: None })
+        {
             self.extents.unpin(replaced.extent);
         }
     }
@@ -126,10 +128,9 @@ impl Shelf {
         match self.jobs.pop_front().expect("the disk ends only what it was asked to do") {
             Job::Spill { copy, from, to, for_room } => {
                 self.spilling_bytes -= from.len;
-                match self.copies.get_mut(copy).filter(|copy| ok && copy.extent == from) {
-                    Some(copy) => {
-                        copy.extent = to;
-                        self.extents.unpin(from);
+                match self.copies.get(copy).filter(|copy| ok && copy.extent == from) {
+                    Some(&Copy { kind, job, .. }) => {
+                        self.insert(copy, to, kind, job);
                         self.spilled_bytes_total += if for_room { from.len } else { 0 };
                     }
                     None => self.extents.unpin(to),

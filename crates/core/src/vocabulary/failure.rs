@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, NodeId, ResultId};
+use crate::{Blob, NodeId, OwnerId, ResultId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Failure {
@@ -44,11 +44,13 @@ pub enum Exit {
     Unknown,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoreFull {
     /// If this exceeds the capacity, the value can never fit. Otherwise the disk is full too.
     pub size: u64,
     pub capacity: u64,
+    /// The owners with most in the store and on its disk, largest first, and their bytes.
+    pub largest: Vec<(OwnerId, u64)>,
 }
 
 impl Failure {

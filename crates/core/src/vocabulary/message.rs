@@ -34,6 +34,11 @@ pub enum Message {
         force: bool,
         recursive: bool,
     },
+    /// A task has been blocked on this result for a while. What it needs should have at least this depth.
+    Hurry {
+        result: ResultId,
+        depth: u16,
+    },
 
     // An owner and a runner
     Define(Arc<Template>),
@@ -49,6 +54,11 @@ pub enum Message {
     Stop {
         attempt: AttemptId,
         how: Stop,
+    },
+    /// Raises an attempt's depth.
+    Promote {
+        attempt: AttemptId,
+        depth: u16,
     },
     /// Hand back this much CPU's worth of attempts that have not started.
     Recall {
@@ -119,7 +129,8 @@ pub struct Attempt {
 /// The order in which a job's attempts start: the greatest first, and among equals the oldest task.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Rank {
-    /// How many tasks lie between the driver and this one. Parents wait for their children.
+    /// How many tasks, one upon another, are taken to wait for this one: its ancestors, or more if others
+    /// have been blocked on it.
     pub depth: u16,
     /// Somebody waits for every rebuild.
     pub rebuild: bool,
@@ -137,7 +148,7 @@ pub enum Input {
 pub enum Outcome {
     Returned {
         outputs: SmallVec<[Output; 1]>,
-        loaded_names: bool,
+        reach: Reach,
         ran_us: u32,
     },
     Raised {
@@ -152,6 +163,17 @@ pub enum Outcome {
     InputMissing,
     /// Its worker was killed so that it would not see that a handle had been freed.
     TooLate(ResultId),
+}
+
+/// What a task could have read, which decides what it takes to run it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reach {
+    /// The values of its inputs.
+    Inputs,
+    /// Also whatever the handles that it was given lead to.
+    Handles,
+    /// Anything, since it loaded a pickled handle.
+    Names,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

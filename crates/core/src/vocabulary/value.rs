@@ -56,6 +56,8 @@ pub struct CopyId {
 pub struct Location {
     pub copy: CopyId,
     pub size: u64,
+    /// The job whose share of a store it counts against.
+    pub job: NodeId,
     pub sources: SmallVec<[NodeId; 2]>,
 }
 

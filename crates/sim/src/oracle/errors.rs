@@ -72,7 +72,7 @@ impl Oracle {
             Cause::WorkerDied { .. } => call.is_some_and(|call| self.is_spent(call)),
             Cause::Nondeterministic => call.is_some_and(|call| self.has_differed(call)),
             Cause::Corrupt => self.results[&origin].has_rotted,
-            Cause::StoreFull(full) => return self.no_room(Some(origin), full),
+            Cause::StoreFull(ref full) => return self.no_room(Some(origin), full),
             Cause::Cancelled => {
                 ensure!(!was_ready, ReadsRight, origin, "it was ready, and now reads as cancelled");
                 call.is_some_and(|call| self.may_be_cancelled(call, &mut FxHashSet::default()))
@@ -82,7 +82,7 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn no_room(&self, result: Option<ResultId>, full: StoreFull) -> Checked {
+    pub fn no_room(&self, result: Option<ResultId>, full: &StoreFull) -> Checked {
         let is_allowed = full.size > full.capacity || self.history.a_disk_was_full;
         ensure!(is_allowed, ErrorsHaveCause, result, "{full:?}, though no disk was ever full");
         Ok(())

@@ -49,6 +49,8 @@ impl Machine {
             resources: plan.resources.clone(),
             store_bytes: plan.store_bytes,
         };
+        // The smallest has lineage cut at every step, and the largest never.
+        let recipe_budget_bytes = [1 << 8, 1 << 12, 1 << 16, 1 << 40][env.rng.usize(..4)];
         let clock_offset = Duration::from_secs(env.rng.u64(..3) * 50_000);
         let mut alarm = Alarm::default();
         alarm.set(env.now(), &mut env.agenda, Action::Poll(id));
@@ -56,7 +58,10 @@ impl Machine {
             id,
             slot,
             address,
-            core: Node::new(NodeConfig { id, address, profile }, env.now() + clock_offset),
+            core: Node::new(
+                NodeConfig { id, address, profile, recipe_budget_bytes },
+                env.now() + clock_offset,
+            ),
             store: Store::new(id),
             disk: Disk::new(id, plan.disk_bytes),
             processes: BTreeMap::new(),

@@ -12,7 +12,7 @@ use crate::process::Scene;
 use crate::process::client::Client;
 
 /// Why a task stops short.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub enum Abort {
     Raised,
     NoRoom(StoreFull),
@@ -63,7 +63,7 @@ impl Attempt {
     }
 
     pub fn end(&self, client: &mut Client, scene: &mut Scene) -> Ending {
-        let Some(abort) = self.abort else {
+        let Some(abort) = self.abort.clone() else {
             let outputs = self.outputs.iter().map(|(value, extent)| client.seal(value, *extent, scene.store));
             return Ending::Returned { outputs: outputs.collect(), loaded_names: self.loaded_names };
         };

@@ -195,7 +195,7 @@ impl Thread {
     ) -> Checked {
         match room {
             Ok(extent) => client.begin_write(extent, scene.store)?,
-            Err(full) => scene.oracle.no_room(None, full)?,
+            Err(ref full) => scene.oracle.no_room(None, full)?,
         }
         match (question, room) {
             (Question::RoomForPut(value), Ok(extent)) => self.put(&value, Some(extent), client, scene),

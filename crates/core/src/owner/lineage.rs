@@ -1,0 +1,124 @@
+//! Keeps an owner's recipes within its memory budget, without ever evicting one.
+//!
+//! A value that the owner's node keeps needs no recipe. So lineage is *cut* by fetching a result to that
+//! node's disk, after which the recipes that only it descended from go by themselves. The results that
+//! are cut first are those that free the most recipe for the fewest bytes.
+
+use super::books::Books;
+use super::ending;
+use super::entry::Entry;
+use crate::context::Services;
+use crate::store::Keeping;
+use crate::{CopyId, Seq};
+
+/// How many results are looked at in one tick, while the budget is exceeded.
+const SCAN_PER_TICK: u64 = 16 << 10;
+
+/// Cuts must not crowd out the work.
+const CUTS_IN_FLIGHT: usize = 2048;
+const BYTES_IN_FLIGHT: u64 = 256 << 20;
+
+#[derive(Clone, Debug)]
+pub(super) struct Lineage {
+    budget_bytes: u64,
+    /// Where the scan has got to.
+    hand: Seq,
+    cuts: usize,
+    cutting_bytes: u64,
+}
+
+impl Lineage {
+    pub fn new(budget_bytes: u64) -> Self {
+        Self { budget_bytes: budget_bytes.max(1), hand: Seq(0), cuts: 0, cutting_bytes: 0 }
+    }
+}
+
+/// The bytes of recipe that a task's results will keep alive. An ancestor's are split among its retainers.
+pub(super) fn weigh(books: &Books, seq: Seq) -> u32 {
+    let task = books.tasks.get(seq).expect("it has a run");
+    let ancestors = task.handles().iter().filter_map(|&handle| books.results.own(handle));
+    let inherited: u64 = ancestors.map(|entry| u64::from(entry.lineage_bytes / entry.retains)).sum();
+    ((task.bytes() + inherited) / u64::from(task.template.returns)).try_into().unwrap_or(u32::MAX)
+}
+
+/// Cuts a new result that has a long history. A running total is never held long enough for the scan to
+/// find it, and this also bounds how much one rebuild can replay.
+pub(super) fn on_ready(books: &mut Books, seq: Seq, services: &mut Services) {
+    let long = books.lineage.budget_bytes / if excess(books) > 0 { 1024 } else { 4 };
+    let entry = books.results.entry(seq);
+    let lineage_bytes = u64::from(entry.lineage_bytes);
+    if lineage_bytes >= long && entry.stored().is_some_and(|stored| stored.size <= lineage_bytes) {
+        cut(books, seq, services);
+    }
+}
+
+/// While the budget is exceeded, goes round the held results. The further over, the larger a value it takes.
+pub(super) fn scan(books: &mut Books, end: Seq, services: &mut Services) {
+    let bytes_per_recipe_byte = match excess(books) {
+        0 => return,
+        excess => 1 << (2 * (excess - 1)).min(24),
+    };
+    // Cutting a result with no history would save less than it costs to remember a copy on disk.
+    let least = 2 * books.tasks.mean_bytes();
+    let is_worth_it = |entry: &Entry| {
+        let lineage_bytes = u64::from(entry.lineage_bytes);
+        let is_cheap =
+            entry.stored().is_some_and(|stored| stored.size <= lineage_bytes * bytes_per_recipe_byte);
+        entry.holds > 0 && lineage_bytes >= least && is_cheap
+    };
+    for _ in 0..SCAN_PER_TICK.min(end.0) {
+        let Some(seq) = books.results.next_from(books.lineage.hand).filter(|seq| *seq < end) else {
+            books.lineage.hand = Seq(0);
+            return;
+        };
+        if books.results.get(seq).is_some_and(is_worth_it) && !cut(books, seq, services) {
+            return;
+        }
+        books.lineage.hand = seq.nth(1);
+    }
+}
+
+/// The copy has arrived, or never will.
+pub(super) fn on_fetched(books: &mut Books, copy: CopyId, size: u64, is_kept: bool, services: &mut Services) {
+    let seq = copy.result.seq;
+    books.lineage.cuts -= 1;
+    books.lineage.cutting_bytes -= size;
+    if let Some(task) =
+        books.results.task_of(seq).filter(|_| is_kept && books.results.entry(seq).is_finished())
+    {
+        books.results.entry(seq).output = None;
+        books.tasks.lose_dependent(task, &mut books.results);
+        services.store.park(copy, &mut services.cx);
+    }
+    books.results.release(seq);
+}
+
+/// By how many quarters of the budget the recipes of unheld results exceed it, rounded up.
+fn excess(books: &Books) -> u64 {
+    let history_bytes = books.results.unheld() as u64 * books.tasks.mean_bytes();
+    (4 * history_bytes.saturating_sub(books.lineage.budget_bytes)).div_ceil(books.lineage.budget_bytes)
+}
+
+/// Returns false if no more can be cut for now.
+fn cut(books: &mut Books, seq: Seq, services: &mut Services) -> bool {
+    let Lineage { cuts, cutting_bytes, .. } = books.lineage;
+    if cuts >= CUTS_IN_FLIGHT || cutting_bytes >= BYTES_IN_FLIGHT || services.store.is_disk_full(&services.cx)
+    {
+        return false;
+    }
+    let entry = books.results.entry(seq);
+    let has_recipe = entry.output.is_some() && entry.is_available(&services.cx);
+    let Some((checksum, size)) = entry.stored().filter(|_| has_recipe).map(|it| (it.checksum, it.size))
+    else {
+        return true;
+    };
+    // Its descendants are weighed as if this had already worked. If it fails, a later one is cut instead.
+    entry.lineage_bytes = 0;
+    books.results.hold(seq);
+    books.lineage.cuts += 1;
+    books.lineage.cutting_bytes += size;
+    if !ending::keep(books, seq, Keeping::Cut { size }, services) {
+        on_fetched(books, books.results.copy(seq, checksum), size, true, services);
+    }
+    true
+}

@@ -1,0 +1,117 @@
+//! Kept copies of other owners' results, which stand in for them in recipes.
+//!
+//! A recipe must not depend on another owner's life. Either the task's outputs are kept instead, or its
+//! borrowed inputs are. Outputs are kept until they have cost as many bytes as the input would, and from
+//! then on the input is. So it never costs more than twice the better of the two, plus one output.
+
+use smallvec::smallvec;
+
+use super::books::Books;
+use super::entry::{Entry, Stage, Stored, Value};
+use crate::context::Services;
+use crate::store::Taker;
+use crate::{Answer, CopyId, Location, Map, ResultId, Seq};
+
+/// Stand-ins are numbered from here, far above any number that a process will choose.
+const FIRST: u64 = 1 << 63;
+
+/// Forgetting what outputs have cost only delays the switch.
+const SPENT_LIMIT: usize = 4096;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct StandIns {
+    by_copy: Map<CopyId, Seq>,
+    by_seq: Map<Seq, CopyId>,
+    /// For each input that has no stand-in yet, the bytes of output that have been kept for want of one.
+    spent: Map<CopyId, u64>,
+    made: u64,
+}
+
+impl StandIns {
+    /// An entry has gone.
+    pub fn forget(&mut self, seq: Seq) {
+        if let Some(copy) = (seq.0 >= FIRST).then(|| self.by_seq.remove(&seq)).flatten() {
+            self.by_copy.remove(&copy);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_seq.len()
+    }
+}
+
+/// Puts stand-ins in place of all a task's borrowed inputs, if that is the cheaper way and can be done now.
+/// The task must have read nothing but its inputs.
+pub(super) fn substitute(books: &mut Books, task: Seq, output_bytes: u64, services: &mut Services) -> bool {
+    let Some(borrowed) = answers(books, task) else { return false };
+    let (share, mut is_possible) = (output_bytes / borrowed.len().max(1) as u64, true);
+    for answer in borrowed.values() {
+        if let Answer::Stored(location) = answer {
+            is_possible &= is_at_hand(books, location, share, services);
+        }
+    }
+    if !is_possible {
+        return false;
+    }
+    let stand_ins: Map<_, _> =
+        borrowed.into_iter().map(|(input, answer)| (input, stand_in(books, answer, services))).collect();
+    books.tasks.substitute(task, &stand_ins, &mut books.results);
+    stand_ins.into_values().for_each(|seq| books.results.release(seq));
+    true
+}
+
+/// What each borrowed input was. `None` if the task has since been sent back to ask again.
+fn answers(books: &Books, task: Seq) -> Option<Map<ResultId, Answer>> {
+    let task = books.tasks.get(task)?;
+    let borrowed = task.inputs().iter().filter(|&&input| books.results.own(input).is_none());
+    let answers = borrowed.map(|&input| match task.run.as_ref()?.borrowed.get(&input)? {
+        Some(answer @ (Answer::Inline(_) | Answer::Stored(_))) => Some((input, answer.clone())),
+        _ => None,
+    });
+    answers.collect()
+}
+
+/// Charges an input for an output, and fetches it once it has been paid for.
+fn is_at_hand(books: &mut Books, location: &Location, charge: u64, services: &mut Services) -> bool {
+    let StandIns { by_copy, spent, .. } = &mut books.stand_ins;
+    if let Some(&seq) = by_copy.get(&location.copy) {
+        return books.results.get(seq).is_some_and(|entry| entry.stored().is_some());
+    }
+    if spent.len() >= SPENT_LIMIT {
+        spent.clear();
+    }
+    let spent = spent.entry(location.copy).or_default();
+    *spent += charge;
+    if *spent < location.size {
+        return false;
+    }
+    let extent = services.store.acquire(location, Taker::Nobody, &mut services.cx);
+    extent.inspect(|&extent| services.store.unpin(extent)).is_some()
+}
+
+/// The stand-in for an input that is at hand, with one more hold.
+fn stand_in(books: &mut Books, answer: Answer, services: &mut Services) -> Seq {
+    if let Answer::Stored(location) = &answer
+        && let Some(&seq) = books.stand_ins.by_copy.get(&location.copy)
+    {
+        books.results.hold(seq);
+        return seq;
+    }
+    let seq = Seq(FIRST + books.stand_ins.made);
+    books.stand_ins.made += 1;
+    let value = match answer {
+        Answer::Inline(bytes) => Value::Inline(bytes),
+        Answer::Stored(Location { copy, size, .. }) => {
+            services.store.duplicate(copy, books.results.copy(seq, copy.checksum), books.results.job);
+            books.stand_ins.spent.remove(&copy);
+            books.stand_ins.by_copy.insert(copy, seq);
+            books.stand_ins.by_seq.insert(seq, copy);
+            let copies = smallvec![services.cx.me.node];
+            Value::Stored(Stored { checksum: copy.checksum, size, copies, is_irreplaceable: true })
+        }
+        other => unreachable!("{other:?} is not a value"),
+    };
+    books.results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None) });
+    books.results.set(seq, value, &mut services.cx);
+    seq
+}
