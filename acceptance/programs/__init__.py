@@ -1,0 +1,1 @@
+"""The programs that `shapes.py` times. Workers import them by name, so this file imports nothing."""
