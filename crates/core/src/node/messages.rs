@@ -3,7 +3,7 @@
 use super::Node;
 use crate::runner::SlotId;
 use crate::{
-    Answer, CopyId, Incarnation, Member, Message, NodeId, Peer, ProcessId, Refusal, Reply, ResultId,
+    Answer, CopyId, Incarnation, Member, Message, NodeId, Peer, ProcessId, Refusal, Reply, ResultId, Wanter,
 };
 
 impl Node {
@@ -89,6 +89,13 @@ impl Node {
             Message::OwnerGone(gone) => {
                 services.store.free_owners(|owner| owner == gone);
                 self.runner.on_owner_gone(gone, services);
+            }
+
+            Message::Want(wanter, key) => self.tell_driver(Reply::Wanted(wanter, key)),
+            Message::Supply(Wanter { worker, request }, blob) => {
+                if self.owners.get(worker).is_some() {
+                    services.cx.reply(worker.process, Reply::Supplied { request, blob });
+                }
             }
 
             Message::Ping => services.cx.send(from, Message::Pong),

@@ -4,7 +4,9 @@ use super::Node;
 use crate::borrows::Gate;
 use crate::context::Services;
 use crate::reads::{Mode, ReadId};
-use crate::{Cover, Message, OwnerId, Payload, ProcessId, Refusal, Reply, Request, RequestId, ResultId};
+use crate::{
+    Cover, Message, OwnerId, Payload, ProcessId, Refusal, Reply, Request, RequestId, ResultId, Wanter,
+};
 
 impl Node {
     pub(super) fn on_request(&mut self, process: ProcessId, request: Request) {
@@ -73,6 +75,15 @@ impl Node {
                 }
             }
             Request::Stay => self.runner.on_stay(process, &services.cx),
+            Request::Want { request, key } => {
+                if let Some(job) = self.runner.job_of(process) {
+                    let worker = OwnerId { node: services.cx.me.node, process };
+                    services.cx.send(job, Message::Want(Wanter { worker, request }, key));
+                }
+            }
+            Request::Supply(wanter, blob) => {
+                services.cx.send(wanter.worker.node, Message::Supply(wanter, blob));
+            }
         }
     }
 

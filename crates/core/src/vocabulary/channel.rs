@@ -66,6 +66,21 @@ pub enum Request {
     Print(Printed),
     /// Answers `Retire`: a thread of the user's is still running.
     Stay,
+    /// A worker wants a blob of its job's driver, such as code. Answered by `Supplied`. Nodes only relay
+    /// it: if either is declared dead meanwhile, the worker is killed, and so never waits in vain.
+    Want {
+        request: RequestId,
+        key: String,
+    },
+    /// The driver's answer to `Wanted`.
+    Supply(Wanter, Blob),
+}
+
+/// Which worker wants a blob, and for which of its requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Wanter {
+    pub worker: OwnerId,
+    pub request: RequestId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -158,6 +173,12 @@ pub enum Reply {
     Unplaceable {
         task: String,
         needs: Resources,
+    },
+    /// For the driver to `Supply`.
+    Wanted(Wanter, String),
+    Supplied {
+        request: RequestId,
+        blob: Blob,
     },
 }
 

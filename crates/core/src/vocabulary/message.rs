@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, OwnerId, Printed, Resources,
-    ResultId, StoreFull, Template, TemplateId,
+    ResultId, StoreFull, Template, TemplateId, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,6 +78,10 @@ pub enum Message {
     Doubt(CopyId),
     /// The owner's process has died, and its node has not.
     OwnerGone(OwnerId),
+
+    // A worker's node and its job's driver
+    Want(Wanter, String),
+    Supply(Wanter, Blob),
 
     // Anybody
     Ping,

@@ -23,11 +23,18 @@ pub enum Topic {
     Answer(RequestId),
     /// The answer to any request that was given to [`Mailbox::watch`].
     Watched,
+    /// The answer to any request that was given to [`Mailbox::route`] for this stream.
+    Stream(StreamId),
     /// What a worker is to do, in order.
     Orders,
     /// What a driver is to show.
     Notices,
+    /// What workers want of a driver that it has yet to offer.
+    Wanted,
 }
+
+/// Names a queue of answers. It is drawn from the same numbers as requests.
+pub type StreamId = RequestId;
 
 /// The channel has ended, for this reason.
 #[derive(Clone, Debug)]
@@ -50,8 +57,11 @@ struct Contents {
     answers: FxHashMap<RequestId, Reply>,
     watching: FxHashSet<RequestId>,
     watched: VecDeque<Reply>,
+    routes: FxHashMap<RequestId, StreamId>,
+    streams: FxHashMap<StreamId, VecDeque<Reply>>,
     orders: VecDeque<Reply>,
     notices: VecDeque<Reply>,
+    wanted: VecDeque<Reply>,
     /// The latest turn that the node wants interrupted.
     interrupted: Option<u64>,
     sleepers: FxHashMap<Topic, Thread>,
@@ -77,6 +87,16 @@ impl Mailbox {
     /// Sends this request's answer to [`Topic::Watched`], once.
     pub fn watch(&self, request: RequestId) {
         self.contents.lock().watching.insert(request);
+    }
+
+    /// Sends the answer to this `Wait` to [`Topic::Stream`].
+    pub fn route(&self, request: RequestId, stream: StreamId) {
+        self.contents.lock().routes.insert(request, stream);
+    }
+
+    /// Forgets a stream, all of whose answers have been taken.
+    pub fn end_stream(&self, stream: StreamId) {
+        self.contents.lock().streams.remove(&stream);
     }
 
     /// Whether the node has asked for this turn to be interrupted. It is true only once.
@@ -153,7 +173,13 @@ impl Contents {
                 self.watched.push_back(reply);
                 Topic::Watched
             }
+            Reply::Waited { request, .. } if self.routes.contains_key(&request) => {
+                let stream = self.routes.remove(&request).expect("it was just found");
+                self.streams.entry(stream).or_default().push_back(reply);
+                Topic::Stream(stream)
+            }
             Reply::Created { request, .. }
+            | Reply::Supplied { request, .. }
             | Reply::Held { request, .. }
             | Reply::Got { request, .. }
             | Reply::Waited { request, .. } => {
@@ -171,6 +197,10 @@ impl Contents {
                 self.notices.push_back(reply);
                 Topic::Notices
             }
+            Reply::Wanted(..) => {
+                self.wanted.push_back(reply);
+                Topic::Wanted
+            }
             Reply::Interrupt { turn } => {
                 self.interrupted = self.interrupted.max(Some(turn));
                 // The node's own signal may have been handled while this reply was still on its way here.
@@ -186,6 +216,8 @@ impl Contents {
         match topic {
             Topic::Answer(request) => self.answers.remove(&request),
             Topic::Watched => self.watched.pop_front(),
+            Topic::Stream(stream) => self.streams.get_mut(&stream)?.pop_front(),
+            Topic::Wanted => self.wanted.pop_front(),
             Topic::Orders => self.orders.pop_front(),
             Topic::Notices => self.notices.pop_front(),
         }

@@ -174,6 +174,9 @@ impl Process {
                 Ok(())
             }
             Reply::Print { .. } => Ok(()),
+            reply @ (Reply::Wanted(..) | Reply::Supplied { .. }) => {
+                Err(violation!(ShellContract, None, "nobody asked for {reply:?}"))
+            }
         }
     }
 
