@@ -12,7 +12,7 @@ So fixing the hash seed is not enough.
 
 ## What we do
 
-`crates/python/src/value/canonical.rs` runs the pickle on a machine whose objects are hashes. Sets and
+`crates/codec/src/canonical.rs` runs the pickle on a machine whose objects are hashes. Sets and
 dicts add up their items' hashes, a memo reference stands for the hash of its object, and a class that is
 pickled by value counts by its name. All ten values agree, with different seeds too.
 

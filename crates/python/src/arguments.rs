@@ -5,46 +5,17 @@
 
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict, PyList, PyString, PyTuple};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use tenure_codec::{Arguments, Malformed, Rest, Slot};
 use tenure_core::{Blob, Cover, ResultId};
 
 use crate::handle::{self, Listed, ObjectRef};
 use crate::session::Session;
-use crate::value::{self, Digesting, Encoded, Pickled, Plain, Source};
+use crate::value::{self, Digesting, Encoded, Pickled, Source, plain};
 use crate::{errors, holds};
 
 /// Arguments larger than this go through the store, rather than in every message and recipe.
 const MAX_INLINE_BYTES: u64 = 64 * 1024;
-
-#[derive(Serialize, Deserialize)]
-struct Arguments<'a> {
-    /// The positional arguments, then one for each keyword.
-    #[serde(borrow)]
-    slots: SmallVec<[Slot<'a>; 8]>,
-    keywords: Vec<&'a str>,
-    /// The handles inside `rest`. They are listed here even when it is stored, because the recipe keeps a
-    /// stored value, and a recipe must hold nothing.
-    table: Vec<Listed>,
-    rest: Rest,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Slot<'a> {
-    #[serde(borrow)]
-    Plain(Plain<'a>),
-    NextInput,
-    NextOfRest,
-    Freed(ResultId),
-}
-
-/// The list of the arguments that had to be pickled.
-#[derive(Serialize, Deserialize)]
-enum Rest {
-    Empty,
-    Inline(Blob),
-    LastInput,
-}
 
 pub struct Packed {
     pub args: Blob,
@@ -75,7 +46,7 @@ pub fn pack(
                 }
                 Listed::Dead(id) => Slot::Freed(id),
             }
-        } else if let Some(plain) = Plain::of(argument) {
+        } else if let Some(plain) = plain::of(argument) {
             Slot::Plain(plain)
         } else {
             others.push(argument);
@@ -116,7 +87,8 @@ pub fn unpack<'py>(
     args: &[u8],
     mut inputs: Vec<Source>,
 ) -> PyResult<Unpacked<'py>> {
-    let Arguments { slots, keywords, table, rest } = postcard::from_bytes(args).expect("`pack` wrote it");
+    let Arguments { slots, keywords, table, rest } =
+        Arguments::read(args, inputs.len()).map_err(errors::malformed)?;
     let rest = match rest {
         Rest::Empty => None,
         Rest::Inline(blob) => Some(Source::inline(blob)),
@@ -130,13 +102,13 @@ pub fn unpack<'py>(
     let mut values = SmallVec::<[_; 8]>::new();
     for slot in slots {
         values.push(match slot {
-            Slot::Plain(plain) => plain.to_python(py)?,
+            Slot::Plain(value) => plain::to_python(py, value)?,
             Slot::NextInput => {
                 let input = inputs.next().expect("there is an input for each such slot");
-                let table = value::table_of(&input);
+                let table = value::table_of(&input)?;
                 load(input, &table)?
             }
-            Slot::NextOfRest => rest.next().expect("there is an item for each such slot")?,
+            Slot::NextOfRest => rest.next().ok_or_else(|| errors::malformed(Malformed::Miscounted))??,
             Slot::Freed(id) => return Err(errors::freed(id)),
         });
     }

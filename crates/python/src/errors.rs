@@ -4,6 +4,7 @@ use bytesize::ByteSize;
 use pyo3::exceptions::{PyException, PyTypeError};
 use pyo3::import_exception;
 use pyo3::prelude::*;
+use tenure_codec::Malformed;
 use tenure_core::{Cause, Exit, Failure, OwnerId, ProcessId, ResultId, StoreFull};
 
 import_exception!(tenure.exceptions, ClusterConnectionError);
@@ -56,6 +57,12 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
             "{subject} was cancelled, on node {node}. Submit it again if its result is still wanted."
         )),
     }
+}
+
+pub fn malformed(why: Malformed) -> PyErr {
+    TenureError::new_err(format!(
+        "A value or a call cannot be decoded: {why}. Install the same build of tenure on every machine."
+    ))
 }
 
 pub fn freed(result: ResultId) -> PyErr {

@@ -8,7 +8,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
 use rustc_hash::FxBuildHasher;
-use serde::{Deserialize, Serialize};
+pub use tenure_codec::Listed;
 use tenure_core::{NodeId, OwnerId, ProcessId, Request, ResultId, Seq};
 
 use crate::channel::{Channel, Lease};
@@ -20,22 +20,6 @@ pub struct ObjectRef {
     /// `None` for a *dead* handle: a name that was loaded after its result had been freed. It holds
     /// nothing, is never named in a request, and stays dead wherever it is passed.
     lease: Option<Lease>,
-}
-
-/// A handle as it travels inside a value, arguments or code.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Listed {
-    Live(ResultId),
-    Dead(ResultId),
-}
-
-impl Listed {
-    pub fn live(self) -> Option<ResultId> {
-        match self {
-            Self::Live(id) => Some(id),
-            Self::Dead(_) => None,
-        }
-    }
 }
 
 impl ObjectRef {

@@ -120,7 +120,7 @@ fn decode_all<'py>(
 }
 
 fn hold_inner(py: Python<'_>, session: &Session, outer: ResultId, source: &Source) -> PyResult<Inner> {
-    let table = value::table_of(source);
+    let table = value::table_of(source)?;
     let is_borrowed = |result: ResultId| result.owner != session.owner;
     if session.is_driver() && is_borrowed(outer) && handle::live(&table).any(is_borrowed) {
         Ok(Inner::Claimed(Claim::new(&session.channel, table, Cover::Value(outer))))
@@ -146,7 +146,7 @@ fn readable(handle: &ObjectRef) -> PyResult<ResultId> {
     handle.listed()?.live().ok_or_else(|| errors::freed(handle.id))
 }
 
-fn timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {
+pub fn timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {
     match seconds {
         None => Ok(None),
         // One too long to represent is as good as none.

@@ -8,29 +8,15 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use tenure_codec::Program;
 use tenure_core::{Call, Request, ResultId, TemplateId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::channel::Channel;
-use crate::handle::{self, Listed, ObjectRef};
+use crate::handle::{self, ObjectRef};
 use crate::session::Session;
 use crate::value::Pickled;
 use crate::{arguments, errors, resources};
-
-/// What a template's `code` holds: all that only the worker needs.
-#[derive(Serialize, Deserialize)]
-pub struct Program<'a> {
-    /// The handles that the function closes over.
-    pub table: Vec<Listed>,
-    #[serde(with = "serde_bytes")]
-    pub function: &'a [u8],
-    /// The pickled tuple of the exception classes to retry, if there are any.
-    #[serde(borrow, with = "serde_bytes")]
-    pub retry_on: Option<&'a [u8]>,
-    /// Unlike the template's `returns`, it may be 0.
-    pub num_returns: u32,
-}
 
 /// A pickled function. It holds the handles that the function closes over.
 #[pyclass(frozen, module = "tenure._native")]

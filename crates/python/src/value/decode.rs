@@ -7,11 +7,11 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyList, PyMemoryView, PyTuple};
+use tenure_codec::{Header, Parts};
 
-use super::{Form, Header, Source, aligned};
+use super::{Source, plain};
+use crate::errors;
 use crate::handle::{Listed, ObjectRef};
-
-const WELL_FORMED: &str = "a value is checked against its checksum wherever it travels";
 
 thread_local! {
     /// The handles of the pickle that this thread is loading.
@@ -19,40 +19,34 @@ thread_local! {
 }
 
 /// The handles inside a value.
-pub fn table_of(source: &Source) -> Vec<Listed> {
-    postcard::from_bytes(source.bytes()).expect(WELL_FORMED)
+pub fn table_of(source: &Source) -> PyResult<Vec<Listed>> {
+    Header::read_table(source.bytes()).map_err(errors::malformed)
 }
 
 pub fn decode(py: Python<'_>, source: Source, handles: Vec<Py<ObjectRef>>) -> PyResult<Bound<'_, PyAny>> {
-    let size = source.bytes().len();
-    let (header, body): (Header<'_>, _) = postcard::take_from_bytes(source.bytes()).expect(WELL_FORMED);
-    let body_start = size - body.len();
-    match header.form {
-        Form::Plain(plain) => plain.to_python(py),
-        Form::Bytes => Ok(PyBytes::new(py, body).into_any()),
-        Form::Array { dtype, shape, is_fortran } => {
+    match Parts::read(source.bytes()).map_err(errors::malformed)? {
+        Parts::Plain(value) => plain::to_python(py, value),
+        Parts::Bytes(bytes) => Ok(PyBytes::new(py, bytes).into_any()),
+        Parts::Array { dtype, shape, is_fortran, buffer } => {
             static NDARRAY: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-            let buffer = source.share().buffer(aligned(body_start)..size);
+            let buffer = source.share().buffer(buffer);
             let order = if is_fortran { intern!(py, "F") } else { intern!(py, "C") };
             let arguments = (PyTuple::new(py, shape)?, dtype, buffer, 0, py.None(), order);
             NDARRAY.import(py, "numpy", "ndarray")?.call1(arguments)
         }
-        Form::Pickle { pickle_len, buffer_lens } => {
+        Parts::Pickle { pickle, buffers } => {
             let source = source.share();
-            let mut end = body_start + pickle_len;
-            let pickle = Bound::new(py, source.buffer(body_start..end))?;
-            let buffers = PyList::empty(py);
-            for len in buffer_lens {
-                let start = aligned(end);
-                end = start + len;
-                buffers.append(PyMemoryView::from(Bound::new(py, source.buffer(start..end))?.as_any())?)?;
+            let views = PyList::empty(py);
+            for buffer in buffers {
+                views.append(PyMemoryView::from(Bound::new(py, source.buffer(buffer))?.as_any())?)?;
             }
-            unpickle(&pickle, Some(buffers), handles)
+            unpickle(Bound::new(py, source.buffer(pickle))?.as_any(), Some(views), handles)
         }
     }
 }
 
 /// Loads what the runtime's pickler made.
+#[pyfunction]
 pub fn unpickle<'py>(
     pickle: &Bound<'py, PyAny>,
     buffers: Option<Bound<'py, PyList>>,

@@ -6,10 +6,10 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyType};
+use tenure_codec::{Form, Header, Layout};
 use tenure_core::ResultId;
 
-use super::layout::Layout;
-use super::{Form, Header, Plain};
+use super::plain;
 use crate::handle::{self, Listed, ObjectRef};
 
 /// What the runtime's pickler makes of a value.
@@ -55,7 +55,7 @@ enum Body {
 
 impl Encoded {
     pub fn new(value: &Bound<'_, PyAny>) -> PyResult<Self> {
-        if let Some(plain) = Plain::of(value) {
+        if let Some(plain) = plain::of(value) {
             Ok(Self::assemble(Form::Plain(plain), Body::Empty, Vec::new(), Vec::new()))
         } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
             Ok(Self::assemble(Form::Bytes, Body::Bytes(bytes.clone().unbind()), Vec::new(), Vec::new()))

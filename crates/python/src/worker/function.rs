@@ -6,10 +6,10 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use smallvec::{SmallVec, smallvec};
+use tenure_codec::Program;
 use tenure_core::{Cover, Template};
 
 use crate::session::Session;
-use crate::template::Program;
 use crate::{holds, value};
 
 pub struct Function {
@@ -65,5 +65,5 @@ impl Function {
 }
 
 fn program(template: &Template) -> Program<'_> {
-    postcard::from_bytes(&template.code).expect("a client of this version wrote it")
+    Program::read(&template.code).expect("a client of this version wrote it")
 }

@@ -6,7 +6,8 @@ use smallvec::SmallVec;
 use tenure_core::{ALIGNMENT_BYTES, Blob, Digest};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{aligned, canonical};
+use crate::canonical;
+use crate::value::aligned;
 
 /// Small enough that bytes read for the copy are still in the cache for the digest.
 const STRIDE_BYTES: usize = 256 * 1024;
@@ -27,19 +28,19 @@ pub struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
-    pub(super) fn new(header: &'a [u8]) -> Self {
+    pub fn new(header: &'a [u8]) -> Self {
         Self { header, ..Self::default() }
     }
 
-    pub(super) fn then_bytes(self, body: &'a [u8]) -> Self {
+    pub fn then_bytes(self, body: &'a [u8]) -> Self {
         Self { body, ..self }
     }
 
-    pub(super) fn then_pickle(self, body: &'a [u8]) -> Self {
+    pub fn then_pickle(self, body: &'a [u8]) -> Self {
         Self { body, body_is_pickle: true, ..self }
     }
 
-    pub(super) fn then_buffers(self, buffers: impl IntoIterator<Item = &'a [u8]>) -> Self {
+    pub fn then_buffers(self, buffers: impl IntoIterator<Item = &'a [u8]>) -> Self {
         Self { buffers: buffers.into_iter().collect(), ..self }
     }
 

@@ -1,0 +1,86 @@
+//! What a worker needs in order to make a call: the template's program, and the call's arguments.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tenure_core::{Blob, ResultId};
+
+use crate::{Listed, Malformed, Plain};
+
+/// What a template's `code` holds: all that only the worker needs.
+#[derive(Serialize, Deserialize)]
+pub struct Program<'a> {
+    /// The handles that the function closes over.
+    pub table: Vec<Listed>,
+    #[serde(with = "serde_bytes")]
+    pub function: &'a [u8],
+    /// The pickled tuple of the exception classes to retry, if there are any.
+    #[serde(borrow, with = "serde_bytes")]
+    pub retry_on: Option<&'a [u8]>,
+    /// Unlike the template's `returns`, it may be 0.
+    pub num_returns: u32,
+}
+
+impl<'a> Program<'a> {
+    pub fn read(code: &'a [u8]) -> Result<Self, Malformed> {
+        Ok(postcard::from_bytes(code)?)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Arguments<'a> {
+    /// The positional arguments, then one for each keyword.
+    #[serde(borrow)]
+    pub slots: SmallVec<[Slot<'a>; 8]>,
+    pub keywords: Vec<&'a str>,
+    /// The handles inside `rest`. They are listed here even when it is stored, because the recipe keeps a
+    /// stored value, and a recipe must hold nothing.
+    pub table: Vec<Listed>,
+    pub rest: Rest,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Slot<'a> {
+    #[serde(borrow)]
+    Plain(Plain<'a>),
+    NextInput,
+    NextOfRest,
+    Freed(ResultId),
+}
+
+/// The list of the arguments that had to be pickled.
+#[derive(Serialize, Deserialize)]
+pub enum Rest {
+    Empty,
+    Inline(Blob),
+    LastInput,
+}
+
+impl<'a> Arguments<'a> {
+    /// Each keyword then has a slot, and each use of an input has one of the `input_count`.
+    pub fn read(args: &'a [u8], input_count: usize) -> Result<Self, Malformed> {
+        let arguments: Self = postcard::from_bytes(args)?;
+        let in_slots = arguments.slots.iter().filter(|slot| matches!(slot, Slot::NextInput)).count();
+        let inputs_used = in_slots + usize::from(matches!(arguments.rest, Rest::LastInput));
+        let adds_up = inputs_used == input_count && arguments.keywords.len() <= arguments.slots.len();
+        if adds_up { Ok(arguments) } else { Err(Malformed::Miscounted) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use smallvec::smallvec;
+
+    use super::*;
+
+    #[test]
+    fn counts_that_do_not_add_up_are_an_error() {
+        let read = |keywords, input_count| {
+            let slots = smallvec![Slot::NextInput];
+            let arguments = Arguments { slots, keywords, table: Vec::new(), rest: Rest::LastInput };
+            Arguments::read(&postcard::to_stdvec(&arguments).unwrap(), input_count).err()
+        };
+        assert_eq!(read(vec!["a"], 2), None);
+        assert_eq!(read(vec!["a"], 1), Some(Malformed::Miscounted));
+        assert_eq!(read(vec!["a", "b"], 2), Some(Malformed::Miscounted));
+    }
+}
