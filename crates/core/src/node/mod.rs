@@ -218,7 +218,8 @@ impl Node {
         }
     }
 
-    fn tick(&mut self) {
+    /// `poll` calls this when it is due. It is public so that a checker can tick without moving the clock.
+    pub fn tick(&mut self) {
         let now = self.services.cx.now;
         let gap = now - std::mem::replace(&mut self.ticked, now);
         if gap >= OWN_PAUSE {

@@ -1,9 +1,11 @@
 //! Values as the core sees them: opaque bytes, with a size and two hashes.
 
 use std::fmt;
+use std::hash::BuildHasher;
 use std::ops::Deref;
 use std::sync::Arc;
 
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
@@ -107,7 +109,7 @@ impl Deref for Blob {
 
 impl fmt::Debug for Blob {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "<{} bytes>", self.len())
+        write!(f, "<{} bytes, hash {:x}>", self.len(), FxBuildHasher.hash_one(self))
     }
 }
 
