@@ -1,9 +1,11 @@
 """`cancel`, at each stage of a task's life and racing with its end."""
 
 import contextlib
+import importlib
 import os
 import random
 import signal
+import sys
 import time
 
 import pytest
@@ -68,6 +70,29 @@ def test_a_sleeping_task_is_interrupted(pair, trace):
     tenure.cancel(handle)
     assert_cancelled(handle)
     assert_every_cpu_is_free(pair)
+
+
+def test_an_interrupt_waits_for_an_import_to_end(pair, trace, tmp_path):
+    """A module that is left half imported would fail the worker's later tasks."""
+    (tmp_path / "slow.py").write_text(
+        "import sys; sys.trace.stop_at('importing'); sys.trace.note('imported')"
+    )
+
+    @tenure.remote
+    def importer():
+        sys.trace = trace
+        sys.path.append(str(tmp_path))
+        importlib.import_module("slow")
+        time.sleep(3600)
+
+    handle = importer.remote()
+    trace.wait_for("importing")
+    tenure.cancel(handle)
+    assert_cancelled(handle)
+    time.sleep(GLANCE_S)
+    trace.open("importing")
+    assert_every_cpu_is_free(pair)
+    assert trace.count("imported") == 1
 
 
 @pytest.mark.parametrize("asked_first", [False, True])

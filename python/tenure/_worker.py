@@ -1,26 +1,33 @@
 """A worker's life, from the fork to its exit. The loop over tasks is in Rust."""
 
+import _thread
 import contextlib
 import faulthandler
 import os
 import signal
 import sys
 import threading
+import time
 import traceback
+from types import FrameType
 from typing import NoReturn
 
 from tenure import _output, _pickling, _session  # noqa: F401 (the template loads the pickler for all)
-from tenure._native import Worker
+from tenure._native import Newborn, Worker
 from tenure._setup import Setup
 
+_IMPORT_POLL_S = 0.01
 
-def run(worker: Worker) -> NoReturn:
+
+def run(newborn: Newborn) -> NoReturn:
     code = 1
     # A dying worker cannot forward its last words, so they go where the node's own do.
     node_log = os.fdopen(os.dup(2), "w", buffering=1)
     faulthandler.enable(node_log, all_threads=False)
     try:
-        _prepare(worker)
+        setup = Setup.decode(newborn.setup)
+        worker = newborn.start()
+        _prepare(worker, setup)
         worker.serve(_has_user_threads)
         code = 0
     except SystemExit as request:
@@ -35,8 +42,7 @@ def run(worker: Worker) -> NoReturn:
         os._exit(code & 0xFF)
 
 
-def _prepare(worker: Worker) -> None:
-    setup = Setup.decode(worker.setup)
+def _prepare(worker: Worker, setup: Setup) -> None:
     setup.apply()
     _session.current = worker.client
     if setup.log_to_driver:
@@ -46,11 +52,25 @@ def _prepare(worker: Worker) -> None:
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()
 
-    def interrupt(number: int, frame: object) -> None:
-        if worker.take_interrupt():
+    def interrupt(number: int, frame: FrameType | None) -> None:
+        if _is_importing(frame):
+            # A module that is left half imported would fail the tasks that come after this one.
+            _thread.start_new_thread(_interrupt_soon, (threading.get_ident(),))
+        elif worker.take_interrupt():
             raise KeyboardInterrupt
 
     signal.signal(signal.SIGINT, interrupt)
+
+
+def _is_importing(frame: FrameType | None) -> bool:
+    while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib."):
+        frame = frame.f_back
+    return frame is not None
+
+
+def _interrupt_soon(thread: int) -> None:
+    time.sleep(_IMPORT_POLL_S)
+    signal.pthread_kill(thread, signal.SIGINT)
 
 
 def _has_user_threads() -> bool:
