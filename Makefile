@@ -45,7 +45,7 @@ test-sim: ## The core in the simulator, for SEEDS seeds
 	cargo run --locked --release --package tenure-sim -- run --seeds $(SEEDS)
 
 test-python: install $(VENV)/.tools ## The contract, against real processes
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=16
+	$(BIN)/pytest --numprocesses=$$(nproc) --maxprocesses=16
 
 test-acceptance: install $(VENV)/.tools ## The 34 fault scenarios, and one short chaos run (needs root)
 	$(BIN)/python acceptance/history_selftest.py
