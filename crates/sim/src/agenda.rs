@@ -80,6 +80,10 @@ impl Agenda {
         self.now
     }
 
+    pub fn added(&self) -> u32 {
+        self.added
+    }
+
     pub fn at(&mut self, time: Time, action: Action) {
         self.added += 1;
         let place = self.actions.insert(action) as u32;

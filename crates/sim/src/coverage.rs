@@ -27,6 +27,11 @@ impl Coverage {
             Message::Ended { outcome: Outcome::HandedBack, .. } => "message: handed back",
             Message::Settled(_) => "message: settled",
             Message::Recall { .. } => "message: recall",
+            Message::Hurry { .. } => "message: hurry",
+            Message::Promote { .. } => "message: promote",
+            Message::Copied(copy) | Message::Free(copy) if copy.result.seq.0 >= 1 << 63 => {
+                "message: of a stand-in"
+            }
             Message::Doubt(_) => "message: doubt",
             Message::OwnerGone(_) => "message: owner gone",
             _ => "message: other",

@@ -27,6 +27,10 @@ impl Env {
         self.agenda.now()
     }
 
+    pub fn ago(&self, span: Duration) -> Time {
+        Time { micros: self.now().micros.saturating_sub(span.as_micros() as u64) }
+    }
+
     /// About `usual`, and now and then many times that.
     pub fn jitter(&mut self, usual: Duration) -> Duration {
         let usual_us = usual.as_micros() as u64;

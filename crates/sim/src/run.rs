@@ -23,8 +23,8 @@ const WORK_LIMIT: Duration = Duration::from_secs(3 * 3600);
 const TIDY_LIMIT: Duration = Duration::from_secs(180);
 /// What a silent driver borrowed is retained for an hour.
 const LOAN_LIMIT: Duration = Duration::from_secs(3600);
-/// More than this between two audits, and time has as good as stopped.
-const MOST_ACTIONS: u32 = 3_000_000;
+/// Many times what the largest plan takes. It also bounds the memory that a replay needs.
+const MOST_ACTIONS: u32 = 2_000_000;
 
 #[derive(Debug)]
 pub struct Report {
@@ -89,16 +89,15 @@ fn phases(world: &mut World) -> Checked {
     }
     finish_work(world)?;
     tidy_up(world)?;
-    world.oracle.check_all_ran(&world.env)
+    world.oracle.check_all_ran()
 }
 
 /// Lets time pass, and then audits the cluster.
 fn pass(span: Duration, world: &mut World) -> Checked {
-    let (end, mut actions) = (world.env.now() + span, 0);
+    let end = world.env.now() + span;
     while let Some(action) = world.env.agenda.advance(end) {
         world.act(action)?;
-        actions += 1;
-        ensure!(actions < MOST_ACTIONS, Progress, None, "the cluster spins");
+        ensure!(world.env.agenda.added() < MOST_ACTIONS, Progress, None, "the cluster spins");
     }
     if world.env.rng.u8(..8) == 0 {
         world.machines.running().for_each(|machine| machine.core.validate());

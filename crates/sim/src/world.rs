@@ -215,7 +215,7 @@ impl<'plan> World<'plan> {
             Effect::Spawn(process, job) => machine.spawn(process, job, env, oracle)?,
             Effect::Kill(process) => {
                 ensure!(process != ProcessId::DRIVER, ShellContract, None, "{node:?} kills its driver");
-                machine.kill(process, kills, env);
+                machine.kill(process, kills, env, oracle)?;
             }
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 

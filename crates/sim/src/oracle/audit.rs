@@ -9,7 +9,7 @@ use super::holds::Hold;
 use super::{Oracle, Read};
 use crate::env::Env;
 use crate::is_driver;
-use crate::shell::Machines;
+use crate::shell::{Machine, Machines};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
@@ -31,7 +31,10 @@ impl Oracle {
 
     /// Promise 2: while a live process has a handle, the owner's node counts the result as held.
     pub fn check_held(&self, result: ResultId, machines: &Machines, env: &Env) -> Checked {
-        let is_held = machines.get(result.owner.node).is_some_and(|machine| machine.core.is_held(result));
+        // A node drops a worker's table a moment before it kills the worker.
+        let may_be_doomed = |machine: &Machine| machine.is_stirred && !is_driver(result.owner);
+        let is_held =
+            machines.get(result.owner.node).is_some_and(|it| it.core.is_held(result) || may_be_doomed(it));
         let holds = self.holds.on(result);
         ensure!(
             is_held || !self.is_owed(result, env),
@@ -54,7 +57,7 @@ impl Oracle {
         let is_recent = |end: Time| end + AFTERMATH > hold.since;
         let was_outlawed =
             |process: OwnerId| self.history.outlawed_until(process.node).is_some_and(is_recent);
-        if self.history.is_dead(owner) {
+        if self.history.is_dead(owner) || self.results[&result].was_taken_on_trust {
             return true;
         }
         if holder == owner {
@@ -73,6 +76,12 @@ impl Oracle {
     pub(super) fn check_deadline(&self, reader: OwnerId, read: &Read, env: &Env) -> Checked {
         for &result in &read.results {
             let Some(died) = self.history.life(result.owner).died else { continue };
+            // A read of several may have had this one in time, and be waiting for another.
+            if read.results.len() > 1
+                && self.history.life(result.owner).mourned.is_none_or(|at| at >= read.asked)
+            {
+                continue;
+            }
             let (here, there) = (Site::Node(reader.node), Site::Node(result.owner.node));
             // A driver gives up by itself. A worker waits for a verdict or for proof.
             let hindered_until = env.troubles.end_of(|trouble| match trouble {
@@ -99,7 +108,7 @@ impl Oracle {
             return Ok(());
         }
         env.coverage.count("audit: of reclaimed memory");
-        let live = self.live_since(Time { micros: env.now().micros - RECLAIM_LIMIT.as_micros() as u64 });
+        let live = self.live_since(env.ago(RECLAIM_LIMIT));
         for &result in self.results.keys().filter(|result| !live.contains(result)) {
             let is_held = machines.get(result.owner.node).is_some_and(|machine| machine.core.is_held(result));
             ensure!(!is_held, Reclaimed, result, "it is still held, 30 s after its last reference went");

@@ -11,18 +11,28 @@ use crate::troubles::Site;
 use crate::violation::{Checked, ensure, violation};
 use crate::{driver_of, is_driver};
 
-/// How long after a driver, the head and an owner can all talk again the driver may still give the owner up.
-const GIVE_UP_GRACE: Duration = Duration::from_secs(2);
+/// A driver may give up on an owner that it could not reach for this long, within the window...
+const LEAST_SILENCE: Duration = Duration::from_secs(6);
+/// ...if the head, too, had trouble within it, and so may not yet be able to give a verdict.
+const SILENCE_WINDOW: Duration = Duration::from_secs(10);
 
 impl Oracle {
     pub(super) fn judge(&self, reader: OwnerId, read: &Read, failure: &Failure, env: &mut Env) -> Checked {
         env.coverage.count(name(&failure.cause));
+        if !self.results.contains_key(&failure.result) {
+            // The owner's own copy of a borrowed input has a name that no process knows.
+            let has_rotted =
+                |&result: &ResultId| self.lineage(result).iter().any(|it| self.results[it].has_rotted);
+            let is_allowed = failure.cause == Cause::Corrupt && read.results.iter().any(has_rotted);
+            ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
+            return Ok(());
+        }
         let origin = self.call(failure.result).map_or(failure.result, |call| call.id);
         let is_origin = |result| self.call(result).map_or(result, |call| call.id) == origin;
         let mut verdict = Err(violation!(ErrorsHaveCause, read.results[0], "{failure:?} is no ancestor's"));
         for &result in read.results.iter().filter(|&&result| self.lineage(result).into_iter().any(is_origin))
         {
-            verdict = self.judge_one(reader, result, read, failure, env).map_err(|mut violation| {
+            verdict = self.judge_one(reader, result, failure, env).map_err(|mut violation| {
                 violation.detail += &format!("; {reader:?} read {result:?}, and got {failure:?}");
                 violation
             });
@@ -33,29 +43,26 @@ impl Oracle {
         verdict
     }
 
-    fn judge_one(
-        &self,
-        reader: OwnerId,
-        result: ResultId,
-        read: &Read,
-        failure: &Failure,
-        env: &Env,
-    ) -> Checked {
+    fn judge_one(&self, reader: OwnerId, result: ResultId, failure: &Failure, env: &Env) -> Checked {
         let origin = failure.result;
         let was_ready = self.results[&result].handed_out.is_some();
         let call = self.call(origin);
         let fate = call.map(|call| call.fate.get()).unwrap_or_default();
         let is_allowed = match failure.cause {
-            Cause::OwnerLost if origin.owner == result.owner => {
-                self.may_be_told_lost(reader, origin.owner, read, env)
-            }
+            Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin.owner, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
-                self.history.has_looked_dead(origin.owner)
-                    || self.history.has_been_shaken && self.was_given_up(origin, env)
+                // Only another job is ever told that a living driver is dead.
+                let job = |result: ResultId| self.history.life(result.owner).job;
+                let may_be_told = !is_driver(origin.owner)
+                    || self.lineage(result).into_iter().any(|it| job(it) != job(origin));
+                self.history.is_dead(origin.owner)
+                    || may_be_told && self.history.has_looked_dead(origin.owner)
             }
             Cause::Freed => {
-                return Err(violation!(NeverFreedWhileHeld, origin, "it is held, and reads as freed"));
+                let was_named = self.results[&origin].was_taken_on_trust;
+                ensure!(was_named, NeverFreedWhileHeld, origin, "it is held, and reads as freed");
+                true
             }
             Cause::Raised(_) => {
                 let was_lent = fate.missed.is_some_and(|given| given.owner != origin.owner);
@@ -88,7 +95,7 @@ impl Oracle {
         Ok(())
     }
 
-    fn may_be_told_lost(&self, reader: OwnerId, owner: OwnerId, read: &Read, env: &Env) -> bool {
+    fn may_be_told_lost(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
         if self.history.is_dead(owner) {
             return true;
         }
@@ -96,17 +103,7 @@ impl Oracle {
         if owner == driver_of(self.history.life(reader).job) {
             return false;
         }
-        let (here, there) = (Site::Node(reader.node), Site::Node(owner.node));
-        let was_apart = |other| env.troubles.parted_until(here, other) + GIVE_UP_GRACE > read.asked;
-        self.history.has_looked_dead(owner) || is_driver(reader) && was_apart(there) && was_apart(Site::Head)
-    }
-
-    /// Whether a driver with no head to ask may at some time have given up on the result's owner.
-    fn was_given_up(&self, result: ResultId, env: &Env) -> bool {
-        let was_ever_apart = |one, other| env.troubles.parted_until(one, other).micros > 0;
-        self.history.drivers().map(Site::Node).any(|driver| {
-            was_ever_apart(driver, Site::Node(result.owner.node)) && was_ever_apart(driver, Site::Head)
-        })
+        self.history.has_looked_dead(owner) || may_give_up(reader, owner, env)
     }
 
     /// Only its own worker's deaths use up a task's retries, and its exceptions if it asks for that.
@@ -149,7 +146,7 @@ impl Oracle {
     }
 
     /// Promise 5, at the end: a task has run unless it was cancelled, its owner died or an input failed.
-    pub fn check_all_ran(&self, env: &Env) -> Checked {
+    pub fn check_all_ran(&self) -> Checked {
         for call in
             self.results.values().filter_map(|entry| entry.call.as_ref()).filter(|it| it.runs.get() == 0)
         {
@@ -157,23 +154,22 @@ impl Oracle {
                 || self
                     .lineage(call.id)
                     .into_iter()
-                    .any(|result| self.may_have_failed(result, call.id.owner, env));
+                    .any(|result| self.may_have_failed(result, call.id.owner));
             ensure!(is_excused, RunsWithOneValue, call.id, "it never ran");
         }
         Ok(())
     }
 
-    fn may_have_failed(&self, result: ResultId, user: OwnerId, env: &Env) -> bool {
+    fn may_have_failed(&self, result: ResultId, user: OwnerId) -> bool {
         let entry = &self.results[&result];
         let is_lost = if result.owner == user {
             self.history.is_lost(user)
         } else {
-            self.history.is_lost(result.owner)
-                || self.history.has_looked_dead(result.owner) && is_driver(result.owner)
-                || self.was_given_up(result, env)
+            self.history.has_looked_dead(result.owner)
         };
         is_lost
             || entry.has_rotted
+            || entry.was_taken_on_trust
             || entry.values.iter().any(|value| value.size > self.history.smallest_store)
             || entry.call.as_ref().is_some_and(|call| {
                 let fate = call.fate.get();
@@ -184,6 +180,12 @@ impl Oracle {
                     || self.may_be_cancelled(call, &mut FxHashSet::default())
             })
     }
+}
+
+pub(super) fn may_give_up(reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
+    let (here, since) = (Site::Node(reader.node), env.ago(SILENCE_WINDOW));
+    let apart = |other| env.troubles.total(since, env.now(), |trouble| trouble.parts(here, other));
+    is_driver(reader) && apart(Site::Node(owner.node)) >= LEAST_SILENCE && !apart(Site::Head).is_zero()
 }
 
 fn name(cause: &Cause) -> &'static str {

@@ -18,6 +18,8 @@ const SILENCE_WINDOW: Duration = Duration::from_secs(10);
 pub struct Life {
     pub job: NodeId,
     pub died: Option<Time>,
+    /// Its node has decided to kill it.
+    pub is_doomed: bool,
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
     /// When its node learnt of its death.
@@ -52,8 +54,10 @@ impl History {
     }
 
     pub fn born(&mut self, process: OwnerId, job: NodeId) {
-        self.lives
-            .insert(process, Life { job, died: None, was_retired: false, mourned: None, ran: Vec::new() });
+        self.lives.insert(
+            process,
+            Life { job, died: None, is_doomed: false, was_retired: false, mourned: None, ran: Vec::new() },
+        );
     }
 
     pub fn life(&self, process: OwnerId) -> &Life {
@@ -69,16 +73,13 @@ impl History {
     }
 
     pub fn is_dead(&self, process: OwnerId) -> bool {
-        self.life(process).died.is_some()
+        let life = self.life(process);
+        life.died.is_some() || life.is_doomed
     }
 
     /// Whether it died with work that may have been pending. A worker must not be retired with any.
     pub fn is_lost(&self, process: OwnerId) -> bool {
         self.is_dead(process) && !self.life(process).was_retired
-    }
-
-    pub fn drivers(&self) -> impl Iterator<Item = NodeId> {
-        self.lives.keys().filter(|&&process| crate::is_driver(process)).map(|process| process.node)
     }
 
     /// Checks a line that the head saves: a verdict needs a death, or a silence.
@@ -103,7 +104,7 @@ impl History {
         env.coverage.count(if has_driver { "verdict: live driver" } else { "verdict: live node" });
         self.sentences.push(Sentence { incarnation, rejoined: None });
 
-        let since = Time { micros: env.now().micros.saturating_sub(SILENCE_WINDOW.as_micros() as u64) };
+        let since = env.ago(SILENCE_WINDOW);
         let is_its_own = |trouble| !matches!(trouble, Trouble::HeadDown | Trouble::Paused(Site::Head));
         let silence = env.troubles.total(since, env.now(), |it| is_its_own(it) && it.parts(site, Site::Head));
         let is_fair = verdict == Verdict::Silent && silence >= LEAST_SILENCE;

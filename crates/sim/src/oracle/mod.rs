@@ -68,6 +68,8 @@ struct Entry {
     /// Set once a reader has seen its value, or a value that was made from it.
     handed_out: Option<Digest>,
     has_rotted: bool,
+    /// A driver loaded its name, and gave up waiting to hear whether it was still held.
+    was_taken_on_trust: bool,
 }
 
 struct Read {
@@ -164,12 +166,24 @@ impl Oracle {
         self.update(task, |fate| fate.missed = Some(given));
     }
 
+    pub fn doomed(&mut self, worker: OwnerId, env: &Env) -> Checked {
+        if !self.history.has_been_shaken {
+            self.check_unneeded(worker, env)?;
+        }
+        self.history.life_mut(worker).is_doomed = true;
+        Ok(())
+    }
+
+    fn check_unneeded(&self, worker: OwnerId, env: &Env) -> Checked {
+        let is_lent = |result| self.holds.on(result).iter().any(|hold| hold.process != worker);
+        let lent = self.holds.held().find(|&it| it.owner == worker && is_lent(it) && self.is_owed(it, env));
+        ensure!(lent.is_none(), NoFalseDeath, lent, "its owner is ended while others hold it");
+        Ok(())
+    }
+
     pub fn died(&mut self, process: OwnerId, death: Death, task: Option<ResultId>, env: &mut Env) -> Checked {
-        if death == Death::Retired || death == Death::Killed && !self.history.has_been_shaken {
-            let is_lent = |result| self.holds.on(result).iter().any(|hold| hold.process != process);
-            let lent = self.holds.held().find(|&result| result.owner == process && is_lent(result));
-            let is_needed = lent.is_some_and(|result| self.is_owed(result, env));
-            ensure!(!is_needed, NoFalseDeath, lent, "its owner is {death:?} while others hold it");
+        if death == Death::Retired {
+            self.check_unneeded(process, env)?;
         }
         if let Some(task) = task {
             self.running -= 1;
@@ -266,6 +280,13 @@ impl Oracle {
             }
         }
         Ok(read.results[0])
+    }
+
+    /// A process that loaded a name has not been refused.
+    pub fn loaded(&mut self, result: ResultId, process: OwnerId, env: &Env) {
+        if errors::may_give_up(process, result.owner, env) {
+            self.results.entry(result).or_default().was_taken_on_trust = true;
+        }
     }
 
     /// A process that waited to be listed is told that the result was freed.

@@ -64,6 +64,8 @@ impl Disk {
         } else {
             env.coverage.count("disk: full");
             oracle.history.a_disk_was_full = true;
+            // What cannot be rebuilt must stay in memory for as long as the disk will not take it.
+            oracle.active_at = env.now();
         }
         Ok(Some(Event::DiskDone { ok }))
     }

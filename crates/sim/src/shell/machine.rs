@@ -35,6 +35,8 @@ pub struct Machine {
     clock_offset: Duration,
     alarm: Alarm,
     revoked: VecDeque<Event>,
+    /// It has had events since its last poll, so it may have decided things that have not happened yet.
+    pub is_stirred: bool,
     /// Since the last poll. The workers that it kills are charged for it.
     was_short_of_memory: bool,
 }
@@ -68,6 +70,7 @@ impl Machine {
             clock_offset,
             alarm,
             revoked: VecDeque::new(),
+            is_stirred: false,
             was_short_of_memory: false,
         }
     }
@@ -76,6 +79,7 @@ impl Machine {
         if let Some(story) = &mut env.story {
             story.event(env.agenda.now(), self.id, &event);
         }
+        self.is_stirred = true;
         self.was_short_of_memory |= matches!(event, Event::MemoryLow(_));
         self.core.handle(env.now() + self.clock_offset, event);
         self.alarm.hasten(env.now() + env.pace.poll, &mut env.agenda, Action::Poll(self.id));
@@ -91,6 +95,7 @@ impl Machine {
 
     /// Says how the workers that these effects kill will have died.
     pub fn poll(&mut self, effects: &mut Vec<Effect>, env: &mut Env) -> Death {
+        self.is_stirred = false;
         let next = self.core.poll(env.now() + self.clock_offset, effects);
         let next = Time { micros: next.micros.saturating_sub(self.clock_offset.as_micros() as u64) };
         let next = if next > env.now() { next } else { env.now() + BUSY_POLL };
@@ -151,11 +156,14 @@ impl Machine {
 
     /// The worker takes a moment to die, in which it may still write. What is posted to it after this, it
     /// never reads.
-    pub fn kill(&mut self, process: ProcessId, death: Death, env: &mut Env) {
+    pub fn kill(&mut self, process: ProcessId, death: Death, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let id = OwnerId { node: self.id, process };
         if let Some(worker) = self.processes.get_mut(&process) {
             worker.deafen();
-            env.soon(env.pace.channel, Action::Die(OwnerId { node: self.id, process }, death));
+            env.soon(env.pace.channel, Action::Die(id, death));
+            oracle.doomed(id, env)?;
         }
+        Ok(())
     }
 
     /// The next thing that a process said, or else the news of its death.

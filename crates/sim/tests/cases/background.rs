@@ -9,11 +9,6 @@ use tenure_sim::plan::{Fault, Nature, Pick, Place, Step, Task};
 
 use crate::script::*;
 
-/// A task on this slot's node that does nothing, and returns a large value.
-fn leaf(slot: usize) -> Task {
-    task_on(slot, [], value(LARGE, &[]))
-}
-
 /// #59625
 #[test]
 fn a_result_outlives_the_owner_of_its_input_and_the_node_that_made_it() {

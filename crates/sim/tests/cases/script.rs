@@ -87,6 +87,11 @@ pub fn task_on(slot: Slot, steps: impl Into<Vec<Step>>, output: Contents) -> Tas
     task
 }
 
+/// A task on this slot's node that does nothing, and returns a large value.
+pub fn leaf(slot: usize) -> Task {
+    task_on(slot, [], value(LARGE, &[]))
+}
+
 pub fn submit(task: Task, inputs: &[usize], carried: &[usize]) -> Step {
     Step::Submit { task: Arc::new(task), inputs: picks(inputs), carried: picks(carried) }
 }

@@ -187,7 +187,7 @@ impl Thread {
             }
             Step::Drop(pick) => client.release(self.row.take(pick), scene),
             Step::DropViews => client.unpin(std::mem::take(&mut self.views), scene),
-            Step::Publish(pick) => scene.oracle.names.extend(self.row.result(pick)),
+            Step::Publish(pick) => self.publish(self.row.result(pick)?, client, scene.env),
             Step::Load(index) if names_known > 0 => {
                 self.attempt().into_iter().for_each(|attempt| attempt.loaded_names = true);
                 self.hold(

@@ -25,8 +25,13 @@ pub enum Keep {
 #[derive(Debug)]
 pub enum Question {
     Get(Vec<Handle>, Keep),
-    Wait { results: Vec<ResultId>, enough: usize },
+    Wait {
+        results: Vec<ResultId>,
+        enough: usize,
+    },
     Hold(Vec<ResultId>, Cover, Keep),
+    /// A round trip, so that the node knows of a result before anybody else can know its name.
+    Publish(ResultId),
     RoomForPut(Rc<Value>),
     RoomForOutput,
     RoomToDiscard,
@@ -93,6 +98,11 @@ impl Thread {
         }
     }
 
+    pub(super) fn publish(&mut self, result: ResultId, client: &mut Client, env: &mut Env) {
+        let wait = |request| Request::Wait { request, results: Vec::new(), enough: 0, fetch: false };
+        self.questions.push((client.ask(wait, env), Question::Publish(result)));
+    }
+
     pub(super) fn hold(
         &mut self,
         results: Vec<ResultId>,
@@ -132,12 +142,16 @@ impl Thread {
                 ensure!(is_sound, ShellContract, results[0], "a wait for {enough} is told {ready:?}");
                 scene.env.coverage.count("wait: answered");
             }
+            (Question::Publish(result), Reply::Waited { .. }) => scene.oracle.names.push(result),
             (Question::Hold(results, cover, keep), Reply::Held { refused, .. }) => {
                 refused
                     .iter()
                     .try_for_each(|&result| scene.oracle.refused(result, client.id, cover, scene.env))?;
                 let listed = results.into_iter().filter(|result| !refused.contains(result));
-                let handles = listed.map(|result| client.adopt(result, false, scene)).collect();
+                let handles: Vec<_> = listed.map(|result| client.adopt(result, false, scene)).collect();
+                if cover == Cover::Name {
+                    handles.iter().for_each(|it| scene.oracle.loaded(it.result, client.id, scene.env));
+                }
                 self.keep(handles, keep, client, scene);
             }
             (question, Reply::Created { extent: Some(room), .. }) => {
