@@ -77,16 +77,15 @@ pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
             // The first look asks for all that is missing, so that inputs are rebuilt side by side.
             let inputs = books.tasks.task(seq).inputs();
             let (missing, last) = (inputs[input], if from == 0 { inputs.len() } else { input + 1 });
-            (input..last).for_each(|input| ask_for(books, seq, input, services));
-            if books.results.own(missing).is_some() {
+            let is_own = books.results.own(missing).is_some();
+            // Asking may show at once that the input is gone for good, so the task must be waiting by then.
+            if is_own {
                 books.waiters.add_task(missing.seq, seq);
-                if books
-                    .results
-                    .task_of(missing.seq)
-                    .is_some_and(|leader| follow(books, leader, seq, services))
-                {
-                    extend_lane(books, seq, services);
-                }
+            }
+            (input..last).for_each(|input| ask_for(books, seq, input, services));
+            let leader = books.results.task_of(missing.seq).filter(|_| is_own);
+            if leader.is_some_and(|leader| follow(books, leader, seq, services)) {
+                extend_lane(books, seq, services);
             }
         }
     }
