@@ -144,7 +144,7 @@ fn next_in_line(
 
 fn take_back_from_long_tasks(slots: &Slots, pool: &mut Pool, services: &mut Services) -> Option<Time> {
     let at_stake = pool.running.iter().filter_map(|&process| {
-        let worker = pool.get(process).filter(|worker| worker.line.len() > 1 && !worker.is_revoking)?;
+        let worker = pool.get(process).filter(|worker| worker.has_turns_to_spare() && !worker.is_revoking)?;
         let has_unrelated = worker.line.iter().skip(1).any(|turn| turn.previous.is_empty());
         let is_in_the_way = has_unrelated || slots.queue.has_other_than(worker.job.driver);
         (is_in_the_way && worker.state == State::Busy).then_some((worker.since + LONG, process))

@@ -40,6 +40,8 @@ pub(super) struct Worker {
     /// How long its tasks have lately taken.
     pace_us: u64,
     next_turn: u64,
+    /// The turns before this were claimed or taken back when the turnstile was last closed.
+    settled_turns: u64,
     defined: Defined,
 }
 
@@ -91,6 +93,7 @@ impl Worker {
             kill_at: None,
             pace_us: FIRST_PACE_US,
             next_turn: 0,
+            settled_turns: 0,
             defined: Defined::default(),
         }
     }
@@ -102,6 +105,11 @@ impl Worker {
     /// The attempt that the next assignment could follow directly.
     pub fn last(&self) -> Option<SlotId> {
         self.line.back().filter(|turn| turn.number + 1 == self.next_turn).map(|turn| turn.slot)
+    }
+
+    /// Whether anything behind the running task might still be taken back.
+    pub fn has_turns_to_spare(&self) -> bool {
+        self.line.len() > 1 && self.line.back().is_some_and(|turn| turn.number >= self.settled_turns)
     }
 
     /// About how long it will take to get through its line.
@@ -159,6 +167,7 @@ impl Worker {
     /// Asks for every assignment back that the worker has not claimed.
     pub fn revoke(&mut self, cx: &mut Context) {
         if self.state == State::Busy && !std::mem::replace(&mut self.is_revoking, true) {
+            self.settled_turns = self.next_turn;
             cx.effects.push(Effect::Revoke { process: self.id, turn: self.next_turn });
         }
     }
