@@ -58,7 +58,12 @@ pub(super) fn on_ended(
         starting::restart(books, seq);
     }
     if let Some(follower) = ended.follower.filter(|_| !can_be_followed) {
-        services.placement.void(runner, follower);
+        // They look at their inputs now. By the time that they end, a rebuild's failure may have expired.
+        for (attempt, task) in services.placement.void(runner, follower) {
+            if books.tasks.phase(task.seq) == Some(Phase::Placed(runner, attempt)) {
+                starting::restart(books, task.seq);
+            }
+        }
     }
     books.attempts_outstanding -= 1;
     books.tasks.uncover(seq, &mut books.results, services);

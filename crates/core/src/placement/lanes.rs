@@ -120,10 +120,17 @@ impl Lanes {
         Some((ended, if lane.len == 0 { self.lanes.remove(&first) } else { None }))
     }
 
-    pub fn void(&mut self, id: AttemptId) {
-        if let Some(placed) = self.attempts.get_mut(&id) {
+    /// Voids an attempt and all that follow it, and returns those that were not void already.
+    pub fn void(&mut self, first: AttemptId) -> Vec<(AttemptId, ResultId)> {
+        let (mut voided, mut next) = (Vec::new(), Some(first));
+        while let Some(id) = next
+            && let Some(placed) = self.attempts.get_mut(&id).filter(|placed| !placed.is_void)
+        {
             placed.is_void = true;
+            voided.push((id, placed.task));
+            next = placed.follower;
         }
+        voided
     }
 
     /// Gives up on the lanes that `can_move`, and returns their attempts, oldest first.

@@ -145,10 +145,8 @@ impl Placement {
         Some(ended)
     }
 
-    pub fn void(&mut self, node: NodeId, attempt: AttemptId) {
-        if let Some(lanes) = self.outstanding.get_mut(&node) {
-            lanes.void(attempt);
-        }
+    pub fn void(&mut self, node: NodeId, attempt: AttemptId) -> Vec<(AttemptId, ResultId)> {
+        self.outstanding.get_mut(&node).map(|lanes| lanes.void(attempt)).unwrap_or_default()
     }
 
     // Nodes
