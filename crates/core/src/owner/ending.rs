@@ -25,6 +25,9 @@ use crate::{
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
 const REBUILD_RETRIES: u32 = 8;
 
+/// A full store is not the task's fault, so it uses up none of `max_retries`.
+const NO_ROOM_RETRIES: u32 = 3;
+
 /// A handle that is refused this often was not lost in a gap: it is gone.
 const TOO_LATE_LIMIT: u8 = 3;
 
@@ -84,19 +87,23 @@ pub(crate) fn refuse_outputs(runner: NodeId, ended: Ended, outputs: &[Output], c
 fn on_setback(books: &mut Books, seq: Seq, runner: NodeId, outcome: Outcome, services: &mut Services) {
     let max_retries = books.tasks.task(seq).template.max_retries;
     let run = books.tasks.run(seq);
-    let max_retries =
-        max_retries.map(|limit| if run.is_rebuild { limit.max(REBUILD_RETRIES) } else { limit });
-    let (cause, may_retry) = match outcome {
-        Outcome::Raised { exception, retry } => (Cause::Raised(exception), retry || run.is_rebuild),
-        Outcome::WorkerDied(exit) => (Cause::WorkerDied { times: run.failures + 1, exit }, true),
+    let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
+    let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
+    let times = run.failures + 1;
+    let (cause, count, limit) = match outcome {
+        Outcome::Raised { exception, retry } => {
+            (Cause::Raised(exception), &mut run.failures, if retry { max_retries } else { least })
+        }
+        Outcome::WorkerDied(exit) => (Cause::WorkerDied { times, exit }, &mut run.failures, max_retries),
         Outcome::NoRoom(full @ StoreFull { size, capacity, .. }) => {
-            (Cause::StoreFull(full), size <= capacity)
+            let limit = if size <= capacity { NO_ROOM_RETRIES } else { 0 };
+            (Cause::StoreFull(full), &mut run.times_no_room, limit)
         }
         Outcome::TooLate(handle) => return on_too_late(books, seq, handle, services),
         Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return,
     };
-    run.failures += 1;
-    if !may_retry || max_retries.is_some_and(|limit| run.failures > limit) {
+    *count += 1;
+    if *count > limit {
         let failure = failure(books, seq, runner, cause);
         fail(books, seq, failure, services);
     }
