@@ -1,4 +1,4 @@
-//! The node's folder, which holds its spill file.
+//! The node's folder, which holds its spill file and the code that its workers have fetched.
 //!
 //! A live node holds a lock on its folder, and the kernel drops the lock when the node dies. So a default
 //! folder that can be locked is stale, and whoever starts next removes it.
@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use tenure_core::NodeId;
 
 const SPILL_FILE: &str = "tenure.spill";
+const CODE_FOLDER: &str = "tenure.code";
 const DEFAULT_PREFIX: &str = "node-";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 /// A node that was killed a moment ago keeps its lock until the kernel has taken back its memory.
@@ -48,10 +49,7 @@ impl Folder {
             thread::sleep(Duration::from_millis(10));
         }
         let folder = Self { path, origin: Origin::Given, _lock: lock };
-        match fs::remove_file(folder.spill_path()) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(folder),
-        }
+        folder.clear().map(|()| folder)
     }
 
     /// Makes a new folder under `root`, and removes those of dead nodes.
@@ -77,6 +75,19 @@ impl Folder {
     pub fn spill_path(&self) -> PathBuf {
         self.path.join(SPILL_FILE)
     }
+
+    /// The first worker that needs it makes it.
+    pub fn code_path(&self) -> PathBuf {
+        self.path.join(CODE_FOLDER)
+    }
+
+    fn clear(&self) -> io::Result<()> {
+        let removals = [fs::remove_file(self.spill_path()), fs::remove_dir_all(self.code_path())];
+        removals.into_iter().try_for_each(|removal| match removal {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removal => removal,
+        })
+    }
 }
 
 impl Drop for Folder {
@@ -84,7 +95,7 @@ impl Drop for Folder {
         // What cannot be removed now is removed at the next start.
         let _ = match self.origin {
             Origin::Default => fs::remove_dir_all(&self.path),
-            Origin::Given => fs::remove_file(self.spill_path()),
+            Origin::Given => self.clear(),
         };
     }
 }
@@ -163,13 +174,15 @@ mod tests {
     }
 
     #[test]
-    fn a_given_folder_loses_nothing_but_the_spill_file() {
+    fn a_given_folder_loses_only_what_a_node_put_there() {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join(SPILL_FILE), "old").unwrap();
         fs::write(dir.path().join("notes"), "mine").unwrap();
         let folder = Folder::given(dir.path()).unwrap();
         File::create_new(folder.spill_path()).unwrap();
+        fs::create_dir_all(folder.code_path().join("parcel")).unwrap();
         drop(folder);
+        assert!(!dir.path().join(CODE_FOLDER).exists());
         assert!(!dir.path().join(SPILL_FILE).exists() && dir.path().join("notes").exists());
     }
 

@@ -132,7 +132,7 @@ fn live(
         Err(error) => return drop(started.send(Err(error.into()))),
     };
     let (requests, phase) = (tether.requests.clone(), tether.phase.clone());
-    let shell = match runtime.block_on(async { Shell::new(&options, tether) }) {
+    let shell = match runtime.block_on(async { Shell::new(&options, &folder, tether) }) {
         Ok(shell) => shell,
         Err(error) => return drop(started.send(Err(error))),
     };

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 
 use crate::alarm::Alarm;
 use crate::disk::Disk;
+use crate::folder::Folder;
 use crate::memory::Memory;
 use crate::phase::{Phase, SharedPhase};
 use crate::workers::{Launch, Workers};
@@ -59,7 +60,7 @@ pub struct Shell {
 
 impl Shell {
     /// Call it inside the runtime that will run it.
-    pub fn new(options: &NodeOptions, tether: Tether) -> Result<Self, StartError> {
+    pub fn new(options: &NodeOptions, folder: &Folder, tether: Tether) -> Result<Self, StartError> {
         let memory = Memory::discover();
         let profile = options.profile(&memory)?;
         tenure_link::raise_descriptor_limit();
@@ -71,7 +72,11 @@ impl Shell {
             credentials: options.credentials.clone(),
             arena: tether.arena.clone(),
         })?;
-        let launch = Launch { interpreter: options.interpreter.clone(), cluster: options.heads.to_string() };
+        let launch = Launch {
+            interpreter: options.interpreter.clone(),
+            cluster: options.heads.to_string(),
+            code_folder: folder.code_path(),
+        };
         let mut workers = Workers::new(launch, tether.arena.clone(), memory);
         if profile.resources.cpu > 0 {
             workers.warm_up();

@@ -46,6 +46,8 @@ pub struct Launch {
     pub interpreter: PathBuf,
     /// The heads' addresses, for tasks that ask about their cluster.
     pub cluster: String,
+    /// Where workers keep the code that they fetch from their drivers.
+    pub code_folder: PathBuf,
 }
 
 pub struct Nursery {
@@ -139,6 +141,7 @@ impl Template {
             // `-P` keeps files in the working directory from shadowing modules.
             .args(["-P", "-m", "tenure._template"])
             .env("TENURE_ADDRESS", &launch.cluster)
+            .env("TENURE_CODE_FOLDER", &launch.code_folder)
             // A rebuild on another node must walk its sets in the same order.
             .env("PYTHONHASHSEED", "0")
             .stdin(theirs)

@@ -36,7 +36,8 @@ impl Rig {
     fn new(interpreter: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let arena = Arena::create(&dir.path().join("spill")).unwrap();
-        let launch = Launch { interpreter: interpreter.into(), cluster: String::new() };
+        let launch =
+            Launch { interpreter: interpreter.into(), cluster: String::new(), code_folder: "".into() };
         Self { workers: Workers::new(launch, arena, Memory::discover()), events: Vec::new(), _dir: dir }
     }
 
