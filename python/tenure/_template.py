@@ -20,9 +20,9 @@ def main() -> None:
         import numpy  # noqa: F401
     # The collector writes to each object that it visits, which would copy these pages into every worker.
     gc.freeze()
-    worker = _native.fork_workers()
-    if worker is not None:
-        _worker.run(worker)
+    newborn = _native.fork_workers()
+    if newborn is not None:
+        _worker.run(newborn)
 
 
 if __name__ == "__main__":

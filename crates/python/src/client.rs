@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyTuple};
 use tenure_core::{Cover, Reply, Request, RequestId};
 
 use crate::channel::Topic;
+use crate::completions::Completions;
 use crate::driver::{self, Embedded};
 use crate::handle::{self, Listed, ObjectRef};
 use crate::holds::Claim;
@@ -160,6 +161,31 @@ impl Client {
         let py = handle.py();
         let reply = self.session.channel.answer(py, RequestId(request), None)?;
         Ok(reads::values(py, &self.session, &[handle], reply)?.remove(0))
+    }
+
+    fn completions(&self, fetch: bool) -> PyResult<Completions> {
+        Ok(Completions::new(&self.open_session()?.channel, fetch))
+    }
+
+    /// In a driver: answers the workers that want this key, now and from now on.
+    fn offer(&self, key: String, blob: &[u8]) {
+        if let Some(embedded) = self.embedded.as_ref().filter(|_| self.is_open()) {
+            embedded.offers.add(key, blob.into());
+        }
+    }
+
+    /// In a driver: waits for a key that is wanted and must be offered. `None` if the session is over.
+    fn next_wanted(&self, py: Python<'_>) -> Option<String> {
+        let reply = py.detach(|| self.session.channel.receive_for_certain(Topic::Wanted))?;
+        let Reply::Wanted(_, key) = reply else { unreachable!("{reply:?} is not a want") };
+        Some(key)
+    }
+
+    /// In a worker: what its driver offers under this key.
+    fn want<'py>(&self, py: Python<'py>, key: String) -> PyResult<Bound<'py, PyBytes>> {
+        let reply = self.open_session()?.channel.ask(py, None, |request| Request::Want { request, key })?;
+        let Reply::Supplied { blob, .. } = reply else { unreachable!("{reply:?} answers a Want") };
+        Ok(PyBytes::new(py, &blob))
     }
 
     fn load_name(&self, py: Python<'_>, name: &[u8]) -> PyResult<Py<ObjectRef>> {

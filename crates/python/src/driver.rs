@@ -18,6 +18,7 @@ use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
 use crate::channel::{Channel, Mailbox, SIGNAL_CHECK};
 use crate::errors::{ClusterConnectionError, TenureError};
 use crate::fork::Generation;
+use crate::offers::Offers;
 use crate::resources;
 use crate::session::Session;
 
@@ -41,6 +42,7 @@ pub struct Options<'a> {
 pub struct Embedded {
     pub heads: Heads,
     pub credentials: Credentials,
+    pub offers: Arc<Offers>,
     node: RunningNode,
     head: Mutex<Option<HeadServer>>,
     mailbox: Arc<Mailbox>,
@@ -60,14 +62,14 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
             (head.address().into(), Some(head), options.cpus)
         }
     };
-    let mailbox = Arc::<Mailbox>::default();
+    let (mailbox, offers) = (Arc::<Mailbox>::default(), Arc::<Offers>::default());
     let node = tenure_node::start(NodeOptions {
         port: options.port,
         cpus,
         resources: options.resources.into_iter().collect(),
         store_bytes: options.store_bytes,
         head_patience: Some(HEAD_PATIENCE),
-        driver: Some(Box::new(Postman(Arc::clone(&mailbox)))),
+        driver: Some(Box::new(Postman { mailbox: Arc::clone(&mailbox), offers: Arc::clone(&offers) })),
         ..NodeOptions::new(heads.clone(), credentials.clone(), interpreter(py)?)
     })
     .map_err(|error| match error {
@@ -79,9 +81,10 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         Job { driver: node.id(), weight: resources::to_units(options.weight), setup: options.setup.into() };
     let owner = OwnerId { node: node.id(), process: ProcessId::DRIVER };
     let channel = Channel::embedded(node.requests().clone(), Arc::clone(&mailbox));
+    offers.open(node.requests().clone());
     let session = Session::new(channel, owner, Arc::new(job), node.arena().clone());
     let (head, generation) = (Mutex::new(head), Generation::current());
-    let embedded = Embedded { heads, credentials, node, head, mailbox, generation };
+    let embedded = Embedded { heads, credentials, offers, node, head, mailbox, generation };
     while !py.detach(|| embedded.node.wait_until_joined(SIGNAL_CHECK)).map_err(could_not_connect)? {
         py.check_signals()?;
     }
@@ -107,15 +110,20 @@ impl Drop for Embedded {
 }
 
 /// Files the node's replies, on the node's thread.
-struct Postman(Arc<Mailbox>);
+struct Postman {
+    mailbox: Arc<Mailbox>,
+    offers: Arc<Offers>,
+}
 
 impl Driver for Postman {
     fn deliver(&mut self, replies: &mut Vec<Reply>) {
-        self.0.file(replies.drain(..));
+        replies
+            .retain(|reply| !matches!(reply, Reply::Wanted(wanter, key) if self.offers.serve(*wanter, key)));
+        self.mailbox.file(replies.drain(..));
     }
 
     fn closed(&mut self, why: &Stopped) {
-        self.0.close(match why {
+        self.mailbox.close(match why {
             Stopped::Asked => AFTER_SHUTDOWN.to_owned(),
             why => format!("This driver's session has ended: {why}. Call tenure.init() to start another."),
         });

@@ -8,11 +8,14 @@
 mod arguments;
 mod channel;
 mod client;
+mod completions;
 mod driver;
 mod errors;
+mod files;
 mod fork;
 mod handle;
 mod holds;
+mod offers;
 mod output;
 mod reads;
 mod resources;
@@ -31,13 +34,17 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     fork::count_generations()?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<client::Client>()?;
+    module.add_class::<completions::Completions>()?;
     module.add_class::<handle::ObjectRef>()?;
     module.add_class::<template::Code>()?;
     module.add_class::<template::Template>()?;
+    module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
+    module.add_function(wrap_pyfunction!(files::list_files, module)?)?;
     module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest, module)?)?;
     module.add_function(wrap_pyfunction!(value::handle_at, module)?)?;
+    module.add_function(wrap_pyfunction!(value::unpickle, module)?)?;
     module.add_function(wrap_pyfunction!(worker::fork_workers, module)?)?;
     module.add_function(wrap_pyfunction!(run_command, module)?)
 }

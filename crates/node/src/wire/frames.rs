@@ -84,6 +84,14 @@ impl<T: Serialize> Outbox<T> {
     }
 }
 
+/// Waits for one message, and leaves whatever follows it unread.
+pub fn read_one<T: DeserializeOwned>(mut source: impl Read) -> io::Result<T> {
+    let (mut header, mut body) = ([0; HEADER_BYTES], Vec::new());
+    source.read_exact(&mut header)?;
+    source.take(u32::from_le_bytes(header).into()).read_to_end(&mut body)?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
 /// Bytes that have been read, and are yet to be taken as messages.
 #[derive(Debug)]
 pub struct Inbox<T> {

@@ -7,9 +7,9 @@
 //! A worker gets `SIGINT` once an `Interrupt` is on its channel, and exits when the channel ends.
 
 mod frames;
-pub(crate) mod packets;
+pub mod packets;
 mod template;
 
 pub(crate) use frames::READ_BYTES;
-pub use frames::{FRAME_LIMIT_BYTES, FrameError, Inbox, Outbox};
+pub use frames::{FRAME_LIMIT_BYTES, FrameError, Inbox, Outbox, read_one};
 pub use template::{WorkerKit, serve_template};

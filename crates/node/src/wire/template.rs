@@ -30,7 +30,8 @@ const WORKER_OOM_SCORE: &str = "1000";
 pub struct WorkerKit {
     pub channel: UnixStream,
     pub arena: Arena,
-    pub turnstile: Turnstile,
+    /// For [`Turnstile::open`]. Unlike a mapping, it can outlast an `exec`.
+    pub turnstile: OwnedFd,
 }
 
 /// Serves the node that started this process, whose socket is the standard input.
@@ -145,13 +146,13 @@ struct Forked {
 struct Newborn {
     template: Pid,
     channel: UnixStream,
-    turnstile: Turnstile,
+    turnstile: OwnedFd,
 }
 
 impl Birth {
     fn attempt(fork: impl FnOnce() -> io::Result<u32>) -> io::Result<Self> {
         let (node_end, worker_end) = UnixStream::pair()?;
-        let (turnstile, turnstile_fd) = Turnstile::create()?;
+        let (_, turnstile) = Turnstile::create()?;
         let template = getpid();
         let Some(pid) = Pid::from_raw(fork()?.cast_signed()) else {
             return Ok(Self::InWorker(Newborn { template, channel: worker_end, turnstile }));
@@ -159,7 +160,7 @@ impl Birth {
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
             bury(pid);
         })?;
-        Ok(Self::InTemplate(Forked { pid, pidfd, channel: node_end, turnstile: turnstile_fd }))
+        Ok(Self::InTemplate(Forked { pid, pidfd, channel: node_end, turnstile }))
     }
 }
 

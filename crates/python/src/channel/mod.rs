@@ -15,7 +15,7 @@ use pyo3::prelude::*;
 use tenure_core::{Got, Reply, Request, RequestId, View};
 use tenure_node::{Backlog, Requests};
 
-pub use self::mailbox::{Closed, Mailbox, Topic};
+pub use self::mailbox::{Closed, Mailbox, StreamId, Topic};
 use self::socket::Socket;
 use crate::errors::TenureError;
 use crate::fork::Generation;

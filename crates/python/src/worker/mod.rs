@@ -1,6 +1,7 @@
 //! A worker: forked from the template, it takes its node's orders until it is retired or killed.
 
 mod activity;
+mod birth;
 mod descriptors;
 mod function;
 mod process;
@@ -12,16 +13,15 @@ use std::time::{Duration, Instant};
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
 use tenure_core::{Reply, Request, TemplateId};
-use tenure_node::wire::{self, WorkerKit};
 use tenure_store::Turnstile;
 
 pub use self::activity::Activity;
+pub use self::birth::{Newborn, fork_workers};
 use self::function::Function;
 pub use self::process::{exit_now, signal_interrupt};
 use self::runner::Runner;
-use crate::channel::{Channel, Topic};
+use crate::channel::Topic;
 use crate::client::Client;
-use crate::session::Session;
 
 /// Handles and views in garbage cycles last until Python's collector runs, which in a quiet worker is
 /// never. So while any are outstanding, it is run this long after a task, at most.
@@ -30,14 +30,6 @@ const COLLECT_WITHIN: Duration = Duration::from_secs(5);
 /// How often an idle worker looks at the clock, until it has done that.
 const COLLECT_CHECK: Duration = Duration::from_secs(1);
 
-/// Serves the node as its template. Returns a `Worker` in each child, and `None` once the node is gone.
-#[pyfunction]
-pub fn fork_workers(py: Python<'_>) -> PyResult<Option<Worker>> {
-    let os = py.import("os")?;
-    let fork = || os.call_method0("fork").and_then(|pid| pid.extract()).map_err(io::Error::other);
-    wire::serve_template(fork)?.map(|kit| Worker::new(py, kit)).transpose()
-}
-
 #[pyclass(frozen, module = "tenure._native")]
 pub struct Worker {
     #[pyo3(get)]
@@ -45,25 +37,8 @@ pub struct Worker {
     turnstile: Turnstile,
 }
 
-impl Worker {
-    fn new(py: Python<'_>, WorkerKit { channel, arena, turnstile }: WorkerKit) -> PyResult<Self> {
-        process::keep_freed_memory();
-        let channel = Channel::over_socket(channel);
-        let Some(Reply::Welcome { owner, job }) = channel.receive_for_certain(Topic::Orders) else {
-            unreachable!("a worker is welcomed first")
-        };
-        let client = Client::for_worker(Session::new(channel, owner, job, arena));
-        Ok(Self { client: Py::new(py, client)?, turnstile })
-    }
-}
-
 #[pymethods]
 impl Worker {
-    #[getter]
-    fn setup(&self) -> &[u8] {
-        &self.client.get().session.job.setup
-    }
-
     /// Sends the driver whatever is written to descriptors 1 and 2 from now on.
     fn forward_descriptors(&self) -> io::Result<()> {
         let Client { session, activity, .. } = self.client.get();

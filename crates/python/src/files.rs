@@ -1,0 +1,44 @@
+//! Which of a folder's files travel to other machines.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use ignore::gitignore::GitignoreBuilder;
+use ignore::{DirEntry, WalkBuilder};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+/// The files under `root` that neither a `.gitignore` nor `excludes`, in the same syntax, leaves out.
+#[pyfunction]
+pub fn list_files(py: Python<'_>, root: PathBuf, excludes: Vec<String>) -> PyResult<Vec<OsString>> {
+    py.detach(|| list(&root, &excludes)).map_err(|error| PyValueError::new_err(error.to_string()))
+}
+
+fn list(root: &Path, excludes: &[String]) -> Result<Vec<OsString>, ignore::Error> {
+    let mut excluded = GitignoreBuilder::new(root);
+    for pattern in excludes {
+        excluded.add_line(None, pattern)?;
+    }
+    let excluded = excluded.build()?;
+    // The rules of the folders above count only as far as git would read them.
+    let is_in_repository = root.ancestors().any(|folder| folder.join(".git").exists());
+    let walk = WalkBuilder::new(root)
+        .standard_filters(false)
+        .git_ignore(true)
+        .parents(is_in_repository)
+        .require_git(is_in_repository)
+        .follow_links(true)
+        .filter_entry(move |entry| {
+            let is_folder = entry.file_type().is_some_and(|kind| kind.is_dir());
+            !(excluded.matched(entry.path(), is_folder).is_ignore() || is_folder && is_of_this_machine(entry))
+        })
+        .build();
+    // A broken link, a loop or a closed folder has nothing that could travel.
+    let files = walk.flatten().filter(|entry| entry.file_type().is_some_and(|kind| kind.is_file()));
+    Ok(files.map(|entry| entry.into_path().into()).collect())
+}
+
+fn is_of_this_machine(folder: &DirEntry) -> bool {
+    matches!(folder.file_name().to_str(), Some(".git" | "__pycache__"))
+        || folder.path().join("pyvenv.cfg").exists()
+}

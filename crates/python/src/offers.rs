@@ -1,0 +1,54 @@
+//! The blobs that a driver offers the workers of its job, by key. They are how its code gets there.
+//!
+//! What has been offered is served on the node's thread, so a driver that is busy in Python delays nobody.
+
+use std::sync::OnceLock;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tenure_core::{Blob, Request, Wanter};
+use tenure_node::Requests;
+
+#[derive(Default)]
+pub struct Offers {
+    requests: OnceLock<Requests>,
+    entries: Mutex<FxHashMap<String, Entry>>,
+}
+
+enum Entry {
+    Offered(Blob),
+    Wanted(Vec<Wanter>),
+}
+
+impl Offers {
+    /// Call it before the job has a worker.
+    pub fn open(&self, requests: Requests) {
+        self.requests.get_or_init(|| requests);
+    }
+
+    /// Replaces whatever was offered under this key.
+    pub fn add(&self, key: String, blob: Blob) {
+        if let Some(Entry::Wanted(wanters)) = self.entries.lock().insert(key, Entry::Offered(blob.clone())) {
+            wanters.into_iter().for_each(|wanter| self.supply(wanter, &blob));
+        }
+    }
+
+    /// Answers now, or once the key is offered. False if nobody has been told yet that it is wanted.
+    pub fn serve(&self, wanter: Wanter, key: &str) -> bool {
+        let mut entries = self.entries.lock();
+        match entries.get_mut(key) {
+            Some(Entry::Offered(blob)) => self.supply(wanter, blob),
+            Some(Entry::Wanted(wanters)) => wanters.push(wanter),
+            None => {
+                entries.insert(key.to_owned(), Entry::Wanted(vec![wanter]));
+                return false;
+            }
+        }
+        true
+    }
+
+    fn supply(&self, wanter: Wanter, blob: &Blob) {
+        // If the node has stopped, so has the job.
+        let _ = self.requests.get().expect("it is open").send(Request::Supply(wanter, blob.clone()));
+    }
+}

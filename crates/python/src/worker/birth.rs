@@ -1,0 +1,91 @@
+//! A worker between its fork and its first order, when it can still start afresh in a new interpreter.
+//!
+//! It has read its `Welcome` and not a byte more, so all that it has of its node is a few descriptors.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io::{self, Seek};
+use std::os::fd::{AsFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{FdFlags, dup, fcntl_setfd};
+use tenure_core::{Job, OwnerId, Reply};
+use tenure_node::wire::{self, Outbox, WorkerKit};
+use tenure_store::{Arena, Turnstile};
+
+use super::{Worker, process};
+use crate::channel::Channel;
+use crate::client::Client;
+use crate::session::Session;
+
+/// Serves the node as its template. Returns in each child, and with `None` once the node is gone.
+#[pyfunction]
+pub fn fork_workers(py: Python<'_>) -> io::Result<Option<Newborn>> {
+    let os = py.import("os")?;
+    let fork = || os.call_method0("fork").and_then(|pid| pid.extract()).map_err(io::Error::other);
+    let Some(kit) = wire::serve_template(fork)? else { return Ok(None) };
+    // The channel ends first if the node has no use for this worker after all.
+    let welcome = wire::read_one(&kit.channel).unwrap_or_else(|_| process::exit_now(1));
+    Ok(Some(Newborn::new(kit, welcome)))
+}
+
+#[pyclass(module = "tenure._native")]
+pub struct Newborn {
+    /// `start` takes it.
+    kit: Option<WorkerKit>,
+    owner: OwnerId,
+    job: Arc<Job>,
+}
+
+impl Newborn {
+    fn new(kit: WorkerKit, welcome: Reply) -> Self {
+        let Reply::Welcome { owner, job } = welcome else { unreachable!("a worker is welcomed first") };
+        Self { kit: Some(kit), owner, job }
+    }
+}
+
+#[pymethods]
+impl Newborn {
+    #[getter]
+    fn setup(&self) -> &[u8] {
+        &self.job.setup
+    }
+
+    /// Descriptors that outlast an `exec`, for `inherit`.
+    fn bequeath(&self) -> io::Result<Vec<RawFd>> {
+        let kit = self.kit.as_ref().expect("it has not started");
+        let mut welcome = File::from(memfd_create("tenure-welcome", MemfdFlags::CLOEXEC)?);
+        let mut outbox = Outbox::default();
+        outbox
+            .push(&Reply::Welcome { owner: self.owner, job: self.job.clone() })
+            .map_err(io::Error::other)?;
+        outbox.flush(&welcome)?;
+        welcome.rewind()?;
+        let [memory, spill] = kit.arena.descriptors();
+        let all = [welcome.as_fd(), kit.channel.as_fd(), kit.turnstile.as_fd(), memory, spill];
+        all.into_iter().map(|descriptor| Ok(dup(descriptor)?.into_raw_fd())).collect()
+    }
+
+    #[staticmethod]
+    fn inherit(descriptors: [RawFd; 5]) -> io::Result<Self> {
+        // SAFETY: `bequeath` opened them for this call alone, and nothing in the new interpreter knows them.
+        let descriptors = descriptors.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor) });
+        descriptors.iter().try_for_each(|descriptor| fcntl_setfd(descriptor, FdFlags::CLOEXEC))?;
+        let [welcome, channel, turnstile, memory, spill] = descriptors;
+        let arena = Arena::from_descriptors([memory, spill])?;
+        let kit = WorkerKit { channel: channel.into(), arena, turnstile };
+        Ok(Self::new(kit, wire::read_one(File::from(welcome))?))
+    }
+
+    fn start(&mut self, py: Python<'_>) -> PyResult<Worker> {
+        let WorkerKit { channel, arena, turnstile } = self.kit.take().expect("it starts once");
+        process::keep_freed_memory();
+        let session = Session::new(Channel::over_socket(channel), self.owner, self.job.clone(), arena);
+        Ok(Worker {
+            client: Py::new(py, Client::for_worker(session))?,
+            turnstile: Turnstile::open(turnstile)?,
+        })
+    }
+}
