@@ -41,7 +41,10 @@ pub enum Action {
     Wake(OwnerId, ThreadId),
     Die(OwnerId, Death),
 
-    Inject(Fault),
+    /// The fault lies in wait.
+    Arm(Fault),
+    /// The faults that lie in wait strike.
+    Strike,
     StartNode(Slot),
     StartHead(Folder),
 }

@@ -74,7 +74,7 @@ fn conduct(mut world: World) -> Report {
 fn phases(world: &mut World) -> Checked {
     let plan = world.plan;
     let starts = plan.nodes.iter().map(|node| node.starts_after);
-    let healed = plan.faults.iter().map(|&(at, fault)| at + fault.span()).chain(starts).max();
+    let healed = plan.faults.iter().map(|&(at, fault)| at + plan.ambush + fault.span()).chain(starts).max();
     while world.env.now() <= Time::default() + healed.unwrap_or_default() {
         pass(AUDIT_INTERVAL, world)?;
     }

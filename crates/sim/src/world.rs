@@ -10,7 +10,7 @@ use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
 use crate::env::Env;
 use crate::oracle::{Oracle, Value};
-use crate::plan::{Folder, Manner, Plan, Slot};
+use crate::plan::{Fault, Folder, Manner, Plan, Slot};
 use crate::process::{Death, Process, Scene};
 use crate::shell::{Bytes, HeadServer, Machine, Machines, Network, Transfers};
 use crate::story::Story;
@@ -26,6 +26,7 @@ pub struct World<'plan> {
     pub head: HeadServer,
     pub network: Network,
     transfers: Transfers,
+    armed: Vec<Fault>,
     effects: Vec<Effect>,
 }
 
@@ -37,7 +38,7 @@ impl<'plan> World<'plan> {
             agenda.after(node.starts_after, Action::StartNode(slot));
         }
         for &(at, fault) in &plan.faults {
-            agenda.after(at, Action::Inject(fault));
+            agenda.after(at, Action::Arm(fault));
         }
         let mut oracle = Oracle::default();
         oracle.history.smallest_store = plan.nodes.iter().map(|node| node.store_bytes).min().unwrap_or(0);
@@ -50,6 +51,7 @@ impl<'plan> World<'plan> {
             head: HeadServer::default(),
             network: Network::default(),
             transfers: Transfers::default(),
+            armed: Vec::new(),
             effects: Vec::new(),
         }
     }
@@ -106,7 +108,13 @@ impl<'plan> World<'plan> {
             }
             Action::Die(id, death) => self.with_process(id, |process, scene| process.die(death, scene))?,
 
-            Action::Inject(fault) => faults::inject(fault, self)?,
+            Action::Arm(fault) => {
+                self.armed.push(fault);
+                env.agenda.after(self.plan.ambush, Action::Strike);
+            }
+            Action::Strike => {
+                std::mem::take(&mut self.armed).into_iter().try_for_each(|it| faults::inject(it, self))?
+            }
             Action::StartNode(slot) => self.start_node(slot),
             Action::StartHead(folder) => head.start(folder, env),
         }
@@ -137,6 +145,9 @@ impl<'plan> World<'plan> {
             results
                 .iter()
                 .try_for_each(|&result| self.oracle.check_held(result, &self.machines, &self.env))?;
+        }
+        if !self.armed.is_empty() && self.env.chance(0.1) {
+            self.env.soon(self.env.pace.link, Action::Strike);
         }
         self.tell(id.node, Some(event));
         Ok(())

@@ -19,6 +19,9 @@ const OWNER_LOST_LIMIT: Duration = Duration::from_secs(10);
 /// How long a hold that began in troubled times may take to come right, or to be ended by a kill.
 const AFTERMATH: Duration = Duration::from_secs(10);
 
+/// A worker that cannot reach the owner for nearly all the slack may be too late to be listed.
+const TOO_LONG: Duration = Duration::from_secs(8);
+
 impl Oracle {
     pub fn audit(&mut self, machines: &Machines, env: &mut Env) -> Checked {
         self.holds.held().try_for_each(|result| self.check_held(result, machines, env))?;
@@ -64,11 +67,9 @@ impl Oracle {
             return !is_driver(owner) && was_outlawed(owner);
         }
         let (here, there) = (Site::Node(holder.node), Site::Node(owner.node));
-        let was_apart = |other| {
-            let until = env.troubles.parted_until(here, other);
-            until.micros > 0 && is_recent(until)
-        };
-        let may_be_late = !is_driver(holder) && (was_apart(there) || was_apart(Site::Head));
+        let is_in_the_way = |trouble: Trouble| trouble.parts(here, there);
+        let may_be_late =
+            !is_driver(holder) && env.troubles.total(hold.since, env.now(), is_in_the_way) >= TOO_LONG;
         was_outlawed(owner) || was_outlawed(holder) || may_be_late
     }
 

@@ -18,6 +18,8 @@ pub struct Plan {
     pub nodes: Vec<NodePlan>,
     pub pace: Pace,
     pub faults: Vec<(Duration, Fault)>,
+    /// How long a fault may lie in wait for the cluster to be in the middle of something.
+    pub ambush: Duration,
 }
 
 /// An index into [`Plan::nodes`]. A node that is restarted has the same slot and address, and a new id.
@@ -30,6 +32,7 @@ pub struct NodePlan {
     pub store_bytes: u64,
     /// The limit lasts until the faults are over.
     pub disk_bytes: u64,
+    pub recipe_budget_bytes: u64,
     pub driver: Option<Program>,
 }
 

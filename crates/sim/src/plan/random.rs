@@ -34,7 +34,8 @@ impl Plan {
             node.driver = Some(workload.driver(&mut rng, steps));
         }
         let faults = Storm { rng: &mut rng, drivers, nodes: nodes.len() }.faults(span);
-        Self { pace: pace(&mut rng), seed: rng.u64(..), nodes, faults }
+        let ambush = if rng.bool() { span / 4 } else { Duration::ZERO };
+        Self { pace: pace(&mut rng), seed: rng.u64(..), nodes, faults, ambush }
     }
 }
 
@@ -57,6 +58,8 @@ fn node(rng: &mut Rng, has_driver: bool) -> NodePlan {
         resources,
         store_bytes: one_of(rng, &[1 << 20, 2 << 20, 8 << 20, 1 << 30]),
         disk_bytes: if rng.u8(..20) == 0 { one_of(rng, &[0, 2 << 20]) } else { u64::MAX },
+        // The smallest has lineage cut at every step, and the largest never.
+        recipe_budget_bytes: one_of(rng, &[1 << 8, 1 << 12, 1 << 16, 1 << 40, 1 << 40]),
         driver: None,
     }
 }
@@ -127,10 +130,14 @@ struct Storm<'a> {
 impl Storm<'_> {
     fn faults(&mut self, span: Duration) -> Vec<(Duration, Fault)> {
         let kinds: Vec<_> = (0..self.rng.usize(1..=6)).map(|_| one_of(self.rng, &KINDS)).collect();
-        let mut faults = Vec::new();
+        let (mut faults, mut at) = (Vec::new(), Duration::ZERO);
         for _ in 0..one_of(self.rng, &[0, 1, 2, 3, 4, 6, 8, 12, 20]) {
-            // Some strike as the work ends, so that the last reads find their values lost.
-            let at = up_to(self.rng, span * 5 / 4);
+            // Some strike as the work ends, so that the last reads find their values lost, and some together.
+            at = if self.rng.u8(..3) == 0 {
+                at + up_to(self.rng, span / 20)
+            } else {
+                up_to(self.rng, span * 5 / 4)
+            };
             let kind = one_of(self.rng, &kinds);
             let fault = self.fault(kind);
             faults.push((at, fault));
@@ -139,6 +146,13 @@ impl Storm<'_> {
             {
                 faults.push((at, Fault::Cut { from: to, to: from, span }));
             }
+        }
+        if self.rng.u8(..5) == 0 {
+            // Every copy that a driver has not fetched is lost at once.
+            let (at, manner) =
+                (up_to(self.rng, span * 2), one_of(self.rng, &[Manner::Plain, Manner::Silent]));
+            let crash = |slot| (at, Fault::CrashNode { slot, manner, restart_after: span / 10 });
+            faults.extend((self.drivers..self.nodes).map(crash));
         }
         faults
     }

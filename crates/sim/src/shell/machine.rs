@@ -51,8 +51,7 @@ impl Machine {
             resources: plan.resources.clone(),
             store_bytes: plan.store_bytes,
         };
-        // The smallest has lineage cut at every step, and the largest never.
-        let recipe_budget_bytes = [1 << 8, 1 << 12, 1 << 16, 1 << 40][env.rng.usize(..4)];
+        let recipe_budget_bytes = plan.recipe_budget_bytes;
         let clock_offset = Duration::from_secs(env.rng.u64(..3) * 50_000);
         let mut alarm = Alarm::default();
         alarm.set(env.now(), &mut env.agenda, Action::Poll(id));

@@ -2,5 +2,7 @@
 //! asserts only what shows that it reached the situation that it is named for.
 
 mod background;
+mod covers;
+mod found;
 mod script;
 mod seeds;

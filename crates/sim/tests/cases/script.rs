@@ -18,7 +18,13 @@ pub struct Script(pub Plan);
 impl Script {
     /// A driver in slot 0, and nodes with two CPUs in the slots after it.
     pub fn new(nodes: usize, driver: impl Into<Vec<Step>>) -> Self {
-        let mut script = Self(Plan { seed: 0, nodes: Vec::new(), pace: Pace::default(), faults: Vec::new() });
+        let mut script = Self(Plan {
+            seed: 0,
+            nodes: Vec::new(),
+            pace: Pace::default(),
+            faults: Vec::new(),
+            ambush: Duration::ZERO,
+        });
         script = script.driver(driver);
         for slot in 1..=nodes {
             let mut resources = Resources::cpus(2);
@@ -59,7 +65,14 @@ pub fn passes(plan: &Plan) -> Report {
 
 fn node(resources: Resources, driver: Option<Vec<Step>>) -> NodePlan {
     let driver = driver.map(Into::into);
-    NodePlan { starts_after: Duration::ZERO, resources, store_bytes: 1 << 30, disk_bytes: u64::MAX, driver }
+    NodePlan {
+        starts_after: Duration::ZERO,
+        resources,
+        store_bytes: 1 << 30,
+        disk_bytes: u64::MAX,
+        recipe_budget_bytes: 1 << 40,
+        driver,
+    }
 }
 
 /// Asserts on the sum of the counts whose names start so.

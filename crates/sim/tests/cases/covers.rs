@@ -1,0 +1,36 @@
+//! A cover's node dies while the holder that it covered cannot reach the owner.
+
+use std::time::Duration;
+
+use tenure_sim::plan::Manner::Plain;
+use tenure_sim::plan::{Fault, Place, Step};
+
+use crate::script::*;
+
+/// A thread on node 2 is handed the driver's handle by a thread on node 1, which is then the only holder.
+fn cut_off_for(seconds: u64) -> Script {
+    let last = task_on(2, [fork(&[0], [sleep(25.0), get(0)])], value(SMALL, &[]));
+    let middle: [Step; 3] = [sleep(1.0), submit(last, &[], &[0]), sleep(100.0)];
+    let lend = submit(task_on(1, [fork(&[0], middle)], value(SMALL, &[])), &[], &[0]);
+    let (from, to) = (Some(Place::Node(2)), Some(Place::Node(0)));
+    Script::new(2, [put(LARGE, &[]), lend, release(0), release(1)])
+        .at(0.5, Fault::Cut { from, to, span: Duration::from_secs(seconds) })
+        .at(2.0, crash(1, Plain))
+}
+
+#[test]
+fn a_holder_that_is_listed_within_the_slack_reads_the_value() {
+    cut_off_for(6).check(|report| {
+        saw(report, "get: values", 1..=1);
+        saw(report, "process: killed", ..1);
+    });
+}
+
+#[test]
+fn a_holder_that_is_too_late_is_killed_before_it_sees_the_gap() {
+    cut_off_for(20).check(|report| {
+        saw(report, "message: refused", 1..=1);
+        saw(report, "process: killed", 1..=1);
+        saw(report, "error", ..1);
+    });
+}

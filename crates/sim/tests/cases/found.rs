@@ -1,0 +1,76 @@
+//! Bugs that random seeds have found, each cut down to a script, since a seed's story changes with the code.
+
+use std::time::Duration;
+
+use tenure_sim::plan::Manner::Plain;
+use tenure_sim::plan::{Fault, Nature, Pick, Step, Task};
+
+use crate::script::*;
+
+/// The driver has room for two large values, and its disk spoils whatever is spilled to it.
+fn with_rotten_disk(steps: impl Into<Vec<Step>>) -> Script {
+    // The faults in a pace last until the last planned one.
+    let mut script = Script::new(1, steps).at(20.0, Fault::Reconnect(1));
+    script.0.pace.corrupt_spills = 1.0;
+    script.0.nodes[0].store_bytes = 5 * LARGE / 2;
+    script
+}
+
+#[test]
+fn a_task_whose_input_has_rotted_fails() {
+    let fill = [put(LARGE, &[]), put(LARGE, &[]), put(LARGE, &[]), release(1), release(2)];
+    with_rotten_disk([&fill[..], &[submit(leaf(1), &[0], &[]), release(0), get(3), release(3)]].concat())
+        .check(|report| saw(report, "error: corrupt", 1..=1));
+}
+
+#[test]
+fn a_copy_that_was_checked_in_memory_is_checked_again_on_disk() {
+    let doubt = [put(LARGE, &[]), submit(leaf(1), &[0], &[]), sleep(1.0)];
+    let cancel = Step::Cancel { pick: Pick::At(1), force: false, recursive: false };
+    let spill = [cancel, release(1), put(2 * LARGE, &[]), release(2), get(0), release(0)];
+    let mut script = with_rotten_disk([&doubt[..], &spill].concat());
+    script.0.pace.corrupt_transfers = 1.0;
+    script.check(|report| saw(report, "error: corrupt", 1..=1));
+}
+
+#[test]
+fn what_a_worker_has_claimed_is_not_revoked_over_and_over() {
+    let tasks = (0..200).map(|_| submit(Task::new([], vec![value(SMALL, &[])]), &[], &[]));
+    let mut script = Script::new(1, tasks.collect::<Vec<_>>());
+    // So many channels are this slow that a few tasks seem long, and the rest short.
+    script.0.pace.channel = Duration::from_micros(400);
+    script.check(|report| saw(report, "worker: revoked", ..20));
+}
+
+#[test]
+fn a_slow_follower_of_a_rebuild_that_differs_gets_the_error() {
+    let root = Task { nature: Nature::Random, ..leaf(1) };
+    let (reader, slow) = (task_on(1, [], value(SMALL, &[])), task_on(1, [sleep(15.0)], value(SMALL, &[])));
+    let see = [submit(root, &[], &[]), submit(leaf(1), &[0], &[]), submit(reader, &[1], &[]), get(2)];
+    let follow = [release(0), sleep(10.0), submit(slow, &[1], &[]), release(1), get(3), release(3)];
+    Script::new(1, [&see[..], &follow].concat())
+        .at(5.0, crash(1, Plain))
+        .check(|report| saw(report, "error: nondeterministic", 1..=1));
+}
+
+#[test]
+fn a_full_store_uses_up_no_retries() {
+    let task = Task { max_retries: Some(1), ..task_on(1, [Step::Crash { runs: 1 }], value(LARGE, &[])) };
+    let mut script = Script::new(1, [submit(leaf(1), &[], &[]), finish(0), submit(task, &[], &[]), get(1)])
+        .at(0.0, Fault::FillDisk(1, Duration::from_secs(5)));
+    script.0.nodes[1].store_bytes = 3 * LARGE / 2;
+    script.check(|report| {
+        saw(report, "task: run again", 2..);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn a_rebuild_that_always_raises_gives_up_even_with_unlimited_retries() {
+    let random = Task { nature: Nature::Random, ..leaf(1) };
+    let reader = Task { max_retries: None, ..task_on(1, [get(0)], value(LARGE, &[])) };
+    let make = [submit(random, &[], &[]), submit(reader, &[], &[0]), finish(1), release(0)];
+    Script::new(1, [&make[..], &[sleep(10.0), get(1), release(1)]].concat())
+        .at(5.0, crash(1, Plain))
+        .check(|report| saw(report, "error: raised", 1..=1));
+}
