@@ -64,7 +64,8 @@ pub enum Request {
     Done(Ending),
     /// What a worker printed, for its driver.
     Print(Printed),
-    /// Answers `Retire`: a thread of the user's is still running.
+    /// Answers `Retire`: a thread of the user's is still running, or the worker has made results since it
+    /// was last asked, which the node may not have heard of when it asked.
     Stay,
     /// A worker wants a blob of its job's driver, such as code. Answered by `Supplied`. Nodes only relay
     /// it: if either is declared dead meanwhile, the worker is killed, and so never waits in vain.
@@ -103,7 +104,8 @@ pub enum Cover {
     Attempt,
     /// This result, from whose value it came. A driver waits for `Held` before it returns the value.
     Value(ResultId),
-    /// Nothing: it was pickled outside the runtime. Every process waits for `Held`.
+    /// Nothing: it was pickled outside the runtime. Every process waits for `Held`. An owner that pickles a
+    /// handle first has a `Wait` for nothing answered, or the name could overtake the `Submit` or `Put`.
     Name,
 }
 

@@ -50,7 +50,7 @@ impl Oracle {
 
     /// Whether somebody has a hold that the protocol must honour.
     pub(super) fn is_owed(&self, result: ResultId, env: &Env) -> bool {
-        self.results[&result].is_announced
+        self.results[&result].announced.is_some()
             && self.holds.on(result).iter().any(|&hold| !self.is_excused(result, hold, env))
     }
 
@@ -70,7 +70,10 @@ impl Oracle {
         let is_in_the_way = |trouble: Trouble| trouble.parts(here, there);
         let may_be_late =
             !is_driver(holder) && env.troubles.total(hold.since, env.now(), is_in_the_way) >= TOO_LONG;
-        was_outlawed(owner) || was_outlawed(holder) || may_be_late
+        // What borrowers were told was lost may have lapsed for good, though its owner came back.
+        let may_have_lapsed =
+            self.history.outlawed_until(owner.node) >= self.results[&result].announced.or(Some(env.now()));
+        may_have_lapsed || was_outlawed(owner) || was_outlawed(holder) || may_be_late
     }
 
     /// Promise 4: a read does not outlast its result's owner by more than the limit.

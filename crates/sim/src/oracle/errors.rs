@@ -103,7 +103,16 @@ impl Oracle {
         if owner == driver_of(self.history.life(reader).job) {
             return false;
         }
-        self.history.has_looked_dead(owner) || may_give_up(reader, owner, env)
+        self.history.has_looked_dead(owner) || self.may_give_up(reader, owner, env)
+    }
+
+    pub(super) fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
+        let (here, since) = (Site::Node(reader.node), env.ago(SILENCE_WINDOW));
+        let apart = |other| env.troubles.total(since, env.now(), |trouble| trouble.parts(here, other));
+        // Nobody answers a node that has been declared dead.
+        let is_shunned = self.history.outlawed_until(reader.node).is_some_and(|until| until > since);
+        let is_silent = is_shunned || apart(Site::Node(owner.node)) >= LEAST_SILENCE;
+        is_driver(reader) && is_silent && !apart(Site::Head).is_zero()
     }
 
     /// Only its own worker's deaths use up a task's retries, and its exceptions if it asks for that.
@@ -180,12 +189,6 @@ impl Oracle {
                     || self.may_be_cancelled(call, &mut FxHashSet::default())
             })
     }
-}
-
-pub(super) fn may_give_up(reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
-    let (here, since) = (Site::Node(reader.node), env.ago(SILENCE_WINDOW));
-    let apart = |other| env.troubles.total(since, env.now(), |trouble| trouble.parts(here, other));
-    is_driver(reader) && apart(Site::Node(owner.node)) >= LEAST_SILENCE && !apart(Site::Head).is_zero()
 }
 
 fn name(cause: &Cause) -> &'static str {

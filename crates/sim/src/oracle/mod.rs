@@ -61,8 +61,8 @@ struct Fate {
 struct Entry {
     /// `None` for a `put`.
     call: Option<Rc<Call>>,
-    /// Its owner's node has heard of it.
-    is_announced: bool,
+    /// When its owner's node heard of it.
+    announced: Option<Time>,
     /// Whatever any attempt has made for it.
     values: Vec<Rc<Value>>,
     /// Set once a reader has seen its value, or a value that was made from it.
@@ -122,7 +122,7 @@ impl Oracle {
     }
 
     /// A request has reached its process's node.
-    pub fn heard(&mut self, process: OwnerId, request: &Request) {
+    pub fn heard(&mut self, process: OwnerId, request: &Request, now: Time) {
         let (first, count) = match request {
             Request::Put { seq, .. } => (*seq, 1),
             Request::Submit(call) => {
@@ -131,7 +131,7 @@ impl Oracle {
             _ => return,
         };
         for index in 0..count {
-            self.results.entry(process.result(first.nth(index))).or_default().is_announced = true;
+            self.results.entry(process.result(first.nth(index))).or_default().announced = Some(now);
         }
     }
 
@@ -284,7 +284,7 @@ impl Oracle {
 
     /// A process that loaded a name has not been refused.
     pub fn loaded(&mut self, result: ResultId, process: OwnerId, env: &Env) {
-        if errors::may_give_up(process, result.owner, env) {
+        if self.may_give_up(process, result.owner, env) {
             self.results.entry(result).or_default().was_taken_on_trust = true;
         }
     }

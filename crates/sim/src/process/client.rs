@@ -36,6 +36,8 @@ pub struct Client {
     defined: FxHashSet<TemplateId>,
     locked: Vec<Extent>,
     next_seq: Seq,
+    /// `next_seq`, when the worker was last asked to retire.
+    next_seq_then: Seq,
     next_request: RequestId,
 }
 
@@ -49,6 +51,7 @@ impl Client {
             defined: FxHashSet::default(),
             locked: Vec::new(),
             next_seq: Seq(0),
+            next_seq_then: Seq(0),
             next_request: RequestId(0),
         }
     }
@@ -73,6 +76,11 @@ impl Client {
         let first = self.id.result(self.next_seq);
         self.next_seq = self.next_seq.nth(count);
         first
+    }
+
+    /// Whether it has made results since this was last asked.
+    pub fn has_named_more(&mut self) -> bool {
+        std::mem::replace(&mut self.next_seq_then, self.next_seq) != self.next_seq
     }
 
     pub fn submit(&mut self, submission: Submission, scene: &mut Scene) -> Vec<Handle> {

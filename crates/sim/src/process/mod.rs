@@ -155,8 +155,10 @@ impl Process {
                 self.work(scene)
             }
             Reply::Interrupt { turn } => self.interrupt(turn, scene),
-            Reply::Retire if self.threads.is_empty() => self.die(Death::Retired, scene),
             Reply::Retire => {
+                if !self.client.has_named_more() && self.threads.is_empty() {
+                    return self.die(Death::Retired, scene);
+                }
                 self.client.send(Request::Stay, scene.env);
                 Ok(())
             }

@@ -174,7 +174,7 @@ impl Machine {
                 self.processes.remove(&id.process);
                 oracle.history.mourned(id, env.now());
             }
-            Event::Request(_, request) => oracle.heard(id, request),
+            Event::Request(_, request) => oracle.heard(id, request, env.now()),
             _ => {}
         }
         Some(event)
