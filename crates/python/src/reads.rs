@@ -64,31 +64,40 @@ pub fn wait<'py>(
     fetch: bool,
 ) -> PyResult<(Handles<'py>, Handles<'py>)> {
     let (py, timeout) = (refs.py(), timeout(timeout_s)?);
-    let handles = handles_in(refs, "wait")?;
-    if handles.iter().map(|handle| handle.get().id).collect::<FxHashSet<_>>().len() < handles.len() {
+    let mut handles = handles_in(refs, "wait")?;
+    if has_repeats(&handles) {
         return Err(PyValueError::new_err("wait() takes each handle only once."));
     }
-    let table = handles.iter().map(|handle| handle.get().listed()).collect::<PyResult<Vec<_>>>()?;
-    // A dead handle is ready: its `get` fails at once.
-    let mut is_ready: Vec<_> = table.iter().map(|listed| listed.live().is_none()).collect();
-    let asked: Vec<_> = (0..handles.len()).filter(|&position| !is_ready[position]).collect();
-    let missing = enough.saturating_sub(handles.len() - asked.len()) as u32;
+    // A loop of waits passes nearly the same long list each time, so each handle must cost little here.
+    let (mut results, mut is_ready) = (Vec::with_capacity(handles.len()), vec![false; handles.len()]);
+    for (handle, is_ready) in handles.iter().zip(&mut is_ready) {
+        match handle.get().listed()? {
+            Listed::Live(result) => results.push(result),
+            // Its `get` fails at once.
+            Listed::Dead(_) => *is_ready = true,
+        }
+    }
+    let missing = enough.saturating_sub(handles.len() - results.len()) as u32;
     if missing > 0 {
-        let results = handle::live(&table).collect();
-        let reply = session.channel.ask(py, timeout, |request| Request::Wait {
-            request,
-            results,
-            enough: missing,
-            fetch,
-        })?;
+        let wait = |request| Request::Wait { request, results, enough: missing, fetch };
+        let reply = session.channel.ask(py, timeout, wait)?;
         let Reply::Waited { ready, .. } = reply else { unreachable!("{reply:?} answers a Wait") };
-        ready.into_iter().for_each(|index| is_ready[asked[index as usize]] = true);
+        let (mut asked, mut next) = (is_ready.iter_mut().filter(|is_dead| !**is_dead), 0);
+        for index in ready {
+            *asked.nth((index - next) as usize).expect("indexes ascend, within what was asked") = true;
+            next = index + 1;
+        }
     }
-    let (mut ready, mut rest) = (Vec::new(), Vec::new());
-    for (handle, is_ready) in handles.into_iter().zip(is_ready) {
-        if is_ready && ready.len() < enough { ready.push(handle) } else { rest.push(handle) }
-    }
-    Ok((ready, rest))
+    let mut is_ready = is_ready.into_iter();
+    let ready = handles.extract_if(.., |_| is_ready.next() == Some(true)).take(enough).collect();
+    Ok((ready, handles))
+}
+
+/// Handles mostly come in the order in which they were made, and then need no hashing.
+fn has_repeats(handles: &Handles<'_>) -> bool {
+    let ids = || handles.iter().map(|handle| handle.get().id);
+    !ids().is_sorted_by(|before, after| before < after)
+        && ids().collect::<FxHashSet<_>>().len() < handles.len()
 }
 
 /// The handles inside one value.
@@ -139,7 +148,11 @@ fn handles_in<'py>(refs: &Bound<'py, PyAny>, call: &str) -> PyResult<Handles<'py
             ))
         })
     };
-    refs.try_iter()?.map(cast).collect()
+    let mut handles = Vec::with_capacity(refs.len()?);
+    for item in refs.try_iter()? {
+        handles.push(cast(item)?);
+    }
+    Ok(handles)
 }
 
 fn readable(handle: &ObjectRef) -> PyResult<ResultId> {
