@@ -4,7 +4,7 @@
 //! before it takes the next event. A message to the node itself travels the same way, so a local owner,
 //! runner or store is no special case.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::borrows::{Borrows, Gate};
 use crate::cluster::{Roster, Suspicion};
@@ -62,6 +62,8 @@ pub(crate) struct Context {
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
     outbox: BTreeMap<NodeId, Vec<Message>>,
+    /// The peers that have been told of every node that is known to have rejoined.
+    briefed: BTreeSet<NodeId>,
 }
 
 /// The parts that owners, reads and the runner all draw on.
@@ -85,6 +87,7 @@ impl Context {
             signals: VecDeque::new(),
             effects: Vec::new(),
             outbox: BTreeMap::new(),
+            briefed: BTreeSet::new(),
         }
     }
 
@@ -118,9 +121,18 @@ impl Context {
     pub fn flush(&mut self) {
         self.outbox.retain(|&node, messages| {
             let Some(to) = self.roster.peer(node) else { return true };
+            let mut rejoined = self.roster.rejoined().filter(|peer| *peer != to).peekable();
+            if rejoined.peek().is_some() && self.briefed.insert(node) {
+                messages.insert(0, Message::Rejoined(rejoined.collect()));
+            }
             self.effects.push(Effect::Send { from: self.me, to, messages: std::mem::take(messages) });
             false
         });
+    }
+
+    /// A node has rejoined, perhaps this one, so what peers were told is out of date or lost.
+    pub fn brief_again(&mut self) {
+        self.briefed.clear();
     }
 
     pub fn unsent(&self) -> impl Iterator<Item = NodeId> {

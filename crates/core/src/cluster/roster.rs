@@ -12,6 +12,8 @@ pub(crate) struct Roster {
     members: BTreeMap<NodeId, Member>,
     /// The live members that have no profile yet.
     unconfirmed: BTreeSet<NodeId>,
+    /// The live members that are not in their first incarnation.
+    rejoined: BTreeSet<NodeId>,
 }
 
 /// What a line of news changed.
@@ -43,6 +45,11 @@ impl Roster {
             self.unconfirmed.insert(node);
         } else {
             self.unconfirmed.remove(&node);
+        }
+        if news.verdict.is_none() && news.peer.incarnation.number > 0 {
+            self.rejoined.insert(node);
+        } else {
+            self.rejoined.remove(&node);
         }
         self.members.insert(node, news);
         Some(Change { died, joined })
@@ -76,6 +83,10 @@ impl Roster {
 
     pub fn live_peers(&self) -> impl Iterator<Item = Peer> {
         self.members().filter(|member| member.verdict.is_none()).map(|member| member.peer)
+    }
+
+    pub fn rejoined(&self) -> impl Iterator<Item = Peer> {
+        self.rejoined.iter().filter_map(|&node| self.peer(node))
     }
 
     pub fn unconfirmed(&self) -> impl Iterator<Item = NodeId> {

@@ -96,6 +96,9 @@ impl Node {
             self.on_verdict(&dead);
         }
         let Services { cx, borrows, placement, .. } = &mut self.services;
+        if change.joined && of.number > 0 {
+            cx.brief_again();
+        }
         if change.joined && was_dead {
             borrows.ask_again(of.node, cx);
         }
@@ -135,6 +138,7 @@ impl Node {
         let Services { cx, borrows, locator, placement, store, .. } = &mut self.services;
         store.free_owners(|owner| owner.node != old.node);
         cx.me.number = number;
+        cx.brief_again();
         cx.unsent().collect::<Vec<_>>().into_iter().for_each(|node| cx.drop_unsent(node));
         for member in cx.roster.members().filter(|member| member.verdict.is_none()) {
             member

@@ -98,6 +98,9 @@ impl Node {
                 }
             }
 
+            Message::Rejoined(peers) => {
+                peers.into_iter().for_each(|peer| self.learn(Member { peer, profile: None, verdict: None }));
+            }
             Message::Ping => services.cx.send(from, Message::Pong),
             Message::Pong => {}
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, OwnerId, Printed, Resources,
+    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, OwnerId, Peer, Printed, Resources,
     ResultId, StoreFull, Template, TemplateId, Wanter,
 };
 
@@ -84,6 +84,9 @@ pub enum Message {
     Supply(Wanter, Blob),
 
     // Anybody
+    /// These nodes have outlived a verdict. It goes ahead of any handle that their new workers have made,
+    /// whose owner would otherwise be taken to have died with the old incarnation.
+    Rejoined(Vec<Peer>),
     Ping,
     Pong,
     Print(Printed),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::plan::Manner::Plain;
-use tenure_sim::plan::{Fault, Nature, Pick, Step, Task};
+use tenure_sim::plan::{Fault, Nature, Pick, Place, Step, Task};
 
 use crate::script::*;
 
@@ -73,4 +73,16 @@ fn a_rebuild_that_always_raises_gives_up_even_with_unlimited_retries() {
     Script::new(1, [&make[..], &[sleep(10.0), get(1), release(1)]].concat())
         .at(5.0, crash(1, Plain))
         .check(|report| saw(report, "error: raised", 1..=1));
+}
+
+#[test]
+fn an_owner_on_a_node_that_has_rejoined_is_not_taken_for_lost() {
+    let owner = task_on(2, [put(SMALL, &[])], value(SMALL, &[0]));
+    let middle = task_on(1, [sleep(9.0), submit(owner, &[], &[]), get(0)], value(SMALL, &[1]));
+    // The driver hears the verdict, and is out of touch with the head when the node comes back.
+    let cut = Fault::Cut { from: Some(Place::Head), to: Some(Place::Node(0)), span: Duration::from_secs(3) };
+    Script::new(2, [submit(middle, &[], &[]), get(0), release(0), get(1), release(1)])
+        .at(0.5, Fault::Pause(Place::Node(2), Duration::from_secs(8)))
+        .at(8.0, cut)
+        .check(|report| saw(report, "error", ..1));
 }
