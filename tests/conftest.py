@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import secrets
+import signal
 from pathlib import Path
 from unittest import mock
 
@@ -19,6 +20,11 @@ from support.processes import MARK, Program, started_by_this_test  # noqa: E402
 from support.trace import Trace  # noqa: E402
 
 TESTS = Path(__file__).parent
+
+
+def pytest_configure():
+    # A shell starts a background job with Ctrl-C ignored, and the programs under test would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def pytest_runtest_setup(item):
