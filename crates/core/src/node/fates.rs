@@ -164,6 +164,7 @@ impl Node {
         self.runner.on_submitter_gone(node, services);
         self.owners.on_lost(node, may_return, &services.cx);
         for ended in services.placement.on_lost(node) {
+            self.owners.prolong_cover(ended.task, services);
             self.owners.on_ended(node, ended, Outcome::HandedBack, services);
         }
     }

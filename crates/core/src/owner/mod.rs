@@ -31,7 +31,7 @@ pub(crate) use table::Owner;
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::timing::SLACK;
-use crate::{NodeId, Outcome, OwnerId, ProcessId, Sizes, Time};
+use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes, Time};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -91,6 +91,16 @@ impl Owners {
         }
         if let Some((estate, _)) = self.estates.get_mut(&process) {
             estate.attempts_outstanding -= 1;
+        }
+    }
+
+    /// An attempt has died with its node, perhaps having handed on what that node was not yet listed for.
+    /// So its cover lasts for the slack, as a listing would have.
+    pub fn prolong_cover(&mut self, task: ResultId, services: &mut Services) {
+        if let Some(owner) = self.of(task.owner.process) {
+            owner.prolong_cover(task.seq, services);
+        } else if let Some((_, until)) = self.estates.get_mut(&task.owner.process) {
+            *until = services.cx.now + SLACK;
         }
     }
 

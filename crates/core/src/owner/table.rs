@@ -216,6 +216,10 @@ impl Owner {
         }
     }
 
+    pub(super) fn prolong_cover(&mut self, task: Seq, services: &mut Services) {
+        self.books.tasks.prolong_cover(task, &mut self.books.results, services);
+    }
+
     /// Borrowers were told that this owner was dead, and some may have let go too soon on that account.
     pub fn on_reborn(&mut self) {
         self.lapsed_below = self.next_seq;
@@ -272,6 +276,7 @@ impl Owner {
     pub(super) fn tick(&mut self, services: &mut Services) {
         let books = &mut self.books;
         self.holders.tick(&mut books.results, services.cx.now);
+        books.tasks.tick(&mut books.results, services);
         books.results.park(services);
         lineage::scan(books, self.next_seq, services);
         while let Some((_, seq)) =

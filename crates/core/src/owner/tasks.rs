@@ -2,9 +2,10 @@
 //!
 //! A task *retains* the owner's results that it was given, for as long as it is remembered. It *holds*
 //! all that it was given, for as long as it has a run or any attempt of it is outstanding, even an
-//! abandoned one: that hold is the cover for whoever the attempt hands them to. It is remembered while
-//! it holds them, and while any result depends on it.
+//! abandoned one, and for the slack after one has died with its node: that hold is the cover for whoever
+//! the attempt hands them to. It is remembered while it holds them, and while any result depends on it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -12,7 +13,8 @@ use smallvec::SmallVec;
 use super::results::Results;
 use super::seq_map::SeqMap;
 use crate::context::Services;
-use crate::{Answer, AttemptId, Blob, Map, NodeId, Rank, ResultId, Seq, Template};
+use crate::timing::SLACK;
+use crate::{Answer, AttemptId, Blob, Map, NodeId, Rank, ResultId, Seq, Template, Time};
 
 /// About what a task and the entry of one result take, besides its arguments and handles.
 const OVERHEAD_BYTES: u64 = 280;
@@ -21,6 +23,8 @@ const OVERHEAD_BYTES: u64 = 280;
 pub(super) struct Tasks {
     all: SeqMap<Task>,
     bytes: u64,
+    /// The covers of attempts that died with their node, and when each ends.
+    prolonged: VecDeque<(Time, Seq)>,
 }
 
 #[derive(Clone, Debug)]
@@ -30,7 +34,7 @@ pub(super) struct Task {
     /// The inputs, and then the carried handles. A borrowed input with a stand-in counts as carried.
     handles: Box<[ResultId]>,
     inputs: u32,
-    /// The run, if there is one, and each outstanding attempt.
+    /// The run, if there is one, each outstanding attempt, and each prolonged cover.
     covers: u32,
     /// The results that depend on it.
     dependents: u32,
@@ -197,6 +201,23 @@ impl Tasks {
             task.handles = task.handles.iter().copied().filter(is_own).collect();
         }
         self.forget_if_unneeded(seq, results);
+    }
+
+    /// Covers a task for the slack, if it was given any handle that it could hand on.
+    pub fn prolong_cover(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {
+        let task = self.task(seq);
+        let is_bare = |&input: &ResultId| results.own(input).is_some_and(|entry| entry.inner.is_none());
+        if task.handles.len() > task.inputs().len() || !task.inputs().iter().all(is_bare) {
+            self.cover(seq, results, services);
+            self.prolonged.push_back((services.cx.now + SLACK, seq));
+        }
+    }
+
+    pub fn tick(&mut self, results: &mut Results, services: &mut Services) {
+        while let Some(&(_, seq)) = self.prolonged.front().filter(|(until, _)| *until <= services.cx.now) {
+            self.prolonged.pop_front();
+            self.uncover(seq, results, services);
+        }
     }
 
     /// One of its results is gone, or is now kept.
