@@ -1,0 +1,187 @@
+//! Valid encodings, from which each fuzzer starts.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use tenure_codec::{Arguments, Digesting, Form, Header, Layout, Listed, Plain, Program, Rest, Slot};
+use tenure_core::*;
+use tenure_link::greeting::{self, Purpose, Rebuff};
+use tenure_link::{PythonVersion, Versions, bulk, control};
+use tenure_node::wire::packets::{Fork, Report};
+
+use crate::{channel, framed, roster_record};
+
+pub const UP_LINE: &[u8] = br#"["Head",{"pid":7,"start_ticks":9,"boot":"b"}]"#;
+
+const NODE: NodeId = NodeId(0x1234_5678_9abc);
+const RESULT: ResultId = ResultId { owner: OwnerId { node: NODE, process: ProcessId(3) }, seq: Seq(300) };
+const COPY: CopyId = CopyId { result: RESULT, checksum: Checksum(u64::MAX) };
+const EXTENT: Extent = Extent { offset: 4096, len: 70_000 };
+
+/// As CPython writes them: nested containers with a cycle and a buffer, and a class that goes by value.
+const PICKLES: [&[u8]; 2] = [
+    b"\x80\x05]\x94(}\x94(\x8c\x01a\x94K\x01h\x02G?\xf8\0\0\0\0\0\0u\x8f\x94(K\x01K\x02\x90(N\x91\x94h\0\x97\x98e.",
+    b"\x80\x05\x8c\x17cloudpickle.cloudpickle\x94\x8c\x14_make_skeleton_class\x94\x93\x94(NNNt\x94R\x94\
+      h\x00h\x01\x93h\x04}\x86R0)\x81\x94}\x94\x8c\x0b__globals__\x94Nsb.",
+];
+
+pub fn versions() -> Versions {
+    Versions { tenure: "1".into(), python: PythonVersion { major: 3, minor: 11 } }
+}
+
+/// Each target's name, and its samples.
+pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
+    let request = bulk::Request { number: 1, copy: COPY, at: 0, len: 9 };
+    let ended = Report::Ended { process: ProcessId(1), exit: Exit::Signal(9) };
+    let hello = ToHead::Hello { me: member(), known: vec![member()] };
+    let heartbeat = ToHead::Heartbeat { usage: Usage::default(), strangers: vec![(NODE, Some(peer()))] };
+    let status = FromHead::Status(vec![(member(), Usage::default())]);
+    vec![
+        ("greeting", greetings()),
+        ("control", vec![segments(&encode(&messages()))]),
+        ("messages", messages().iter().map(|message| encode(&vec![message])).collect()),
+        ("to_head", vec![framed(&hello, &[]), framed(&heartbeat, &[])]),
+        ("from_head", vec![framed(&FromHead::Welcome(vec![member()]), &[]), framed(&status, &[])]),
+        ("bulk", vec![framed(&request, &[]), framed(&bulk::Response::Chunk(1), b"bytes")]),
+        ("requests", vec![channel(&requests())]),
+        ("replies", vec![channel(&replies())]),
+        ("packets", vec![encode(&Fork(ProcessId(1))), encode(&ended)]),
+        ("roster", vec![encode(&member()), roster_record(&encode(&member())).repeat(2)]),
+        ("up_record", vec![UP_LINE.to_vec(), b"127.0.0.1:7411,[::1]:1,name:2".to_vec()]),
+        ("value", values()),
+        ("arguments", calls()),
+        ("pickle", PICKLES.map(<[u8]>::to_vec).into()),
+    ]
+}
+
+fn encode(item: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(item).unwrap()
+}
+
+fn blob() -> Blob {
+    b"blob"[..].into()
+}
+
+fn peer() -> Peer {
+    Peer { incarnation: Incarnation { node: NODE, number: 1 }, address: ([127, 0, 0, 1], 7411).into() }
+}
+
+fn resources() -> Resources {
+    Resources { cpu: UNIT, named: [("memory".into(), 1 << 40)].into() }
+}
+
+fn member() -> Member {
+    let profile =
+        Profile { hostname: "host".into(), pid: 7, has_driver: true, resources: resources(), store_bytes: 9 };
+    Member { peer: peer(), profile: Some(Arc::new(profile)), verdict: Some(Verdict::Silent) }
+}
+
+fn template() -> Arc<Template> {
+    Arc::new(Template {
+        id: TemplateId(u128::MAX),
+        job: Arc::new(Job { driver: NODE, weight: UNIT, setup: blob() }),
+        name: "task".into(),
+        code: blob(),
+        returns: 1,
+        needs: resources(),
+        max_retries: Some(3),
+        spread: false,
+        verify: true,
+    })
+}
+
+fn failure() -> Arc<Failure> {
+    Arc::new(Failure::of(RESULT, Cause::Raised(blob())))
+}
+
+fn greetings() -> Vec<Vec<u8>> {
+    let control = Purpose::Control { from: peer(), to: peer().incarnation, generation: 1 };
+    let purposes = [Purpose::Head, control, Purpose::Bulk(NODE), Purpose::Tunnel(peer().address)];
+    let answer = framed(&(versions(), greeting::Answer::Err(Rebuff::Dead)), &[]);
+    purposes.iter().map(|purpose| framed(&(versions(), purpose), &[])).chain([answer]).collect()
+}
+
+fn segments(batch: &[u8]) -> Vec<u8> {
+    let (start, end) = batch.split_at(batch.len() / 2);
+    let segment = |number, ends_batch, payload| {
+        framed(
+            &control::Header { ack: number, segment: Some(control::Segment { number, ends_batch }) },
+            payload,
+        )
+    };
+    [segment(0, false, start), segment(1, true, end), segment(2, true, batch)].concat()
+}
+
+fn messages() -> Vec<Message> {
+    let location = Location { job: NODE, copy: COPY, size: 9, sources: vec![NODE; 3].into() };
+    let output = Output { body: Body::Inline(blob()), digest: Digest(1), inner: vec![RESULT] };
+    let outcome = Outcome::Returned { outputs: vec![output; 2].into(), reach: Reach::Handles, ran_us: 9 };
+    vec![
+        Message::Hold(vec![RESULT; 2]),
+        Message::Listed { refused: vec![(RESULT, Refusal::Freed)] },
+        Message::Located { result: RESULT, need: Need::Value, answer: Answer::Failed(failure()) },
+        Message::Define(template()),
+        Message::Run(Attempt {
+            id: AttemptId(1),
+            task: RESULT,
+            template: template().id,
+            args: blob(),
+            inputs: vec![Input::Inline(blob()), Input::Stored(location), Input::Followed(0)],
+            follows: Some(AttemptId(0)),
+            rank: Rank::default(),
+        }),
+        Message::Ended { attempt: AttemptId(1), outcome },
+        Message::Copied(COPY),
+    ]
+}
+
+fn requests() -> Vec<Request> {
+    let (template, results) = (template(), vec![RESULT; 2]);
+    let call =
+        Call { seq: Seq(1), template: template.id, args: blob(), inputs: results.clone(), carried: vec![] };
+    let value = Sealed {
+        payload: Payload::Written(EXTENT),
+        checksum: Checksum(1),
+        digest: Digest(1),
+        inner: vec![RESULT],
+    };
+    vec![
+        Request::Define(template),
+        Request::Submit(call),
+        Request::Hold { request: Some(RequestId(1)), results, cover: Cover::Value(RESULT) },
+        Request::Done(Ending::Returned { outputs: vec![value], loaded_names: true }),
+    ]
+}
+
+fn replies() -> Vec<Reply> {
+    let inputs = vec![Argument::View(View::Mapped(EXTENT)), Argument::Previous(0)];
+    vec![
+        Reply::Define(template()),
+        Reply::Run(Assignment { turn: 1, task: RESULT, template: template().id, args: blob(), inputs }),
+        Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]) },
+        Reply::Got { request: RequestId(2), got: Got::Failed(failure()) },
+    ]
+}
+
+fn values() -> Vec<Vec<u8>> {
+    let value = |form, body: &[u8], buffers: &[&[u8]]| {
+        let header = encode(&Header { table: vec![Listed::Live(RESULT), Listed::Dead(RESULT)], form });
+        let layout = Layout::new(&header).then_bytes(body).then_buffers(buffers.iter().copied());
+        layout.to_blob(Digesting::Bytes).0.to_vec()
+    };
+    vec![
+        value(Form::Plain(Plain::Str("text")), &[], &[]),
+        value(Form::Bytes, b"bytes", &[]),
+        value(Form::Array { dtype: 'B', shape: vec![2, 2].into(), is_fortran: false }, &[], &[b"four"]),
+        value(Form::Pickle { pickle_len: 2, buffer_lens: vec![3, 1] }, b"N.", &[b"one", b"2"]),
+    ]
+}
+
+fn calls() -> Vec<Vec<u8>> {
+    let table = vec![Listed::Live(RESULT)];
+    let slots = vec![Slot::Plain(Plain::Float(0.5)), Slot::NextInput, Slot::NextOfRest, Slot::Freed(RESULT)];
+    vec![
+        encode(&Program { table: table.clone(), function: b"N.", retry_on: Some(b")."), num_returns: 1 }),
+        encode(&Arguments { slots: slots.into(), keywords: vec!["key"], table, rest: Rest::Inline(blob()) }),
+    ]
+}
