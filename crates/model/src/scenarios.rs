@@ -1,0 +1,216 @@
+//! The programs that are checked. Between them, a handle travels under each kind of cover.
+//!
+//! A handle is known by one letter wherever it goes, and a string is a list of them. Every program lets go
+//! as early as it can, so that only the protocol keeps `x` alive.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use tenure_core::{Blob, Job, NodeId, Profile, Resources, Template, TemplateId, UNIT};
+
+use self::Op::{Detach, Drop, Get, Load, Put, Return, Submit};
+use crate::head::{self, DRIVER_SEAT};
+use crate::properties::Sight::{self, *};
+
+/// A thread that runs out of these returns nothing, and drops what it has.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Op {
+    /// Stores a value with these handles inside.
+    Put(char, &'static str),
+    Submit(char),
+    /// Reads a value, and so takes up the handles inside it.
+    Get(char),
+    /// Unpickles a name.
+    Load(char),
+    Drop(&'static str),
+    /// Gives these handles to a new thread, which may outlive the task.
+    Detach(&'static str, &'static [Op]),
+    Return(&'static str),
+}
+
+pub struct Task {
+    /// That of its result.
+    name: char,
+    /// Those in which it can run.
+    seats: &'static str,
+    /// The handles inside its arguments.
+    pub carries: &'static str,
+    /// The handles that are replaced by their values.
+    pub inputs: &'static str,
+    /// The handles that it is given only as pickles.
+    pub names: &'static str,
+    ops: &'static [Op],
+}
+
+pub struct Scenario {
+    pub name: &'static str,
+    pub(crate) seats: &'static str,
+    pub(crate) driver: &'static [Op],
+    tasks: &'static [Task],
+    /// The first seat may come to suspect the second, as one of the faults.
+    suspicion: Option<(char, char)>,
+    pub(crate) sights: &'static [Sight],
+}
+
+const fn task(name: char, seats: &'static str, carries: &'static str, ops: &'static [Op]) -> Task {
+    Task { name, seats, carries, inputs: "", names: "", ops }
+}
+
+const THREE: Scenario =
+    Scenario { name: "", seats: "abc", driver: &[], tasks: &[], suspicion: None, sights: &[] };
+const LEND_X: &[Op] = &[Put('x', ""), Submit('f')];
+const KEEP_X: &[Op] = &[Detach("x", &[Get('x')])];
+
+pub static SCENARIOS: [Scenario; 9] = [
+    // a -> b -> c in arguments. The middle borrower is the only cover that c has.
+    Scenario {
+        name: "arguments",
+        driver: LEND_X,
+        tasks: &[task('f', "b", "x", &[Submit('g')]), task('g', "c", "x", KEEP_X)],
+        sights: &[OutlivesSlack, Gap, KilledTooLate, Rejoined],
+        ..THREE
+    },
+    // c reads x out of a value that b owns.
+    Scenario {
+        name: "value",
+        driver: LEND_X,
+        tasks: &[
+            task('f', "b", "x", &[Put('v', "x"), Submit('g')]),
+            task('g', "c", "v", &[Get('v'), Drop("v"), Get('x')]),
+        ],
+        sights: &[OutlivesSlack, Gap, KilledTooLate, OwnerLost],
+        ..THREE
+    },
+    // The same value, as an input.
+    Scenario {
+        name: "input",
+        driver: LEND_X,
+        tasks: &[
+            task('f', "b", "x", &[Put('v', "x"), Submit('g')]),
+            Task { inputs: "v", ..task('g', "c", "", KEEP_X) },
+        ],
+        sights: &[OutlivesSlack, Gap, KilledTooLate],
+        ..THREE
+    },
+    // c -> b -> a in results.
+    Scenario {
+        name: "results",
+        driver: &[Submit('f'), Get('f'), Drop("f"), Get('x')],
+        tasks: &[
+            task('f', "b", "", &[Submit('g'), Get('g'), Return("x")]),
+            task('g', "c", "", &[Put('x', ""), Return("x")]),
+        ],
+        sights: &[OutputSettled, OutlivesSlack, OwnerLost],
+        ..THREE
+    },
+    // The driver reads c's handle out of b's value.
+    Scenario {
+        name: "nested",
+        driver: &[Submit('f'), Get('f'), Drop("f"), Get('g'), Drop("g"), Get('x')],
+        tasks: &[
+            task('f', "b", "", &[Submit('g'), Return("g")]),
+            task('g', "c", "", &[Put('x', ""), Return("x")]),
+        ],
+        sights: &[DriverWaits, DriverRefused, OutlivesSlack, OwnerLost],
+        ..THREE
+    },
+    // a -> b -> c in arguments, and all the way back in results.
+    Scenario {
+        name: "round-trip",
+        driver: &[Put('x', ""), Submit('f'), Drop("x"), Get('f'), Drop("f"), Get('x')],
+        tasks: &[
+            task('f', "b", "x", &[Submit('g'), Drop("x"), Get('g'), Return("x")]),
+            task('g', "c", "x", &[Return("x")]),
+        ],
+        sights: &[OutputSettled, Rejoined],
+        ..THREE
+    },
+    // A name has no cover, so loading it races with the last release.
+    Scenario {
+        name: "name",
+        driver: &[Put('x', ""), Submit('f'), Submit('g')],
+        tasks: &[
+            task('f', "b", "x", KEEP_X),
+            Task { names: "x", ..task('g', "c", "", &[Load('x'), Get('x')]) },
+        ],
+        sights: &[NameRefused, OutlivesSlack],
+        ..THREE
+    },
+    // A suspect's attempt is made again elsewhere, and the first still needs its cover.
+    Scenario {
+        name: "suspect",
+        driver: LEND_X,
+        tasks: &[task('f', "bc", "x", KEEP_X)],
+        suspicion: Some(('a', 'b')),
+        sights: &[TwoAttempts],
+        ..THREE
+    },
+    // a -> b -> c -> d in arguments.
+    Scenario {
+        name: "four-nodes",
+        seats: "abcd",
+        driver: LEND_X,
+        tasks: &[
+            task('f', "b", "x", &[Submit('g')]),
+            task('g', "c", "x", &[Submit('h')]),
+            task('h', "d", "x", KEEP_X),
+        ],
+        sights: &[OutlivesSlack, Gap, KilledTooLate],
+        ..THREE
+    },
+];
+
+impl Scenario {
+    pub(crate) fn task(&self, name: char) -> &Task {
+        self.tasks.iter().find(|task| task.name == name).expect("a program submits only its own tasks")
+    }
+
+    pub(crate) fn ops(&self, template: TemplateId) -> &'static [Op] {
+        self.task(char::from(template.0 as u8)).ops
+    }
+
+    /// A task is tied to its seats by a resource of its own.
+    pub(crate) fn template(&self, name: char) -> Arc<Template> {
+        Arc::new(Template {
+            id: TemplateId(name.into()),
+            job: Arc::new(Job {
+                driver: head::founder(DRIVER_SEAT).node,
+                weight: UNIT,
+                setup: Blob::default(),
+            }),
+            name: name.into(),
+            code: Blob::default(),
+            returns: 1,
+            needs: Resources { cpu: UNIT, named: [(name.into(), UNIT)].into() },
+            max_retries: None,
+            spread: false,
+            verify: true,
+        })
+    }
+
+    pub(crate) fn profile(&self, seat: char) -> Profile {
+        // Enough that a task's second attempt need not wait for its first.
+        const AMOUNT: u64 = 4 * UNIT;
+        let tasks = self.tasks.iter().filter(|task| task.seats.contains(seat));
+        let named = tasks.map(|task| (task.name.into(), AMOUNT)).collect();
+        let has_driver = seat == DRIVER_SEAT;
+        let resources = Resources { cpu: if has_driver { 0 } else { AMOUNT }, named };
+        Profile { hostname: seat.into(), pid: 0, has_driver, resources, store_bytes: 1 << 20 }
+    }
+
+    pub(crate) fn may_suspect(&self, node: NodeId, peer: NodeId) -> bool {
+        self.suspicion == Some((head::seat(node), head::seat(peer)))
+    }
+}
+
+impl PartialEq for Scenario {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Hash for Scenario {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.name.hash(hasher);
+    }
+}

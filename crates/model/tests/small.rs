@@ -1,0 +1,33 @@
+//! The checks that are small enough for every change. `make model-check` runs the rest.
+
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use tenure_model::{Check, SCENARIOS, Trouble};
+
+fn check(name: &str, troubles: &[Trouble]) {
+    let scenario = SCENARIOS.iter().find(|scenario| scenario.name == name).expect("there is such a scenario");
+    let threads = available_parallelism().map_or(1, NonZero::get);
+    let report = Check { scenario, troubles: troubles.to_vec() }.run(threads);
+    assert!(report.failures.is_empty(), "{name}: {}", report.failures.join("\n"));
+}
+
+#[test]
+fn every_hand_off_is_covered_in_every_order() {
+    SCENARIOS.iter().for_each(|scenario| check(scenario.name, &[]));
+}
+
+#[test]
+fn a_handle_that_was_handed_on_outlives_any_worker() {
+    check("arguments", &[Trouble::Worker]);
+}
+
+#[test]
+fn a_handle_that_was_handed_on_outlives_any_node() {
+    check("round-trip", &[Trouble::Crash]);
+}
+
+#[test]
+fn an_abandoned_attempt_keeps_its_cover() {
+    check("suspect", &[Trouble::Suspicion]);
+}
