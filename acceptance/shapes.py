@@ -7,6 +7,7 @@
 
 Each run is a fresh process and a fresh cluster, and prints one line of JSON. A run that crashes, hangs or gives
 a wrong answer has "failure" instead of "figures". The exit code is 1 if that happened to the first runtime.
+`groupby` needs pandas and pyarrow.
 """
 
 from __future__ import annotations

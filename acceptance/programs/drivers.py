@@ -26,7 +26,7 @@ def search(size: Size) -> Job:
 
     def is_right(rt, handle, salt: int, rounds: int) -> bool:
         try:
-            return rt.get(handle) == risk.skip(_sample(data, salt), rounds) and not _diverges(salt)
+            return rt.get(handle, timeout=120) == risk.skip(_sample(data, salt), rounds) and not _diverges(salt)
         except FloatingPointError:
             return _diverges(salt)
 

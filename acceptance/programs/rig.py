@@ -11,6 +11,7 @@ import functools
 import importlib
 import os
 import struct
+import sys
 import tempfile
 import threading
 import time
@@ -26,7 +27,7 @@ import risk
 from cluster import Cluster, kill_all, pause_all
 
 TALLY = "ACCEPTANCE_TALLY"
-ENTRY = struct.Struct("d")
+ENTRY = struct.Struct("dd")  # process id, CPU seconds
 
 
 @dataclass
@@ -66,7 +67,7 @@ def task(function):
             return function(*args, **kwargs)
         finally:
             if tally := _tally():
-                tally.write(ENTRY.pack(time.thread_time() - start))
+                tally.write(ENTRY.pack(os.getpid(), time.thread_time() - start))
 
     return counted
 
@@ -80,7 +81,7 @@ def shape(plan: Callable[[Size], Job]):
     """Makes a benchmark of a function that plans a job.
 
     `busy_share` is the part of the cores' time that went to the tasks' own code, repeated tasks included.
-    `overhead_cpu_s` is what the driver and the cluster used besides. The dead can't be asked, so a fault omits it.
+    `overhead_cpu_s` is what the driver and the cluster used besides, leaving out processes that have ended.
     """
 
     @functools.wraps(plan)
@@ -95,21 +96,28 @@ def shape(plan: Callable[[Size], Job]):
                 start = time.perf_counter()
                 answer = job.run(rt)
                 seconds = time.perf_counter() - start
-            used_s = _cpu_s() - before_s
+            used_s = {pid: cpu_s - before_s.get(pid, 0) for pid, cpu_s in _cpu_s().items()}
             assert np.array_equal(answer, job.expected), "wrong answer"
             if options.address:
                 return {"seconds": seconds}
-            tasks_s = np.fromfile(tally)
-            busy_share = tasks_s.sum() / seconds / min(slots, bench.CORES)
-            figures = {"seconds": seconds, "tasks_run": len(tasks_s), "busy_share": busy_share}
-            return figures | ({"overhead_cpu_s": used_s - tasks_s.sum()} if options.fault == "none" else {})
+            pids, tasks_s = np.fromfile(tally).reshape(-1, 2).T
+            return {
+                "seconds": seconds,
+                "tasks_run": len(tasks_s),
+                "busy_share": tasks_s.sum() / seconds / min(slots, bench.CORES),
+                "overhead_cpu_s": sum(used_s.values()) - tasks_s[np.isin(pids, list(used_s))].sum(),
+            }
 
     return benchmark
 
 
 def strike(cluster: Cluster, fault: str) -> None:
     """Fails the first twentieth of the nodes, and at least one."""
+    # This makes hundreds of system calls, and after each would wait 5 ms for a busy driver to give up the GIL.
+    interval_s = sys.getswitchinterval()
+    sys.setswitchinterval(1e-5)
     {"kill": kill_all, "pause": pause_all}[fault](cluster.nodes[: max(1, len(cluster.nodes) // 20)])
+    sys.setswitchinterval(interval_s)
 
 
 def in_threads(function, items) -> list:
@@ -118,13 +126,13 @@ def in_threads(function, items) -> list:
         return list(pool.map(function, items))
 
 
-def _cpu_s() -> float:
-    """Of this process and all that descend from it, those that have ended included."""
-    me, seconds = psutil.Process(), 0.0
+def _cpu_s() -> dict[int, float]:
+    """Of this process and each that descends from it."""
+    me, seconds = psutil.Process(), {}
     for process in (me, *me.children(recursive=True)):
         with contextlib.suppress(psutil.NoSuchProcess):
             times = process.cpu_times()
-            seconds += times.user + times.system + times.children_user + times.children_system
+            seconds[process.pid] = times.user + times.system
     return seconds
 
 
