@@ -274,7 +274,7 @@ impl Runner {
     pub fn on_blocked(&mut self, process: ProcessId, request: RequestId, cx: &mut Context) {
         let Some(worker) = self.pool.get_mut(process) else { return };
         let Some(id) = worker.running() else { return };
-        worker.reads.push(request);
+        worker.reads.insert(request);
         worker.hurry_at = cx.now + HURRY_AFTER;
         // What it waits for may be in line behind it.
         if worker.line.len() > 1 {
@@ -288,7 +288,7 @@ impl Runner {
         let Some(worker) = self.pool.get_mut(process).filter(|worker| worker.reads.contains(&request)) else {
             return;
         };
-        worker.reads.retain(|each| *each != request);
+        worker.reads.remove(&request);
         if let Some(id) = worker.running().filter(|_| worker.reads.is_empty()) {
             self.pool.set_running(process, true, &mut self.slots.queue, cx.now);
             self.slots.set_activity(id, Activity::Active);

@@ -3,7 +3,7 @@
 //! The first in line is running. The rest are there so that the worker need not wait for the node between
 //! tasks, and can be taken back through the turnstile for as long as it has not claimed them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ pub(super) struct Worker {
     /// The resources that it has, which every task in its line needs alike.
     pub grant: Option<Arc<Template>>,
     /// The running task's unanswered reads. While there are any, its CPU is lent out.
-    pub reads: SmallVec<[RequestId; 1]>,
+    pub reads: BTreeSet<RequestId>,
     /// When to hurry what those reads wait for.
     pub hurry_at: Time,
     /// The tasks that the running task has submitted.
@@ -86,7 +86,7 @@ impl Worker {
             since: now,
             line: VecDeque::new(),
             grant: None,
-            reads: SmallVec::new(),
+            reads: BTreeSet::new(),
             hurry_at: now,
             children: Vec::new(),
             is_revoking: false,
