@@ -27,6 +27,10 @@ impl Oracle {
             ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
             return Ok(());
         }
+        if failure.cause == Cause::Freed && self.results[&failure.result].was_taken_on_trust {
+            // Such a name may have been of nothing. That fails even the tasks that only carry it.
+            return Ok(());
+        }
         let origin = self.call(failure.result).map_or(failure.result, |call| call.id);
         let is_origin = |result| self.call(result).map_or(result, |call| call.id) == origin;
         let mut verdict = Err(violation!(ErrorsHaveCause, read.results[0], "{failure:?} is no ancestor's"));
@@ -52,17 +56,10 @@ impl Oracle {
             Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin.owner, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
-                // Only another job is ever told that a living driver is dead.
-                let job = |result: ResultId| self.history.life(result.owner).job;
-                let may_be_told = !is_driver(origin.owner)
-                    || self.lineage(result).into_iter().any(|it| job(it) != job(origin));
-                self.history.is_dead(origin.owner)
-                    || may_be_told && self.history.has_looked_dead(origin.owner)
+                self.may_be_lost_to(result, origin.owner)
             }
             Cause::Freed => {
-                let was_named = self.results[&origin].was_taken_on_trust;
-                ensure!(was_named, NeverFreedWhileHeld, origin, "it is held, and reads as freed");
-                true
+                return Err(violation!(NeverFreedWhileHeld, origin, "it is held, and reads as freed"));
             }
             Cause::Raised(_) => {
                 let was_lent = fate.missed.is_some_and(|given| given.owner != origin.owner);
@@ -104,6 +101,14 @@ impl Oracle {
             return false;
         }
         self.history.has_looked_dead(owner) || self.may_give_up(reader, owner, env)
+    }
+
+    /// Whether a task may fail for want of this owner of one of its ancestors. Only another job is ever told
+    /// that a living driver is dead.
+    fn may_be_lost_to(&self, task: ResultId, owner: OwnerId) -> bool {
+        let is_foreign = |result: ResultId| self.history.life(result.owner).job != owner.node;
+        let may_be_told = || !is_driver(owner) || self.lineage(task).into_iter().any(is_foreign);
+        self.history.is_dead(owner) || self.history.has_looked_dead(owner) && may_be_told()
     }
 
     pub(super) fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
@@ -160,22 +165,20 @@ impl Oracle {
             self.results.values().filter_map(|entry| entry.call.as_ref()).filter(|it| it.runs.get() == 0)
         {
             let is_excused = self.history.a_disk_was_full
-                || self
-                    .lineage(call.id)
-                    .into_iter()
-                    .any(|result| self.may_have_failed(result, call.id.owner));
+                || self.lineage(call.id).into_iter().any(|result| self.may_have_failed(result, call.id));
             ensure!(is_excused, RunsWithOneValue, call.id, "it never ran");
         }
         Ok(())
     }
 
-    fn may_have_failed(&self, result: ResultId, user: OwnerId) -> bool {
+    fn may_have_failed(&self, result: ResultId, task: ResultId) -> bool {
         let entry = &self.results[&result];
-        let is_lost = if result.owner == user {
-            self.history.is_lost(user)
+        let is_lost = if result.owner == task.owner && !is_driver(task.owner) {
+            self.history.is_lost(task.owner)
         } else {
-            self.history.has_looked_dead(result.owner)
+            self.may_be_lost_to(task, result.owner)
         };
+        let is_doubtful = |result| self.results[result].was_taken_on_trust;
         is_lost
             || entry.has_rotted
             || entry.was_taken_on_trust
@@ -183,6 +186,7 @@ impl Oracle {
             || entry.call.as_ref().is_some_and(|call| {
                 let fate = call.fate.get();
                 fate.raises > 0
+                    || call.carried.iter().any(is_doubtful)
                     || fate.found_no_room
                     || self.is_spent(call)
                     || self.has_differed(call)
