@@ -13,6 +13,7 @@ mod alarm;
 pub mod bulk;
 pub mod control;
 mod credentials;
+mod departed;
 mod dial;
 pub mod frame;
 pub mod greeting;

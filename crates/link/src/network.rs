@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tenure_core::{
@@ -23,6 +23,7 @@ use tracing::{info, warn};
 
 use crate::bulk::{Downloads, Grants, Uploader};
 use crate::control::Links;
+use crate::departed::Departed;
 use crate::greeting::{Purpose, Rebuff};
 use crate::inbox::{self, Inbound, Post};
 use crate::listener::Call;
@@ -59,8 +60,7 @@ pub struct Network {
     inbox: mpsc::Receiver<Inbound>,
     /// The ends of transfers that never began.
     refused: VecDeque<Event>,
-    /// The latest incarnation of each node that is known to be dead. The earlier ones are too.
-    dead: FxHashMap<NodeId, u32>,
+    dead: Departed,
     links: Links,
     downloads: Downloads,
     uploads: FxHashMap<TransferId, Grants>,
@@ -106,7 +106,7 @@ impl Network {
             address,
             inbox,
             refused: VecDeque::new(),
-            dead: FxHashMap::default(),
+            dead: Departed::default(),
             links: Links::new(address, router.clone()),
             downloads: Downloads::new(background.handle().clone(), router.clone(), arena),
             uploads: FxHashMap::default(),
@@ -128,8 +128,7 @@ impl Network {
     }
 
     pub fn forget(&mut self, dead: Incarnation) {
-        let latest = self.dead.entry(dead.node).or_insert(dead.number);
-        *latest = dead.number.max(*latest);
+        self.dead.add(dead, Instant::now());
         let is_dead = |other: Incarnation| other.node == dead.node && other.number <= dead.number;
         self.links.forget(is_dead);
         self.downloads.forget(|source| is_dead(source) || dead.node == self.id);
@@ -213,7 +212,7 @@ impl Network {
     }
 
     fn is_dead(&self, incarnation: Incarnation) -> bool {
-        self.dead.get(&incarnation.node).is_some_and(|&latest| incarnation.number <= latest)
+        self.dead.contains(incarnation)
     }
 
     fn sort(&mut self, inbound: Inbound) -> Option<Notice> {
