@@ -33,7 +33,10 @@ pub fn versions() -> Versions {
 pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
     let request = bulk::Request { number: 1, copy: COPY, at: 0, len: 9 };
     let ended = Report::Ended { process: ProcessId(1), exit: Exit::Signal(9) };
-    let hello = ToHead::Hello { me: member(), known: vec![member()] };
+    let quiet = vec![(peer().incarnation, timing::HEAD_SILENCE)];
+    let unheard = Unheard { by_head: quiet, by_node: vec![peer().incarnation] };
+    let hello = ToHead::Hello(Hello { me: member(), known: vec![member()], horizon: Horizon(100), unheard });
+    let line = encode(&RosterRecord::Line(member()));
     let heartbeat = ToHead::Heartbeat { usage: Usage::default(), strangers: vec![(NODE, Some(peer()))] };
     let status = FromHead::Status(vec![(member(), Usage::default())]);
     vec![
@@ -46,7 +49,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("requests", vec![channel(&requests())]),
         ("replies", vec![channel(&replies())]),
         ("packets", vec![encode(&Fork(ProcessId(1))), encode(&ended)]),
-        ("roster", vec![encode(&member()), roster_record(&encode(&member())).repeat(2)]),
+        ("roster", vec![roster_record(&line).repeat(2), line]),
         ("up_record", vec![UP_LINE.to_vec(), b"127.0.0.1:7411,[::1]:1,name:2".to_vec()]),
         ("value", values()),
         ("arguments", calls()),

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, value_parser};
+use tenure_head::{Endpoints, EtcdOptions};
 use tenure_link::Heads;
 
 /// Run and inspect a tenure cluster.
@@ -60,9 +61,35 @@ pub(crate) struct Head {
     /// The port to listen on, or 0 for any free one
     #[arg(long, default_value_t = 7411)]
     pub(crate) port: u16,
-    /// Where to save the roster [default: nowhere; a new head learns it from the nodes]
+    /// Where to save the roster, without --etcd [default: nowhere; a new head learns it from the nodes]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) etcd: Etcd,
+}
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Standby heads")]
+pub(crate) struct Etcd {
+    /// Elect one of several heads through this etcd, and keep the roster there: URLs with commas between
+    #[arg(long = "etcd", value_name = "URLS")]
+    endpoints: Option<Endpoints>,
+    /// What this cluster's keys start with, so that clusters can share an etcd
+    #[arg(long = "etcd-prefix", default_value = "/tenure", requires = "endpoints")]
+    prefix: String,
+    /// The certificate of the authority that signed etcd's, for https (PEM)
+    #[arg(long = "etcd-ca", value_name = "FILE", requires = "endpoints")]
+    authority: Option<PathBuf>,
+    /// A certificate to show to etcd, and its private key, in one file (PEM)
+    #[arg(long = "etcd-identity", value_name = "FILE", requires = "authority")]
+    identity: Option<PathBuf>,
+}
+
+impl Etcd {
+    pub(crate) fn options(self) -> Option<EtcdOptions> {
+        let Self { endpoints, prefix, authority, identity } = self;
+        Some(EtcdOptions { endpoints: endpoints?, prefix, authority, identity })
+    }
 }
 
 #[derive(Debug, Args)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tenure_head::{HeadOptions, HeadServer};
+use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_link::Credentials;
 use tenure_node::{NodeOptions, Stopped};
 use tracing::{info, warn};
@@ -21,9 +21,10 @@ const AMPLE_DESCRIPTORS: u64 = 4096;
 const LONG_WAIT: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Result<()> {
-    let arguments::Head { host, port, dir } = arguments;
+    let arguments::Head { host, port, dir, etcd } = arguments;
+    let keeping = etcd.options().map(Keeping::Etcd).or(dir.map(Keeping::Folder)).unwrap_or(Keeping::Nowhere);
     let mut signals = prepare()?;
-    let server = HeadServer::start(HeadOptions { host, port, dir, credentials })?;
+    let server = HeadServer::start(HeadOptions { host, port, keeping, credentials })?;
     info!(address = %server.address(), "the head is listening");
     // A head is still of use when nobody reads its output.
     let _ = writeln!(io::stdout(), "{}", server.address());

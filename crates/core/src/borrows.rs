@@ -220,6 +220,10 @@ impl Borrows {
         self.lenders.keys().copied()
     }
 
+    pub fn has_loans_from(&self, node: NodeId) -> bool {
+        self.lenders.contains_key(&node)
+    }
+
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
         self.lenders.iter().filter(|(_, lender)| !lender.asked.is_empty()).map(|(&node, _)| node)
     }

@@ -30,7 +30,7 @@ mod store;
 pub mod timing;
 mod vocabulary;
 
-pub use cluster::{Head, HeadEffect, HeadEvent};
+pub use cluster::{Head, HeadConfig, HeadEffect, HeadEvent, Origin};
 pub use node::{Node, NodeConfig};
 pub use vocabulary::*;
 

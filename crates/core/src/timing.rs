@@ -17,6 +17,12 @@ pub const HEARTBEAT: Duration = millis(500);
 /// A connection on which the head has been silent this long is replaced, and the head counts as absent.
 pub const HEAD_SILENCE: Duration = millis(2_000);
 
+/// A new head only listens for this long, which is enough for every node that is dialling to get through.
+pub const CATCH_UP: Duration = millis(1_000);
+
+/// The dead stay in the roster for between once and twice this long.
+pub const REMEMBRANCE: Duration = millis(600_000);
+
 /// A peer from which something is expected is pinged after this much silence...
 pub const PING_AFTER: Duration = millis(250);
 

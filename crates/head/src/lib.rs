@@ -1,11 +1,16 @@
-//! The shell round the head's core. It decides nothing: it carries nodes' messages, dials the nodes that
-//! the core asks about, and saves the roster.
+//! The shell round the head's core. It decides nothing about nodes: it carries their messages, dials
+//! those that the core asks about, saves the roster, and finds out whether this is the head that leads.
 //!
-//! The core has a thread to itself, which waits only for the roster's disk. Connections, probes and
+//! The core has a thread to itself, which waits only for the disk or etcd. Connections, probes and
 //! tunnels are tasks on other threads, so no node, however slow, holds up another.
 
-mod roster;
+mod etcd;
+mod folder;
+mod lobby;
+mod office;
+mod records;
 mod shell;
+mod term;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -13,13 +18,14 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
-pub use roster::decode_records;
-use tenure_link::{BindError, Credentials, Listener};
+pub use etcd::{Endpoints, EndpointsError, EtcdError, EtcdOptions};
+pub use records::decode_records;
+use tenure_link::{BindError, Credentials, Listener, serve_as_head};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
-use crate::roster::{RosterFile, RosterStore, Unsaved};
-use crate::shell::Shell;
+use crate::lobby::Lobby;
+use crate::office::Office;
 
 const NETWORK_THREADS: usize = 2;
 
@@ -28,15 +34,26 @@ pub struct HeadOptions {
     pub host: IpAddr,
     /// 0 is any free port.
     pub port: u16,
-    /// Where the roster is saved. Without one, a restarted head has only the nodes' word.
-    pub dir: Option<PathBuf>,
+    pub keeping: Keeping,
     pub credentials: Credentials,
+}
+
+/// Where the roster outlives the head.
+#[derive(Debug)]
+pub enum Keeping {
+    /// A restarted head has only the nodes' word.
+    Nowhere,
+    Folder(PathBuf),
+    /// Every head that names the same etcd stands by for the others.
+    Etcd(EtcdOptions),
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("cannot use {} as the head's folder: {error}; name another with --dir", path.display())]
     Folder { path: PathBuf, error: io::Error },
+    #[error(transparent)]
+    Etcd(#[from] EtcdError),
     #[error(transparent)]
     Bind(#[from] BindError),
     #[error("cannot start the head: {0}; check the limits on files and threads (`ulimit -n`, `ulimit -u`)")]
@@ -53,14 +70,7 @@ pub struct HeadServer {
 
 impl HeadServer {
     pub fn start(options: HeadOptions) -> Result<Self, StartError> {
-        let HeadOptions { host, port, dir, credentials } = options;
-        let (store, saved): (Box<dyn RosterStore>, _) = match dir {
-            Some(path) => match RosterFile::open(&path) {
-                Ok((file, saved)) => (Box::new(file), saved),
-                Err(error) => return Err(StartError::Folder { path, error }),
-            },
-            None => (Box::new(Unsaved), Vec::new()),
-        };
+        let HeadOptions { host, port, keeping, credentials } = options;
         let mut builder = Builder::new_multi_thread();
         let runtime =
             builder.worker_threads(NETWORK_THREADS).thread_name("tenure-head-io").enable_all().build()?;
@@ -69,12 +79,23 @@ impl HeadServer {
             Listener::bind(host, port)?
         };
         let address = listener.address();
+        let office = Office::open(keeping, port, address)?;
+        let lobby = Arc::<Lobby>::default();
+        let calls = lobby.clone();
+        runtime.spawn(serve_as_head(listener, credentials.clone(), move |call| calls.clone().serve(call)));
+
         let (stop, stopped) = oneshot::channel();
         let ended = Arc::<OnceLock<()>>::default();
         let end = EndSignal(ended.clone());
         let thread = thread::Builder::new().name("tenure-head".into()).spawn(move || {
             let _end = end;
-            runtime.block_on(Shell::new(saved, store, credentials).run(listener, stopped));
+            runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    _ = stopped => {}
+                    () = office.hold(&lobby, credentials) => {}
+                }
+            });
         })?;
         Ok(Self { address, ended, running: Some((stop, thread)) })
     }

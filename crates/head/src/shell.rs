@@ -1,25 +1,28 @@
-//! The head's loop: events in, one poll of the core, effects out.
+//! The head's loop for one term: events in, one poll of the core, effects out.
 //!
 //! It never waits for a connection. A node that lets its queue fill is hung up on, and starts again
 //! at `Hello` when it is able.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{ConnectionId, FromHead, Head, HeadEffect, HeadEvent, Incarnation, Member, Peer, Time};
-use tenure_link::{Credentials, Listener, NodeCall, is_gone, serve_as_head};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
-use tracing::{debug, info, warn};
+use tenure_core::timing::REMEMBRANCE;
+use tenure_core::{
+    ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
+    RosterRecord, Time,
+};
+use tenure_link::{Credentials, is_gone};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+use tracing::info;
 
-use crate::roster::RosterStore;
+use crate::lobby::Lobby;
+use crate::term::{Deposed, Term};
 
 const INBOX_EVENTS: usize = 4096;
-const QUEUE_MESSAGES: usize = 4096;
 
-enum Inbound {
+pub(crate) enum Inbound {
     Opened(ConnectionId, mpsc::Sender<FromHead>),
     Event(HeadEvent),
     Probed { node: Incarnation, gone: bool },
@@ -28,7 +31,7 @@ enum Inbound {
 pub(crate) struct Shell {
     core: Head,
     started: Instant,
-    store: Box<dyn RosterStore>,
+    term: Box<dyn Term>,
     credentials: Credentials,
     connections: FxHashMap<ConnectionId, mpsc::Sender<FromHead>>,
     /// A paused node takes seconds not to answer, and one dial at a time is enough.
@@ -38,12 +41,12 @@ pub(crate) struct Shell {
 }
 
 impl Shell {
-    pub(crate) fn new(saved: Vec<Member>, store: Box<dyn RosterStore>, credentials: Credentials) -> Self {
+    pub(crate) fn new(origin: Origin, term: Box<dyn Term>, credentials: Credentials) -> Self {
         let (post, inbox) = mpsc::channel(INBOX_EVENTS);
         Self {
-            core: Head::new(saved, Time::default()),
+            core: Head::new(HeadConfig { origin, remembrance: REMEMBRANCE }, Time::default()),
             started: Instant::now(),
-            store,
+            term,
             credentials,
             connections: FxHashMap::default(),
             probing: FxHashSet::default(),
@@ -52,22 +55,17 @@ impl Shell {
         }
     }
 
-    pub(crate) async fn run(mut self, listener: Listener, mut stop: oneshot::Receiver<()>) {
-        let (post, numbers) = (self.post.clone(), Arc::new(AtomicU64::new(0)));
-        tokio::spawn(serve_as_head(listener, self.credentials.clone(), move |call| {
-            serve(call, ConnectionId(numbers.fetch_add(1, Ordering::Relaxed)), post.clone())
-        }));
+    /// Leads for as long as the term lasts, and then hangs up on every node.
+    pub(crate) async fn run(mut self, lobby: &Lobby) -> Result<Infallible, Deposed> {
+        lobby.open(self.post.clone());
         let (mut arrived, mut effects) = (Vec::new(), Vec::new());
         loop {
             arrived.drain(..).for_each(|inbound| self.take(inbound));
             let next_poll = self.core.poll(self.now(), &mut effects);
-            effects.drain(..).for_each(|effect| self.carry_out(effect));
-            tokio::select! {
-                biased;
-                _ = &mut stop => return,
-                _ = self.inbox.recv_many(&mut arrived, INBOX_EVENTS) => {}
-                () = sleep(Duration::from_micros(next_poll.micros).saturating_sub(self.started.elapsed())) => {}
-            }
+            self.term.go_on(self.core.hears_most(self.now()))?;
+            effects.drain(..).try_for_each(|effect| self.carry_out(effect))?;
+            let until_poll = Duration::from_micros(next_poll.micros).saturating_sub(self.started.elapsed());
+            let _ = timeout(until_poll, self.inbox.recv_many(&mut arrived, INBOX_EVENTS)).await;
         }
     }
 
@@ -93,14 +91,13 @@ impl Shell {
         }
     }
 
-    fn carry_out(&mut self, effect: HeadEffect) {
+    fn carry_out(&mut self, effect: HeadEffect) -> Result<(), Deposed> {
         match effect {
             HeadEffect::Save(members) => {
+                self.term.append(&members.iter().cloned().map(RosterRecord::Line).collect::<Vec<_>>())?;
                 members.iter().for_each(log);
-                if let Err(error) = self.store.save(&members) {
-                    warn!("cannot save the roster: {error}; carrying on, since the nodes remember it too");
-                }
             }
+            HeadEffect::Replace(records) => self.term.replace(&records)?,
             HeadEffect::Send(connection, message) => {
                 if self.connections.get(&connection).is_some_and(|sender| sender.try_send(message).is_err()) {
                     self.connections.remove(&connection);
@@ -108,6 +105,7 @@ impl Shell {
             }
             HeadEffect::Probe(peer) => self.probe(peer),
         }
+        Ok(())
     }
 
     fn probe(&mut self, peer: Peer) {
@@ -119,17 +117,6 @@ impl Shell {
             });
         }
     }
-}
-
-async fn serve(call: NodeCall, connection: ConnectionId, post: mpsc::Sender<Inbound>) {
-    // Sending fails only while the head is stopping.
-    let tell = async |inbound| drop(post.send(inbound).await);
-    let (sender, outgoing) = mpsc::channel(QUEUE_MESSAGES);
-    tell(Inbound::Opened(connection, sender)).await;
-    let deliver = |message| tell(Inbound::Event(HeadEvent::Received(connection, message)));
-    let outcome = call.converse(outgoing, deliver).await;
-    debug!(?connection, ?outcome, "a connection ended");
-    tell(Inbound::Event(HeadEvent::Closed(connection))).await;
 }
 
 fn log(Member { peer: Peer { incarnation, address }, verdict, .. }: &Member) {

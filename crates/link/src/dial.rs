@@ -56,6 +56,11 @@ impl DialError {
     /// Whether something answered, and is not what was dialled.
     pub(crate) fn is_mismatch(&self) -> bool {
         matches!(self, Self::Foreign | Self::WrongSecret | Self::OtherVersions { .. } | Self::Rebuffed(_))
+            && !self.is_standby()
+    }
+
+    pub(crate) fn is_standby(&self) -> bool {
+        matches!(self, Self::Rebuffed(Rebuff::StandsBy))
     }
 }
 

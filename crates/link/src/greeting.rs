@@ -38,6 +38,8 @@ pub enum Rebuff {
     Dead,
     #[error("the relay cannot reach the node either")]
     NoWayThrough,
+    #[error("it stands by, and no head that leads answers; check that etcd is up, and list every head")]
+    StandsBy,
 }
 
 pub type Answer = Result<(), Rebuff>;

@@ -9,16 +9,16 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_core::{Event, FromHead, ToHead};
-use tokio::net::lookup_host;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::debug;
 
-use crate::dial::{self, DialError};
+use crate::dial::DialError;
 use crate::greeting::{Purpose, Rebuff};
 use crate::inbox::Inbound;
 use crate::listener::Call;
 use crate::route::Router;
+use crate::search::Search;
 use crate::wire::{Gauge, Turn, Wire};
 use crate::{Credentials, Heads, Listener, frame, tunnel};
 
@@ -27,8 +27,7 @@ pub(crate) const GAUGE: Gauge = Gauge { frame_limit_bytes: 64 << 20, buffer_byte
 const QUEUE_MESSAGES: usize = 256;
 /// How often a connection that takes no more bytes looks whether it is still wanted.
 const STUCK_RECHECK: Duration = Duration::from_millis(200);
-const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+const PAUSE_BEFORE_REDIAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot connect to the head at {heads}: {cause}")]
@@ -37,43 +36,31 @@ pub struct HeadError {
     pub cause: DialError,
 }
 
-pub(crate) async fn dial_any(heads: &Heads, purpose: Purpose, us: &Credentials) -> Result<Wire, DialError> {
-    let dial_named = |name: String, us: Credentials| async move {
-        let addresses = lookup_host(name).await.map_err(DialError::Unreachable)?;
-        let dial = |address, us: Credentials| async move { dial::direct(address, purpose, &us).await };
-        dial::first_of(addresses.map(|address| dial(address, us.clone())).collect::<Vec<_>>()).await
-    };
-    dial::first_of(heads.iter().map(|name| dial_named(name.to_owned(), us.clone())).collect::<Vec<_>>()).await
-}
-
 /// Makes a connection whenever the node has none, until the sender of `stop` is dropped.
 pub(crate) async fn stay_connected(router: Arc<Router>, mut stop: oneshot::Receiver<()>) {
     let Router { credentials, heads, post, .. } = &*router;
-    let mut pause = Duration::ZERO;
     loop {
-        let dialling = async {
-            // A whole fleet loses its head at the same moment, and should not come back in step.
-            sleep(pause.mul_f32(0.5 + fastrand::f32() / 2.0)).await;
-            dial_any(heads, Purpose::Head, credentials).await
+        let searching = async {
+            let mut search = Search::begin(heads, credentials);
+            loop {
+                match search.next().await {
+                    Ok(wire) => return wire,
+                    Err(cause) => {
+                        post.send(Inbound::HeadMissed(HeadError { heads: heads.clone(), cause })).await
+                    }
+                }
+            }
         };
-        let dialled = tokio::select! {
+        let wire = tokio::select! {
             biased;
             _ = &mut stop => return,
-            dialled = dialling => dialled,
+            wire = searching => wire,
         };
-        match dialled {
-            Ok(wire) => {
-                let (sender, outgoing) = mpsc::channel::<ToHead>(QUEUE_MESSAGES);
-                post.send(Inbound::HeadConnected(sender)).await;
-                let outcome = converse(wire, outgoing, |word| post.event(Event::FromHead(word))).await;
-                debug!(?outcome, "the connection to the head ended");
-                pause = SHORTEST_PAUSE;
-            }
-            Err(cause) => {
-                post.send(Inbound::HeadMissed(HeadError { heads: heads.clone(), cause })).await;
-                pause = (2 * pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-            }
-        }
+        let (sender, outgoing) = mpsc::channel::<ToHead>(QUEUE_MESSAGES);
+        post.send(Inbound::HeadConnected(sender)).await;
+        let outcome = converse(wire, outgoing, |word| post.event(Event::FromHead(word))).await;
+        debug!(?outcome, "the connection to the head ended");
+        sleep(PAUSE_BEFORE_REDIAL).await;
     }
 }
 
@@ -89,7 +76,7 @@ pub async fn serve_as_head<Serving>(
         let serve = serve.clone();
         async move {
             match call.purpose {
-                Purpose::Head => serve(NodeCall(call.accept())).await,
+                Purpose::Head => serve(NodeCall(call)).await,
                 Purpose::Tunnel(to) => tunnel::relay(call, to).await,
                 _ => call.rebuff(Rebuff::SomebodyElse).await,
             }
@@ -98,17 +85,27 @@ pub async fn serve_as_head<Serving>(
     listener.serve(credentials, answer).await;
 }
 
-/// The head's end of a proven connection.
-pub struct NodeCall(Wire);
+/// The head's end of a proven connection, whose caller waits to hear whether this head leads.
+pub struct NodeCall(Call);
 
 impl NodeCall {
-    /// Carries messages both ways, until the node closes or `outgoing` does.
+    /// Returns when the caller has given up, or has found the leader elsewhere.
+    pub async fn abandoned(&mut self) {
+        self.0.abandoned().await;
+    }
+
+    /// Says that this head stands by.
+    pub async fn decline(self) {
+        self.0.rebuff(Rebuff::StandsBy).await;
+    }
+
+    /// Takes the call, and carries messages both ways, until the node closes or `outgoing` does.
     pub async fn converse<Delivery: Future<Output = ()>>(
         self,
         outgoing: mpsc::Receiver<FromHead>,
         deliver: impl Fn(ToHead) -> Delivery,
     ) -> io::Result<()> {
-        converse(self.0, outgoing, deliver).await
+        converse(self.0.accept(), outgoing, deliver).await
     }
 }
 

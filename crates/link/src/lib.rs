@@ -4,7 +4,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | A proven, framed connection | `secret`, `credentials`, `transport`, [`frame`], `wire`, [`greeting`] |
-//! | Making and taking them | `dial`, `route`, `listener`, `tunnel` |
+//! | Making and taking them | `dial`, `route`, `search`, `listener`, `tunnel` |
 //! | What they carry | [`control`] messages, [`bulk`] bytes, and talk with the `head` |
 //! | A node's handle on it all | [`Network`] |
 
@@ -22,6 +22,7 @@ mod inbox;
 mod listener;
 mod network;
 mod route;
+mod search;
 mod secret;
 mod status;
 mod transport;

@@ -131,6 +131,11 @@ impl Call {
         }
     }
 
+    /// Returns when the caller has given up. It has nothing to say until it is answered.
+    pub(crate) async fn abandoned(&mut self) {
+        let _ = self.wire.expect_frame().await;
+    }
+
     /// The answer goes out with the wire's first turn.
     pub(crate) fn accept(self) -> Wire {
         self.answer(Ok(()))

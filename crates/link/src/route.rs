@@ -17,7 +17,7 @@ use crate::greeting::Purpose;
 use crate::inbox::{Inbound, Post};
 use crate::transport::Transport;
 use crate::wire::Wire;
-use crate::{Credentials, Heads, head, tunnel};
+use crate::{Credentials, Heads, search, tunnel};
 
 /// How long the direct path is tried alone.
 const HEAD_START: Duration = Duration::from_millis(300);
@@ -61,7 +61,7 @@ impl Router {
             async move {
                 match relay {
                     Some(relay) => dial::direct(relay.address, purpose, &router.credentials).await,
-                    None => head::dial_any(&router.heads, purpose, &router.credentials).await,
+                    None => search::dial_any(&router.heads, purpose, &router.credentials).await,
                 }
             }
         });

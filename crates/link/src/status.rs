@@ -7,14 +7,16 @@ use std::{fmt, io};
 
 use serde::{Serialize, Serializer};
 use tenure_core::{FromHead, Member, Resources, ToHead, UNIT, Usage, Verdict};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::greeting::Purpose;
+use crate::search::Search;
 use crate::wire::Wire;
 use crate::{Credentials, DialError, HeadError, Heads, frame, head};
 
-/// A head that has just started catches up before it answers.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
+/// A head that has just started catches up before it answers, which takes it up to 3 s.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a cluster that has standbys is given to choose a leader.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
@@ -109,16 +111,36 @@ impl NodeStatus {
     }
 }
 
-/// Asks once, and blocks until the head answers. Not to be called from within a runtime.
+/// Blocks until the leading head answers. Not to be called from within a runtime.
 pub fn status(heads: &Heads, credentials: &Credentials) -> Result<Status, HeadError> {
     let query = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(async {
-            let wire = head::dial_any(heads, Purpose::Head, credentials).await?;
-            Ok(timeout(ANSWER_TIMEOUT, ask(wire)).await.map_err(|_| DialError::Silent)??)
-        })
+        runtime.block_on(ask_the_leader(heads, credentials))
     };
     query().map_err(|cause| HeadError { heads: heads.clone(), cause })
+}
+
+async fn ask_the_leader(heads: &Heads, credentials: &Credentials) -> Result<Status, DialError> {
+    let (mut search, began) = (Search::begin(heads, credentials), Instant::now());
+    loop {
+        let failure = match search.next().await {
+            Ok(wire) => {
+                let failure = match timeout(ANSWER_TIMEOUT, ask(wire)).await {
+                    Ok(Ok(status)) => return Ok(status),
+                    Ok(Err(error)) => DialError::Broke(error),
+                    Err(_) => DialError::Silent,
+                };
+                // It may have lost the lead meanwhile.
+                search = Search::begin(heads, credentials);
+                failure
+            }
+            Err(error) if error.is_standby() => error,
+            Err(error) => return Err(error),
+        };
+        if began.elapsed() > ELECTION_PATIENCE {
+            return Err(failure);
+        }
+    }
 }
 
 async fn ask(wire: Wire) -> io::Result<Status> {

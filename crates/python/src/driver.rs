@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tenure_core::{Job, OwnerId, ProcessId, Reply};
-use tenure_head::{HeadOptions, HeadServer};
+use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_link::{Credentials, Heads, PythonVersion, Secret};
 use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
 
@@ -56,9 +56,13 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         Some(address) => (parse_heads(address)?, None, Some(0.0)),
         None => {
             let host = Ipv4Addr::LOCALHOST.into();
-            let head =
-                HeadServer::start(HeadOptions { host, port: 0, dir: None, credentials: credentials.clone() })
-                    .map_err(could_not_start)?;
+            let head = HeadServer::start(HeadOptions {
+                host,
+                port: 0,
+                keeping: Keeping::Nowhere,
+                credentials: credentials.clone(),
+            })
+            .map_err(could_not_start)?;
             (head.address().into(), Some(head), options.cpus)
         }
     };

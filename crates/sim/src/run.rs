@@ -135,7 +135,9 @@ fn finish_work(world: &mut World) -> Checked {
     loop {
         pass(AUDIT_INTERVAL, world)?;
         let mut processes = world.machines.running().flat_map(|machine| machine.processes.values());
-        if !processes.any(Process::is_busy) {
+        // A driver's work begins only when it has joined, and a new head admits nobody at first.
+        let have_joined = world.machines.running().all(|machine| world.oracle.history.has_joined(machine.id));
+        if have_joined && !processes.any(Process::is_busy) {
             return Ok(());
         }
         let now = world.env.now();

@@ -16,6 +16,8 @@ pub enum Rule {
     ErrorsHaveCause,
     /// No node or worker is ended that was doing well.
     NoFalseDeath,
+    /// A verdict is for good, even once it is forgotten.
+    NoRevival,
     /// Bytes do not change under a view, a writer or a transfer.
     MemorySafety,
     /// The core keeps to what the vocabulary says of effects and replies.

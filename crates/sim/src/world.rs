@@ -116,7 +116,7 @@ impl<'plan> World<'plan> {
                 std::mem::take(&mut self.armed).into_iter().try_for_each(|it| faults::inject(it, self))?
             }
             Action::StartNode(slot) => self.start_node(slot),
-            Action::StartHead(folder) => head.start(folder, env),
+            Action::StartHead(folder) => head.start(folder, self.plan.remembrance(), env),
         }
         Ok(())
     }

@@ -1,23 +1,42 @@
 //! The head keeps the roster and nothing else. It alone declares an incarnation dead.
 //!
-//! It measures silence on a clock of its own, which runs only while it can hear: a pause, an outage or a
-//! cut of the head counts against nobody. It saves a line of the roster before it tells anyone.
+//! It saves a line of the roster before it tells anyone. What it finds saved may be old or empty, so
+//! unless it founds the cluster it first only listens, and catches up from the nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use super::Roster;
-use crate::timing::{HEARTBEAT, OWN_PAUSE, VERDICT_AFTER};
-use crate::{ConnectionId, FromHead, Incarnation, Member, NodeId, Peer, Time, ToHead, Usage, Verdict};
+use super::attendance::Attendance;
+use crate::timing::{CATCH_UP, HEAD_SILENCE};
+use crate::{
+    ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, RosterRecord, Time,
+    ToHead, Usage, Verdict,
+};
 
 const TICK: Duration = Duration::from_millis(250);
 
-/// Hearing nobody for this long, the head takes itself to be the one that is cut off.
-const DEAF_AFTER: Duration = HEARTBEAT.saturating_mul(3);
-
 /// News gathers for this long for each listener, so that a thousand joins are not a million messages.
 const NEWS_PAUSE_PER_NODE: Duration = Duration::from_micros(250);
+
+/// So many nodes a tick are told who is quiet. One that reaches the next head is enough.
+const WITNESSES_PER_TICK: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct HeadConfig {
+    pub origin: Origin,
+    /// The dead stay in the roster for between once and twice this long.
+    pub remembrance: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub enum Origin {
+    /// No node can have known an earlier head.
+    Founder,
+    /// With whatever earlier heads saved, in any order and with any repeats.
+    Successor(Vec<RosterRecord>),
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HeadEvent {
@@ -29,9 +48,12 @@ pub enum HeadEvent {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HeadEffect {
-    /// Record these lines of the roster durably, before starting the next effect. A head that cannot
-    /// (its disk is full) carries on: the nodes remember the roster too.
+    /// Record these lines of the roster durably, before starting the next effect. A head that finds
+    /// that another has taken its place starts no more. One whose disk is full carries on: the nodes
+    /// remember the roster too.
     Save(Vec<Member>),
+    /// The same, but these replace all that was saved before. None may be kept without those before it.
+    Replace(Vec<RosterRecord>),
     Send(ConnectionId, FromHead),
     /// Dial the node, to see whether its process is plainly gone.
     Probe(Peer),
@@ -41,158 +63,274 @@ pub enum HeadEffect {
 #[derive(Clone, Debug)]
 pub struct Head {
     roster: Roster,
-    living: BTreeMap<NodeId, Life>,
+    attendance: Attendance,
+    stage: Stage,
     listeners: BTreeMap<ConnectionId, Incarnation>,
-    /// How long this head has been able to hear.
-    listened: Duration,
-    ticked: Time,
-    heard_anybody: Time,
+    unwelcomed: BTreeMap<ConnectionId, Arrival>,
+    /// Who has asked about which nodes.
+    introductions: Vec<(ConnectionId, Vec<NodeId>)>,
+    /// Those who wait for the status.
+    asking: BTreeSet<ConnectionId>,
     unsaved: Vec<Member>,
-    untold: Vec<Member>,
+    untold: BTreeSet<NodeId>,
+    saved_horizon: Horizon,
+    told_horizon: Horizon,
     tell_at: Time,
+    remembrance: Duration,
+    forget_at: Time,
+    /// Who was quiet at the last tick, and how many more nodes are to be told.
+    quiet: (Vec<(Incarnation, Duration)>, usize),
+    /// Whether a connection has closed, or the clock has ticked, since the last probes.
+    may_probe: bool,
     effects: Vec<HeadEffect>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    /// It admits nobody and tells nothing, since the first to call may be dead without knowing it.
+    Listening,
+    /// It gives no status yet, since some nodes may still be on their way.
+    Gathering,
+    CaughtUp,
+}
+
 #[derive(Clone, Debug)]
-struct Life {
-    /// On the clock of `listened`.
-    heard: Duration,
-    probed: Option<Time>,
-    connection: Option<ConnectionId>,
-    usage: Usage,
+struct Arrival {
+    member: Member,
+    /// The lines on which its roster is behind.
+    lacks: Vec<NodeId>,
 }
 
 impl Head {
-    /// `saved` is whatever earlier heads saved, in any order and with any repeats.
-    pub fn new(saved: Vec<Member>, now: Time) -> Self {
-        let mut head = Self {
-            roster: Roster::default(),
-            living: BTreeMap::new(),
-            listeners: BTreeMap::new(),
-            listened: Duration::ZERO,
-            ticked: now,
-            heard_anybody: now,
-            unsaved: Vec::new(),
-            untold: Vec::new(),
-            tell_at: now,
-            effects: Vec::new(),
+    pub fn new(HeadConfig { origin, remembrance }: HeadConfig, now: Time) -> Self {
+        let (stage, roster) = match origin {
+            Origin::Founder => (Stage::CaughtUp, Roster::default()),
+            Origin::Successor(saved) => (Stage::Listening, Roster::restore(saved)),
         };
-        saved.into_iter().for_each(|member| head.learn(member));
-        head.unsaved.clear();
-        head.untold.clear();
-        head
+        let mut attendance = Attendance::new(now);
+        roster.live_peers().for_each(|peer| attendance.enrol(peer));
+        Self {
+            attendance,
+            stage,
+            listeners: BTreeMap::new(),
+            unwelcomed: BTreeMap::new(),
+            introductions: Vec::new(),
+            asking: BTreeSet::new(),
+            unsaved: Vec::new(),
+            untold: BTreeSet::new(),
+            saved_horizon: roster.horizon(),
+            told_horizon: roster.horizon(),
+            tell_at: now,
+            remembrance,
+            forget_at: now + remembrance,
+            quiet: Default::default(),
+            may_probe: false,
+            effects: Vec::new(),
+            roster,
+        }
     }
 
     pub fn handle(&mut self, now: Time, event: HeadEvent) {
         match event {
             HeadEvent::Received(connection, message) => {
-                self.heard_anybody = now;
+                self.attendance.hear_somebody(now);
                 self.on_message(connection, message);
             }
-            HeadEvent::Closed(connection) => self.on_closed(connection, now),
+            HeadEvent::Closed(connection) => self.on_closed(connection),
             HeadEvent::Gone(incarnation) => self.condemn(incarnation, Verdict::Gone),
         }
     }
 
     /// Does the work that is due, appends the effects, and says when to be called next at the latest.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<HeadEffect>) -> Time {
-        if now >= self.ticked + TICK {
+        if now >= self.attendance.ticked() + TICK {
             self.tick(now);
+        }
+        let next_tick = self.attendance.ticked() + TICK;
+        let speaks = self.stage > Stage::Listening;
+        if speaks {
+            self.welcome();
+            for (connection, nodes) in std::mem::take(&mut self.introductions) {
+                self.send(connection, FromHead::News(self.lines(nodes).collect()));
+            }
+            self.tell(now);
+            self.forget_the_dead(now);
+            self.answer_status();
+            if std::mem::take(&mut self.may_probe) {
+                self.effects.extend(self.attendance.take_probes(now).map(HeadEffect::Probe));
+            }
         }
         if !self.unsaved.is_empty() {
             effects.push(HeadEffect::Save(std::mem::take(&mut self.unsaved)));
         }
-        effects.append(&mut self.effects);
-        if !self.untold.is_empty() && now >= self.tell_at {
-            let news = FromHead::News(std::mem::take(&mut self.untold));
-            effects.extend(self.listeners.keys().map(|&listener| HeadEffect::Send(listener, news.clone())));
-            self.tell_at = now + NEWS_PAUSE_PER_NODE * self.listeners.len().min(2000) as u32;
+        if std::mem::replace(&mut self.saved_horizon, self.roster.horizon()) < self.roster.horizon() {
+            effects.push(HeadEffect::Replace(self.roster.records()));
         }
-        let next_tick = self.ticked + TICK;
-        if self.untold.is_empty() { next_tick } else { next_tick.min(self.tell_at) }
+        effects.append(&mut self.effects);
+        if speaks && self.has_news() { next_tick.min(self.tell_at) } else { next_tick }
+    }
+
+    /// If not, it may be the one that is cut off, and should yield to a standby that nodes can reach.
+    pub fn hears_most(&self, now: Time) -> bool {
+        self.attendance.hears_most(now)
     }
 
     fn on_message(&mut self, connection: ConnectionId, message: ToHead) {
         let sender = self.listeners.get(&connection).copied();
         match (message, sender) {
-            (ToHead::Hello { me, known }, _) => self.on_hello(connection, me, known),
-            (ToHead::Status, _) => self.send(connection, FromHead::Status(self.status())),
-            (ToHead::Leave, Some(sender)) => self.condemn(sender, Verdict::Gone),
+            (ToHead::Hello(hello), _) => self.on_hello(connection, hello),
+            (ToHead::Status, _) => drop(self.asking.insert(connection)),
+            (ToHead::Leave, Some(sender)) => {
+                self.unwelcomed.remove(&connection);
+                self.listeners.remove(&connection);
+                self.condemn(sender, Verdict::Gone);
+            }
             (ToHead::Heartbeat { usage, strangers }, Some(sender)) => {
-                if let Some(life) = self.hear(sender, connection) {
-                    life.usage = usage;
+                if let Some(noted) = self.attendance.hear(sender, connection) {
+                    *noted = Some(usage);
                 }
-                self.introduce(connection, strangers);
-                self.send(connection, FromHead::Ack { vouches: self.vouches() });
+                if self.stage > Stage::Listening {
+                    self.introduce(connection, strangers);
+                }
+                let (quiet, witnesses_wanted) = &mut self.quiet;
+                let quiet = if *witnesses_wanted > 0 { quiet.clone() } else { Vec::new() };
+                *witnesses_wanted = witnesses_wanted.saturating_sub(1);
+                self.send(connection, FromHead::Ack { vouches: self.attendance.vouches(), quiet });
             }
             (_, None) => {}
         }
     }
 
-    fn on_hello(&mut self, connection: ConnectionId, me: Member, known: Vec<Member>) {
+    fn on_hello(&mut self, connection: ConnectionId, Hello { me, known, horizon, unheard }: Hello) {
         let sender = me.peer.incarnation;
-        known.into_iter().chain([me]).for_each(|member| self.learn(member));
-        self.hear(sender, connection);
+        let theirs: Map<_, _> = known.iter().map(|line| (line.peer.incarnation.node, line.rank())).collect();
+        // One that is older than its own horizon was admitted long ago. Any other waits for its welcome.
+        let veteran = (horizon.covers(sender) && !self.roster.is_past(sender)).then(|| me.clone());
+        for line in known.into_iter().chain(veteran) {
+            // Forgotten verdicts are not taken back, or they could go round for ever.
+            if line.verdict.is_none() || !self.roster.has_forgotten(line.peer.incarnation) {
+                self.learn(line);
+            }
+        }
+        let is_theirs = |it: Incarnation| theirs.get(&it.node).is_some_and(|rank| rank.0 == it.number);
+        let living = self.roster.live_peers().map(|peer| peer.incarnation);
+        let buried: Vec<_> =
+            living.filter(|&it| horizon.covers(it) && it != sender && !is_theirs(it)).collect();
+        buried.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
+        self.roster.raise(horizon);
+
+        self.attendance.hear(sender, connection);
+        self.attendance.hear_of(unheard);
         self.listeners.insert(connection, sender);
-        self.send(connection, FromHead::Welcome(self.roster.members().cloned().collect()));
+        let lines = self.roster.members().map(|line| (line.peer.incarnation.node, line.rank()));
+        let lacks = lines.filter(|&(node, rank)| node != sender.node && theirs.get(&node) < Some(&rank));
+        self.unwelcomed.insert(connection, Arrival { member: me, lacks: lacks.map(|line| line.0).collect() });
     }
 
-    fn on_closed(&mut self, connection: ConnectionId, now: Time) {
-        let Some(sender) = self.listeners.remove(&connection) else { return };
-        if let Some(life) =
-            self.living.get_mut(&sender.node).filter(|life| life.connection == Some(connection))
-        {
-            life.connection = None;
-            life.probed = Some(now);
-            self.effects.extend(self.roster.peer(sender.node).map(HeadEffect::Probe));
+    fn welcome(&mut self) {
+        for (connection, Arrival { member, lacks }) in std::mem::take(&mut self.unwelcomed) {
+            let sender = member.peer.incarnation;
+            let own_line = if self.roster.is_past(sender) {
+                // It is long dead, or new and has yet to hear of the horizon. It will be back beyond it.
+                let incarnation = Incarnation { number: self.roster.horizon().0 - 1, ..sender };
+                Member { peer: Peer { incarnation, ..member.peer }, verdict: Some(Verdict::Silent), ..member }
+            } else {
+                self.learn(member);
+                self.attendance.hear(sender, connection);
+                self.roster.get(sender.node).expect("it has just been merged").clone()
+            };
+            let lines = self.lines(lacks).chain([own_line]).collect();
+            self.send(connection, FromHead::Welcome(lines));
+            if self.told_horizon > Horizon::default() {
+                self.send(connection, FromHead::Horizon(self.told_horizon));
+            }
         }
     }
 
-    fn hear(&mut self, sender: Incarnation, connection: ConnectionId) -> Option<&mut Life> {
-        self.roster.peer(sender.node).filter(|peer| peer.incarnation == sender)?;
-        let life = self.living.get_mut(&sender.node)?;
-        life.heard = self.listened;
-        life.connection = Some(connection);
-        Some(life)
+    /// A horizon follows every line that it depends on.
+    fn tell(&mut self, now: Time) {
+        if !self.has_news() || now < self.tell_at {
+            return;
+        }
+        let (untold, horizon) = (std::mem::take(&mut self.untold), self.roster.horizon());
+        let news = (!untold.is_empty()).then(|| FromHead::News(self.lines(untold).collect()));
+        let has_risen = std::mem::replace(&mut self.told_horizon, horizon) < horizon;
+        for word in news.into_iter().chain(has_risen.then_some(FromHead::Horizon(horizon))) {
+            self.effects.extend(self.listeners.keys().map(|&to| HeadEffect::Send(to, word.clone())));
+        }
+        self.tell_at = now + NEWS_PAUSE_PER_NODE * self.listeners.len().min(2000) as u32;
+    }
+
+    fn has_news(&self) -> bool {
+        !self.untold.is_empty() || self.told_horizon < self.roster.horizon()
+    }
+
+    /// A new horizon condemns whoever is not known, so every node must have had its time to call.
+    fn forget_the_dead(&mut self, now: Time) {
+        if now >= self.forget_at && self.attendance.vouches() && !self.has_news() {
+            self.forget_at = now + self.remembrance;
+            if let Some(horizon) = self.roster.horizon_beyond_the_dead() {
+                self.roster.raise(horizon);
+                self.roster.forget(|_| false);
+            }
+        }
+    }
+
+    fn answer_status(&mut self) {
+        if self.stage < Stage::CaughtUp {
+            return;
+        }
+        for connection in std::mem::take(&mut self.asking) {
+            let with_usage =
+                |line: &Member| (line.clone(), self.attendance.usage(line.peer.incarnation.node));
+            let described = self.roster.members().filter(|line| line.profile.is_some());
+            let status: Vec<(Member, Usage)> = described.map(with_usage).collect();
+            self.send(connection, FromHead::Status(status));
+        }
+    }
+
+    fn on_closed(&mut self, connection: ConnectionId) {
+        self.asking.remove(&connection);
+        self.unwelcomed.remove(&connection);
+        if let Some(sender) = self.listeners.remove(&connection) {
+            self.attendance.hang_up(sender, connection);
+            self.may_probe = true;
+        }
     }
 
     /// Tells a node of others that it has business with. One that has never called in all the time that
     /// this head has listened is as silent as any other, so its handles must not be waited on for ever.
     fn introduce(&mut self, connection: ConnectionId, strangers: Vec<(NodeId, Option<Peer>)>) {
-        let mut news = Vec::new();
+        let mut known = Vec::new();
         for (node, peer) in strangers {
             if let Some(peer) = peer {
                 self.learn(Member { peer, profile: None, verdict: None });
-            } else if self.roster.get(node).is_none() && self.vouches() {
+            } else if self.roster.get(node).is_none() && self.attendance.vouches() {
                 let nowhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
                 let peer = Peer { incarnation: Incarnation { node, number: 0 }, address: nowhere };
                 self.learn(Member { peer, profile: None, verdict: Some(Verdict::Silent) });
             }
-            news.extend(self.roster.get(node).cloned());
+            known.extend(self.roster.get(node).map(|_| node));
         }
-        if !news.is_empty() {
-            self.send(connection, FromHead::News(news));
+        if !known.is_empty() {
+            self.introductions.push((connection, known));
         }
     }
 
     fn tick(&mut self, now: Time) {
-        let elapsed = now - std::mem::replace(&mut self.ticked, now);
-        let is_deaf = now - self.heard_anybody >= DEAF_AFTER && self.living.len() > 1;
-        if elapsed < OWN_PAUSE && !is_deaf {
-            self.listened += elapsed;
+        let silent = self.attendance.tick(now);
+        // A node whose last head fell silent takes that much longer to look for another.
+        let has_gathered = self.attendance.has_everybody_reported();
+        self.stage = self.stage.max(match self.attendance.awake() {
+            awake if awake < CATCH_UP => Stage::Listening,
+            awake if awake < CATCH_UP + HEAD_SILENCE && !has_gathered => Stage::Gathering,
+            _ => Stage::CaughtUp,
+        });
+        if self.stage > Stage::Listening {
+            silent.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
         }
-        let mut silent = Vec::new();
-        for (&node, life) in &mut self.living {
-            let peer = self.roster.peer(node).expect("the living are alive in the roster");
-            if self.listened - life.heard >= VERDICT_AFTER {
-                silent.push(peer.incarnation);
-            } else if life.connection.is_none() && life.probed.is_none_or(|probed| now - probed >= DEAF_AFTER)
-            {
-                life.probed = Some(now);
-                self.effects.push(HeadEffect::Probe(peer));
-            }
-        }
-        silent.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
+        self.quiet = (self.attendance.quiet(), WITNESSES_PER_TICK);
+        self.may_probe = true;
     }
 
     fn condemn(&mut self, incarnation: Incarnation, verdict: Verdict) {
@@ -203,28 +341,21 @@ impl Head {
     }
 
     fn learn(&mut self, news: Member) {
-        let node = news.peer.incarnation.node;
+        let (peer, node) = (news.peer, news.peer.incarnation.node);
         let Some(change) = self.roster.merge(news) else { return };
         if change.died.is_some() {
-            self.living.remove(&node);
+            self.attendance.strike(node);
         }
         if change.joined {
-            let life = Life { heard: self.listened, probed: None, connection: None, usage: Usage::default() };
-            self.living.insert(node, life);
+            self.attendance.enrol(peer);
         }
-        let member = self.roster.get(node).expect("it has just been merged");
-        self.unsaved.push(member.clone());
-        self.untold.push(member.clone());
+        self.unsaved.extend(self.roster.get(node).cloned());
+        self.untold.insert(node);
     }
 
-    fn vouches(&self) -> bool {
-        self.listened >= VERDICT_AFTER
-    }
-
-    fn status(&self) -> Vec<(Member, Usage)> {
-        let usage = |node| self.living.get(&node).map(|life| life.usage.clone()).unwrap_or_default();
-        let described = self.roster.members().filter(|member| member.profile.is_some());
-        described.map(|member| (member.clone(), usage(member.peer.incarnation.node))).collect()
+    /// As they are now, so that nobody is told of a life that has ended since.
+    fn lines(&self, nodes: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = Member> {
+        nodes.into_iter().map(|node| self.roster.get(node).expect("none is forgotten untold").clone())
     }
 
     fn send(&mut self, connection: ConnectionId, message: FromHead) {

@@ -4,33 +4,53 @@
 //! count on a verdict one day.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::context::Context;
 use crate::timing::{HEAD_SILENCE, HEARTBEAT};
-use crate::{Effect, FromHead, Member, Peer, Profile, Time, ToHead, Usage};
+use crate::{Effect, FromHead, Hello, Incarnation, Member, Peer, Profile, Time, ToHead, Unheard, Usage};
+
+/// After so long without a head, those who were quiet may well have recovered, and start afresh.
+const QUIET_IS_STALE_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Membership {
     address: std::net::SocketAddr,
     profile: Arc<Profile>,
-    admitted: bool,
+    standing: Standing,
     connection: Option<Connection>,
+    /// Who a head last said was quiet, and when.
+    quiet: (Vec<(Incarnation, Duration)>, Time),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    New,
+    Admitted,
+    Rejoining,
 }
 
 #[derive(Clone, Debug)]
 struct Connection {
-    heard: Time,
     beat: Time,
+    /// Beats since the head last spoke. They are counted, not timed, in case this node is the one paused.
+    unanswered: u32,
     vouches: bool,
 }
 
 impl Membership {
     pub fn new(address: std::net::SocketAddr, profile: Profile) -> Self {
-        Self { address, profile: Arc::new(profile), admitted: false, connection: None }
+        Self {
+            address,
+            profile: Arc::new(profile),
+            standing: Standing::New,
+            connection: None,
+            quiet: Default::default(),
+        }
     }
 
     pub fn is_admitted(&self) -> bool {
-        self.admitted
+        self.standing == Standing::Admitted
     }
 
     /// Whether a head is in touch that would have given its verdict on any long-silent node.
@@ -39,19 +59,29 @@ impl Membership {
     }
 
     pub fn on_connected(&mut self, cx: &mut Context) {
-        self.connection = Some(Connection { heard: cx.now, beat: cx.now, vouches: false });
+        self.connection = Some(Connection { beat: cx.now, unanswered: 0, vouches: false });
         self.say_hello(cx);
     }
 
+    /// The first that a head would admit, with this number or a higher one.
+    pub fn next_incarnation(&self, number: u32, cx: &Context) -> Incarnation {
+        let next = Incarnation { number: number.max(cx.roster.horizon().0), ..cx.me };
+        let would_pass_for_new = next.is_first() && self.standing != Standing::New;
+        Incarnation { number: next.number + u32::from(would_pass_for_new), ..next }
+    }
+
     pub fn on_reborn(&mut self, cx: &mut Context) {
-        self.admitted = false;
+        if self.is_admitted() {
+            self.standing = Standing::Rejoining;
+        }
         self.say_hello(cx);
     }
 
     pub fn on_message(&mut self, message: &FromHead, cx: &mut Context) {
         if let Some(connection) = &mut self.connection {
-            connection.heard = cx.now;
-            if let FromHead::Ack { vouches } = message {
+            connection.unanswered = 0;
+            if let FromHead::Ack { vouches, quiet } = message {
+                self.quiet = (quiet.clone(), cx.now);
                 connection.vouches = *vouches;
             }
         }
@@ -59,7 +89,7 @@ impl Membership {
 
     /// The head's roster has this incarnation alive.
     pub fn on_admitted(&mut self, cx: &mut Context) {
-        if !std::mem::replace(&mut self.admitted, true) {
+        if std::mem::replace(&mut self.standing, Standing::Admitted) != Standing::Admitted {
             cx.effects.push(Effect::Joined(cx.me));
         }
     }
@@ -71,8 +101,8 @@ impl Membership {
 
     pub fn beat(&mut self, usage: Usage, cx: &mut Context) {
         let Some(connection) = &mut self.connection else { return };
-        // Measured up to the last beat, which has had time to be answered even if this node was paused.
-        if connection.beat - connection.heard >= HEAD_SILENCE - HEARTBEAT {
+        connection.unanswered += 1;
+        if HEARTBEAT * connection.unanswered >= HEAD_SILENCE {
             self.connection = None;
             return cx.effects.push(Effect::RedialHead);
         }
@@ -86,7 +116,14 @@ impl Membership {
     fn say_hello(&self, cx: &mut Context) {
         let peer = Peer { incarnation: cx.me, address: self.address };
         let me = Member { peer, profile: Some(self.profile.clone()), verdict: None };
-        let known = cx.roster.members().cloned().collect();
-        cx.effects.push(Effect::ToHead(ToHead::Hello { me, known }));
+        let known = cx.roster.members().map(|line| Member { profile: None, ..*line }).collect();
+        let (quiet, told) = &self.quiet;
+        let suspects = cx.suspicion.suspects().filter_map(|node| cx.roster.peer(node));
+        let unheard = Unheard {
+            by_head: if cx.now - *told < QUIET_IS_STALE_AFTER { quiet.clone() } else { Vec::new() },
+            by_node: suspects.map(|peer| peer.incarnation).collect(),
+        };
+        let hello = Hello { me, known, horizon: cx.roster.horizon(), unheard };
+        cx.effects.push(Effect::ToHead(ToHead::Hello(hello)));
     }
 }

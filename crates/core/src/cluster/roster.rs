@@ -1,11 +1,12 @@
 //! The latest that is known of every node.
 //!
 //! A line only ever advances: alive, dead, alive as a later incarnation. So rosters can be merged in any
-//! order, and nobody's old news can revive a dead incarnation.
+//! order, and nobody's old news can revive a dead incarnation. Nor can it once the verdict is forgotten,
+//! since that happens only below the [`Horizon`], where whoever is not listed as alive is dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Incarnation, Member, NodeId, Peer, Verdict};
+use crate::{Horizon, Incarnation, Member, NodeId, Peer, RosterRecord, Verdict};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Roster {
@@ -14,6 +15,9 @@ pub(crate) struct Roster {
     unconfirmed: BTreeSet<NodeId>,
     /// The live members that are not in their first incarnation.
     rejoined: BTreeSet<NodeId>,
+    /// The dead that `forget` has passed over once.
+    long_dead: BTreeSet<NodeId>,
+    horizon: Horizon,
 }
 
 /// What a line of news changed.
@@ -26,9 +30,28 @@ pub(crate) struct Change {
 }
 
 impl Roster {
+    pub fn restore(records: Vec<RosterRecord>) -> Self {
+        let (mut roster, mut horizon) = (Self::default(), Horizon::default());
+        for record in records {
+            match record {
+                RosterRecord::Line(line) => drop(roster.merge(line)),
+                RosterRecord::Horizon(saved) => horizon = horizon.max(saved),
+            }
+        }
+        Self { horizon, ..roster }
+    }
+
+    /// The horizon is last, since it would condemn any live line that was lost after it.
+    pub fn records(&self) -> Vec<RosterRecord> {
+        self.members().cloned().map(RosterRecord::Line).chain([RosterRecord::Horizon(self.horizon)]).collect()
+    }
+
     /// `None` if it was no news.
     pub fn merge(&mut self, mut news: Member) -> Option<Change> {
         let node = news.peer.incarnation.node;
+        if self.is_past(news.peer.incarnation) {
+            news.verdict.get_or_insert(Verdict::Silent);
+        }
         let known = self.members.get(&node);
         if known.is_some_and(|known| progress(known) >= progress(&news)) {
             return None;
@@ -46,11 +69,12 @@ impl Roster {
         } else {
             self.unconfirmed.remove(&node);
         }
-        if news.verdict.is_none() && news.peer.incarnation.number > 0 {
+        if news.verdict.is_none() && !news.peer.incarnation.is_first() {
             self.rejoined.insert(node);
         } else {
             self.rejoined.remove(&node);
         }
+        self.long_dead.remove(&node);
         self.members.insert(node, news);
         Some(Change { died, joined })
     }
@@ -61,6 +85,44 @@ impl Roster {
         let earlier =
             self.get(later.node).filter(|it| it.verdict.is_none() && it.peer.incarnation < later)?;
         Some(Member { verdict: Some(Verdict::Silent), ..earlier.clone() })
+    }
+
+    pub fn horizon(&self) -> Horizon {
+        self.horizon
+    }
+
+    /// Every live incarnation below it must have been merged. Returns whether it is higher.
+    pub fn raise(&mut self, horizon: Horizon) -> bool {
+        let is_higher = horizon > self.horizon;
+        self.horizon = self.horizon.max(horizon);
+        is_higher
+    }
+
+    /// A higher one that covers every verdict, if there are any.
+    pub fn horizon_beyond_the_dead(&self) -> Option<Horizon> {
+        let latest = self.dead().map(|incarnation| incarnation.number).max()?;
+        Some(Horizon::beyond(latest.max(self.horizon.0)))
+    }
+
+    /// Drops the verdicts that the horizon covers and that were here the last time too.
+    pub fn forget(&mut self, is_needed: impl Fn(NodeId) -> bool) {
+        let covered: Vec<_> = self.dead().filter(|&incarnation| self.horizon.covers(incarnation)).collect();
+        for Incarnation { node, .. } in covered {
+            if !self.long_dead.insert(node) && !is_needed(node) {
+                self.long_dead.remove(&node);
+                self.members.remove(&node);
+            }
+        }
+    }
+
+    /// Whether the horizon says that it is dead.
+    pub fn is_past(&self, incarnation: Incarnation) -> bool {
+        self.horizon.covers(incarnation)
+            && self.peer(incarnation.node).is_none_or(|peer| peer.incarnation != incarnation)
+    }
+
+    pub fn has_forgotten(&self, incarnation: Incarnation) -> bool {
+        self.horizon.covers(incarnation) && self.get(incarnation.node).is_none()
     }
 
     pub fn get(&self, node: NodeId) -> Option<&Member> {
@@ -92,8 +154,12 @@ impl Roster {
     pub fn unconfirmed(&self) -> impl Iterator<Item = NodeId> {
         self.unconfirmed.iter().copied()
     }
+
+    fn dead(&self) -> impl Iterator<Item = Incarnation> {
+        self.members().filter(|member| member.verdict.is_some()).map(|member| member.peer.incarnation)
+    }
 }
 
-fn progress(member: &Member) -> (u32, bool, bool) {
-    (member.peer.incarnation.number, member.verdict.is_some(), member.profile.is_some())
+fn progress(member: &Member) -> ((u32, bool), bool) {
+    (member.rank(), member.profile.is_some())
 }

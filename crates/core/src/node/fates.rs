@@ -71,6 +71,11 @@ impl Node {
 
     pub(super) fn on_head_message(&mut self, message: FromHead) {
         self.membership.on_message(&message, &mut self.services.cx);
+        let Services { cx, borrows, .. } = &mut self.services;
+        if matches!(message, FromHead::Horizon(horizon) if cx.roster.raise(horizon)) {
+            // A lender may be a driver that comes back, and must then be asked again.
+            cx.roster.forget(|node| borrows.has_loans_from(node));
+        }
         let (FromHead::Welcome(mut news) | FromHead::News(mut news)) = message else { return };
         // If this node is dead, its workers go before they can be told of anybody else's death.
         news.sort_by_key(|member| member.peer.incarnation.node != self.services.cx.me.node);
@@ -96,7 +101,7 @@ impl Node {
             self.on_verdict(&dead);
         }
         let Services { cx, borrows, placement, .. } = &mut self.services;
-        if change.joined && of.number > 0 {
+        if change.joined && !of.is_first() {
             cx.brief_again();
         }
         if change.joined && was_dead {
@@ -137,7 +142,7 @@ impl Node {
 
         let Services { cx, borrows, locator, placement, store, .. } = &mut self.services;
         store.free_owners(|owner| owner.node != old.node);
-        cx.me.number = number;
+        cx.me = self.membership.next_incarnation(number, cx);
         cx.brief_again();
         cx.unsent().collect::<Vec<_>>().into_iter().for_each(|node| cx.drop_unsent(node));
         for member in cx.roster.members().filter(|member| member.verdict.is_none()) {

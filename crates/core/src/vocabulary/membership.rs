@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,46 @@ pub struct Member {
     pub verdict: Option<Verdict>,
 }
 
+impl Member {
+    /// Of two lines on one node, the later has the higher rank.
+    pub(crate) fn rank(&self) -> (u32, bool) {
+        (self.peer.incarnation.number, self.verdict.is_some())
+    }
+}
+
+/// Every incarnation with a number below a roster's horizon is dead, unless that roster has it alive.
+/// So their verdicts need not be kept. New incarnations are numbered from the horizon up.
+///
+/// It is a round number, and only a node's first incarnation has one of those.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Horizon(pub u32);
+
+impl Horizon {
+    const STRIDE: u32 = 100;
+
+    pub(crate) fn beyond(number: u32) -> Self {
+        Self((number + 1).next_multiple_of(Self::STRIDE))
+    }
+
+    pub(crate) fn covers(self, incarnation: Incarnation) -> bool {
+        incarnation.number < self.0
+    }
+}
+
+impl Incarnation {
+    /// Whether no earlier one of this node was ever admitted.
+    pub(crate) fn is_first(self) -> bool {
+        self.number.is_multiple_of(Horizon::STRIDE)
+    }
+}
+
+/// What a head saves for the next.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RosterRecord {
+    Line(Member),
+    Horizon(Horizon),
+}
+
 /// The end of an incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Verdict {
@@ -56,13 +97,28 @@ pub struct Usage {
     pub tasks_rebuilt_total: u64,
 }
 
+/// A node's first word on a connection, from which a new head catches up.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hello {
+    pub me: Member,
+    /// Its whole roster, without the profiles: each live node brings its own.
+    pub known: Vec<Member>,
+    pub horizon: Horizon,
+    pub unheard: Unheard,
+}
+
+/// Who was already silent when a node came to a new head.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Unheard {
+    /// With how long, as the last head told it.
+    pub by_head: Vec<(Incarnation, Duration)>,
+    /// Its own suspects.
+    pub by_node: Vec<Incarnation>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToHead {
-    /// `known` is the node's whole roster, from which a head with an old or empty folder catches up.
-    Hello {
-        me: Member,
-        known: Vec<Member>,
-    },
+    Hello(Hello),
     /// `strangers` are nodes that the sender has business with, and that the head has not told it of.
     Heartbeat {
         usage: Usage,
@@ -75,12 +131,16 @@ pub enum ToHead {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FromHead {
-    /// The whole roster, in answer to `Hello`.
+    /// Answers `Hello`, with the sender's own line and those on which it is behind.
     Welcome(Vec<Member>),
     News(Vec<Member>),
+    /// The receiver has been sent every live line below it.
+    Horizon(Horizon),
     /// Answers a heartbeat. `vouches` is whether the head has listened long enough to know who lives.
+    /// `quiet` is for the next head: who has been silent, and how long. Only a few nodes are given it.
     Ack {
         vouches: bool,
+        quiet: Vec<(Incarnation, Duration)>,
     },
     Status(Vec<(Member, Usage)>),
 }

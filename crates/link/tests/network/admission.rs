@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use crate::harness::{NOWHERE, Node, credentials, member, numbered};
 use crate::proxy::{Fault, Proxy};
 
-const ACK: FromHead = FromHead::Ack { vouches: true };
+const ACK: FromHead = FromHead::Ack { vouches: true, quiet: Vec::new() };
 
 /// A head that acknowledges everything.
 fn start_head() -> SocketAddr {

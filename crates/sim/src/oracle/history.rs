@@ -39,6 +39,7 @@ pub struct History {
     /// The verdicts on nodes that were in fact alive.
     sentences: Vec<Sentence>,
     declared: Vec<Incarnation>,
+    admitted: Vec<NodeId>,
     /// A fault, a crash or a cancellation: anything that gives the core a reason to kill a worker.
     pub has_been_shaken: bool,
     pub a_disk_was_full: bool,
@@ -113,11 +114,16 @@ impl History {
     }
 
     pub fn joined(&mut self, incarnation: Incarnation, now: Time) {
+        self.admitted.push(incarnation.node);
         for sentence in &mut self.sentences {
             if sentence.incarnation.node == incarnation.node && sentence.incarnation < incarnation {
                 sentence.rejoined.get_or_insert(now);
             }
         }
+    }
+
+    pub fn has_joined(&self, node: NodeId) -> bool {
+        self.admitted.contains(&node)
     }
 
     /// When the node last stopped counting as dead while it lived, which may be in the future.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 pub use program::*;
 use tenure_core::Resources;
+use tenure_core::timing::REMEMBRANCE;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -20,6 +21,18 @@ pub struct Plan {
     pub faults: Vec<(Duration, Fault)>,
     /// How long a fault may lie in wait for the cluster to be in the middle of something.
     pub ambush: Duration,
+}
+
+impl Plan {
+    /// How long the head remembers the dead. In half of the runs it is so short that the faults strike while
+    /// they are being forgotten. Not so if the head loses its folder: a node that it admits before any
+    /// other has told it the horizon is then rightly, and safely, made to join again.
+    pub(crate) fn remembrance(&self) -> Duration {
+        let loses_folder =
+            |fault| matches!(fault, Fault::CrashHead { folder: Folder::Old | Folder::Empty, .. });
+        let is_brief = self.seed % 2 == 1 && !self.faults.iter().any(|&(_, fault)| loses_folder(fault));
+        if is_brief { Duration::from_secs(2) } else { REMEMBRANCE }
+    }
 }
 
 /// An index into [`Plan::nodes`]. A node that is restarted has the same slot and address, and a new id.

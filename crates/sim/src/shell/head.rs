@@ -5,9 +5,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    ConnectionId, Event, FromHead, Head, HeadEffect, HeadEvent, Member, NodeId, Peer, Time, ToHead,
+    ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, NodeId, Origin,
+    Peer, RosterRecord, Time, ToHead,
 };
 
 use super::Machines;
@@ -16,7 +17,7 @@ use crate::env::Env;
 use crate::oracle::Oracle;
 use crate::plan::{Folder, Manner};
 use crate::troubles::Site;
-use crate::violation::Checked;
+use crate::violation::{Checked, ensure};
 
 const REDIAL: Duration = Duration::from_millis(250);
 
@@ -30,7 +31,12 @@ struct Connection {
 pub struct HeadServer {
     core: Option<Head>,
     alarm: Alarm,
-    folder: Vec<Member>,
+    has_ever_run: bool,
+    folder: Vec<RosterRecord>,
+    /// What the folder held each time that it was replaced.
+    backups: Vec<Vec<RosterRecord>>,
+    /// Every verdict since the folder was last lost, including those that the head has forgotten.
+    buried: FxHashSet<Incarnation>,
     /// As the running head sees them.
     connections: FxHashMap<ConnectionId, Connection>,
     /// As the nodes see them. After a silent crash, they lead nowhere.
@@ -43,16 +49,26 @@ impl HeadServer {
         self.core.is_some()
     }
 
-    pub fn start(&mut self, folder: Folder, env: &mut Env) {
+    pub fn start(&mut self, folder: Folder, remembrance: Duration, env: &mut Env) {
+        if folder != Folder::Current {
+            self.buried.clear();
+        }
         match folder {
             Folder::Current => {}
-            Folder::Old => self.folder.truncate(env.rng.usize(..=self.folder.len())),
+            Folder::Old => {
+                if let Some(backup) = env.rng.choice(&self.backups) {
+                    self.folder.clone_from(backup);
+                }
+                self.folder.truncate(env.rng.usize(..=self.folder.len()));
+            }
             Folder::Empty => self.folder.clear(),
         }
         env.announce(Site::Head, format_args!("starts, with its folder {folder:?}"));
         let mut saved = self.folder.clone();
         env.rng.shuffle(&mut saved);
-        self.core = Some(Head::new(saved, env.now()));
+        let has_run = std::mem::replace(&mut self.has_ever_run, true);
+        let origin = if has_run { Origin::Successor(saved) } else { Origin::Founder };
+        self.core = Some(Head::new(HeadConfig { origin, remembrance }, env.now()));
         self.alarm.hasten(env.now(), &mut env.agenda, Action::PollHead);
         self.reset_all(env);
     }
@@ -146,9 +162,16 @@ impl HeadServer {
             match effect {
                 HeadEffect::Save(members) => {
                     members.iter().try_for_each(|member| oracle.history.review(member, machines, env))?;
-                    self.folder.extend(members);
+                    let dead = members.iter().filter(|member| member.verdict.is_some());
+                    self.buried.extend(dead.map(|member| member.peer.incarnation));
+                    self.folder.extend(members.into_iter().map(RosterRecord::Line));
+                }
+                HeadEffect::Replace(records) => {
+                    env.coverage.count("head: raised its horizon");
+                    self.backups.push(std::mem::replace(&mut self.folder, records));
                 }
                 HeadEffect::Send(id, message) => {
+                    self.check_none_is_revived(&message)?;
                     if let Some(connection) = self.connections.get_mut(&id) {
                         connection.down.push_back(message);
                         env.soon(env.pace.link, Action::FromHead(connection.node, id));
@@ -156,6 +179,19 @@ impl HeadServer {
                 }
                 HeadEffect::Probe(peer) => env.soon(env.pace.link * 2, Action::Probe(peer)),
             }
+        }
+        Ok(())
+    }
+
+    fn check_none_is_revived(&self, message: &FromHead) -> Checked {
+        let (FromHead::Welcome(lines) | FromHead::News(lines)) = message else { return Ok(()) };
+        for line in lines.iter().filter(|line| line.verdict.is_none()) {
+            ensure!(
+                !self.buried.contains(&line.peer.incarnation),
+                NoRevival,
+                None,
+                "the head tells {line:?}"
+            );
         }
         Ok(())
     }

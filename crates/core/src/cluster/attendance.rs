@@ -1,0 +1,201 @@
+//! How long each live node has been silent to the head.
+//!
+//! Silence is measured on a clock that runs only while the head can hear, so a pause, an outage or a cut
+//! of the head counts against nobody. A new head carries on from its forerunner's count, which the nodes
+//! bring it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::timing::{HEARTBEAT, OWN_PAUSE, VERDICT_AFTER};
+use crate::{ConnectionId, Incarnation, NodeId, Peer, Time, Unheard, Usage};
+
+/// A node that has been silent this long is quiet. If all are, the head is the one that is cut off.
+const QUIET_AFTER: Duration = HEARTBEAT.saturating_mul(3);
+
+/// Taken off the wait for a node that has not called this head, if a peer has lost touch with it too.
+/// It stands for the time in which there was no head to count.
+const SUSPICION_COUNTS_FOR: Duration = Duration::from_secs(2);
+
+/// Whatever is said of a node, it has this long to call after the one that said it did.
+const LAST_CHANCE: Duration = Duration::from_millis(750);
+
+#[derive(Clone, Debug)]
+pub(super) struct Attendance {
+    lives: BTreeMap<NodeId, Life>,
+    /// How long this head has run, less its own pauses.
+    awake: Duration,
+    /// How much of that it has been able to hear.
+    listened: Duration,
+    ticked: Time,
+    heard_anybody: Time,
+}
+
+#[derive(Clone, Debug)]
+struct Life {
+    peer: Peer,
+    /// On the clock of `listened`.
+    heard: Duration,
+    contact: Contact,
+    probed: Option<Time>,
+    /// `None` until its first heartbeat.
+    usage: Option<Usage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Contact {
+    /// It has never called this head.
+    Awaited(Option<Hearsay>),
+    Connected(ConnectionId),
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Hearsay {
+    /// When the first of it came, on the clock of `listened`.
+    since: Duration,
+    /// What an earlier head had counted.
+    silence: Duration,
+    is_suspected: bool,
+}
+
+impl Attendance {
+    pub fn new(now: Time) -> Self {
+        let (awake, listened) = Default::default();
+        Self { lives: BTreeMap::new(), awake, listened, ticked: now, heard_anybody: now }
+    }
+
+    pub fn enrol(&mut self, peer: Peer) {
+        let (heard, contact) = (self.listened, Contact::Awaited(None));
+        let life = Life { peer, heard, contact, probed: None, usage: None };
+        self.lives.insert(peer.incarnation.node, life);
+    }
+
+    pub fn strike(&mut self, node: NodeId) {
+        self.lives.remove(&node);
+    }
+
+    /// Any message shows that the head is not cut off.
+    pub fn hear_somebody(&mut self, now: Time) {
+        self.heard_anybody = now;
+    }
+
+    /// Returns where to note its usage, if it is alive.
+    pub fn hear(&mut self, sender: Incarnation, connection: ConnectionId) -> Option<&mut Option<Usage>> {
+        let listened = self.listened;
+        let life = self.life(sender)?;
+        life.heard = listened;
+        life.contact = Contact::Connected(connection);
+        Some(&mut life.usage)
+    }
+
+    pub fn hang_up(&mut self, sender: Incarnation, connection: ConnectionId) {
+        if let Some(life) = self.life(sender).filter(|life| life.contact == Contact::Connected(connection)) {
+            life.contact = Contact::Lost;
+            life.probed = None;
+        }
+    }
+
+    pub fn hear_of(&mut self, Unheard { by_head, by_node }: Unheard) {
+        for (incarnation, silence) in by_head {
+            if let Some(hearsay) = self.hearsay(incarnation) {
+                hearsay.silence = silence.clamp(hearsay.silence, VERDICT_AFTER);
+            }
+        }
+        for incarnation in by_node {
+            if let Some(hearsay) = self.hearsay(incarnation) {
+                hearsay.is_suspected = true;
+            }
+        }
+    }
+
+    /// Advances the clocks, and returns those who have been silent for too long.
+    pub fn tick(&mut self, now: Time) -> Vec<Incarnation> {
+        let elapsed = now - std::mem::replace(&mut self.ticked, now);
+        let is_deaf = now - self.heard_anybody >= QUIET_AFTER && self.lives.len() > 1;
+        if elapsed < OWN_PAUSE {
+            self.awake += elapsed;
+            self.listened += if is_deaf { Duration::ZERO } else { elapsed };
+        }
+        let overdue = self.lives.values().filter(|life| life.is_overdue(self.listened));
+        overdue.map(|life| life.peer.incarnation).collect()
+    }
+
+    /// Those who have no connection, and have not been dialled lately.
+    pub fn take_probes(&mut self, now: Time) -> impl Iterator<Item = Peer> {
+        self.lives.values_mut().filter_map(move |life| {
+            let is_due = !matches!(life.contact, Contact::Connected(_))
+                && life.probed.is_none_or(|probed| now - probed >= QUIET_AFTER);
+            is_due.then(|| {
+                life.probed = Some(now);
+                life.peer
+            })
+        })
+    }
+
+    /// What the next head should know, if this one does not last.
+    pub fn quiet(&self) -> Vec<(Incarnation, Duration)> {
+        let silences = self.lives.values().map(|life| (life.peer.incarnation, life.silence(self.listened)));
+        silences.filter(|(_, silence)| *silence >= QUIET_AFTER).collect()
+    }
+
+    pub fn hears_most(&self, now: Time) -> bool {
+        let quiet = self.lives.values().filter(|life| self.listened - life.heard >= QUIET_AFTER);
+        now - self.heard_anybody < QUIET_AFTER && 2 * quiet.count() <= self.lives.len()
+    }
+
+    pub fn has_everybody_reported(&self) -> bool {
+        self.lives.values().all(|life| life.usage.is_some())
+    }
+
+    pub fn usage(&self, node: NodeId) -> Usage {
+        self.lives.get(&node).and_then(|life| life.usage.clone()).unwrap_or_default()
+    }
+
+    pub fn awake(&self) -> Duration {
+        self.awake
+    }
+
+    /// Whether any node that is running has had the time that it is allowed, to make itself known.
+    pub fn vouches(&self) -> bool {
+        self.listened >= VERDICT_AFTER
+    }
+
+    pub fn ticked(&self) -> Time {
+        self.ticked
+    }
+
+    fn life(&mut self, incarnation: Incarnation) -> Option<&mut Life> {
+        self.lives.get_mut(&incarnation.node).filter(|life| life.peer.incarnation == incarnation)
+    }
+
+    /// `None` if this head knows better for itself.
+    fn hearsay(&mut self, about: Incarnation) -> Option<&mut Hearsay> {
+        let (since, is_new) = (self.listened, !self.vouches());
+        match &mut self.life(about)?.contact {
+            Contact::Awaited(hearsay) if is_new => {
+                Some(hearsay.get_or_insert(Hearsay { since, silence: Duration::ZERO, is_suspected: false }))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Life {
+    /// To this head and to those before it.
+    fn silence(&self, listened: Duration) -> Duration {
+        listened - self.heard + self.hearsay().map_or(Duration::ZERO, |hearsay| hearsay.silence)
+    }
+
+    fn is_overdue(&self, listened: Duration) -> bool {
+        let is_so_said = |hearsay: Hearsay| {
+            let gap = if hearsay.is_suspected { SUSPICION_COUNTS_FOR } else { Duration::ZERO };
+            self.silence(listened) + gap >= VERDICT_AFTER && listened - hearsay.since >= LAST_CHANCE
+        };
+        listened - self.heard >= VERDICT_AFTER || self.hearsay().is_some_and(is_so_said)
+    }
+
+    fn hearsay(&self) -> Option<Hearsay> {
+        if let Contact::Awaited(hearsay) = self.contact { hearsay } else { None }
+    }
+}

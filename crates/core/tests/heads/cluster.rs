@@ -1,0 +1,182 @@
+//! A head and idle nodes, joined by a network that takes no time and carries nothing between nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tenure_core::timing::REMEMBRANCE;
+use tenure_core::*;
+
+const STEP: Duration = Duration::from_millis(50);
+const ASKER: ConnectionId = ConnectionId(u64::MAX);
+
+pub struct Machine {
+    core: Node,
+    pub is_paused: bool,
+    connection: Option<ConnectionId>,
+    /// The verdicts that it has acted on. One that it has forgotten may come again.
+    pub buried: Vec<Incarnation>,
+    /// The last incarnation that was admitted.
+    pub joined: Option<Incarnation>,
+    /// How many lines its last `Hello` had.
+    pub lines: usize,
+}
+
+pub struct Cluster {
+    now: Time,
+    head: Option<Head>,
+    pub folder: Vec<RosterRecord>,
+    pub machines: BTreeMap<NodeId, Machine>,
+    /// Every incarnation that the present head has told anybody is alive.
+    pub told_alive: BTreeSet<Incarnation>,
+    status: Option<Vec<Member>>,
+    numbers: std::ops::RangeFrom<u64>,
+}
+
+impl Cluster {
+    pub fn of<const COUNT: usize>() -> (Self, [Incarnation; COUNT]) {
+        let now = Time::default();
+        let head = Some(Head::new(HeadConfig { origin: Origin::Founder, remembrance: REMEMBRANCE }, now));
+        let (folder, machines, told_alive) = Default::default();
+        let mut cluster = Self { now, head, folder, machines, told_alive, status: None, numbers: 1.. };
+        let nodes = [(); COUNT].map(|()| cluster.join());
+        cluster.pass(Duration::from_secs(7));
+        (cluster, nodes)
+    }
+
+    pub fn join(&mut self) -> Incarnation {
+        let id = NodeId(self.numbers.next().unwrap());
+        let (hostname, resources) = Default::default();
+        let profile = Profile { hostname, pid: 0, has_driver: false, resources, store_bytes: 1 << 20 };
+        let config = NodeConfig { id, address: ([127, 0, 0, 1], 1).into(), profile, recipe_budget_bytes: 1 };
+        let (core, buried) = (Node::new(config, self.now), Vec::new());
+        self.machines
+            .insert(id, Machine { core, is_paused: false, connection: None, buried, joined: None, lines: 0 });
+        self.wait_until(|cluster| cluster.machines[&id].joined.is_some());
+        self.machines[&id].joined.unwrap()
+    }
+
+    pub fn machine(&mut self, of: Incarnation) -> &mut Machine {
+        self.machines.get_mut(&of.node).unwrap()
+    }
+
+    /// With no goodbye. A paused node's connection is dropped too, so that it hears nothing.
+    pub fn pause(&mut self, node: Incarnation) {
+        (self.machine(node).is_paused, self.machine(node).connection) = (true, None);
+    }
+
+    pub fn power_off(&mut self, node: Incarnation) {
+        self.machines.remove(&node.node);
+    }
+
+    pub fn lose_head(&mut self) {
+        self.head = None;
+        self.machines.values_mut().for_each(|machine| machine.connection = None);
+    }
+
+    pub fn start_head(&mut self, folder: Vec<RosterRecord>) {
+        self.lose_head();
+        let config = HeadConfig { origin: Origin::Successor(folder.clone()), remembrance: REMEMBRANCE };
+        (self.head, self.folder) = (Some(Head::new(config, self.now)), folder);
+        self.told_alive.clear();
+    }
+
+    /// Gives the node a peer's call.
+    pub fn call(&mut self, from: Incarnation, to: Incarnation) -> Vec<Effect> {
+        let (now, mut effects) = (self.now, Vec::new());
+        let from = Peer { incarnation: from, address: ([127, 0, 0, 1], 1).into() };
+        let core = &mut self.machine(to).core;
+        core.handle(now, Event::Received { from, to, messages: vec![Message::Ping] });
+        core.poll(now, &mut effects);
+        effects
+    }
+
+    pub fn ask_for_status(&mut self) {
+        self.head.as_mut().unwrap().handle(self.now, HeadEvent::Received(ASKER, ToHead::Status));
+    }
+
+    /// The live incarnations in the answer, and how many dead.
+    pub fn wait_for_status(&mut self) -> (Vec<Incarnation>, usize) {
+        self.wait_until(|cluster| cluster.status.is_some());
+        let (alive, dead): (Vec<_>, _) =
+            self.status.take().unwrap().into_iter().partition(|it| it.verdict.is_none());
+        (alive.iter().map(|member| member.peer.incarnation).collect(), dead.len())
+    }
+
+    pub fn status(&mut self) -> (Vec<Incarnation>, usize) {
+        self.ask_for_status();
+        self.wait_for_status()
+    }
+
+    pub fn pass(&mut self, span: Duration) {
+        (0..span.as_millis() / STEP.as_millis()).for_each(|_| self.step());
+    }
+
+    /// Returns how long it took.
+    #[track_caller]
+    pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+        let began = self.now;
+        while !condition(self) {
+            assert!(self.now - began < Duration::from_secs(60), "it never happened");
+            self.step();
+        }
+        self.now - began
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + STEP;
+        for machine in self.machines.values_mut().filter(|machine| !machine.is_paused) {
+            if machine.connection.is_none() && self.head.is_some() {
+                machine.connection = self.numbers.next().map(ConnectionId);
+                machine.core.handle(self.now, Event::HeadConnected);
+            }
+            machine.poll(self.now, self.head.as_mut());
+        }
+        let mut effects = Vec::new();
+        self.head.as_mut().map(|head| head.poll(self.now, &mut effects));
+        for effect in effects {
+            match effect {
+                HeadEffect::Save(lines) => self.folder.extend(lines.into_iter().map(RosterRecord::Line)),
+                HeadEffect::Replace(records) => self.folder = records,
+                HeadEffect::Send(connection, message) => self.deliver(connection, message),
+                HeadEffect::Probe(_) => {}
+            }
+        }
+    }
+
+    fn deliver(&mut self, connection: ConnectionId, message: FromHead) {
+        match &message {
+            FromHead::Status(lines) => self.status = Some(lines.iter().map(|line| line.0.clone()).collect()),
+            FromHead::Welcome(lines) | FromHead::News(lines) => {
+                let alive = lines.iter().filter(|line| line.verdict.is_none());
+                self.told_alive.extend(alive.map(|line| line.peer.incarnation));
+            }
+            _ => {}
+        }
+        if let Some(machine) = self.machines.values_mut().find(|it| it.connection == Some(connection)) {
+            machine.core.handle(self.now, Event::FromHead(message));
+        }
+    }
+}
+
+impl Machine {
+    fn poll(&mut self, now: Time, mut head: Option<&mut Head>) {
+        let mut effects = Vec::new();
+        self.core.poll(now, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Forget(dead) if !self.buried.contains(&dead) => self.buried.push(dead),
+                Effect::Joined(incarnation) => self.joined = Some(incarnation),
+                Effect::RedialHead => self.connection = None,
+                Effect::ToHead(message) => {
+                    if let ToHead::Hello(hello) = &message {
+                        self.lines = hello.known.len();
+                    }
+                    if let Some((head, connection)) = head.as_mut().zip(self.connection) {
+                        head.handle(now, HeadEvent::Received(connection, message));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What one head leaves to the next, and what is forgotten. Hours pass here, so the nodes run no tasks.
+
+mod cluster;
+
+use std::time::Duration;
+
+use cluster::Cluster;
+use tenure_core::timing::{REMEMBRANCE, VERDICT_AFTER};
+use tenure_core::{Effect, Incarnation, RosterRecord};
+
+fn seconds(count: f32) -> Duration {
+    Duration::from_secs_f32(count)
+}
+
+/// Two nodes that have seen a third's verdict, that third still paused, and the folder from before.
+fn with_a_sleeper(sleep: Duration) -> (Cluster, [Incarnation; 3], Vec<RosterRecord>) {
+    let (mut cluster, [a, b, sleeper]) = Cluster::of();
+    let old_folder = cluster.folder.clone();
+    cluster.pause(sleeper);
+    cluster.pass(sleep);
+    assert_eq!(cluster.machine(a).buried, [sleeper]);
+    (cluster, [a, b, sleeper], old_folder)
+}
+
+/// Long enough for a verdict, and long enough for it to be forgotten.
+const SLEEPS: [Duration; 2] = [Duration::from_secs(10), REMEMBRANCE.saturating_mul(3)];
+
+#[test]
+fn a_new_head_carries_on_counting_a_silence() {
+    const OUTAGE: Duration = Duration::from_millis(2_500);
+    for tenths in 0..60 {
+        let (mut cluster, [a, _, dead]) = Cluster::of();
+        let head_lasts = seconds(tenths as f32 / 10.0);
+        cluster.power_off(dead);
+        cluster.pass(head_lasts);
+        cluster.lose_head();
+        cluster.pass(OUTAGE);
+        cluster.start_head(cluster.folder.clone());
+        let rest = cluster.wait_until(|cluster| cluster.machines[&a.node].buried == [dead]);
+        assert!(head_lasts + OUTAGE + rest <= seconds(10.0), "{head_lasts:?}, and then {rest:?}");
+    }
+}
+
+#[test]
+fn a_node_that_was_quiet_before_a_long_outage_starts_afresh() {
+    let (mut cluster, [a, _, slow]) = Cluster::of();
+    cluster.pause(slow);
+    cluster.pass(seconds(5.0));
+    cluster.lose_head();
+    cluster.pass(seconds(60.0));
+    cluster.start_head(cluster.folder.clone());
+    cluster.pass(VERDICT_AFTER - seconds(1.0));
+    cluster.machine(slow).is_paused = false;
+    cluster.pass(seconds(10.0));
+    assert_eq!(cluster.machine(a).buried, []);
+}
+
+#[test]
+fn a_head_with_an_old_or_empty_folder_revives_nobody_even_if_the_dead_call_first() {
+    for (sleep, is_empty) in SLEEPS.into_iter().flat_map(|sleep| [(sleep, false), (sleep, true)]) {
+        let (mut cluster, [a, b, sleeper], old_folder) = with_a_sleeper(sleep);
+        cluster.start_head(if is_empty { Vec::new() } else { old_folder });
+        cluster.ask_for_status();
+        cluster.machines.values_mut().for_each(|machine| machine.is_paused ^= true);
+        cluster.pass(seconds(0.5));
+        cluster.machines.values_mut().for_each(|machine| machine.is_paused = false);
+
+        let (alive, _) = cluster.wait_for_status();
+        assert!(alive.starts_with(&[a, b]) && !alive.contains(&sleeper), "{alive:?}");
+        cluster.wait_until(|cluster| cluster.machines[&sleeper.node].joined > Some(sleeper));
+        assert!(!cluster.told_alive.contains(&sleeper));
+        assert_eq!(cluster.machine(a).buried, [sleeper]);
+    }
+}
+
+#[test]
+fn a_sleepers_roster_revives_nobody() {
+    for sleep in SLEEPS {
+        let (mut cluster, [a, b, sleeper, dead]) = Cluster::of();
+        cluster.pause(sleeper);
+        cluster.power_off(dead);
+        cluster.pass(sleep);
+        cluster.told_alive.clear();
+        cluster.machine(sleeper).is_paused = false;
+        cluster.wait_until(|cluster| cluster.machines[&sleeper.node].joined > Some(sleeper));
+
+        let reborn = cluster.machine(sleeper).joined.unwrap();
+        assert_eq!(cluster.status().0, [a, b, reborn]);
+        assert!(cluster.machine(sleeper).buried.contains(&dead));
+        assert!(!cluster.told_alive.contains(&sleeper) && !cluster.told_alive.contains(&dead));
+    }
+}
+
+#[test]
+fn a_node_does_not_answer_the_dead_however_long_ago_they_died() {
+    let answers = |effects: Vec<Effect>| effects.iter().any(|effect| matches!(effect, Effect::Send { .. }));
+    for sleep in SLEEPS {
+        let (mut cluster, [a, b, sleeper], _) = with_a_sleeper(sleep);
+        assert!(answers(cluster.call(b, a)));
+        assert!(!answers(cluster.call(sleeper, a)));
+    }
+}
+
+#[test]
+fn no_roster_grows_with_the_drivers_that_have_come_and_gone() {
+    const EACH_ROUND: usize = 10;
+    let (mut cluster, [a, b]) = Cluster::of();
+    for round in 0..30 {
+        for _ in 0..EACH_ROUND {
+            let driver = cluster.join();
+            cluster.power_off(driver);
+        }
+        cluster.pass(REMEMBRANCE);
+        if round % 7 == 6 {
+            cluster.start_head(if round % 2 == 0 { cluster.folder.clone() } else { Vec::new() });
+        }
+        let (alive, dead) = cluster.status();
+        assert_eq!(alive, [a, b]);
+        let sizes = [dead, cluster.machine(a).lines, cluster.folder.len() / 2];
+        assert!(sizes.iter().all(|&size| size <= 4 * EACH_ROUND), "{sizes:?} in round {round}");
+    }
+    cluster.pass(4 * REMEMBRANCE);
+    cluster.start_head(cluster.folder.clone());
+    assert_eq!(cluster.status(), (vec![a, b], 0));
+}

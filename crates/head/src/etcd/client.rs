@@ -1,0 +1,252 @@
+//! The one call that heads make to etcd, a transaction, through its JSON gateway.
+//!
+//! Every transaction is linearizable, whichever member takes it. One that fails may still take effect
+//! later, so each must be safe to repeat.
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, fs};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer};
+use serde_json::{Value, json};
+use ureq::Agent;
+use ureq::http::Uri;
+use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
+
+use super::EtcdOptions;
+
+const ANSWER_LIMIT_BYTES: u64 = 256 << 20;
+
+/// The client URLs of an etcd's members.
+#[derive(Clone, Debug)]
+pub struct Endpoints(Arc<[String]>);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not a URL of etcd; write as in http://10.0.0.1:2379, or several with commas between")]
+pub struct EndpointsError(String);
+
+#[derive(Debug, thiserror::Error)]
+pub enum EtcdError {
+    #[error(
+        "cannot reach etcd at {url}: {error}; start it (Debian's package is etcd-server), check that \
+         --etcd has its client URLs and that most of its members are up, or leave --etcd out for one head"
+    )]
+    Unreachable { url: String, error: ureq::Error },
+    #[error("etcd at {url} answers {answer:?}; it must be etcd 3.4 or later, with space and no passwords")]
+    Refused { url: String, answer: String },
+    #[error("cannot use {}: {problem}; give a PEM file with {wanted}", path.display())]
+    Pem { path: PathBuf, problem: String, wanted: &'static str },
+    #[error("--etcd has an https URL; name the authority that signed its certificate with --etcd-ca")]
+    NoAuthority,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Condition<'a> {
+    Holds(&'a str, &'a str),
+    /// The key was last written at this revision. 0 is a key that is not there.
+    WrittenAt(&'a str, i64),
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Operation<'a> {
+    Get(&'a str),
+    /// From the first key, up to but not including the second.
+    GetRange(&'a str, &'a str),
+    Put(&'a str, &'a [u8]),
+    Delete(&'a str),
+    DeleteRange(&'a str, &'a str),
+}
+
+pub(super) struct Outcome {
+    /// etcd's, just after the transaction.
+    pub(super) revision: i64,
+    /// What each operation read, in the order of the keys.
+    pub(super) read: Vec<Vec<Entry>>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Entry {
+    #[serde(default, deserialize_with = "bytes")]
+    pub(super) value: Vec<u8>,
+    #[serde(rename = "mod_revision", deserialize_with = "number")]
+    pub(super) written_at: i64,
+}
+
+/// It keeps to one member, and moves on to the next when that one fails.
+#[derive(Clone)]
+pub(super) struct Client {
+    agent: Agent,
+    endpoints: Endpoints,
+    current: usize,
+}
+
+impl Client {
+    pub(super) fn new(options: &EtcdOptions) -> Result<Self, EtcdError> {
+        let config =
+            Agent::config_builder().proxy(None).http_status_as_error(false).tls_config(tls(options)?);
+        Ok(Self { agent: config.build().into(), endpoints: options.endpoints.clone(), current: 0 })
+    }
+
+    /// Does all of the operations if all of the conditions hold, and otherwise none, which is `None`.
+    pub(super) fn transact(
+        &mut self,
+        conditions: &[Condition],
+        operations: &[Operation],
+        patience: Duration,
+    ) -> Result<Option<Outcome>, EtcdError> {
+        let request = json!({
+            "compare": conditions.iter().map(Condition::json).collect::<Value>(),
+            "success": operations.iter().map(Operation::json).collect::<Value>(),
+        });
+        let answer = self.post(request.to_string(), patience);
+        let Answer { header, succeeded, responses } =
+            answer.inspect_err(|_| self.current = (self.current + 1) % self.endpoints.0.len())?;
+        let read = responses.into_iter().map(|response| response.response_range.kvs).collect();
+        Ok(succeeded.then_some(Outcome { revision: header.revision, read }))
+    }
+
+    fn post(&self, body: String, patience: Duration) -> Result<Answer, EtcdError> {
+        let url = &self.endpoints.0[self.current];
+        let request = self.agent.post(format!("{url}/v3/kv/txn")).config().timeout_global(Some(patience));
+        let text = (request.build().send(body))
+            .and_then(|mut answer| answer.body_mut().with_config().limit(ANSWER_LIMIT_BYTES).read_to_string())
+            .map_err(|error| EtcdError::Unreachable { url: url.clone(), error })?;
+        let excerpt = || text.trim().chars().take(200).collect();
+        serde_json::from_str(&text).map_err(|_| EtcdError::Refused { url: url.clone(), answer: excerpt() })
+    }
+}
+
+impl Condition<'_> {
+    fn json(&self) -> Value {
+        match *self {
+            Self::Holds(key, value) => json!({"key": text(key), "target": "VALUE", "value": text(value)}),
+            Self::WrittenAt(key, at) => json!({"key": text(key), "target": "MOD", "mod_revision": at}),
+        }
+    }
+}
+
+impl Operation<'_> {
+    fn json(&self) -> Value {
+        let range = |from, to| json!({"key": text(from), "range_end": text(to)});
+        match *self {
+            Self::Get(key) => json!({"request_range": {"key": text(key)}}),
+            Self::GetRange(from, to) => json!({"request_range": range(from, to)}),
+            Self::Put(key, value) => json!({"request_put": {"key": text(key), "value": text(value)}}),
+            Self::Delete(key) => json!({"request_delete_range": {"key": text(key)}}),
+            Self::DeleteRange(from, to) => json!({"request_delete_range": range(from, to)}),
+        }
+    }
+}
+
+// The gateway leaves out every field that has its default, and writes bytes and wide numbers as text.
+
+#[derive(Deserialize)]
+struct Answer {
+    header: Header,
+    #[serde(default)]
+    succeeded: bool,
+    #[serde(default)]
+    responses: Vec<Response>,
+}
+
+#[derive(Deserialize)]
+struct Header {
+    #[serde(deserialize_with = "number")]
+    revision: i64,
+}
+
+#[derive(Deserialize)]
+struct Response {
+    #[serde(default)]
+    response_range: Range,
+}
+
+#[derive(Default, Deserialize)]
+struct Range {
+    #[serde(default)]
+    kvs: Vec<Entry>,
+}
+
+fn text(bytes: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(bytes)
+}
+
+fn bytes<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<u8>, D::Error> {
+    BASE64_STANDARD.decode(String::deserialize(field)?).map_err(D::Error::custom)
+}
+
+fn number<'de, D: Deserializer<'de>>(field: D) -> Result<i64, D::Error> {
+    String::deserialize(field)?.parse().map_err(D::Error::custom)
+}
+
+fn tls(EtcdOptions { endpoints, authority, identity, .. }: &EtcdOptions) -> Result<TlsConfig, EtcdError> {
+    let roots = match authority {
+        Some(path) => read_pem(path, "the authority's certificate", |certificates, _| Some(certificates))?,
+        None if endpoints.0.iter().any(|url| url.starts_with("https:")) => {
+            return Err(EtcdError::NoAuthority);
+        }
+        None => Vec::new(),
+    };
+    let pair = |chain: Vec<_>, key: Option<_>| Some(ClientCert::new_with_certs(&chain, key?));
+    let identity = identity.as_ref().map(|path| read_pem(path, "a certificate and its private key", pair));
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    Ok(TlsConfig::builder()
+        .unversioned_rustls_crypto_provider(provider)
+        .root_certs(RootCerts::new_with_certs(&roots))
+        .client_cert(identity.transpose()?)
+        .build())
+}
+
+fn read_pem<T>(
+    path: &Path,
+    wanted: &'static str,
+    make: impl FnOnce(Vec<Certificate<'static>>, Option<PrivateKey<'static>>) -> Option<T>,
+) -> Result<T, EtcdError> {
+    let failure = |problem: &dyn fmt::Display| EtcdError::Pem {
+        path: path.to_owned(),
+        problem: problem.to_string(),
+        wanted,
+    };
+    let (mut certificates, mut key) = (Vec::new(), None);
+    for item in parse_pem(&fs::read(path).map_err(|error| failure(&error))?) {
+        match item.map_err(|error| failure(&error))? {
+            PemItem::Certificate(certificate) => certificates.push(certificate),
+            PemItem::PrivateKey(found) => key = Some(found),
+            _ => {}
+        }
+    }
+    let made = if certificates.is_empty() { None } else { make(certificates, key) };
+    made.ok_or_else(|| failure(&"something is missing from it"))
+}
+
+impl FromStr for Endpoints {
+    type Err = EndpointsError;
+
+    fn from_str(urls: &str) -> Result<Self, EndpointsError> {
+        let is_sound = |uri: Uri| matches!(uri.scheme_str(), Some("http" | "https")) && uri.path() == "/";
+        let parse = |url: &str| match url.parse().is_ok_and(is_sound) {
+            true => Ok(url.trim_end_matches('/').to_owned()),
+            false => Err(EndpointsError(url.to_owned())),
+        };
+        urls.split(',').map(str::trim).map(parse).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_member_needs_a_scheme_and_a_host() {
+        let endpoints: Endpoints = "http://a:1/, https://[::1]:2".parse().unwrap();
+        assert_eq!(*endpoints.0, ["http://a:1", "https://[::1]:2"]);
+        for bad in ["", "a:1", "http://", "ftp://a:1", "http://a:1,", "http://a:1/v3"] {
+            assert!(bad.parse::<Endpoints>().is_err(), "{bad:?}");
+        }
+    }
+}

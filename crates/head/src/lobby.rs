@@ -1,0 +1,85 @@
+//! Where calls wait until this head leads.
+//!
+//! A node dials every head, and hangs up on the rest as soon as the leader answers. So a call that is
+//! still here after a moment is from somebody who has no leader, and is what stirs a standby.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tenure_core::{ConnectionId, HeadEvent};
+use tenure_link::NodeCall;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
+use tracing::debug;
+
+use crate::shell::Inbound;
+
+const STRANDED_AFTER: Duration = Duration::from_millis(100);
+/// Well within the time that a caller waits for an answer.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+const QUEUE_MESSAGES: usize = 4096;
+
+type Post = mpsc::Sender<Inbound>;
+
+#[derive(Default)]
+pub(crate) struct Lobby {
+    /// The way to the latest term's loop. It is closed if that term is over.
+    post: watch::Sender<Option<Post>>,
+    /// How many have waited too long for it to be chance.
+    stranded: watch::Sender<usize>,
+    connections_made: AtomicU64,
+}
+
+impl Lobby {
+    /// Lets every call through, for as long as `post` is open.
+    pub(crate) fn open(&self, post: Post) {
+        self.post.send_replace(Some(post));
+    }
+
+    /// Returns once somebody is here who has found no leader.
+    pub(crate) async fn stranded(&self) {
+        let _ = self.stranded.subscribe().wait_for(|&count| count > 0).await;
+    }
+
+    pub(crate) async fn serve(self: Arc<Self>, mut call: NodeCall) {
+        let post = tokio::select! {
+            biased;
+            post = timeout(LONGEST_WAIT, self.wait_to_lead()) => post,
+            () = call.abandoned() => return,
+            () = self.count_as_stranded() => unreachable!("it counts for as long as the wait lasts"),
+        };
+        let Ok(post) = post else { return call.decline().await };
+        converse(call, ConnectionId(self.connections_made.fetch_add(1, Ordering::Relaxed)), post).await;
+    }
+
+    async fn wait_to_lead(&self) -> Post {
+        let mut posts = self.post.subscribe();
+        let open = posts.wait_for(|post| post.as_ref().is_some_and(|post| !post.is_closed())).await;
+        open.ok().and_then(|post| post.clone()).expect("the lobby holds the sender")
+    }
+
+    async fn count_as_stranded(&self) {
+        struct Counted<'a>(&'a watch::Sender<usize>);
+        impl Drop for Counted<'_> {
+            fn drop(&mut self) {
+                self.0.send_modify(|count| *count -= 1);
+            }
+        }
+        sleep(STRANDED_AFTER).await;
+        self.stranded.send_modify(|count| *count += 1);
+        let _counted = Counted(&self.stranded);
+        std::future::pending().await
+    }
+}
+
+/// It ends with the term at the latest, since that drops the queue's sender.
+async fn converse(call: NodeCall, connection: ConnectionId, post: Post) {
+    let tell = async |inbound| drop(post.send(inbound).await);
+    let (sender, outgoing) = mpsc::channel(QUEUE_MESSAGES);
+    tell(Inbound::Opened(connection, sender)).await;
+    let deliver = |message| tell(Inbound::Event(HeadEvent::Received(connection, message)));
+    let outcome = call.converse(outgoing, deliver).await;
+    debug!(?connection, ?outcome, "a connection ended");
+    tell(Inbound::Event(HeadEvent::Closed(connection))).await;
+}

@@ -1,0 +1,64 @@
+//! How a head comes to lead: at once if it is alone, and otherwise whenever etcd says so.
+//!
+//! Each term starts a new core from what was saved, so nothing that a deposed head believed survives.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tenure_core::Origin;
+use tenure_link::Credentials;
+use tokio::time::sleep;
+
+use crate::etcd::Standby;
+use crate::folder::RosterFile;
+use crate::lobby::Lobby;
+use crate::shell::Shell;
+use crate::term::{Term, Unsaved};
+use crate::{Keeping, StartError};
+
+/// Between two steps of a standby that has callers waiting.
+const CONTENDING_PAUSE: Duration = Duration::from_millis(50);
+
+pub(crate) enum Office {
+    Sole(Origin, Box<dyn Term>),
+    Shared(Box<Standby>),
+}
+
+impl Office {
+    /// `port` is the one that was asked for, and `address` what it came to.
+    pub(crate) fn open(keeping: Keeping, port: u16, address: SocketAddr) -> Result<Self, StartError> {
+        let (term, saved): (Box<dyn Term>, _) = match keeping {
+            Keeping::Etcd(options) => {
+                return Ok(Self::Shared(Box::new(Standby::connect(&options, address)?)));
+            }
+            Keeping::Nowhere => (Box::new(Unsaved), Vec::new()),
+            Keeping::Folder(path) => match RosterFile::open(&path) {
+                Ok((file, saved)) => (Box::new(file), saved),
+                Err(error) => return Err(StartError::Folder { path, error }),
+            },
+        };
+        // No node can be looking for a head at a port that has only just been picked.
+        let origin = if port == 0 && saved.is_empty() { Origin::Founder } else { Origin::Successor(saved) };
+        Ok(Self::Sole(origin, term))
+    }
+
+    /// For ever.
+    pub(crate) async fn hold(self, lobby: &Lobby, credentials: Credentials) {
+        match self {
+            Self::Sole(origin, term) => {
+                let Err(_) = Shell::new(origin, term, credentials).run(lobby).await;
+                unreachable!("a head with no standbys is never deposed");
+            }
+            Self::Shared(mut standby) => loop {
+                lobby.stranded().await;
+                match standby.contend() {
+                    Some((term, saved)) => {
+                        let shell = Shell::new(Origin::Successor(saved), Box::new(term), credentials.clone());
+                        let Err(_) = shell.run(lobby).await;
+                    }
+                    None => sleep(CONTENDING_PAUSE).await,
+                }
+            },
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! One spell of leading. A head on its own has one, and heads that share an etcd have them in turn.
+
+use tenure_core::RosterRecord;
+
+/// Another head leads now, or may do. Nothing more may be told to any node.
+#[derive(Debug)]
+pub(crate) struct Deposed;
+
+pub(crate) trait Term: Send {
+    /// Returns once these are durable.
+    fn append(&mut self, records: &[RosterRecord]) -> Result<(), Deposed>;
+
+    /// The same, and drops all that was saved before.
+    fn replace(&mut self, records: &[RosterRecord]) -> Result<(), Deposed>;
+
+    /// Called at every turn of the head's loop, with whether it hears most of the nodes. It does not wait.
+    fn go_on(&mut self, _hears_most: bool) -> Result<(), Deposed> {
+        Ok(())
+    }
+}
+
+/// The term of a head that saves nothing.
+pub(crate) struct Unsaved;
+
+impl Term for Unsaved {
+    fn append(&mut self, _: &[RosterRecord]) -> Result<(), Deposed> {
+        Ok(())
+    }
+
+    fn replace(&mut self, _: &[RosterRecord]) -> Result<(), Deposed> {
+        Ok(())
+    }
+}

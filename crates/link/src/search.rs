@@ -1,0 +1,88 @@
+//! Finding the head that leads, among several addresses.
+//!
+//! All are dialled at once, and only the leader takes the call. A standby keeps it waiting for a while,
+//! so that the nodes are already there when it comes to lead. Each address is dialled again at its own
+//! pace, so a paused head holds up no other.
+
+use std::time::Duration;
+
+use tokio::net::lookup_host;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::dial::{self, DialError};
+use crate::greeting::Purpose;
+use crate::wire::Wire;
+use crate::{Credentials, Heads};
+
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+
+/// Dropping it hangs up on every head but the one that it has returned.
+pub(crate) struct Search {
+    credentials: Credentials,
+    heads: Vec<Candidate>,
+    dials: JoinSet<(usize, Result<Wire, DialError>)>,
+}
+
+struct Candidate {
+    name: String,
+    pause: Duration,
+    /// Its latest, since the search last reported one.
+    failure: Option<DialError>,
+}
+
+impl Search {
+    pub(crate) fn begin(heads: &Heads, credentials: &Credentials) -> Self {
+        let candidate =
+            |name: &str| Candidate { name: name.to_owned(), pause: Duration::ZERO, failure: None };
+        let heads = heads.iter().map(candidate).collect();
+        let mut search = Self { credentials: credentials.clone(), heads, dials: JoinSet::new() };
+        (0..search.heads.len()).for_each(|index| search.dial(index));
+        search
+    }
+
+    /// The leader, else the most telling failure once every head has failed. It may then be asked again.
+    pub(crate) async fn next(&mut self) -> Result<Wire, DialError> {
+        while self.heads.iter().any(|head| head.failure.is_none()) {
+            let dialled = self.dials.join_next().await.expect("each head is being dialled");
+            let (index, outcome) = dialled.map_err(|panic| DialError::Broke(panic.into()))?;
+            let head = &mut self.heads[index];
+            match outcome {
+                Ok(wire) => return Ok(wire),
+                Err(error) => head.failure = Some(error),
+            }
+            head.pause = (2 * head.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+            self.dial(index);
+        }
+        let failures = self.heads.iter_mut().filter_map(|head| head.failure.take());
+        Err(failures
+            .max_by_key(|it| (it.is_standby(), it.is_mismatch()))
+            .expect("there is at least one head"))
+    }
+
+    fn dial(&mut self, index: usize) {
+        let Candidate { name, pause, .. } = &self.heads[index];
+        // A whole fleet loses its head at the same moment, and should not come back in step.
+        let pause = pause.mul_f32(0.5 + fastrand::f32() / 2.0);
+        let dial = dial_named(name.clone(), Purpose::Head, self.credentials.clone());
+        self.dials.spawn(async move {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            (index, dial.await)
+        });
+    }
+}
+
+/// For what a standby can do as well as the leader.
+pub(crate) async fn dial_any(heads: &Heads, purpose: Purpose, us: &Credentials) -> Result<Wire, DialError> {
+    let dials = heads.iter().map(|name| dial_named(name.to_owned(), purpose, us.clone()));
+    dial::first_of(dials.collect::<Vec<_>>()).await
+}
+
+async fn dial_named(name: String, purpose: Purpose, us: Credentials) -> Result<Wire, DialError> {
+    let addresses = lookup_host(name).await.map_err(DialError::Unreachable)?;
+    let dial = |address, us: Credentials| async move { dial::direct(address, purpose, &us).await };
+    dial::first_of(addresses.map(|address| dial(address, us.clone())).collect::<Vec<_>>()).await
+}
