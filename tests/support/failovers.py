@@ -1,0 +1,226 @@
+"""What befalls heads and etcd while a job runs. Each runs in the sandbox, and returns its figures."""
+
+import contextlib
+import itertools
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+from cluster import Machine, kill_all, pause_all
+from harness.sandbox import scratch
+
+import tenure
+from support import GLANCE_S, KIB, MIB, OWNER_LOST_LIMIT_S, RECLAIM_LIMIT_S
+from support.clusters import members
+from support.standbys import Site
+from support.tasks import digest, finish, get, lend, noise
+from support.trace import Trace, eventually
+
+CHAINS, DEPTH, STATE_BYTES = 12, 10, 64 * KIB
+HELD_BYTES = 64 * MIB  # far more than the job has at a time
+SLACK_S = 10  # a dead node's holds outlast its verdict by this much
+OUTAGE_S = 12  # twice the silence that earns a verdict
+SETTLING_S = 8  # long enough for a wrong verdict to follow the healing
+
+Heal = Callable[[], None]
+
+
+def kill(_: Site, *machines: Machine) -> Heal:
+    kill_all(list(machines))
+    return lambda: [machine.start() for machine in machines]
+
+
+def pause(_: Site, *machines: Machine) -> Heal:
+    pause_all(list(machines))
+    return lambda: [machine.resume() for machine in machines]
+
+
+def cut_from_etcd(site: Site, head: Machine) -> Heal:
+    return site.cut(head, [site.hosts[member] for member in site.etcd])
+
+
+def cut_from_nodes(site: Site, head: Machine) -> Heal:
+    return site.cut(head, [site.network.hub, *(site.hosts[node] for node in site.nodes)])
+
+
+def wipe(site: Site, *machines: Machine) -> Heal:
+    heal = kill(site, *machines)
+    for machine in machines:
+        shutil.rmtree(machine.folder)
+    return heal
+
+
+FAULTS = {fault.__name__: fault for fault in [kill, pause, Site.unplug, cut_from_etcd, cut_from_nodes, wipe]}
+TARGETS = {
+    "head": lambda site: [site.leading_head()],
+    "etcd_leader": lambda site: [site.etcd_leader()],
+    "head_and_etcd_leader": lambda site: [site.leading_head(), site.etcd_leader()],
+    "etcd": lambda site: site.etcd,
+}
+
+
+def advance(state: np.ndarray) -> np.ndarray:
+    return np.roll(state, 1) * 3 + 1
+
+
+@contextlib.contextmanager
+def load() -> Iterator[list[float]]:
+    """Runs rounds of chains throughout, and checks each. It gives the times at which they ended."""
+    step, rounds, stop = tenure.remote(advance).options(max_retries=0), [], threading.Event()
+
+    def run() -> None:
+        for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+            values = [noise(number * CHAINS + chain, STATE_BYTES) for chain in range(CHAINS)]
+            states = list(map(tenure.put, values))
+            for _ in range(DEPTH):
+                values, states = list(map(advance, values)), list(map(step.remote, states))
+            assert list(map(digest, get(states))) == list(map(digest, values))
+            rounds.append(time.monotonic())
+
+    with ThreadPoolExecutor(1) as threads:
+        running = threads.submit(run)
+        try:
+            eventually(lambda: rounds or running.done(), "the job to start")
+            yield rounds
+        finally:
+            stop.set()
+            running.result()
+
+
+def check_one_leader_at_a_time(site: Site) -> None:
+    """A head logs a line of the roster once it is saved. Each must come from the latest head to take over."""
+    leader = None
+    for _, head, line in site.logged("this head leads|a node is"):
+        leader = head if "leads" in line else leader
+        assert head is leader, f"{head.name} said {line!r} in the term of {leader.name}"
+
+
+def outage(fault: str, target: str) -> str:
+    """No job is lost, no live node dies, and afterwards a real death is still noticed."""
+    site = Site()
+    lives, struck = site.lives(), TARGETS[target](site)
+    with load() as rounds:
+        began, heal_at = time.time(), time.monotonic() + OUTAGE_S
+        heal = FAULTS[fault](site, *struck)
+        time.sleep(heal_at - time.monotonic())
+        assert rounds[-1] > heal_at - OUTAGE_S / 2, "the job stood still"
+        if target != "etcd":
+            assert site.lives() == lives
+            assert site.leading_head() not in struck
+        takeovers = [f"{logged.at - began:.1f} s" for logged in site.logged("leads") if logged.at > began]
+        heal()
+        time.sleep(SETTLING_S)
+        assert site.lives() == lives
+        assert not site.logged("a node is dead")
+
+        site.nodes[0].kill()
+        eventually(lambda: len(site.lives()) == len(lives) - 1, "a verdict", OWNER_LOST_LIMIT_S)
+    assert len(site.logged("a node is dead")) == 1
+    check_one_leader_at_a_time(site)
+    return f"{len(rounds)} rounds; takeovers after {takeovers}"
+
+
+@tenure.remote(max_retries=0)
+def read_when_told(trace: Trace, handles: list) -> float:
+    """A worker, unlike a driver, cannot give up on an owner by itself."""
+    trace.stop_at("read")
+    try:
+        tenure.get(handles[0])
+    except tenure.exceptions.OwnerLostError:
+        return time.monotonic()
+    raise AssertionError("the read succeeded")
+
+
+@tenure.remote
+def hold_for_ever(handles: list) -> None:
+    threading.Thread(target=lambda: handles and threading.Event().wait(), daemon=True).start()
+
+
+def limits(fault: str, target: str, head_lasts_s: float) -> str:
+    """A machine falls silent, and the head goes too, just as it does or just before its verdict."""
+    site, trace = Site(), Trace(scratch())
+    victim, reader, _ = site.nodes
+    _, lent = get(lend.options(**victim.pin).remote())
+    held = tenure.put(noise(1, HELD_BYTES))
+    finish(hold_for_ever.options(**victim.pin).remote([held]))
+    del held
+    told = read_when_told.options(**reader.pin).remote(trace, [lent])
+    trace.wait_for("read")
+
+    def holds_it() -> bool:
+        return sum(node["store_bytes"] for node in members(site.address) if node["alive"]) >= HELD_BYTES
+
+    eventually(holds_it, "the borrowed value to be reported")
+    time.sleep(GLANCE_S)
+    assert holds_it()
+    struck = TARGETS[target](site)
+    with load():
+        died = time.monotonic()
+        victim.pause()  # for good, which is as silent as a power cut, and as sudden
+        trace.open("read")
+        time.sleep(max(0, died + head_lasts_s - time.monotonic()))
+        FAULTS[fault](site, *struck)
+        lost_s = get(told) - died
+    eventually(lambda: not holds_it(), "the dead borrower's hold to end")
+    reclaimed_s = time.monotonic() - died
+
+    figures = f"OwnerLostError after {lost_s:.1f} s, reclaimed after {reclaimed_s:.1f} s"
+    assert lost_s <= OWNER_LOST_LIMIT_S, figures
+    assert lost_s + SLACK_S / 2 < reclaimed_s <= RECLAIM_LIMIT_S, figures
+    assert len(site.logged("a node is dead")) == 1
+    check_one_leader_at_a_time(site)
+    return figures
+
+
+def deposed_head_gives_no_verdict() -> str:
+    """The old leader wakes to a closed connection and a refusing port, which would earn a verdict at once."""
+    site = Site(heads=2)
+    old, lives = site.leading_head(), site.lives()
+    old.pause()
+    site.nodes[0].kill()
+    eventually(lambda: site.logged("a node is dead"), "the successor's verdict")
+    old.resume()
+    eventually(lambda: site.logged("this head stands by"), "the old leader to step down")
+    assert len(site.lives()) == len(lives) - 1
+    assert [logged.head is old for logged in site.logged("a node is dead")] == [False]
+
+    site.leading_head().kill()
+    assert len(site.lives()) == len(lives) - 1
+    assert site.leading_head() is old
+    check_one_leader_at_a_time(site)
+    return ""
+
+
+def wiped_etcd_revives_nobody() -> str:
+    site = Site()
+    before = site.lives()
+    site.nodes[0].pause()
+    eventually(lambda: site.lives() < before, "a verdict")
+    (dead,) = before - site.lives()
+    heal = wipe(site, *site.etcd)
+    eventually(lambda: site.logged("this head stands by"), "the leader to step down")
+    site.nodes[0].resume()
+    heal()
+    site.etcd_leader()
+
+    def has_rejoined() -> bool:
+        lives = site.lives()
+        assert dead not in lives
+        assert lives >= before - {dead}
+        return len(lives) == len(before)
+
+    eventually(has_rejoined, "the paused node to rejoin")
+    return ""
+
+
+def rest() -> str:
+    """etcd keeps every revision until it is compacted, so a head that wrote regularly would fill it."""
+    site = Site()
+    time.sleep(GLANCE_S)
+    revision = site.etcd_revision()
+    time.sleep(3 * GLANCE_S)
+    assert site.etcd_revision() == revision
+    return ""
