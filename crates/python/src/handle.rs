@@ -12,6 +12,7 @@ pub use tenure_codec::Listed;
 use tenure_core::{NodeId, OwnerId, ProcessId, Request, ResultId, Seq};
 
 use crate::channel::{Channel, Lease};
+use crate::client::Client;
 
 /// A handle on a result, which is kept for as long as any handle on it lives.
 #[pyclass(frozen, generic, module = "tenure")]
@@ -100,6 +101,12 @@ impl ObjectRef {
 
     /// Any pickler but the runtime's own gets a name, which keeps nothing alive.
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, (Bound<'py, PyBytes>,))> {
+        let client = py.import("tenure._session")?.getattr("current")?;
+        if let Ok(client) = client.cast::<Client>()
+            && client.get().session.channel.is_open()
+        {
+            client.get().session.make_known(py, self.id)?;
+        }
         Ok((py.import("tenure._native")?.getattr("load_name")?, (PyBytes::new(py, &self.binary()),)))
     }
 }

@@ -23,6 +23,8 @@ pub struct Session {
     pub templates: Arc<Registry>,
     arena: Arena,
     next_seq: AtomicU64,
+    /// The node has heard of every number before this one.
+    known_seq: AtomicU64,
 }
 
 /// A value that is ready for the node. If it is never sent, its extent is given back.
@@ -42,7 +44,15 @@ struct Room {
 impl Session {
     pub fn new(channel: Arc<Channel>, owner: OwnerId, job: Arc<Job>, arena: Arena) -> Self {
         let templates = Registry::new(Arc::clone(&channel));
-        Self { channel, owner, job, templates, arena, next_seq: AtomicU64::new(0) }
+        Self {
+            channel,
+            owner,
+            job,
+            templates,
+            arena,
+            next_seq: AtomicU64::new(0),
+            known_seq: AtomicU64::new(0),
+        }
     }
 
     pub fn is_driver(&self) -> bool {
@@ -53,6 +63,17 @@ impl Session {
     /// sees them in order.
     pub fn number(&self, count: u32) -> Seq {
         Seq(self.next_seq.fetch_add(count.into(), Ordering::Relaxed))
+    }
+
+    /// Waits until the node has heard of a result, so that its name cannot get there first by another way.
+    pub fn make_known(&self, py: Python<'_>, result: ResultId) -> PyResult<()> {
+        if result.owner == self.owner && result.seq.0 >= self.known_seq.load(Ordering::Relaxed) {
+            let Seq(next) = self.number(0);
+            let nothing = |request| Request::Wait { request, results: Vec::new(), enough: 0, fetch: false };
+            self.channel.ask(py, None, nothing)?;
+            self.known_seq.fetch_max(next, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Takes charge of the first hold on one of this process's own results.

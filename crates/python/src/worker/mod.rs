@@ -7,8 +7,8 @@ mod function;
 mod process;
 mod runner;
 
-use std::io;
 use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
@@ -47,7 +47,8 @@ impl Worker {
 
     /// Runs tasks, and returns when it is retired. A task's `SystemExit` passes through.
     fn serve(&self, py: Python<'_>, has_user_threads: &Bound<'_, PyAny>) -> PyResult<()> {
-        let channel = &self.client.get().session.channel;
+        let session = &self.client.get().session;
+        let (channel, mut numbered) = (&session.channel, session.number(0));
         let mut runner = Runner::new(self.client.get());
         let mut functions = FxHashMap::<TemplateId, Function>::default();
         let mut collect_at = None;
@@ -64,10 +65,15 @@ impl Worker {
                 Some(Reply::Run(_)) | None => {}
                 Some(Reply::Define(template)) => drop(functions.insert(template.id, Function::new(template))),
                 Some(Reply::UndefineAll) => functions.clear(),
-                Some(Reply::Retire) if has_user_threads.call0()?.is_truthy()? => {
+                Some(Reply::Retire) => {
+                    // In this order, or a thread could submit and end between the two.
+                    let is_busy = has_user_threads.call0()?.is_truthy()?;
+                    let numbered_before = mem::replace(&mut numbered, session.number(0));
+                    if !is_busy && numbered == numbered_before {
+                        return Ok(());
+                    }
                     channel.post(Request::Stay);
                 }
-                Some(Reply::Retire) => return Ok(()),
                 Some(other) => unreachable!("{other:?} is not an order"),
             }
             if collect_at.take_if(|due| *due <= Instant::now()).is_some() && channel.has_leases() {
