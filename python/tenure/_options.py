@@ -5,6 +5,8 @@ from collections.abc import Callable, Mapping, Sequence
 from numbers import Integral, Real
 from typing import Any, Literal, NamedTuple, TypedDict
 
+from tenure import _lacking
+
 
 class TaskOptions(TypedDict, total=False):
     """What `remote` and `options` accept, besides `num_returns`. `None` stands for the default."""
@@ -36,7 +38,8 @@ class Options(NamedTuple):
         checked = {}
         for option, value in changes.items():
             if option not in _CHECKS:
-                raise ValueError(f"Unknown option {option!r}. The options are: {', '.join(self._fields)}.")
+                why = _lacking.OPTIONS.get(option) or f"The options are: {', '.join(self._fields)}."
+                raise ValueError(f"Unknown option {option!r}. {why}")
             checked[option] = (
                 self._field_defaults[option] if value is None else _CHECKS[option](option, value)
             )
@@ -93,14 +96,20 @@ def _exception_classes(option: str, value: object) -> tuple[type[BaseException],
     raise TypeError(f"{option} must be True, False or a list of exception classes, not {value!r}.")
 
 
+def _num_returns(option: str, value: object) -> int:
+    if value in ("dynamic", "streaming"):
+        raise ValueError(f"{option} cannot be {value!r}: {_lacking.GENERATORS}")
+    return _whole_number(0, 1_000_000)(option, value)
+
+
 def _strategy(option: str, value: object) -> object:
     if value not in ("DEFAULT", "SPREAD"):
-        raise ValueError(f'{option} must be "DEFAULT" or "SPREAD", not {value!r}.')
+        raise ValueError(f'{option} must be "DEFAULT" or "SPREAD", not {value!r}. {_lacking.GROUPS}')
     return value
 
 
 _CHECKS: dict[str, Callable[[str, object], Any]] = {
-    "num_returns": _whole_number(0, 1_000_000),
+    "num_returns": _num_returns,
     "num_cpus": check_amount,
     "memory": check_amount,
     "resources": check_resources,

@@ -7,9 +7,9 @@ that a call costs one set lookup here and one call into Rust.
 import functools
 import inspect
 from collections.abc import Callable
-from typing import Any, Generic, NoReturn, Protocol, TypeVar, Unpack, overload
+from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, TypeVar, Unpack, overload
 
-from tenure import _session
+from tenure import _lacking, _session
 from tenure._native import Client, Code, ObjectRef, Template
 from tenure._options import Options, TaskOptions
 
@@ -56,6 +56,8 @@ class _Function:
             self._owner, self._code, self._templates = client.worker_id, None, {}
         if (template := self._templates.get(options)) is not None:
             return template
+        if options.num_returns == 1 and inspect.isgeneratorfunction(self.function):
+            raise TypeError(f"{self.name} yields, and {_lacking.GENERATORS}")
         if self._code is None:
             self._code = Code(self.function, self.name)
         if len(self._templates) >= _TEMPLATES_PER_FUNCTION:
@@ -102,6 +104,11 @@ class RemoteFunction(Generic[Handles_co]):
         name = self._function.name
         raise TypeError(f"A remote function cannot be called directly. Use {name}.remote(...).")
 
+    if not TYPE_CHECKING:
+
+        def bind(self, /, *args, **kwargs):
+            raise NotImplementedError(_lacking.GRAPHS)
+
     def __getstate__(self) -> dict[str, object]:
         return {name: value for name, value in vars(self).items() if name != "_template"}
 
@@ -143,10 +150,7 @@ def _wrap(function: object, options: Options) -> RemoteFunction[Any]:
     if isinstance(function, RemoteFunction):
         raise TypeError(f"{function!r} is already remote. Use its .options(...) to change how it runs.")
     if inspect.isclass(function) and function.__module__ != "builtins":
-        raise TypeError(
-            f"{function.__name__} is a class, and tenure has no actors. Make a function remote instead, and "
-            "pass its state from task to task as a result."
-        )
+        raise TypeError(f"{function.__name__} is a class, and {_lacking.ACTORS}")
     if not callable(function):
         raise TypeError(f"remote() takes a function, or options by keyword, not {function!r}.")
     if inspect.iscoroutinefunction(function):

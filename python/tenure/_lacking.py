@@ -1,0 +1,36 @@
+"""What Ray has and tenure does not, each with what to do instead. Using one gets an error that says so."""
+
+ACTORS = "tenure has no actors. Keep the state in a result, and pass its handle from task to task."
+GENERATORS = "tenure has no generator tasks. Return a list, of handles if it is large, or use num_returns=N."
+CLIENT = "tenure has no ray:// client. Any machine that can reach the nodes can be a driver: use host:port."
+_GPUS = "tenure does not manage GPUs. Offer them as a resource, and ask for it with resources={'GPU': 1}."
+GROUPS = "tenure has no placement groups or labels. Give nodes named resources, and ask for those."
+GRAPHS = "tenure has no lazy graphs. Pass handles from call to call, or use tenure.dask."
+_LIBRARY = "tenure runs tasks, and has none of Ray's libraries. See tenure.dask and the joblib backend."
+_PACKAGES = "tenure installs no packages. Install them on each node, or send pure Python in py_modules."
+
+
+def _each(why: str, names: str) -> dict[str, str]:
+    return dict.fromkeys(names.split(), why)
+
+
+ATTRIBUTES = {
+    **_each(ACTORS, "actor get_actor kill method"),
+    **_each(GENERATORS, "DynamicObjectRefGenerator ObjectRefGenerator"),
+    **_each(_GPUS, "get_gpu_ids"),
+    **_each(GRAPHS, "dag workflow"),
+    **_each(_LIBRARY, "air autoscaler data experimental job_submission rllib serve train tune util"),
+}
+
+OPTIONS = {
+    **_each(ACTORS, "concurrency_groups get_if_exists lifetime max_concurrency max_pending_calls"),
+    **_each(ACTORS, "max_restarts max_task_retries"),
+    **_each(_GPUS, "accelerator_type num_gpus"),
+    **_each(GROUPS, "label_selector placement_group placement_group_bundle_index"),
+    "max_calls": "tenure reuses a worker for as long as its job needs one. Run what leaks in a subprocess.",
+    "runtime_env": "In tenure a whole job has one runtime_env. Give it to tenure.init().",
+}
+
+INIT_OPTIONS = {**_each(_GPUS, "num_gpus"), **_each(GROUPS, "labels")}
+
+RUNTIME_ENV_FIELDS = _each(_PACKAGES, "conda container image_uri pip py_executable uv")
