@@ -17,6 +17,7 @@ import tenure  # noqa: E402
 from support import MIB, privileges  # noqa: E402
 from support.clusters import Cluster  # noqa: E402
 from support.processes import MARK, Program, started_by_this_test  # noqa: E402
+from support.projects import Project  # noqa: E402
 from support.trace import Trace  # noqa: E402
 
 TESTS = Path(__file__).parent
@@ -81,6 +82,12 @@ def cluster():
 def pair(cluster):
     """This process is the driver of a cluster with these two nodes, of two CPUs each."""
     return cluster.start(2)
+
+
+@pytest.fixture
+def project(tmp_path):
+    with Project(tmp_path / "project") as project:
+        yield project
 
 
 @pytest.fixture

@@ -5,9 +5,11 @@ import os
 import threading
 from collections.abc import Mapping
 
-from tenure import _output
+from tenure import _companions, _lacking, _output
+from tenure._code import local, sender
 from tenure._native import Client
 from tenure._options import check_amount, check_resources
+from tenure._runtime_env import RuntimeEnv
 from tenure._setup import Setup
 
 _HARMLESS_RAY_OPTIONS = {
@@ -48,7 +50,8 @@ def init(
         num_cpus: The CPUs of a cluster that is started here. The default is all that this process may use.
         object_store_memory: The bytes of shared memory for this process's own store.
         resources: Other resources that a cluster started here offers, by name.
-        runtime_env: `{"env_vars": {...}}` sets environment variables in this job's workers.
+        runtime_env: The `working_dir`, `py_modules`, `excludes` and `env_vars` of this job's workers. Local
+            modules reach them without it.
         ignore_reinit_error: Do nothing if there is a session already, rather than raise.
         log_to_driver: Whether what tasks print is shown here, rather than by their nodes.
         weight: This job's share of contended nodes, relative to other jobs.
@@ -59,7 +62,8 @@ def init(
     """
     global current, _notices
     if unknown := sorted(ignored.keys() - _HARMLESS_RAY_OPTIONS):
-        raise TypeError(f"init() has no option {', '.join(map(repr, unknown))}.")
+        why = _lacking.INIT_OPTIONS.get(unknown[0], "")
+        raise TypeError(f"init() has no option {', '.join(map(repr, unknown))}. {why}".rstrip())
     with _lock:
         if is_initialized():
             if ignore_reinit_error:
@@ -74,16 +78,27 @@ def init(
                 f"num_cpus and resources describe a new local cluster, but this driver is joining {address}. "
                 "Give them to `tenure node` instead."
             )
-        current = Client.start_driver(
+        env = RuntimeEnv.pack({} if runtime_env is None else runtime_env)
+        driver = Client.start_driver(
             address=address,
             port=_port(),
             cpus=None if num_cpus is None else check_amount("num_cpus", num_cpus),
             resources=() if resources is None else check_resources("resources", resources),
             store_bytes=None if object_store_memory is None else _store_bytes(object_store_memory),
             weight=_positive("weight", weight),
-            setup=Setup.of_this_process(runtime_env, bool(log_to_driver)).encode(),
+            setup=Setup.of_this_process(env, bool(log_to_driver)).encode(),
         )
-        _notices = _output.show_notices(current)
+        _send_code(driver, env)
+        current, _notices = driver, _output.show_notices(driver)
+    _companions.introduce()
+
+
+def _send_code(driver: Client, env: RuntimeEnv) -> None:
+    for archive in env.archives():
+        archive.offer(driver)
+    names = local.module_names(name for archive in env.archives() for name in archive.names)
+    folders = {path for path in local.import_paths() if env.within_working_dir(path)}
+    sender.current = sender.Sender(driver, names, folders)
 
 
 def shutdown() -> None:
@@ -93,6 +108,7 @@ def shutdown() -> None:
         if current is None or _notices is None:
             return
         leaving, notices, current, _notices = current, _notices, None, None
+        sender.current = None
         leaving.close()
         if notices is not threading.current_thread():
             notices.join()
@@ -117,6 +133,8 @@ def client() -> Client:
 def _resolve(address: str | None) -> str | None:
     if address is not None and not isinstance(address, str):
         raise TypeError(f"address must be a string such as 'host:7411', not {address!r}.")
+    if address is not None and address.startswith("ray://"):
+        raise ValueError(_lacking.CLIENT)
     if address in (None, "auto"):
         configured = os.environ.get("TENURE_ADDRESS") or None
         if address == "auto" and configured is None:

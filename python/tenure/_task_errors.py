@@ -6,6 +6,7 @@ Neither direction can fail. Whatever part of an exception will not travel, its t
 import contextlib
 import os
 import pickle
+import sys
 import traceback
 import types
 from typing import Any, NamedTuple
@@ -30,6 +31,8 @@ class _Report(NamedTuple):
 def pack(error: BaseException) -> bytes:
     """The worker's side."""
     text = "".join(traceback.format_exception(error))
+    if isinstance(error, ModuleNotFoundError) and not isinstance(error, TaskError):
+        text += f"\n{_missing_module(error)}"
     frames = None
     with contextlib.suppress(Exception):
         frames = Traceback(error.__traceback__).to_dict()
@@ -62,6 +65,15 @@ def unpack(packed: bytes, task: str, result: str, node: str) -> TaskError:
             "\n\nThe exception could not be unpickled here. Make its class importable to catch it."
         )
     return error
+
+
+def _missing_module(error: ModuleNotFoundError) -> str:
+    module = "the module" if error.name is None else repr(error.name)
+    return (
+        f"The node on {os.uname().nodename} runs {sys.executable}, which cannot import {module}. "
+        "Only a job's own modules travel by themselves: install the package there, or add it to "
+        "runtime_env['py_modules']."
+    )
 
 
 def _summary(error: BaseException) -> str:

@@ -7,6 +7,7 @@ import contextlib
 import gc
 import os
 import signal
+import sys
 
 from tenure import _native, _worker
 
@@ -14,6 +15,8 @@ from tenure import _native, _worker
 def main() -> None:
     # Ctrl-C is for the driver or the node, which then stops its workers in order.
     signal.signal(signal.SIGINT, lambda number, frame: None)
+    if descriptors := [int(argument) for argument in sys.argv[1:]]:  # This is a worker that has restarted.
+        _worker.run(_native.Newborn.inherit(descriptors))
     # A node runs a task on each core, so a pool of threads in each would only get in the way.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     with contextlib.suppress(Exception):  # If it is broken, the task that imports it will say so.
@@ -22,6 +25,7 @@ def main() -> None:
     gc.freeze()
     newborn = _native.fork_workers()
     if newborn is not None:
+        _worker.restart_if_needed(newborn)
         _worker.run(newborn)
 
 

@@ -12,11 +12,20 @@ import traceback
 from types import FrameType
 from typing import NoReturn
 
-from tenure import _output, _pickling, _session  # noqa: F401 (the template loads the pickler for all)
+from tenure import _companions, _output, _pickling, _session  # noqa: F401 (the template loads the pickler for all)
 from tenure._native import Newborn, Worker
 from tenure._setup import Setup
 
 _IMPORT_POLL_S = 0.01
+
+
+def restart_if_needed(newborn: Newborn) -> None:
+    """A job's variables must be set before any library reads them, and the template's already have."""
+    setup = Setup.decode(newborn.setup)
+    if setup.env_vars:
+        signal.signal(signal.SIGINT, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
+        descriptors = map(str, newborn.bequeath())
+        os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
 
 
 def run(newborn: Newborn) -> NoReturn:
@@ -43,8 +52,9 @@ def run(newborn: Newborn) -> NoReturn:
 
 
 def _prepare(worker: Worker, setup: Setup) -> None:
-    setup.apply()
+    setup.apply(worker.client)
     _session.current = worker.client
+    _companions.introduce()
     if setup.log_to_driver:
         worker.forward_descriptors()
         _output.forward_streams(worker.client)

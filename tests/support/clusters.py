@@ -65,6 +65,10 @@ class Cluster(acceptance.Cluster):
     def total(self, field: str) -> int:
         return sum(member[field] for member in self.members() if member["alive"])
 
+    def wait_until_finished(self, tasks: int) -> None:
+        """The driver has no CPUs, so each of these ran on a node."""
+        eventually(lambda: self.total("tasks_finished_total") >= tasks, f"{tasks} tasks to be counted")
+
     def wait_until_stored(self, size: int = MIB) -> None:
         eventually(lambda: self.total("store_bytes") >= size, f"the stores to report {size} bytes")
 

@@ -1,0 +1,65 @@
+"""Pickles for the arrays and frames whose own would be copied in, so that they are read in place instead.
+
+NumPy's numbers, Arrow, and pandas columns made of either already hand their buffers to the pickler.
+"""
+
+import sys
+from collections.abc import Callable
+from typing import Any
+
+Reduced = tuple[Callable[..., object], tuple[object, ...]]
+
+
+def _reduce_array(array: Any) -> Reduced | None:
+    """Dates and durations export no buffer, but the integers that they are made of do."""
+    if array.dtype.kind not in "mM" or not array.dtype.isnative:
+        return None
+    return _view, (array.view("int64"), array.dtype)
+
+
+def _view(array: Any, dtype: Any) -> Any:
+    return array.view(dtype)
+
+
+def _reduce_polars(value: Any) -> Reduced | None:
+    """Polars serialises to one string of bytes. As Arrow arrays, its columns keep their own buffers."""
+    polars = sys.modules["polars"]
+    is_series = isinstance(value, polars.Series)
+    columns = [value] if is_series else value.get_columns()
+    if not columns or not all(_survives_arrow(column.dtype, polars) for column in columns):
+        return None
+    newest = polars.CompatLevel.newest()
+    try:  # One chunk, so that the digest does not depend on how many threads made the column.
+        arrays = {column.name: column.rechunk().to_arrow(compat_level=newest) for column in columns}
+    except ImportError:  # It takes pyarrow.
+        return None
+    return _polars_from, (arrays, is_series)
+
+
+def _survives_arrow(dtype: Any, polars: Any) -> bool:
+    if isinstance(dtype, polars.List | polars.Array):
+        return _survives_arrow(dtype.inner, polars)
+    if isinstance(dtype, polars.Struct):
+        return all(_survives_arrow(field.dtype, polars) for field in dtype.fields)
+    return type(dtype).__name__ in _ARROW_TYPES
+
+
+_ARROW_TYPES = {
+    *("Binary", "Boolean", "Date", "Datetime", "Duration", "Float32", "Float64", "String", "Time"),
+    *(f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)),
+}
+
+
+def _polars_from(arrays: dict[str, Any], is_series: bool) -> Any:
+    import polars
+
+    columns = {name: polars.Series(name, array) for name, array in arrays.items()}
+    return columns.popitem()[1] if is_series else polars.DataFrame(columns)
+
+
+REDUCERS: dict[tuple[str, str], Callable[[Any], Reduced | None]] = {
+    ("numpy", "ndarray"): _reduce_array,
+    ("polars.dataframe.frame", "DataFrame"): _reduce_polars,
+    ("polars.series.series", "Series"): _reduce_polars,
+}
+"""By the module and the name of the exact class, so that none of those libraries need be imported."""
