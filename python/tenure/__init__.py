@@ -9,18 +9,39 @@ def square(x):
 tenure.get([square.remote(x) for x in range(4)])  # [0, 1, 4, 9]
 """
 
-from tenure import exceptions
+import importlib
+from typing import TYPE_CHECKING
+
+from tenure import _lacking, exceptions
 from tenure._cluster import RuntimeContext, available_resources, cluster_resources, get_runtime_context, nodes
+from tenure._completion import as_completed, progress
 from tenure._native import ObjectRef, __version__
 from tenure._remote import RemoteFunction, remote
 from tenure._results import cancel, get, put, wait
 from tenure._session import init, is_initialized, shutdown
 
+if TYPE_CHECKING:
+    from tenure import dask as dask
+    from tenure._executor import Executor
+else:
+
+    def __getattr__(name):
+        """Imports on first use what most programs never need, and explains the absence of Ray's names."""
+        if name == "dask":
+            return importlib.import_module("tenure.dask")
+        if name == "Executor":
+            return importlib.import_module("tenure._executor").Executor
+        why = _lacking.ATTRIBUTES.get(name)
+        raise AttributeError(f"module 'tenure' has no attribute {name!r}" + (f". {why}" if why else ""))
+
+
 __all__ = [
+    "Executor",
     "ObjectRef",
     "RemoteFunction",
     "RuntimeContext",
     "__version__",
+    "as_completed",
     "available_resources",
     "cancel",
     "cluster_resources",
@@ -30,6 +51,7 @@ __all__ = [
     "init",
     "is_initialized",
     "nodes",
+    "progress",
     "put",
     "remote",
     "shutdown",

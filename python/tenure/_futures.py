@@ -17,30 +17,35 @@ class _Resolver:
     def __init__(self, client: Client) -> None:
         self.client = client
         self._lock = threading.Lock()
+        self._is_running = False
         self._pending: dict[int, tuple[ObjectRef[Any], Future[Any]]] = {}
 
     def watch(self, ref: ObjectRef[T]) -> Future[T]:
         future: Future[T] = Future()
         with self._lock:
             request = self.client.watch(ref)
-            if not self._pending:
+            if not self._is_running:
                 threading.Thread(target=self._run, name="tenure-futures", daemon=True).start()
+                self._is_running = True
             self._pending[request] = ref, future
         # A cancelled future must stop holding its handle.
         future.add_done_callback(lambda done: self.client.expire(request) if done.cancelled() else None)
         return future
 
     def _run(self) -> None:
-        while self._resolve_next():
-            pass
+        while True:
+            self._resolve_next()
+            with self._lock:  # Only now, since a future's callback may well have made another.
+                if not self._pending:
+                    self._is_running = False
+                    return
 
-    def _resolve_next(self) -> bool:
+    def _resolve_next(self) -> None:
         request = self.client.next_watched()
         with self._lock:
             if request is None:  # The session is over, and `collect` will say so to each.
                 request = next(iter(self._pending))
             ref, future = self._pending.pop(request)
-            more = bool(self._pending)
         with contextlib.suppress(InvalidStateError):
             try:
                 value = self.client.collect(request, ref)
@@ -49,7 +54,6 @@ class _Resolver:
                 future.set_exception(error.with_traceback(None))
             else:
                 future.set_result(value)
-        return more
 
 
 # Only its thread keeps a resolver alive, so that none keeps an ended session's store mapped.

@@ -1,0 +1,124 @@
+"""`tenure.Executor` stands in for a process pool, by CPython's own tests and by ours."""
+
+import os
+import re
+from concurrent.futures import BrokenExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import tenure
+from support import PATIENCE_S, privileges
+from support.trace import this_node
+
+CPYTHON_TESTS = Path("/usr/lib/python3.11/test")
+
+RUN_CPYTHON_TESTS = """
+    import os, unittest, tenure
+    from test import test_concurrent_futures as cpython
+    from support.clusters import members
+    from support.trace import eventually
+
+    class Pool(cpython.ExecutorMixin):
+        executor_type = tenure.Executor
+
+    shared = cpython.ExecutorTest, cpython.ExecutorShutdownTest, cpython.WaitTests, cpython.AsCompletedTests
+    shared += cpython.InitializerMixin, cpython.FailingInitializerMixin
+    cases = [type(tests.__name__, (tests, Pool, cpython.BaseTestCase), {}) for tests in shared]
+    of_process_pools = {"test_map_chunksize": cpython.ProcessPoolExecutorTest.test_map_chunksize}
+    cases.append(type("ProcessPoolTest", (Pool, cpython.BaseTestCase), of_process_pools))
+    # These start an interpreter that imports the executor from `concurrent.futures`. Ours are below.
+    foreign = "test_interpreter_shutdown", "test_submit_after_interpreter_shutdown", "test_hang_gh83386"
+
+    tenure.init()
+    tests = [test for case in cases for test in unittest.defaultTestLoader.loadTestsFromTestCase(case)]
+    suite = unittest.TestSuite(test for test in tests if not test.id().endswith(foreign))
+    outcome = unittest.TextTestRunner(verbosity=2).run(suite)
+    assert outcome.wasSuccessful() and not outcome.skipped
+    print("passed", outcome.testsRun)
+    finished = lambda: sum(member["tasks_finished_total"] for member in members(os.environ["TENURE_ADDRESS"]))
+    eventually(lambda: finished() >= 100, "the cluster to count their tasks")
+"""
+
+
+def test_cpythons_own_tests_pass(cluster, script, tmp_path):
+    if not (CPYTHON_TESTS / "test_concurrent_futures.py").exists():
+        (pytest.skip if privileges.may_skip() else pytest.fail)("needs Debian's libpython3.11-testsuite")
+    # Only that file is borrowed. It finds `test.support` in whichever interpreter this is.
+    (tmp_path / "test").mkdir()
+    (tmp_path / "test/test_concurrent_futures.py").write_bytes(
+        (CPYTHON_TESTS / "test_concurrent_futures.py").read_bytes()
+    )
+    (tmp_path / "test/__init__.py").write_text(
+        "import os\n__path__.append(os.path.join(os.path.dirname(os.__file__), 'test'))"
+    )
+    cluster.add_nodes(2, cpus=4)
+    output = script(RUN_CPYTHON_TESTS, TENURE_ADDRESS=cluster.address).succeed(within_s=170)
+    assert int(re.search(r"passed (\d+)", output)[1]) >= 27
+
+
+@pytest.mark.parametrize("ending", ["", "pool.shutdown(wait=False)"])
+def test_the_interpreter_finishes_its_calls_before_it_exits_and_takes_no_more(script, ending):
+    program = script(f"""
+        import atexit, time
+        atexit.register(lambda: pool.submit(int))
+        import tenure
+        pool = tenure.Executor(1)
+        for fruit in ("apple", "pear"):
+            pool.submit(lambda fruit: time.sleep(0.3) or print(fruit), fruit)
+        {ending}
+    """)
+    assert [line.split()[-1] for line in program.succeed().splitlines()] == ["apple", "pear"]
+    assert "cannot schedule new futures" in program.stderr
+
+
+def test_calls_run_on_the_nodes_with_the_options_given(cluster, pair):
+    with tenure.Executor(**pair[1].pin) as pool:
+        assert set(pool.map(lambda _: this_node(), range(100))) == {"n1"}
+    cluster.wait_until_finished(100)
+
+
+def test_arguments_and_results_are_private_writable_copies(local):
+    def double(array):
+        array *= 2
+        return array
+
+    given = np.ones(1 << 20)
+    with tenure.Executor() as pool:
+        result = pool.submit(double, given).result(PATIENCE_S)
+    result += 1
+    assert (given == 1).all() and (result == 3).all()
+
+
+def test_only_max_workers_calls_run_and_the_rest_can_be_cancelled(local, trace):
+    with tenure.Executor(1) as pool:
+        first, second, third = (pool.submit(trace.stop_at, "gate") for _ in range(3))
+        trace.wait_for("gate")
+        assert first.running() and not first.cancel() and second.cancel()
+        trace.open("gate")
+    assert third.done() and trace.count("gate") == 2
+
+
+def test_a_call_that_cannot_be_pickled_or_that_crashes_fails_alone(local):
+    with tenure.Executor(1, max_retries=0) as pool, open(__file__) as file:
+        futures = pool.submit(id, file.buffer), pool.submit(os._exit, 1), pool.submit(abs, -1)
+        assert isinstance(futures[0].exception(PATIENCE_S), TypeError)
+        assert isinstance(futures[1].exception(PATIENCE_S), tenure.exceptions.WorkerCrashedError)
+        assert futures[2].result(PATIENCE_S) == 1
+
+
+def test_two_executors_that_share_a_worker_each_have_their_initializer():
+    tenure.init(num_cpus=1)
+    pools = {desk: tenure.Executor(1, lambda desk: os.environ.update(DESK=desk), [desk]) for desk in "ab"}
+    assert [pools[desk].submit(os.getenv, "DESK").result(PATIENCE_S) for desk in "abab"] == list("abab")
+
+
+def test_the_end_of_the_session_fails_every_call_and_starts_no_other(local, trace):
+    pool = tenure.Executor(1)
+    running, queued = (pool.submit(trace.stop_at, "gate") for _ in range(2))
+    trace.wait_for("gate")
+    tenure.shutdown()
+    assert isinstance(running.exception(PATIENCE_S), tenure.exceptions.TenureError)
+    assert isinstance(queued.exception(PATIENCE_S), BrokenExecutor)
+    assert not tenure.is_initialized()
