@@ -1,0 +1,128 @@
+"""`tenure.dask.get` as Dask's scheduler."""
+
+from concurrent.futures import ThreadPoolExecutor
+from operator import add
+
+import dask
+import dask.array as da
+import dask.bag as db
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+
+import tenure.dask
+from support import MIB, PATIENCE_S
+from support.trace import eventually
+
+
+def held_at(trace, gate: str):
+    def hold(block):
+        trace.stop_at(gate)
+        return block
+
+    return hold
+
+
+def compute_while_a_node_dies(cluster, trace, collection):
+    """The collection stops at "gate" once its first stage is done, and every copy of that is then lost."""
+    with ThreadPoolExecutor(1) as pool:
+        computing = pool.submit(collection.compute, scheduler=tenure.dask.get)
+        trace.wait_for("gate")
+        [driver] = [member for member in cluster.members() if member["cpus"] == 0]
+        assert driver["store_bytes"] < MIB, "intermediate results came to the driver"
+        cluster.replace_model(cluster.nodes[0])
+        trace.open("gate")
+        result = computing.result(PATIENCE_S)
+    eventually(lambda: cluster.total("tasks_rebuilt_total") > 0, "rebuilds to be counted")
+    cluster.wait_until_finished(16)
+    return result
+
+
+def test_an_array_is_computed_while_a_node_dies(cluster, trace):
+    cluster.start_model()
+    x = da.random.default_rng(7).normal(size=(2000, 2000), chunks=500)
+
+    def formula(mean):
+        return ((x - mean) @ x.T).std(axis=0)
+
+    held = x.mean().map_blocks(held_at(trace, "gate"), meta=np.empty(()))
+    result = compute_while_a_node_dies(cluster, trace, formula(held))
+    np.testing.assert_allclose(result, formula(x.mean()).compute(scheduler="sync"))
+
+
+def test_a_dataframe_is_shuffled_and_grouped_while_a_node_dies(cluster, trace):
+    cluster.start_model()
+
+    def trades(day: int) -> pd.DataFrame:
+        random = np.random.default_rng(day)
+        desks = [f"desk {number}" for number in random.integers(50, size=20_000)]
+        return pd.DataFrame({"desk": desks, "value": random.integers(1000, size=20_000)})
+
+    meta = trades(0).iloc[:0]
+    shuffled = dd.from_map(trades, range(8), meta=meta).shuffle("desk")
+    held = shuffled.map_partitions(held_at(trace, "gate"), meta=shuffled._meta)
+    totals = held.map_partitions(lambda part: part.groupby("desk").value.sum(), meta=("value", "int64"))
+    result = compute_while_a_node_dies(cluster, trace, totals)
+    assert sorted(result.items()) == sorted(
+        pd.concat(map(trades, range(8))).groupby("desk").value.sum().items()
+    )
+
+
+def test_joins_sorts_bags_and_delayed_calls_span_nodes(cluster, pair):
+    frame = pd.DataFrame({"key": np.arange(1000) % 37, "value": np.arange(1000)})
+    parts = dd.from_pandas(frame, npartitions=5)
+    with dask.config.set(scheduler=tenure.dask.get):
+        assert len(parts.merge(parts, on="key")) == len(frame.merge(frame, on="key"))
+        assert parts.sort_values("value", ascending=False).compute().value.tolist() == list(range(1000))[::-1]
+        assert parts.set_index("key").value.sum().compute() == frame.value.sum()
+        groups = db.range(100, npartitions=4).groupby(lambda number: number % 3).compute()
+        assert {key: len(group) for key, group in groups} == {0: 34, 1: 33, 2: 33}
+        assert dask.delayed(sum)([dask.delayed(abs)(-number) for number in range(10)]).compute() == 45
+    cluster.wait_until_finished(50)
+    cluster.wait_until_empty()
+
+
+def test_a_plain_graph_gives_values_in_the_shape_of_the_keys(local):
+    graph = {"x": 1, "alias": "x", "y": (add, "alias", 10), "z": (sum, ["x", "y"]), "unused": (divmod, 1, 0)}
+    assert tenure.dask.get(graph, "z") == 12
+    assert tenure.dask.get(graph, [["x", "y"], "z"], num_workers=4, num_cpus=0.5) == ((1, 11), 12)
+
+
+def test_a_result_is_freed_once_its_readers_are_done(cluster, trace):
+    cluster.start()
+    size = dask.delayed(len)(dask.delayed(bytes)(32 * MIB))
+    last = dask.delayed(held_at(trace, "gate"))(size)
+    with ThreadPoolExecutor(1) as pool:
+        computing = pool.submit(last.compute, scheduler=tenure.dask.get, optimize_graph=False)
+        try:
+            trace.wait_for("gate")
+            cluster.wait_until_finished(2)
+            cluster.wait_until_empty()
+        finally:
+            trace.open("gate")
+        assert computing.result(PATIENCE_S) == 32 * MIB
+
+
+def test_an_error_is_raised_at_once_and_cancels_the_rest(local, trace):
+    def slow():
+        try:
+            trace.stop_at("gate")
+        finally:
+            trace.note("ended")
+
+    def fail():
+        trace.wait_for("gate")
+        raise KeyError("broken")
+
+    with pytest.raises(KeyError, match="broken"):
+        tenure.dask.get({"slow": (slow,), "fail": (fail,), "sum": (add, "slow", "fail")}, "sum")
+    trace.wait_for("ended")
+
+
+def test_a_shuffle_through_one_disk_is_refused(local):
+    parts = dd.from_pandas(pd.DataFrame({"key": range(10)}), npartitions=2)
+    groups = db.range(10, npartitions=2).groupby(bool, shuffle="disk")
+    for collection in (parts.shuffle("key", shuffle_method="disk"), groups):
+        with pytest.raises(ValueError, match="one machine's disk"):
+            collection.compute(scheduler=tenure.dask.get)
