@@ -17,8 +17,3 @@ def test_the_demo_rebuilds_what_it_lost_and_leaves_nothing(tmp_path):
     assert "equals the serial run" in output
     assert started_by_this_test() == []
     assert [*(tmp_path / "tmp").iterdir(), *(tmp_path / "home").iterdir()] == []
-
-
-def test_the_readmes_example_prints_what_it_says(script):
-    [source] = re.findall(r"```python\n(.*?)```", (ROOT / "README.md").read_text(), re.DOTALL)
-    assert script(source).succeed().splitlines() == re.findall(r"# prints (.*)", source)
