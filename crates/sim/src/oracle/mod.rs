@@ -128,6 +128,7 @@ impl Oracle {
             Request::Submit(call) => {
                 (call.seq, self.call(process.result(call.seq)).expect("it was submitted").task.outputs.len())
             }
+            Request::Create { .. } => return self.active_at = now,
             _ => return,
         };
         for index in 0..count {

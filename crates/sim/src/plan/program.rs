@@ -44,7 +44,7 @@ pub enum Step {
     DropViews,
     /// Pickles a handle, and publishes the name to the whole cluster.
     Publish(Pick),
-    /// Unpickles a name. A task knows only those published before it was submitted.
+    /// Unpickles a name, counting back from the latest. A task knows only those published before it was submitted.
     Load(usize),
     Cancel {
         pick: Pick,

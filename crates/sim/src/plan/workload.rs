@@ -15,12 +15,15 @@ use super::{Contents, Nature, Pick, Program, Step, Task};
 /// How many tasks may lie between a driver and a task.
 const MAX_DEPTH: u32 = 3;
 
+const LATEST: Pick = Pick::Recent(0);
+
 /// Each is a probability, and is zero for many seeds.
 pub(super) struct Workload {
     nested_handles: f32,
     nested_tasks: f32,
     threads: f32,
     names: f32,
+    hand_offs: f32,
     cancels: f32,
     failures: f32,
     odd_natures: f32,
@@ -51,6 +54,7 @@ impl Workload {
             nested_tasks: one_of(rng, &[0.0, 0.1, 0.3, 0.5]),
             threads: one_of(rng, &[0.0, 0.0, 0.1, 0.3]),
             names: one_of(rng, &[0.0, 0.0, 0.05, 0.2]),
+            hand_offs: one_of(rng, &[0.0, 0.0, 0.05, 0.4]),
             cancels: one_of(rng, &[0.0, 0.0, 0.0, 0.05]),
             failures: one_of(rng, &[0.0, 0.0, 0.02, 0.1]),
             odd_natures: one_of(rng, &[0.0, 0.0, 0.1, 0.4]),
@@ -72,7 +76,11 @@ impl Workload {
         let pauses = rng.usize(1..=length.min(20));
         let mut steps = Vec::new();
         for _ in 0..length {
-            steps.push(self.step(rng, 0));
+            if chance(rng, self.hand_offs) {
+                steps.extend(self.hand_off(rng));
+            } else {
+                steps.push(self.step(rng, 0));
+            }
             if rng.usize(..length) < pauses {
                 steps.push(Step::Sleep(up_to(rng, self.span * 2 / pauses as u32)));
             }
@@ -100,6 +108,31 @@ impl Workload {
             let inputs = one_of(rng, &[0, 1, 1, 1, 1, 2, 2, 5]);
             let (inputs, carried) = (self.picks(rng, inputs), self.nested(rng));
             Step::Submit { task: Arc::new(self.task(rng, depth + 1)), inputs, carried }
+        }
+    }
+
+    /// Gives a result away and lets go of it, so that its life depends on the protocol alone.
+    fn hand_off(&self, rng: &mut Rng) -> Vec<Step> {
+        let (put, pause) = (Step::Put(self.contents(rng)), Step::Sleep(up_to(rng, self.span / 20)));
+        match rng.u8(..4) {
+            0 => vec![put, Step::Publish(LATEST), pause, Step::Drop(LATEST)],
+            1 => vec![Step::Load(0)],
+            _ => vec![put, self.relay(rng, 1), Step::Drop(LATEST), Step::Drop(LATEST)],
+        }
+    }
+
+    /// A task whose thread keeps the latest handle, and later passes it to another such task, or reads it.
+    fn relay(&self, rng: &mut Rng, depth: u32) -> Step {
+        let steps = if depth < MAX_DEPTH && rng.u8(..4) > 0 {
+            vec![Step::Sleep(up_to(rng, self.span / 3)), self.relay(rng, depth + 1)]
+        } else {
+            vec![Step::Sleep(up_to(rng, Duration::from_secs(25))), Step::Get(vec![LATEST])]
+        };
+        let task = Task::new([Step::Fork(vec![LATEST], steps.into())], vec![self.contents(rng)]);
+        Step::Submit {
+            task: Arc::new(Task { spread: true, ..task }),
+            inputs: Vec::new(),
+            carried: vec![LATEST],
         }
     }
 
@@ -193,6 +226,6 @@ impl Workload {
     }
 
     fn pick(&self, rng: &mut Rng) -> Pick {
-        if chance(rng, self.chains) { Pick::Recent(0) } else { Pick::At(rng.usize(..1000)) }
+        if chance(rng, self.chains) { LATEST } else { Pick::At(rng.usize(..1000)) }
     }
 }

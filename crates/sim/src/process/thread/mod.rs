@@ -191,7 +191,7 @@ impl Thread {
             Step::Load(index) if names_known > 0 => {
                 self.attempt().into_iter().for_each(|attempt| attempt.loaded_names = true);
                 self.hold(
-                    vec![scene.oracle.names[index % names_known]],
+                    vec![scene.oracle.names[names_known - 1 - index % names_known]],
                     Cover::Name,
                     Keep::All,
                     client,
