@@ -12,7 +12,7 @@ import tenure
 from support import PATIENCE_S, privileges
 from support.trace import this_node
 
-CPYTHON_TESTS = Path("/usr/lib/python3.11/test")
+CPYTHON_TESTS = Path("/usr/lib/python3.11/test/test_concurrent_futures.py")
 
 RUN_CPYTHON_TESTS = """
     import os, unittest, tenure
@@ -43,13 +43,10 @@ RUN_CPYTHON_TESTS = """
 
 
 def test_cpythons_own_tests_pass(cluster, script, tmp_path):
-    if not (CPYTHON_TESTS / "test_concurrent_futures.py").exists():
-        (pytest.skip if privileges.may_skip() else pytest.fail)("needs Debian's libpython3.11-testsuite")
+    privileges.require(CPYTHON_TESTS.exists(), "Debian's libpython3.11-testsuite")
     # Only that file is borrowed. It finds `test.support` in whichever interpreter this is.
     (tmp_path / "test").mkdir()
-    (tmp_path / "test/test_concurrent_futures.py").write_bytes(
-        (CPYTHON_TESTS / "test_concurrent_futures.py").read_bytes()
-    )
+    (tmp_path / "test" / CPYTHON_TESTS.name).write_bytes(CPYTHON_TESTS.read_bytes())
     (tmp_path / "test/__init__.py").write_text(
         "import os\n__path__.append(os.path.join(os.path.dirname(os.__file__), 'test'))"
     )

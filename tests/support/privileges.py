@@ -27,6 +27,14 @@ def may_skip() -> bool:
     return os.environ.get("CI") != "true"
 
 
+def require(is_there: object, what: str) -> None:
+    """Skips the running test unless it has what it needs. In CI that is a failure."""
+    import pytest  # As a command, this module needs only the standard library.
+
+    if not is_there:
+        (pytest.skip if may_skip() else pytest.fail)(f"needs {what}")
+
+
 if __name__ == "__main__":
     command = sys.argv[1:]
     if (reason := lacking()) is None:
