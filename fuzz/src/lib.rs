@@ -9,7 +9,7 @@ use std::iter;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_link::frame;
-use tenure_node::wire::{Inbox, Outbox};
+use tenure_node::wire::{Inbox, Outbox, read_one};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The bodies of the frames that a connection would take from this stream.
@@ -42,6 +42,7 @@ pub fn roster_record(line: &[u8]) -> Vec<u8> {
 
 /// Reads a worker's channel as it comes in two pieces, and then reads back what that gave.
 pub fn read_channel<T: Serialize + DeserializeOwned + PartialEq + Debug>(stream: &[u8]) {
+    let _ = read_one::<T>(stream);
     let (first, second) = stream.split_at(stream.len() / 2);
     let messages = read_until_garbled::<T>(&[first, second]);
     assert_eq!(read_until_garbled::<T>(&[&channel(&messages)]), messages);

@@ -13,6 +13,9 @@ use crate::{channel, framed, roster_record};
 
 pub const UP_LINE: &[u8] = br#"["Head",{"pid":7,"start_ticks":9,"boot":"b"}]"#;
 
+const ETCD_ANSWER: &[u8] = br#"{"header":{"revision":"7"},"succeeded":true,"responses":[{"response_put":{}},
+    {"response_range":{"kvs":[{"key":"aw==","mod_revision":"5","value":"dmFsdWU="}],"count":"1"}}]}"#;
+
 const NODE: NodeId = NodeId(0x1234_5678_9abc);
 const RESULT: ResultId = ResultId { owner: OwnerId { node: NODE, process: ProcessId(3) }, seq: Seq(300) };
 const COPY: CopyId = CopyId { result: RESULT, checksum: Checksum(u64::MAX) };
@@ -37,6 +40,11 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
     let unheard = Unheard { by_head: quiet, by_node: vec![peer().incarnation] };
     let hello = ToHead::Hello(Hello { me: member(), known: vec![member()], horizon: Horizon(100), unheard });
     let line = encode(&RosterRecord::Line(member()));
+    assert_eq!(
+        tenure_head::decode_records(&roster_record(&line)).0.len(),
+        1,
+        "the roster's FORMAT has changed"
+    );
     let heartbeat = ToHead::Heartbeat { usage: Usage::default(), strangers: vec![(NODE, Some(peer()))] };
     let status = FromHead::Status(vec![(member(), Usage::default())]);
     vec![
@@ -50,6 +58,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("replies", vec![channel(&replies())]),
         ("packets", vec![encode(&Fork(ProcessId(1))), encode(&ended)]),
         ("roster", vec![roster_record(&line).repeat(2), line]),
+        ("etcd", vec![ETCD_ANSWER.to_vec()]),
         ("up_record", vec![UP_LINE.to_vec(), b"127.0.0.1:7411,[::1]:1,name:2".to_vec()]),
         ("value", values()),
         ("arguments", calls()),

@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
-pub use etcd::{Endpoints, EndpointsError, EtcdError, EtcdOptions};
+pub use etcd::{Endpoints, EndpointsError, EtcdError, EtcdOptions, decode_answer};
 pub use records::decode_records;
 use tenure_link::{BindError, Credentials, Listener, serve_as_head};
 use tokio::runtime::Builder;

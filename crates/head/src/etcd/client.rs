@@ -61,7 +61,7 @@ pub(super) enum Operation<'a> {
     DeleteRange(&'a str, &'a str),
 }
 
-pub(super) struct Outcome {
+pub struct Outcome {
     /// etcd's, just after the transaction.
     pub(super) revision: i64,
     /// What each operation read, in the order of the keys.
@@ -103,21 +103,25 @@ impl Client {
             "success": operations.iter().map(Operation::json).collect::<Value>(),
         });
         let answer = self.post(request.to_string(), patience);
-        let Answer { header, succeeded, responses } =
-            answer.inspect_err(|_| self.current = (self.current + 1) % self.endpoints.0.len())?;
-        let read = responses.into_iter().map(|response| response.response_range.kvs).collect();
-        Ok(succeeded.then_some(Outcome { revision: header.revision, read }))
+        answer.inspect_err(|_| self.current = (self.current + 1) % self.endpoints.0.len())
     }
 
-    fn post(&self, body: String, patience: Duration) -> Result<Answer, EtcdError> {
+    fn post(&self, body: String, patience: Duration) -> Result<Option<Outcome>, EtcdError> {
         let url = &self.endpoints.0[self.current];
         let request = self.agent.post(format!("{url}/v3/kv/txn")).config().timeout_global(Some(patience));
         let text = (request.build().send(body))
             .and_then(|mut answer| answer.body_mut().with_config().limit(ANSWER_LIMIT_BYTES).read_to_string())
             .map_err(|error| EtcdError::Unreachable { url: url.clone(), error })?;
         let excerpt = || text.trim().chars().take(200).collect();
-        serde_json::from_str(&text).map_err(|_| EtcdError::Refused { url: url.clone(), answer: excerpt() })
+        decode_answer(&text).map_err(|_| EtcdError::Refused { url: url.clone(), answer: excerpt() })
     }
+}
+
+/// `None` if the transaction's conditions did not hold.
+pub fn decode_answer(text: &str) -> serde_json::Result<Option<Outcome>> {
+    let Answer { header, succeeded, responses } = serde_json::from_str(text)?;
+    let read = responses.into_iter().map(|response| response.response_range.kvs).collect();
+    Ok(succeeded.then_some(Outcome { revision: header.revision, read }))
 }
 
 impl Condition<'_> {

@@ -17,7 +17,7 @@ mod standing;
 use std::path::PathBuf;
 use std::time::Duration;
 
-pub use client::{Endpoints, EndpointsError, EtcdError};
+pub use client::{Endpoints, EndpointsError, EtcdError, decode_answer};
 pub(crate) use standing::Standby;
 
 /// How often the leader looks for a challenge, and makes sure that it still leads.
