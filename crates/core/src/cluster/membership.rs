@@ -19,6 +19,8 @@ pub(crate) struct Membership {
     profile: Arc<Profile>,
     standing: Standing,
     connection: Option<Connection>,
+    /// When a head last vouched, on any connection.
+    vouched: Option<Time>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
 }
@@ -45,6 +47,7 @@ impl Membership {
             profile: Arc::new(profile),
             standing: Standing::New,
             connection: None,
+            vouched: None,
             quiet: Default::default(),
         }
     }
@@ -54,8 +57,10 @@ impl Membership {
     }
 
     /// Whether a head is in touch that would have given its verdict on any long-silent node.
-    pub fn head_vouches(&self) -> bool {
+    /// A connection that is merely being made again does not count as the head's absence.
+    pub fn head_vouches(&self, now: Time) -> bool {
         self.connection.as_ref().is_some_and(|connection| connection.vouches)
+            || self.vouched.is_some_and(|vouched| now - vouched < HEAD_SILENCE)
     }
 
     pub fn on_connected(&mut self, cx: &mut Context) {
@@ -83,6 +88,7 @@ impl Membership {
             if let FromHead::Ack { vouches, quiet } = message {
                 self.quiet = (quiet.clone(), cx.now);
                 connection.vouches = *vouches;
+                self.vouched = vouches.then_some(cx.now);
             }
         }
     }

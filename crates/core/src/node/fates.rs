@@ -20,7 +20,7 @@ impl Node {
             .for_each(|node| cx.expect(node));
         let overdue = cx.suspicion.tick(cx.now);
         overdue.to_ping.into_iter().for_each(|node| cx.send(node, Message::Ping));
-        if !self.membership.head_vouches() {
+        if !self.membership.head_vouches(cx.now) {
             for node in cx.suspicion.silent_for(PRESUME_LOST_AFTER, cx.now).collect::<Vec<_>>() {
                 locator.presume_lost(node, cx);
                 borrows.presume_lost(node, cx);

@@ -86,3 +86,13 @@ fn an_owner_on_a_node_that_has_rejoined_is_not_taken_for_lost() {
         .at(8.0, cut)
         .check(|report| saw(report, "error", ..1));
 }
+
+#[test]
+fn a_driver_does_not_give_up_on_an_owner_while_it_redials_the_head() {
+    let (from, to) = (Some(Place::Node(2)), Some(Place::Node(0)));
+    Script::new(1, [sleep(1.0), Step::Load(0), sleep(1.0), get(0), release(0)])
+        .driver([put(SMALL, &[]), publish(0), sleep(30.0)])
+        .at(1.5, Fault::Cut { from, to, span: Duration::from_secs(20) })
+        .at(15.0, Fault::Reconnect(0))
+        .check(|report| saw(report, "error", ..1));
+}
