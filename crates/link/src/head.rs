@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_core::{Event, FromHead, ToHead};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::debug;
 
@@ -39,6 +40,8 @@ pub struct HeadError {
 /// Makes a connection whenever the node has none, until the sender of `stop` is dropped.
 pub(crate) async fn stay_connected(router: Arc<Router>, mut stop: oneshot::Receiver<()>) {
     let Router { credentials, heads, post, .. } = &*router;
+    // A silent head never answers a goodbye, so the search for the next does not wait for one.
+    let mut goodbyes = JoinSet::new();
     loop {
         let searching = async {
             let mut search = Search::begin(heads, credentials);
@@ -53,13 +56,16 @@ pub(crate) async fn stay_connected(router: Arc<Router>, mut stop: oneshot::Recei
         };
         let wire = tokio::select! {
             biased;
-            _ = &mut stop => return,
+            _ = &mut stop => return drop(goodbyes.join_all().await),
             wire = searching => wire,
         };
         let (sender, outgoing) = mpsc::channel::<ToHead>(QUEUE_MESSAGES);
         post.send(Inbound::HeadConnected(sender)).await;
-        let outcome = converse(wire, outgoing, |word| post.event(Event::FromHead(word))).await;
-        debug!(?outcome, "the connection to the head ended");
+        while goodbyes.try_join_next().is_some() {}
+        match converse(wire, outgoing, |word| post.event(Event::FromHead(word))).await {
+            Ok(open) => goodbyes.extend(open.map(Wire::close)),
+            Err(error) => debug!("the connection to the head broke: {error}"),
+        }
         sleep(PAUSE_BEFORE_REDIAL).await;
     }
 }
@@ -105,15 +111,19 @@ impl NodeCall {
         outgoing: mpsc::Receiver<FromHead>,
         deliver: impl Fn(ToHead) -> Delivery,
     ) -> io::Result<()> {
-        converse(self.0.accept(), outgoing, deliver).await
+        if let Some(open) = converse(self.0.accept(), outgoing, deliver).await? {
+            open.close().await;
+        }
+        Ok(())
     }
 }
 
+/// Returns the wire if it is for this end to close it.
 async fn converse<In: DeserializeOwned, Delivery: Future<Output = ()>>(
     wire: Wire,
     mut outgoing: mpsc::Receiver<impl Serialize>,
     deliver: impl Fn(In) -> Delivery,
-) -> io::Result<()> {
+) -> io::Result<Option<Wire>> {
     let mut wire = wire.settle(GAUGE)?;
     loop {
         tokio::select! {
@@ -121,7 +131,7 @@ async fn converse<In: DeserializeOwned, Delivery: Future<Output = ()>>(
             // A closed queue is emptied without regard to room, so that a stuck wire is let go.
             message = outgoing.recv(), if wire.has_room() || outgoing.is_closed() => match message {
                 Some(message) => wire.queue(&message),
-                None => break,
+                None => return Ok(Some(wire)),
             },
             turn = wire.turn() => match turn? {
                 Turn::Frame(body) => {
@@ -129,11 +139,9 @@ async fn converse<In: DeserializeOwned, Delivery: Future<Output = ()>>(
                     delivery.await;
                 }
                 Turn::Drained => {}
-                Turn::Closed => return Ok(()),
+                Turn::Closed => return Ok(None),
             },
             () = sleep(STUCK_RECHECK), if !wire.has_room() => {}
         }
     }
-    wire.close().await;
-    Ok(())
 }
