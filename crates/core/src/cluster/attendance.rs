@@ -13,9 +13,8 @@ use crate::{ConnectionId, Incarnation, NodeId, Peer, Time, Unheard, Usage};
 /// A node that has been silent this long is quiet. If all are, the head is the one that is cut off.
 const QUIET_AFTER: Duration = HEARTBEAT.saturating_mul(3);
 
-/// Taken off the wait for a node that has not called this head, if a peer has lost touch with it too.
-/// It stands for the time in which there was no head to count.
-const SUSPICION_COUNTS_FOR: Duration = Duration::from_secs(2);
+/// Up to this much of the time with no head counts against a node, if a peer lost touch with it meanwhile.
+const WITNESSED_LIMIT: Duration = Duration::from_secs(2);
 
 /// Whatever is said of a node, it has this long to call after the one that said it did.
 const LAST_CHANCE: Duration = Duration::from_millis(750);
@@ -56,7 +55,8 @@ struct Hearsay {
     since: Duration,
     /// What an earlier head had counted.
     silence: Duration,
-    is_suspected: bool,
+    /// What a peer saw of it between that head and this.
+    witnessed: Duration,
 }
 
 impl Attendance {
@@ -96,7 +96,8 @@ impl Attendance {
         }
     }
 
-    pub fn hear_of(&mut self, Unheard { by_head, by_node }: Unheard) {
+    pub fn hear_of(&mut self, Unheard { by_head, by_node, outage }: Unheard) {
+        let witnessed = outage.saturating_sub(self.listened).min(WITNESSED_LIMIT);
         for (incarnation, silence) in by_head {
             if let Some(hearsay) = self.hearsay(incarnation) {
                 hearsay.silence = silence.clamp(hearsay.silence, VERDICT_AFTER);
@@ -104,7 +105,7 @@ impl Attendance {
         }
         for incarnation in by_node {
             if let Some(hearsay) = self.hearsay(incarnation) {
-                hearsay.is_suspected = true;
+                hearsay.witnessed = hearsay.witnessed.max(witnessed);
             }
         }
     }
@@ -173,9 +174,11 @@ impl Attendance {
     fn hearsay(&mut self, about: Incarnation) -> Option<&mut Hearsay> {
         let (since, is_new) = (self.listened, !self.vouches());
         match &mut self.life(about)?.contact {
-            Contact::Awaited(hearsay) if is_new => {
-                Some(hearsay.get_or_insert(Hearsay { since, silence: Duration::ZERO, is_suspected: false }))
-            }
+            Contact::Awaited(hearsay) if is_new => Some(hearsay.get_or_insert(Hearsay {
+                since,
+                silence: Duration::ZERO,
+                witnessed: Duration::ZERO,
+            })),
             _ => None,
         }
     }
@@ -189,8 +192,8 @@ impl Life {
 
     fn is_overdue(&self, listened: Duration) -> bool {
         let is_so_said = |hearsay: Hearsay| {
-            let gap = if hearsay.is_suspected { SUSPICION_COUNTS_FOR } else { Duration::ZERO };
-            self.silence(listened) + gap >= VERDICT_AFTER && listened - hearsay.since >= LAST_CHANCE
+            self.silence(listened) + hearsay.witnessed >= VERDICT_AFTER
+                && listened - hearsay.since >= LAST_CHANCE
         };
         listened - self.heard >= VERDICT_AFTER || self.hearsay().is_some_and(is_so_said)
     }

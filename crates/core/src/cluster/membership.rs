@@ -124,10 +124,12 @@ impl Membership {
         let me = Member { peer, profile: Some(self.profile.clone()), verdict: None };
         let known = cx.roster.members().map(|line| Member { profile: None, ..*line }).collect();
         let (quiet, told) = &self.quiet;
+        let outage = cx.now - *told;
         let suspects = cx.suspicion.suspects().filter_map(|node| cx.roster.peer(node));
         let unheard = Unheard {
-            by_head: if cx.now - *told < QUIET_IS_STALE_AFTER { quiet.clone() } else { Vec::new() },
+            by_head: if outage < QUIET_IS_STALE_AFTER { quiet.clone() } else { Vec::new() },
             by_node: suspects.map(|peer| peer.incarnation).collect(),
+            outage,
         };
         let hello = Hello { me, known, horizon: cx.roster.horizon(), unheard };
         cx.effects.push(Effect::ToHead(ToHead::Hello(hello)));

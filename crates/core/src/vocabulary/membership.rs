@@ -114,6 +114,8 @@ pub struct Unheard {
     pub by_head: Vec<(Incarnation, Duration)>,
     /// Its own suspects.
     pub by_node: Vec<Incarnation>,
+    /// How long ago the last head told it.
+    pub outage: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
