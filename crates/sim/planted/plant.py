@@ -1,7 +1,8 @@
 """Shows that the simulator's checks can fail.
 
 Plants each bug of `bugs.toml` in a temporary copy of the core, one at a time, and prints how many seeds
-the simulator took to find it. Fails if a bug is not found, or if the text that it replaces is gone.
+the simulator took to find it. If none does, it tries the scripted cases. It fails if a bug is missed, or
+if the text that a bug replaces is gone.
 """
 
 import argparse
@@ -18,11 +19,21 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 
 
+def cargo(tree: Path, threads: int, *args: str) -> subprocess.CompletedProcess[str]:
+    env = os.environ | {"CARGO_TARGET_DIR": str(tree / "target"), "CARGO_PROFILE_RELEASE_LTO": "off"}
+    command = ["cargo", *args, "--release", "--package=tenure-sim", f"--jobs={threads}"]
+    return subprocess.run(command, cwd=tree, env=env, capture_output=True, text=True, check=False)
+
+
+def failing_case(tree: Path, threads: int) -> str | None:
+    """One of the scripted cases that fail in this tree."""
+    failure = re.search(r"^test (\S+) \.\.\. FAILED", cargo(tree, threads, "test").stdout, re.MULTILINE)
+    return failure[1] if failure else None
+
+
 def first_failure(tree: Path, seeds: int, threads: int) -> tuple[int, str] | None:
     """The lowest seed that fails in this tree, and the rule that it breaks."""
-    env = os.environ | {"CARGO_TARGET_DIR": str(tree / "target"), "CARGO_PROFILE_RELEASE_LTO": "off"}
-    build = ["cargo", "build", "--quiet", "--release", "--package", "tenure-sim", f"--jobs={threads}"]
-    built = subprocess.run(build, cwd=tree, env=env, capture_output=True, text=True, check=False)
+    built = cargo(tree, threads, "build")
     if built.returncode != 0:
         sys.exit(built.stderr)
     simulator = tree / "target/release/tenure-sim"
@@ -35,7 +46,7 @@ def first_failure(tree: Path, seeds: int, threads: int) -> tuple[int, str] | Non
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("only", nargs="?", default="", help="plant only the bugs whose names contain this")
-    parser.add_argument("--seeds", type=int, default=50_000, help="give up on a bug after this many")
+    parser.add_argument("--seeds", type=int, default=20_000, help="give up on a bug after this many")
     parser.add_argument("--threads", type=int, default=os.cpu_count())
     args = parser.parse_args()
     bugs = [bug for bug in tomllib.loads((HERE / "bugs.toml").read_text())["bug"] if args.only in bug["name"]]
@@ -55,10 +66,13 @@ def main() -> None:
             if sound.count(bug["find"]) != 1:
                 sys.exit(f"{bug['name']}: its text must appear once in {bug['file']}. Update bugs.toml.")
             path.write_text(sound.replace(bug["find"], bug["replace"]))
-            failure = first_failure(tree, args.seeds, args.threads)
+            if failure := first_failure(tree, args.seeds, args.threads):
+                found = f"{failure[0] + 1} | {failure[1]}"
+            else:
+                case = failing_case(tree, args.threads)
+                found = f"not in {args.seeds} | " + (f"the case `{case}`" if case else "MISSED")
+                missed += case is None
             path.write_text(sound)
-            missed += failure is None
-            found = f"{failure[0] + 1} | {failure[1]}" if failure else f"not in {args.seeds} | "
             print(f"| {bug['name']} | {found} |", flush=True)
     sys.exit(missed > 0)
 

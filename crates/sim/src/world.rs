@@ -80,6 +80,9 @@ impl<'plan> World<'plan> {
 
             Action::Deliver { from, to } => {
                 let event = self.network.deliver(from, to, machines, env);
+                if let Some(Event::Received { messages, .. }) = &event {
+                    oracle.overhear(to.node, messages, env.now());
+                }
                 self.tell(to.node, event);
             }
             Action::Transfer(index) => self.transfers.advance(index, machines, env),
@@ -218,6 +221,9 @@ impl<'plan> World<'plan> {
                 env.announce(Site::Node(node), format_args!("joins as incarnation {}", incarnation.number));
                 oracle.history.joined(incarnation, env.now());
                 if let Some(program) = self.plan.nodes[machine.slot].driver.clone() {
+                    if oracle.history.outlawed_until(node).is_some() {
+                        oracle.driver_is_back(driver_of(node), |result| self.machines.is_held(result));
+                    }
                     self.with_process(driver_of(node), |driver, scene| driver.start_main(program, scene))?;
                 }
             }

@@ -60,20 +60,37 @@ impl Oracle {
         let is_recent = |end: Time| end + AFTERMATH > hold.since;
         let was_outlawed =
             |process: OwnerId| self.history.outlawed_until(process.node).is_some_and(is_recent);
-        if self.history.is_dead(owner) || self.results[&result].was_taken_on_trust {
+        if self.history.is_dead(owner) || self.results[&result].is_in_doubt {
             return true;
         }
         if holder == owner {
             return !is_driver(owner) && was_outlawed(owner);
         }
-        let (here, there) = (Site::Node(holder.node), Site::Node(owner.node));
-        let is_in_the_way = |trouble: Trouble| trouble.parts(here, there);
-        let may_be_late =
-            !is_driver(holder) && env.troubles.total(hold.since, env.now(), is_in_the_way) >= TOO_LONG;
+        let may_be_late = !is_driver(holder) && self.may_be_late(owner, hold, env);
         // What borrowers were told was lost may have lapsed for good, though its owner came back.
         let may_have_lapsed =
             self.history.outlawed_until(owner.node) >= self.results[&result].announced.or(Some(env.now()));
         may_have_lapsed || was_outlawed(owner) || was_outlawed(holder) || may_be_late
+    }
+
+    /// Whether a worker's cover may have gone before its node could be listed: because the owner was out of
+    /// reach, or because the task came late, from a submitter that had died, or been declared dead.
+    fn may_be_late(&self, owner: OwnerId, hold: Hold, env: &Env) -> bool {
+        let site = |process: OwnerId| Site::Node(process.node);
+        let were_apart = |one, other, since| {
+            env.troubles.total(since, env.now(), |trouble| trouble.parts(site(one), site(other))) >= TOO_LONG
+        };
+        let mut submitters = self.history.life(hold.process).ran.iter().map(|task| task.owner);
+        were_apart(hold.process, owner, hold.since)
+            || submitters.any(|submitter| {
+                self.history
+                    .outlawed_until(submitter.node)
+                    .is_some_and(|until| until + AFTERMATH > hold.since)
+                    || self.history.has_looked_dead(submitter)
+                        && [hold.process, owner]
+                            .into_iter()
+                            .any(|it| were_apart(submitter, it, Time::default()))
+            })
     }
 
     /// Promise 4: a read does not outlast its result's owner by more than the limit.
@@ -114,7 +131,7 @@ impl Oracle {
         env.coverage.count("audit: of reclaimed memory");
         let live = self.live_since(env.ago(RECLAIM_LIMIT));
         for &result in self.results.keys().filter(|result| !live.contains(result)) {
-            let is_held = machines.get(result.owner.node).is_some_and(|machine| machine.core.is_held(result));
+            let is_held = machines.is_held(result);
             ensure!(!is_held, Reclaimed, result, "it is still held, 30 s after its last reference went");
         }
         for machine in machines.running() {

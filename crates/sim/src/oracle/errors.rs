@@ -27,8 +27,8 @@ impl Oracle {
             ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
             return Ok(());
         }
-        if failure.cause == Cause::Freed && self.results[&failure.result].was_taken_on_trust {
-            // Such a name may have been of nothing. That fails even the tasks that only carry it.
+        if failure.cause == Cause::Freed && self.results[&failure.result].is_in_doubt {
+            // Such a handle may be of nothing. That fails even the tasks that only carry it.
             return Ok(());
         }
         let origin = self.call(failure.result).map_or(failure.result, |call| call.id);
@@ -178,10 +178,10 @@ impl Oracle {
         } else {
             self.may_be_lost_to(task, result.owner)
         };
-        let is_doubtful = |result| self.results[result].was_taken_on_trust;
+        let is_doubtful = |result| self.results[result].is_in_doubt;
         is_lost
             || entry.has_rotted
-            || entry.was_taken_on_trust
+            || entry.is_in_doubt
             || entry.values.iter().any(|value| value.size > self.history.smallest_store)
             || entry.call.as_ref().is_some_and(|call| {
                 let fate = call.fate.get();

@@ -25,6 +25,7 @@ pub struct Life {
     /// When its node learnt of its death.
     pub mourned: Option<Time>,
     pub ran: Vec<ResultId>,
+    pub ended: Vec<(ResultId, Time)>,
 }
 
 #[derive(Debug)]
@@ -44,6 +45,7 @@ pub struct History {
     pub has_been_shaken: bool,
     pub a_disk_was_full: bool,
     pub a_driver_fell_silent: bool,
+    /// Workers that died before they ran anything. A task cannot wait for ever for one that starts.
     pub failed_spawns: u32,
     pub smallest_store: u64,
     pub most_workers: usize,
@@ -57,7 +59,15 @@ impl History {
     pub fn born(&mut self, process: OwnerId, job: NodeId) {
         self.lives.insert(
             process,
-            Life { job, died: None, is_doomed: false, was_retired: false, mourned: None, ran: Vec::new() },
+            Life {
+                job,
+                died: None,
+                is_doomed: false,
+                was_retired: false,
+                mourned: None,
+                ran: Vec::new(),
+                ended: Vec::new(),
+            },
         );
     }
 
@@ -93,7 +103,9 @@ impl History {
         let site = Site::Node(incarnation.node);
         env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
         let has_driver = self.knows(crate::driver_of(incarnation.node));
-        self.a_driver_fell_silent |= has_driver && verdict == Verdict::Silent;
+        // A node that misses a verdict later takes it to have been for silence.
+        let may_be_missed = env.troubles.end_of(|_| true) > env.now();
+        self.a_driver_fell_silent |= has_driver && (verdict == Verdict::Silent || may_be_missed);
         if machines.get(incarnation.node).is_none_or(|it| it.core.incarnation() != incarnation) {
             env.coverage.count(if verdict == Verdict::Gone {
                 "verdict: gone"

@@ -11,10 +11,11 @@ mod value;
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_core::{
-    Checksum, Cover, Digest, Ending, Got, NodeId, OwnerId, Request, RequestId, ResultId, Time,
+    Checksum, Cover, Digest, Ending, Got, Message, NodeId, OwnerId, Request, RequestId, ResultId, Time,
 };
 
 use self::history::History;
@@ -24,6 +25,8 @@ use crate::env::Env;
 use crate::plan::Task;
 use crate::process::Death;
 use crate::violation::{Checked, ensure};
+
+const LONGEST_CHANNEL_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Submission {
     pub task: Arc<Task>,
@@ -68,8 +71,9 @@ struct Entry {
     /// Set once a reader has seen its value, or a value that was made from it.
     handed_out: Option<Digest>,
     has_rotted: bool,
-    /// A driver loaded its name, and gave up waiting to hear whether it was still held.
-    was_taken_on_trust: bool,
+    /// A process may have a handle though it was freed: it loaded the name while the owner seemed dead,
+    /// or it was silent while the handle lay inside a value that it had borrowed.
+    is_in_doubt: bool,
 }
 
 struct Read {
@@ -90,6 +94,8 @@ pub struct Oracle {
     results: FxHashMap<ResultId, Entry>,
     values: FxHashMap<Checksum, Rc<Value>>,
     reads: FxHashMap<(OwnerId, RequestId), Read>,
+    /// When each node last had word of each result from its owner.
+    located: FxHashMap<(NodeId, ResultId), Time>,
     running: u32,
 }
 
@@ -136,6 +142,25 @@ impl Oracle {
         }
     }
 
+    pub fn overhear(&mut self, node: NodeId, messages: &[Message], now: Time) {
+        for message in messages {
+            if let &Message::Located { result, .. } = message {
+                self.located.insert((node, result), now);
+            }
+        }
+    }
+
+    /// What a silent driver borrowed is retained, but not the third parties' handles inside it.
+    pub fn driver_is_back(&mut self, driver: OwnerId, is_held: impl Fn(ResultId) -> bool) {
+        for value in
+            self.values.values().filter(|value| value.result.owner != driver && !is_held(value.result))
+        {
+            for &inner in value.inner.iter().filter(|&&it| it.owner != value.result.owner) {
+                self.results.entry(inner).or_default().is_in_doubt = true;
+            }
+        }
+    }
+
     pub fn started(&mut self, task: ResultId, worker: OwnerId, env: &mut Env) -> Rc<Call> {
         let call = self.call(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
@@ -145,7 +170,8 @@ impl Oracle {
         call
     }
 
-    pub fn ended(&mut self, task: ResultId, ending: &Ending, env: &Env) {
+    pub fn ended(&mut self, task: ResultId, worker: OwnerId, ending: &Ending, env: &Env) {
+        self.history.life_mut(worker).ended.push((task, env.now()));
         self.running -= 1;
         self.active_at = env.now();
         match ending {
@@ -201,7 +227,14 @@ impl Oracle {
             Death::OutOfMemory => "process: killed for memory",
             Death::WithNode => "process: died with its node",
         });
-        self.history.failed_spawns += u32::from(death == Death::Stillborn);
+        let life = self.history.life(process);
+        if death == Death::OutOfMemory {
+            // Its node chose it for a task whose end it had not yet heard of.
+            let lately = life.ended.iter().filter(|&&(_, at)| at >= env.ago(LONGEST_CHANNEL_DELAY));
+            lately.for_each(|&(task, _)| self.update(task, |fate| fate.deaths += 1));
+        }
+        let is_false_start = life.ran.is_empty() && !matches!(death, Death::Killed | Death::WithNode);
+        self.history.failed_spawns += u32::from(is_false_start);
         self.history.has_been_shaken |= !matches!(death, Death::Retired | Death::Killed);
         let life = self.history.life_mut(process);
         (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
@@ -269,8 +302,11 @@ impl Oracle {
             Got::Values(_) => {
                 env.coverage.count("get: values");
                 for &result in &read.results {
-                    let was_known_dead =
-                        self.history.life(result.owner).mourned.is_some_and(|at| at < read.asked);
+                    // An answer that the owner sent before it died may have been on its way.
+                    let had_word =
+                        self.located.get(&(reader.node, result)).is_some_and(|&at| at >= read.asked);
+                    let was_known_dead = !had_word
+                        && self.history.life(result.owner).mourned.is_some_and(|at| at < read.asked);
                     ensure!(
                         !was_known_dead,
                         OwnerLossIsReported,
@@ -285,8 +321,9 @@ impl Oracle {
 
     /// A process that loaded a name has not been refused.
     pub fn loaded(&mut self, result: ResultId, process: OwnerId, env: &Env) {
-        if self.may_give_up(process, result.owner, env) {
-            self.results.entry(result).or_default().was_taken_on_trust = true;
+        let seems_dead = self.history.outlawed_until(result.owner.node).is_some();
+        if seems_dead || self.may_give_up(process, result.owner, env) {
+            self.results.entry(result).or_default().is_in_doubt = true;
         }
     }
 

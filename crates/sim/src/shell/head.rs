@@ -83,7 +83,7 @@ impl HeadServer {
 
     fn reset_all(&mut self, env: &mut Env) {
         for (node, _) in self.dialled.drain() {
-            env.soon(REDIAL, Action::Dial(node));
+            env.agenda.after(REDIAL.mul_f32(env.rng.f32()), Action::Dial(node));
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    DiskOp, Effect, Event, Job, Node, NodeConfig, NodeId, OwnerId, ProcessId, Profile, Reply, Time,
+    DiskOp, Effect, Event, Job, Node, NodeConfig, NodeId, OwnerId, ProcessId, Profile, Reply, ResultId, Time,
 };
 
 use super::disk::Disk;
@@ -243,6 +243,10 @@ impl Machines {
             State::Running(machine) => Some(machine),
             State::Stopped(..) => None,
         }
+    }
+
+    pub fn is_held(&self, result: ResultId) -> bool {
+        self.get(result.owner.node).is_some_and(|machine| machine.core.is_held(result))
     }
 
     pub fn is_running(&self, node: NodeId) -> bool {

@@ -1,4 +1,4 @@
-//! A cover's node dies while the holder that it covered cannot reach the owner.
+//! A cover would end while the holder that it covers cannot reach the owner.
 
 use std::time::Duration;
 
@@ -33,4 +33,15 @@ fn a_holder_that_is_too_late_is_killed_before_it_sees_the_gap() {
         saw(report, "process: killed", 1..=1);
         saw(report, "error", ..1);
     });
+}
+
+#[test]
+fn a_value_is_held_until_its_reader_is_listed_for_the_handle_inside() {
+    let unpack = task_on(1, [get(0), fork(&[1], [sleep(10.0), get(0)])], value(SMALL, &[]));
+    let wrap = [sleep(0.5), Step::Load(0), put(SMALL, &[0]), submit(unpack, &[], &[1])];
+    let (from, to) = (Some(Place::Node(1)), Some(Place::Node(2)));
+    Script::new(1, [&wrap[..], &[release(0), release(1), release(2)]].concat())
+        .driver([put(LARGE, &[]), publish(0), sleep(1.0), release(0), sleep(20.0)])
+        .at(0.1, Fault::Cut { from, to, span: Duration::from_secs(5) })
+        .check(|report| saw(report, "get: values", 2..=2));
 }
