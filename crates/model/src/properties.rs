@@ -34,7 +34,8 @@ pub fn promises() -> Vec<Property<Check>> {
 pub enum Sight {
     OutlivesSlack,
     Gap,
-    KilledTooLate,
+    WorkerRefused,
+    VoidAttempt,
     OutputSettled,
     DriverWaits,
     DriverRefused,
@@ -50,8 +51,8 @@ impl Sight {
         match self {
             Self::OutputSettled | Self::DriverWaits | Self::NameRefused => &[],
             Self::OutlivesSlack | Self::OwnerLost => &[Trouble::Crash],
-            Self::Gap | Self::KilledTooLate => &[Trouble::Crash, Trouble::Haste],
-            Self::DriverRefused => &[Trouble::Worker, Trouble::Haste],
+            Self::Gap | Self::WorkerRefused => &[Trouble::Crash, Trouble::Haste],
+            Self::VoidAttempt | Self::DriverRefused => &[Trouble::Worker, Trouble::Haste],
             Self::Rejoined => &[Trouble::Silence],
             Self::TwoAttempts => &[Trouble::Suspicion],
         }
@@ -69,7 +70,14 @@ impl Sight {
             Self::Gap => Property::sometimes("a worker has a handle that was freed in a gap", |_, world| {
                 dangling(world).next().is_some()
             }),
-            Self::KilledTooLate => {
+            Self::WorkerRefused => {
+                Property::sometimes("such a worker's node is being refused", |_, world| {
+                    let is_refusal =
+                        |it: &Message| matches!(it, Message::Listed { refused } if !refused.is_empty());
+                    dangling(world).next().is_some() && messages(world).any(is_refusal)
+                })
+            }
+            Self::VoidAttempt => {
                 Property::sometimes("an attempt is void for having come too late", |_, world| {
                     messages(world)
                         .any(|it| matches!(it, Message::Ended { outcome: Outcome::TooLate(_), .. }))

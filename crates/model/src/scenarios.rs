@@ -61,13 +61,13 @@ const THREE: Scenario =
 const LEND_X: &[Op] = &[Put('x', ""), Submit('f')];
 const KEEP_X: &[Op] = &[Detach("x", &[Get('x')])];
 
-pub static SCENARIOS: [Scenario; 9] = [
+pub static SCENARIOS: [Scenario; 10] = [
     // a -> b -> c in arguments. The middle borrower is the only cover that c has.
     Scenario {
         name: "arguments",
         driver: LEND_X,
         tasks: &[task('f', "b", "x", &[Submit('g')]), task('g', "c", "x", KEEP_X)],
-        sights: &[OutlivesSlack, Gap, KilledTooLate, Rejoined],
+        sights: &[OutlivesSlack, Gap, WorkerRefused],
         ..THREE
     },
     // c reads x out of a value that b owns.
@@ -76,9 +76,9 @@ pub static SCENARIOS: [Scenario; 9] = [
         driver: LEND_X,
         tasks: &[
             task('f', "b", "x", &[Put('v', "x"), Submit('g')]),
-            task('g', "c", "v", &[Get('v'), Drop("v"), Get('x')]),
+            task('g', "c", "v", &[Detach("v", &[Get('v'), Drop("v"), Get('x')])]),
         ],
-        sights: &[OutlivesSlack, Gap, KilledTooLate, OwnerLost],
+        sights: &[OutlivesSlack, OwnerLost],
         ..THREE
     },
     // The same value, as an input.
@@ -89,7 +89,18 @@ pub static SCENARIOS: [Scenario; 9] = [
             task('f', "b", "x", &[Put('v', "x"), Submit('g')]),
             Task { inputs: "v", ..task('g', "c", "", KEEP_X) },
         ],
-        sights: &[OutlivesSlack, Gap, KilledTooLate],
+        sights: &[OutlivesSlack],
+        ..THREE
+    },
+    // The same value goes by way of the driver, so the reader's task outlives the value's owner.
+    Scenario {
+        name: "third-party",
+        driver: &[Put('x', ""), Submit('f'), Drop("x"), Get('f'), Submit('g'), Drop("fv"), Get('g')],
+        tasks: &[
+            task('f', "b", "x", &[Put('v', "x"), Return("v")]),
+            task('g', "c", "v", &[Get('v'), Get('x')]),
+        ],
+        sights: &[VoidAttempt, OwnerLost],
         ..THREE
     },
     // c -> b -> a in results.
@@ -100,7 +111,7 @@ pub static SCENARIOS: [Scenario; 9] = [
             task('f', "b", "", &[Submit('g'), Get('g'), Return("x")]),
             task('g', "c", "", &[Put('x', ""), Return("x")]),
         ],
-        sights: &[OutputSettled, OutlivesSlack, OwnerLost],
+        sights: &[OutputSettled, OutlivesSlack, OwnerLost, Rejoined],
         ..THREE
     },
     // The driver reads c's handle out of b's value.
@@ -122,7 +133,7 @@ pub static SCENARIOS: [Scenario; 9] = [
             task('f', "b", "x", &[Submit('g'), Drop("x"), Get('g'), Return("x")]),
             task('g', "c", "x", &[Return("x")]),
         ],
-        sights: &[OutputSettled, Rejoined],
+        sights: &[OutputSettled],
         ..THREE
     },
     // A name has no cover, so loading it races with the last release.
@@ -155,7 +166,7 @@ pub static SCENARIOS: [Scenario; 9] = [
             task('g', "c", "x", &[Submit('h')]),
             task('h', "d", "x", KEEP_X),
         ],
-        sights: &[OutlivesSlack, Gap, KilledTooLate],
+        sights: &[OutlivesSlack],
         ..THREE
     },
 ];
