@@ -1,5 +1,6 @@
 """A job's own modules reach every node with no set-up, and the job has one version of each."""
 
+import ctypes
 import importlib
 import os
 import signal
@@ -123,6 +124,29 @@ def test_a_module_that_only_tasks_import_is_frozen_at_its_first_use(pair, projec
     assert get(read.options(**pair[0].pin).remote()) == 1
     project.write({"late.py": "VERSION = 2"})
     assert get(read.options(**pair[1].pin).remote()) == 1
+
+
+def test_a_package_without_an_init_file_is_frozen_too(project):
+    tenure.init(num_cpus=1)
+    project.load("plugins.first", {"plugins/first.py": "", "plugins/second.py": "VERSION = 1"})
+    get(attribute("plugins.first", "__name__"))
+    project.write({"plugins/second.py": "VERSION = 2", "other.py": ""})
+    get(attribute("other", "__name__"))  # Such a package looks for its parts again when `sys.path` changes.
+    assert get(attribute("plugins.second", "VERSION")) == 1
+
+
+def test_a_link_back_into_a_package_is_not_followed(local, project):
+    project.write({"looped/__init__.py": "ANSWER = 42"})
+    for name in ("one", "other"):
+        (project.folder / "looped" / name).symlink_to(".")
+    assert get(attribute("looped", "ANSWER")) == 42
+
+
+def test_a_driver_that_keeps_the_gil_still_sends_its_code(pair, project, trace):
+    run = tenure.remote(project.load("model", model(1)).run)
+    run.remote(trace)
+    until_it_runs = f"timeout {PATIENCE_S} sh -c 'until [ -e {trace.folder}/run.notes ]; do sleep 0.02; done'"
+    assert ctypes.PyDLL(None).system(until_it_runs.encode()) == 0
 
 
 def test_two_jobs_with_two_versions_of_a_module_do_not_mix(cluster, script, tmp_path, trace):

@@ -141,7 +141,7 @@ class Executor(concurrent.futures.Executor):
             logging.getLogger("concurrent.futures").critical("Exception in initializer: %s", error)
             self._broken = f"An initializer failed, so this executor cannot be used. {error}"
             error = BrokenExecutor(self._broken)
-        self._settle(future, error, None if error else outcome.result())
+        self._settle(future, error, outcome.result() if error is None else None)
         self._start_queued()
 
     def _settle(self, future: Future[Any], error: BaseException | None, value: object = None) -> None:

@@ -28,7 +28,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, obj: object) -> Any:
         if type(obj) is ObjectRef:
             return handle_at, (self.handles.setdefault(obj, len(self.handles)),)
-        reduce = REDUCERS.get((type(obj).__module__, type(obj).__name__))
+        reduce = REDUCERS.get((getattr(type(obj), "__module__", ""), type(obj).__name__))
         if reduce is not None and (reduced := reduce(obj)) is not None:
             return reduced
         return super().reducer_override(obj)

@@ -33,7 +33,7 @@ class Importer:
             return None
         here, there = self._places[top]
         spec = PathFinder.find_spec(name, path or [here], target)
-        if spec is not None and spec.origin is not None and spec.origin.startswith(here):
+        if spec is not None and spec.origin and spec.origin.startswith(here) and spec.origin.endswith(".py"):
             # The code is the parcel's. But where the driver's files are at hand, `__file__` leads to them.
             _, slash, within = os.path.relpath(spec.origin, here).partition("/")
             if os.path.exists(original := there + slash + within):
@@ -53,4 +53,5 @@ class Importer:
             parcel, there = answer
             here = cache.import_path_of(Parcel(*parcel), self._client)
             self._places[name] = here, there
-            sys.path.append(here)  # For the processes that `multiprocessing` starts.
+            # Namespace packages look there for their parts, and so do the children of `multiprocessing`.
+            sys.path.insert(0, here)

@@ -92,6 +92,12 @@ def named(paths: Iterable[str], folder: str, name: str) -> dict[str, str]:
 def _code_under(folder: str) -> list[str]:
     found = []
     for parent, folders, names in os.walk(folder, followlinks=True):
-        folders[:] = [name for name in folders if name.isidentifier() and "pyvenv.cfg" not in names]
+        folders[:] = [name for name in folders if "pyvenv.cfg" not in names and _may_be_package(parent, name)]
         found += [os.path.join(parent, name) for name in names if name.endswith(_CODE_SUFFIXES)]
     return [path for path in found if os.path.isfile(path)]
+
+
+def _may_be_package(parent: str, name: str) -> bool:
+    """A link to a folder above it would lead round in circles."""
+    target = os.path.realpath(os.path.join(parent, name))
+    return name.isidentifier() and os.path.commonpath([target, os.path.realpath(parent)]) != target
