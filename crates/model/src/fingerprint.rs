@@ -8,7 +8,7 @@ use std::fmt::Debug;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 pub fn fingerprint(state: &impl Debug) -> u128 {
-    sequence(&mut format!("{state:?}").as_bytes())
+    sequence(&mut format!("({state:?})").as_bytes())
 }
 
 /// Hashes the text up to the comma or bracket that ends it.

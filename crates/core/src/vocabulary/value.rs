@@ -109,7 +109,7 @@ impl Deref for Blob {
 
 impl fmt::Debug for Blob {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "<{} bytes, hash {:x}>", self.len(), FxBuildHasher.hash_one(self))
+        write!(f, "<{} bytes #{:x}>", self.len(), FxBuildHasher.hash_one(self))
     }
 }
 
