@@ -145,14 +145,23 @@ impl Oracle {
 
     /// The results that a process has held since then, and those inside their values.
     fn live_since(&self, time: Time) -> FxHashSet<ResultId> {
-        let mut live = FxHashSet::default();
-        let mut found: Vec<_> = self.holds.held_since(time).collect();
+        let was_alive =
+            |result: ResultId| self.history.life(result.owner).died.is_none_or(|died| died >= time);
+        self.with_all_inside(self.holds.held_since(time).collect(), was_alive)
+    }
+
+    /// Those of the results that count, and those that can be reached through their values.
+    pub(super) fn with_all_inside(
+        &self,
+        mut found: Vec<ResultId>,
+        counts: impl Fn(ResultId) -> bool,
+    ) -> FxHashSet<ResultId> {
+        let mut all = FxHashSet::default();
         while let Some(result) = found.pop() {
-            let was_lost = self.history.life(result.owner).died.is_some_and(|died| died < time);
-            if !was_lost && live.insert(result) {
+            if counts(result) && all.insert(result) {
                 found.extend(self.results[&result].values.iter().flat_map(|value| &value.inner));
             }
         }
-        live
+        all
     }
 }

@@ -171,6 +171,11 @@ impl Oracle {
         Ok(())
     }
 
+    fn is_given_a_doubtful_handle(&self, call: &Call) -> bool {
+        let given = call.inputs.iter().chain(&call.carried).copied().collect();
+        self.with_all_inside(given, |_| true).iter().any(|result| self.results[result].is_in_doubt)
+    }
+
     fn may_have_failed(&self, result: ResultId, task: ResultId) -> bool {
         let entry = &self.results[&result];
         let is_lost = if result.owner == task.owner && !is_driver(task.owner) {
@@ -178,7 +183,6 @@ impl Oracle {
         } else {
             self.may_be_lost_to(task, result.owner)
         };
-        let is_doubtful = |result| self.results[result].is_in_doubt;
         is_lost
             || entry.has_rotted
             || entry.is_in_doubt
@@ -186,7 +190,7 @@ impl Oracle {
             || entry.call.as_ref().is_some_and(|call| {
                 let fate = call.fate.get();
                 fate.raises > 0
-                    || call.carried.iter().any(is_doubtful)
+                    || self.is_given_a_doubtful_handle(call)
                     || fate.found_no_room
                     || self.is_spent(call)
                     || self.has_differed(call)
