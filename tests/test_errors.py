@@ -1,5 +1,6 @@
 """The error classes, and how a task's exception reaches its readers."""
 
+import copyreg
 import os
 import pickle
 import threading
@@ -69,7 +70,9 @@ def test_rays_names_are_aliases():
     ],
     ids=lambda error: type(error).__name__,
 )
-def test_a_task_error_is_also_the_original_class(local, original):
+def test_a_task_error_is_also_the_original_class(local, original, monkeypatch):
+    # Importing Dask, as other tests do, changes how exceptions are pickled, and some then lose their fields.
+    monkeypatch.delitem(copyreg.dispatch_table, type(original), raising=False)
     with pytest.raises(TaskError) as caught:
         get(fail.remote(original))
     assert isinstance(caught.value, type(original))
