@@ -65,7 +65,7 @@ def glutton(options: Options) -> Figures:
         gate.open()
         get(bystander)
         node.check_running()
-        assert runs.take() == {"glutton": 1 + retries, "bystander": 1}
+        assert (ran := runs.take()) == {"glutton": 1 + retries, "bystander": 1}, ran
         assert get(identify.remote(held)) == options.seed and rig.total("tasks_rebuilt_total") == 0
         return figures | rig.recorder.peaks()
 

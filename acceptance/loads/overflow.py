@@ -56,12 +56,13 @@ def spill(options: Options) -> Figures:
             [node] = rig.start(1, store_bytes=store_bytes)
             count, made = store_bytes // size, make.options(**node.pin)
             finish(held := [made.remote(number, size) for number in range(count)])
+            code = {path for path in node.folder.rglob("*") if path.is_file() and path.stat().st_size < size}
             write_s, read_s = time_plain_file(rig.folder / "plain", 3 * store_bytes)
 
             start = time.perf_counter()
             held += [made.remote(number, size) for number in range(count, 4 * count)]
             finish(held)
-            files = [path for path in node.folder.rglob("*") if path.is_file()]
+            files = [path for path in node.folder.rglob("*") if path.is_file() and path not in code]
             for path in files:
                 flush(path)
             spill_s = time.perf_counter() - start
