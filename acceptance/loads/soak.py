@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import os
-import queue
 import random
 import signal
 import statistics
@@ -24,7 +23,8 @@ SIZES = [2 * KIB] * 8 + [32 * KIB] * 6 + [256 * KIB, MIB]
 KEEP_S = 2.0
 NODE_EVERY = 60  # borrowers
 
-_kept: queue.SimpleQueue | None = None
+_kept: deque[tuple[float, list]] = deque()
+_lock = threading.Lock()
 
 
 @case(at_most={"spilled_mib": 0, "heap_growth_mib": 4, "descriptor_growth": 4, "thread_growth": 1})
@@ -90,25 +90,26 @@ def clerk(loan: list, wrong: Ledger) -> tuple[list[int], tuple[str, int]]:
 
 def keep(loan: list, wrong: Ledger) -> tuple[str, int]:
     """Holds these beyond the task's end, reads them later, and lets go. Returns who does."""
-    global _kept
-    if _kept is None:
-        _kept = queue.SimpleQueue()
-        threading.Thread(target=_read_later, args=(_kept, wrong), daemon=True).start()
-    _kept.put((time.monotonic() + KEEP_S, loan))
+    with _lock:
+        if not _kept:
+            threading.Thread(target=_read_later, args=(wrong,)).start()
+        _kept.append((time.monotonic() + KEEP_S, loan))
     return os.environ["ACCEPTANCE_NODE"], os.getpid()
 
 
-def _read_later(kept: queue.SimpleQueue, wrong: Ledger) -> None:
-    def read(due, loan):
-        time.sleep(max(0.0, due - time.monotonic()))
-        for handle, number in loan:
-            assert number_of(tenure.get(handle)) == number
-
+def _read_later(wrong: Ledger) -> None:
+    """Ends when nothing is kept, since a worker that runs a thread may never be retired."""
     while True:
+        due, loan = _kept[0]
+        time.sleep(max(0.0, due - time.monotonic()))
         try:
-            read(*kept.get())
+            assert [number_of(tenure.get(handle)) for handle, _ in loan] == [number for _, number in loan]
         except Exception as error:
             wrong.note(repr(error))
+        with _lock:
+            _kept.popleft()
+            if not _kept:
+                return
 
 
 class Reaper(threading.Thread):
