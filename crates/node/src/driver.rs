@@ -17,6 +17,8 @@ use crate::Stopped;
 const BITE: usize = 512;
 /// A sender is asked to wait from this many queued requests, until half of them have been taken.
 const LONG_BACKLOG: usize = 16 * BITE;
+/// Releases in a row are merged up to this many, since their sender cannot be asked to wait.
+const MERGED_RELEASES: usize = 8;
 
 /// The driver's side of the channel. It is called on the node's thread, and so must never block.
 pub trait Driver: Send + 'static {
@@ -63,7 +65,7 @@ impl Requests {
         if let Some(why) = &queue.closed {
             return Err(why.clone());
         }
-        queue.requests.extend(requests);
+        requests.into_iter().for_each(|request| queue.push(request));
         let (backlog, sleeper) = (queue.backlog(), queue.sleeper.take());
         drop(queue);
         if let Some(sleeper) = sleeper {
@@ -85,6 +87,9 @@ impl Requests {
         queue.sleeper = None;
         let bite = queue.requests.len().min(BITE);
         events.extend(queue.requests.drain(..bite).map(|request| Event::Request(ProcessId::DRIVER, request)));
+        if queue.requests.is_empty() {
+            queue.requests.shrink_to(2 * LONG_BACKLOG);
+        }
         if queue.has_room() {
             self.0.room.notify_all();
         }
@@ -108,6 +113,15 @@ impl Requests {
 }
 
 impl Queue {
+    fn push(&mut self, request: Request) {
+        match (self.requests.back_mut(), request) {
+            (Some(Request::Release(last)), Request::Release(more)) if last.len() < MERGED_RELEASES => {
+                last.extend(more)
+            }
+            (_, request) => self.requests.push_back(request),
+        }
+    }
+
     fn backlog(&self) -> Backlog {
         if self.requests.len() < LONG_BACKLOG { Backlog::Short } else { Backlog::Long }
     }
