@@ -13,6 +13,7 @@ mod disk;
 mod driver;
 mod error;
 mod folder;
+mod lull;
 mod memory;
 mod options;
 mod phase;

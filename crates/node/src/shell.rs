@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use crate::alarm::Alarm;
 use crate::disk::Disk;
 use crate::folder::Folder;
+use crate::lull::LullWatch;
 use crate::memory::Memory;
 use crate::phase::{Phase, SharedPhase};
 use crate::workers::{Launch, Workers};
@@ -48,6 +49,7 @@ pub struct Shell {
     workers: Workers,
     disk: Disk,
     alarm: Alarm,
+    lulls: LullWatch,
     /// Present until the node first joins, if it is not to wait for ever.
     patience: Option<(Heads, Duration)>,
     /// The notice that ended the last rest.
@@ -97,6 +99,7 @@ impl Shell {
             network,
             workers,
             alarm: Alarm::new(),
+            lulls: LullWatch::new(Instant::now()),
             patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
             notice: None,
             events: Vec::new(),
@@ -160,7 +163,8 @@ impl Shell {
 
     /// Returns when the next turn is due at the latest.
     fn turn(&mut self, driver: &mut Option<&mut dyn Driver>) -> Instant {
-        let now = self.time(Instant::now());
+        let start = Instant::now();
+        let now = self.time(start);
         for event in self.events.drain(..) {
             self.core.handle(now, event);
         }
@@ -176,6 +180,9 @@ impl Shell {
             driver.deliver(&mut self.replies);
         }
         self.replies.clear();
+        if self.lulls.note(start, Instant::now()) {
+            tenure_store::trim_heap();
+        }
 
         let patience = self.patience.as_ref().map_or(Duration::MAX, |(_, patience)| *patience);
         let due = self.born + Duration::from_micros(due.micros).min(patience);

@@ -7,11 +7,13 @@
 mod arena;
 mod disk;
 mod filler;
+mod heap;
 mod tier;
 mod turnstile;
 
 pub use arena::Arena;
 pub use filler::Filler;
+pub use heap::trim_heap;
 pub use turnstile::Turnstile;
 
 use tenure_core::Checksum;
