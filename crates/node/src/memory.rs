@@ -12,10 +12,13 @@ pub struct Reading {
 
 #[derive(Debug)]
 pub struct Memory {
+    /// Those with a limit.
     groups: Vec<Group>,
+    /// The file that counts the kernel's kills, in the smallest group around this process that has one.
+    kills: PathBuf,
 }
 
-/// A control group with a memory limit.
+/// A control group.
 #[derive(Debug)]
 struct Group {
     path: PathBuf,
@@ -29,6 +32,7 @@ struct Layout {
     limit: &'static str,
     usage: &'static str,
     caches: [&'static str; 2],
+    kills: &'static str,
 }
 
 const LAYOUTS: [Layout; 2] = [
@@ -37,12 +41,14 @@ const LAYOUTS: [Layout; 2] = [
         limit: "memory.max",
         usage: "memory.current",
         caches: ["inactive_file", "active_file"],
+        kills: "memory.events",
     },
     Layout {
         controller: "memory",
         limit: "memory.limit_in_bytes",
         usage: "memory.usage_in_bytes",
         caches: ["total_inactive_file", "total_active_file"],
+        kills: "memory.oom_control",
     },
 ];
 
@@ -50,7 +56,19 @@ impl Memory {
     pub fn discover() -> Self {
         let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
         let machine_bytes = machine().map_or(u64::MAX, |reading| reading.total_bytes);
-        Self { groups: limiting_groups(Path::new("/sys/fs/cgroup"), &memberships, machine_bytes) }
+        Self::within(Path::new("/sys/fs/cgroup"), &memberships, machine_bytes)
+    }
+
+    fn within(mount: &Path, memberships: &str, machine_bytes: u64) -> Self {
+        let mut groups = enclosing_groups(mount, memberships);
+        let kills = groups.iter().map(|group| group.path.join(group.layout.kills)).find(|path| path.exists());
+        groups.retain(|group| group.read().is_some_and(|reading| reading.total_bytes < machine_bytes));
+        Self { groups, kills: kills.unwrap_or_else(|| "/proc/vmstat".into()) }
+    }
+
+    /// How many processes the kernel has killed here for lack of memory.
+    pub fn kernel_kills(&self) -> u64 {
+        fs::read_to_string(&self.kills).ok().and_then(|text| field(&text, "oom_kill")).unwrap_or(0)
     }
 
     /// One reading for the machine, and one for each limit within it.
@@ -87,7 +105,7 @@ fn machine() -> Option<Reading> {
 }
 
 /// A limit may be on any ancestor. In a container only the top one is mounted, which this finds too.
-fn limiting_groups(mount: &Path, memberships: &str, machine_bytes: u64) -> Vec<Group> {
+fn enclosing_groups(mount: &Path, memberships: &str) -> Vec<Group> {
     let mut groups = Vec::new();
     for line in memberships.lines() {
         let [_, controllers, path] = line.splitn(3, ':').collect::<Vec<_>>()[..] else { continue };
@@ -97,7 +115,6 @@ fn limiting_groups(mount: &Path, memberships: &str, machine_bytes: u64) -> Vec<G
             groups.push(Group { path: mount.join(layout.controller).join(ancestor), layout });
         }
     }
-    groups.retain(|group| group.read().is_some_and(|reading| reading.total_bytes < machine_bytes));
     groups
 }
 
@@ -120,7 +137,7 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, text).unwrap();
         }
-        limiting_groups(mount.path(), memberships, 1 << 40).iter().filter_map(Group::read).collect()
+        Memory::within(mount.path(), memberships, 1 << 40).groups.iter().filter_map(Group::read).collect()
     }
 
     #[test]

@@ -38,7 +38,7 @@ pub enum Cause {
 pub enum Exit {
     Code(i32),
     Signal(i32),
-    /// Its node killed it to save the machine.
+    /// Its node, or the kernel, killed it to save the machine.
     OutOfMemory,
     /// It could not be started, or nobody saw how it ended.
     Unknown,

@@ -123,7 +123,7 @@ impl Workers {
                 }
             }
             News::Ended(process, exit) => match self.live.remove(&process) {
-                Some(worker) => worker.bury(exit, events),
+                Some(worker) => worker.bury(self.pressure.explain(exit), events),
                 None => events.push(never_ran(process, exit)),
             },
             News::Orphaned(process) => match self.live.get_mut(&process) {
@@ -140,7 +140,9 @@ impl Workers {
         }
         let measure =
             |(&process, worker): (_, &Worker)| Some((process, memory::private_bytes(worker.pid())?));
-        Some(Event::MemoryLow(self.live.iter().filter_map(measure).collect()))
+        // One that the kernel has killed can no longer be measured, or has shrunk and ended the shortage.
+        let usage = self.live.iter().map(measure).collect::<Option<_>>()?;
+        (self.pressure.headroom_bytes() == 0).then_some(Event::MemoryLow(usage))
     }
 }
 
