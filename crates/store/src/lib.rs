@@ -8,6 +8,7 @@ mod arena;
 mod disk;
 mod filler;
 mod heap;
+mod mapping;
 mod tier;
 mod turnstile;
 

@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::{ALIGNMENT_BYTES, Extent, Time};
+use crate::{ALIGNMENT_BYTES, BLOCK_BYTES, Extent, Time};
 
 const PAGE_BYTES: u64 = 4096;
 
 /// At most this much is given back at once, so that the node stays responsive.
-const TRIM_STEP_BYTES: u64 = 128 << 20;
+const TRIM_STEP_BYTES: u64 = 64 << 20;
 const TRIM_STEP_RANGES: usize = 1024;
 
 #[derive(Clone, Debug)]
@@ -88,11 +88,12 @@ pub(super) fn padded(len: u64) -> u64 {
     len.max(1).next_multiple_of(ALIGNMENT_BYTES)
 }
 
-/// The pages that `range` touches and that lie wholly inside `free`.
+/// The pages that lie wholly inside `free`, in the blocks that `range` touches. Writing to part of a block
+/// may have committed all of it.
 fn whole_pages(range: Extent, free: Extent) -> Option<Extent> {
-    let round_down = |offset: u64| offset - offset % PAGE_BYTES;
-    let start = round_down(range.offset).max(free.offset.next_multiple_of(PAGE_BYTES));
-    let end = (range.offset + range.len).next_multiple_of(PAGE_BYTES).min(round_down(free.offset + free.len));
+    let start = (range.offset - range.offset % BLOCK_BYTES).max(free.offset.next_multiple_of(PAGE_BYTES));
+    let free_end = free.offset + free.len;
+    let end = (range.offset + range.len).next_multiple_of(BLOCK_BYTES).min(free_end - free_end % PAGE_BYTES);
     (start < end).then(|| Extent { offset: start, len: end - start })
 }
 
@@ -191,10 +192,10 @@ mod tests {
     #[test]
     fn warm_pages_beyond_the_budget_are_given_back_at_once() {
         let mut space = space();
-        let freed = space.allocate(8 * PAGE_BYTES).unwrap();
+        let freed = space.allocate(8 * BLOCK_BYTES).unwrap();
         space.free(freed);
-        space.allocate(9 * PAGE_BYTES).unwrap();
-        let trimmed: u64 = space.trim(10 * PAGE_BYTES, Time::default()).iter().map(|pages| pages.len).sum();
-        assert_eq!(trimmed, 7 * PAGE_BYTES);
+        space.allocate(9 * BLOCK_BYTES).unwrap();
+        let trimmed: u64 = space.trim(10 * BLOCK_BYTES, Time::default()).iter().map(|pages| pages.len).sum();
+        assert_eq!(trimmed, 7 * BLOCK_BYTES);
     }
 }

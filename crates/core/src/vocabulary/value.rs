@@ -20,6 +20,9 @@ pub const CARRIED_BYTES: u64 = 64 * 1024;
 /// Every extent starts at a multiple of this, so that arrays can be aligned within it.
 pub const ALIGNMENT_BYTES: u64 = 64;
 
+/// Shared memory is committed in blocks of this size where it can be, each as one huge page.
+pub const BLOCK_BYTES: u64 = 2 << 20;
+
 /// A node's store is one address space of two tiers. Shared memory is `0..DISK_BASE`, and the spill
 /// file is the `DISK_BYTES` that follow. Both are sparse, and every process maps both.
 pub const DISK_BASE: u64 = 1 << 41;

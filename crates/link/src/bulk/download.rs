@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, RwLock};
 
-use tenure_core::{Checksum, CopyId, DownloadError, Extent};
+use tenure_core::{BLOCK_BYTES, Checksum, CopyId, DownloadError, Extent};
 use tenure_store::Arena;
 use tokio::sync::oneshot;
 use tracing::warn;
@@ -91,7 +91,7 @@ impl Download {
     }
 
     async fn fetch(&self) -> Outcome {
-        let mut unasked = 0..self.into.len.div_ceil(PIECE_BYTES);
+        let mut unasked = 0..(self.skew() + self.into.len).div_ceil(PIECE_BYTES);
         let mut asked = VecDeque::new();
         let mut hasher = Xxh3Default::new();
         asked.extend(unasked.by_ref().take(PIECES_AT_ONCE).map(|index| self.ask(index)));
@@ -111,9 +111,14 @@ impl Download {
         }
     }
 
+    /// Pieces end where the store's blocks do, so that each block is filled from its start by one lane.
+    fn skew(&self) -> u64 {
+        if self.into.len > PIECE_BYTES { self.into.offset % BLOCK_BYTES } else { 0 }
+    }
+
     fn ask(&self, index: u64) -> (Extent, oneshot::Receiver<Outcome>) {
-        let at = index * PIECE_BYTES;
-        let len = PIECE_BYTES.min(self.into.len - at);
+        let at = (index * PIECE_BYTES).saturating_sub(self.skew());
+        let len = ((index + 1) * PIECE_BYTES - self.skew()).min(self.into.len) - at;
         let lane = match self.into.len {
             ..=SMALL_BYTES => &self.road.small,
             _ => &self.road.wide[index as usize % WIDE_LANES],
