@@ -80,12 +80,15 @@ impl Reads {
         mut known: impl FnMut(ResultId, Need, &mut Services) -> Option<Answer>,
         services: &mut Services,
     ) {
-        let items = results.iter().map(|&result| (result, Progress::Locating)).collect();
+        let items = Vec::with_capacity(results.len());
         let mut read = Read { mode, items, short: enough, not_before: services.cx.now };
         let mut unknown = Vec::new();
         for (index, result) in (0..).zip(results) {
             let item = Item { read: id, index };
+            read.items.push((result, Progress::Locating));
             match known(result, mode.need(), services).map(|answer| read.on_answer(item, answer, services)) {
+                // A loop of `wait`s would otherwise look at every result each time.
+                Some(Ok(())) if read.short == 0 => break,
                 Some(Ok(())) => {}
                 Some(Err(failure)) => return read.answer(id, Some(failure), services),
                 None => unknown.push((item, result)),
