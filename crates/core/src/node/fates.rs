@@ -28,7 +28,9 @@ impl Node {
         }
         overdue.suspected.into_iter().for_each(|node| self.on_suspected(node));
         // Work that had nowhere else to go may have somewhere now.
-        for node in self.services.cx.suspicion.suspects().collect::<Vec<_>>() {
+        let mut laggards = self.services.placement.stragglers(self.services.cx.now);
+        laggards.extend(self.services.cx.suspicion.suspects());
+        for node in laggards {
             self.abandon_attempts(node);
         }
     }

@@ -67,8 +67,10 @@ impl Node {
             Message::UndefineAll => self.runner.undefine_all(from),
             Message::Run(attempt) => self.runner.on_run(from, attempt, services),
             Message::Ended { attempt, outcome } => {
-                let ended =
-                    services.placement.on_ended(from, attempt, &outcome).expect("an attempt ends once");
+                let ended = services
+                    .placement
+                    .on_ended(from, attempt, &outcome, services.cx.now)
+                    .expect("an attempt ends once");
                 self.owners.on_ended(from, ended, outcome, services);
             }
             Message::Settled(attempt) => self.runner.on_settled(slot(attempt), services),
@@ -101,6 +103,20 @@ impl Node {
             Message::Rejoined(peers) => {
                 peers.into_iter().for_each(|peer| self.learn(Member { peer, profile: None, verdict: None }));
             }
+            Message::Draining => services.placement.on_draining(from),
+            Message::Offer(copy) => {
+                services.placement.on_draining(from);
+                match self.owners.get_mut(copy.result.owner).filter(|owner| owner.lists_copy(copy, from)) {
+                    Some(owner) => owner.find_heir(copy, services),
+                    None => services.cx.send(from, Message::Free(copy)),
+                }
+            }
+            Message::Adopt(location) => services.store.adopt(&location, &mut services.cx),
+            Message::Adopted(copy) => match self.owners.get_mut(copy.result.owner) {
+                Some(owner) => owner.on_adopted(from, copy, services),
+                None => services.cx.send(from, Message::Free(copy)),
+            },
+
             Message::Ping => services.cx.send(from, Message::Pong),
             Message::Pong => {}
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),

@@ -56,6 +56,7 @@ pub struct Node {
     ticked: Time,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     is_stirred: bool,
+    is_drained: bool,
     has_left: bool,
 }
 
@@ -83,6 +84,7 @@ impl Node {
             membership: Membership::new(address, profile),
             ticked: now,
             is_stirred: false,
+            is_drained: false,
             has_left: false,
         }
     }
@@ -132,6 +134,18 @@ impl Node {
         self.owners.close(ProcessId::DRIVER, &mut self.services);
         self.services.cx.effects.push(Effect::ToHead(ToHead::Leave));
         self.has_left = true;
+    }
+
+    /// Takes no more tasks, finishes those that have started, and hands its copies over to other nodes.
+    pub fn drain(&mut self, now: Time) {
+        self.services.cx.now = now;
+        self.runner.drain(&mut self.services);
+        self.route_signals();
+    }
+
+    /// Whether the node, as of the last poll, can leave without any task being run again or any owner lost.
+    pub fn is_drained(&self) -> bool {
+        self.is_drained
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -199,6 +213,10 @@ impl Node {
         self.services.store.admit(&mut self.services.cx);
         self.route_signals();
         let dispatch = self.runner.poll(&mut self.services);
+        self.is_drained = self.runner.is_draining()
+            && self.services.store.hand_over(&mut self.services.cx)
+            && self.runner.is_idle()
+            && self.owners.is_empty();
         let has_signals = !self.services.cx.signals.is_empty();
         self.route_signals();
         if has_signals || !self.owners.is_settled() {

@@ -65,6 +65,11 @@ impl Node {
                 }
                 extent.into_iter().for_each(|extent| services.store.unpin(extent));
             }
+            Taker::Heir { copy, job } => {
+                extent
+                    .into_iter()
+                    .for_each(|extent| services.store.on_inherited(copy, job, extent, &mut services.cx));
+            }
             Taker::Nobody => extent.into_iter().for_each(|extent| services.store.unpin(extent)),
         }
     }

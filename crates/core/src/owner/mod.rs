@@ -139,6 +139,11 @@ impl Owners {
         });
     }
 
+    /// Whether nothing would be lost with this node.
+    pub fn is_empty(&self) -> bool {
+        self.living.values().all(Owner::is_empty)
+    }
+
     pub fn tally(&self) -> Tally {
         let mut tally = self.tally_of_dead;
         self.living.values().for_each(|owner| tally += owner.tally());

@@ -295,7 +295,7 @@ impl Results {
         CopyId { result: self.owner.result(seq), checksum }
     }
 
-    fn free_copies(&mut self, seq: Seq, mut is_freed: impl FnMut(NodeId) -> bool, cx: &mut Context) {
+    pub fn free_copies(&mut self, seq: Seq, mut is_freed: impl FnMut(NodeId) -> bool, cx: &mut Context) {
         let Some(Stored { checksum, copies, .. }) = self.entry(seq).stored().cloned() else { return };
         for node in copies.into_iter().filter(|&node| is_freed(node)) {
             self.unlist(seq, node);

@@ -197,6 +197,32 @@ impl Owner {
         self.books.waiters.wake(copy.result.seq);
     }
 
+    /// Asks a node that is staying to take over a value. One that has it already need fetch nothing.
+    pub fn find_heir(&mut self, copy: CopyId, services: &mut Services) {
+        let Services { cx, placement, .. } = services;
+        let (results, me) = (&mut self.books.results, cx.me.node);
+        let mut holders =
+            results.stored_as(copy).into_iter().flat_map(|stored| stored.copies.iter().copied());
+        let holder = holders.find(|&node| !placement.is_draining(node) && !cx.suspicion.is_suspect(node));
+        let heir = holder.or_else(|| placement.next_heir()).or((!placement.is_draining(me)).then_some(me));
+        if let Some((heir, location)) = heir.zip(results.location(copy.result.seq, cx)) {
+            cx.send(heir, Message::Adopt(location));
+        }
+    }
+
+    pub fn on_adopted(&mut self, heir: NodeId, copy: CopyId, services: &mut Services) {
+        let Services { cx, placement, .. } = services;
+        self.on_copied(heir, copy, cx);
+        if self.lists_copy(copy, heir) && !placement.is_draining(heir) {
+            let me = cx.me.node;
+            self.books.results.free_copies(
+                copy.result.seq,
+                |node| node != me && placement.is_draining(node),
+                cx,
+            );
+        }
+    }
+
     pub fn on_dropped(&mut self, node: NodeId, copy: CopyId, services: &mut Services) {
         if self.books.results.remove_copy(copy, node) {
             self.books.waiters.wake(copy.result.seq);

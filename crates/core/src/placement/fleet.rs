@@ -25,6 +25,7 @@ pub(super) struct Fleet {
     offering: Map<String, BTreeSet<NodeId>>,
     /// Where the last task that takes turns went.
     turn: NodeId,
+    last_heir: NodeId,
 }
 
 #[derive(Clone, Debug)]
@@ -38,6 +39,8 @@ pub(super) struct Load {
     pub is_suspect: bool,
     /// It has finished nothing since work was recalled from it, so its window has no backlog.
     pub is_stuck: bool,
+    /// It gets work only while no other node has a free CPU.
+    pub is_slow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,14 +86,18 @@ impl Load {
 
     fn fill(&self) -> u64 {
         match self.active() * 8 / self.share() {
-            _ if self.free_cpu() >= UNIT.min(self.cpus()) => 0,
-            8.. if self.is_stuck => u64::MAX,
+            _ if self.free_cpu() >= UNIT.min(self.cpus()) && !self.is_slow => 0,
+            8.. if self.has_no_backlog() => u64::MAX,
             eighths => 1 + eighths,
         }
     }
 
+    fn has_no_backlog(&self) -> bool {
+        self.is_stuck || self.is_slow
+    }
+
     fn has_window(&self, request: Request) -> bool {
-        let backlog = if self.is_stuck { 0 } else { self.share() * request.backlog_16ths / 16 };
+        let backlog = if self.has_no_backlog() { 0 } else { self.share() * request.backlog_16ths / 16 };
         self.active() < self.share() + backlog
     }
 
@@ -106,7 +113,14 @@ impl Load {
 
 impl Fleet {
     pub fn new(me: NodeId) -> Self {
-        Self { me, nodes: BTreeMap::new(), by_room: BTreeSet::new(), offering: Map::default(), turn: me }
+        Self {
+            me,
+            nodes: BTreeMap::new(),
+            by_room: BTreeSet::new(),
+            offering: Map::default(),
+            turn: me,
+            last_heir: me,
+        }
     }
 
     pub fn add(&mut self, node: NodeId, profile: &Arc<Profile>, is_suspect: bool) {
@@ -123,6 +137,7 @@ impl Fleet {
             stalled: 0,
             is_suspect,
             is_stuck: false,
+            is_slow: false,
         };
         self.by_room.extend(standing(self.me, node, &load));
         self.nodes.insert(node, load);
@@ -171,10 +186,20 @@ impl Fleet {
 
     /// The next node in turn that is as good as `best`.
     pub fn take_turn(&mut self, best: NodeId, request: Request) -> NodeId {
-        let later = self.nodes.range((Bound::Excluded(self.turn), Bound::Unbounded));
-        let mut round = later.chain(self.nodes.range(..=self.turn)).map(|(&node, _)| node);
-        self.turn = round.find(|&node| self.is_as_good(node, best, request)).unwrap_or(best);
+        let next = self.round_from(self.turn).find(|&node| self.is_as_good(node, best, request));
+        self.turn = next.unwrap_or(best);
         self.turn
+    }
+
+    pub fn next_heir(&mut self) -> Option<NodeId> {
+        let next = self.round_from(self.last_heir).find(|node| !self.nodes[node].is_suspect)?;
+        self.last_heir = next;
+        Some(next)
+    }
+
+    fn round_from(&self, last: NodeId) -> impl Iterator<Item = NodeId> {
+        let later = self.nodes.range((Bound::Excluded(last), Bound::Unbounded));
+        later.chain(self.nodes.range(..=last)).map(|(&node, _)| node)
     }
 
     pub fn note_turn(&mut self, node: NodeId) {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{AttemptId, Map, ResultId, Template, Time};
+use crate::{AttemptId, Map, ResultId, Template, TemplateId, Time};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
 const LANE_LIMIT: u32 = 64;
@@ -37,6 +37,7 @@ pub(super) struct Recall {
 #[derive(Clone, Debug)]
 struct Placed {
     task: ResultId,
+    template: TemplateId,
     lane: AttemptId,
     follower: Option<AttemptId>,
     is_void: bool,
@@ -84,7 +85,8 @@ impl Recall {
 
 impl Lanes {
     pub fn start(&mut self, id: AttemptId, task: ResultId, template: Arc<Template>) {
-        self.attempts.insert(id, Placed { task, lane: id, follower: None, is_void: false });
+        self.attempts
+            .insert(id, Placed { task, template: template.id, lane: id, follower: None, is_void: false });
         self.lanes.insert(id, Lane { template, ran_us: 0, len: 1, last: id, is_abandoned: false });
     }
 
@@ -96,19 +98,19 @@ impl Lanes {
         })
     }
 
-    pub fn follow(&mut self, leader: AttemptId, id: AttemptId, task: ResultId) {
+    pub fn follow(&mut self, leader: AttemptId, id: AttemptId, task: ResultId, template: TemplateId) {
         let leader = self.attempts.get_mut(&leader).expect("it can be followed");
         leader.follower = Some(id);
-        let placed = Placed { task, lane: leader.lane, follower: None, is_void: false };
+        let placed = Placed { task, template, lane: leader.lane, follower: None, is_void: false };
         let lane = self.lanes.get_mut(&placed.lane).expect("a lane outlasts its attempts");
         lane.len += 1;
         lane.last = id;
         self.attempts.insert(id, placed);
     }
 
-    /// Also returns the lane, if that was the last of it.
-    pub fn end(&mut self, id: AttemptId, ran_us: u32) -> Option<(Ended, Option<Lane>)> {
-        let Placed { task, lane: first, follower, is_void } = self.attempts.remove(&id)?;
+    /// Also returns its template, and the lane if that was the last of it.
+    pub fn end(&mut self, id: AttemptId, ran_us: u32) -> Option<(Ended, TemplateId, Option<Lane>)> {
+        let Placed { task, template, lane: first, follower, is_void } = self.attempts.remove(&id)?;
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
         if let Some(recall) = &mut self.recall {
             recall.has_progressed |= ran_us > 0;
@@ -117,7 +119,7 @@ impl Lanes {
         lane.ran_us += u64::from(ran_us);
         let last = self.attempts.get(&lane.last).filter(|_| lane.len == LANE_LIMIT / 2);
         let ended = Ended { id, task, is_void, follower, extend: last.map(|placed| placed.task) };
-        Some((ended, if lane.len == 0 { self.lanes.remove(&first) } else { None }))
+        Some((ended, template, if lane.len == 0 { self.lanes.remove(&first) } else { None }))
     }
 
     /// Voids an attempt and all that follow it, and returns those that were not void already.

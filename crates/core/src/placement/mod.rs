@@ -6,6 +6,7 @@
 
 mod fleet;
 mod lanes;
+mod paces;
 mod ready;
 
 use std::collections::BTreeMap;
@@ -14,20 +15,20 @@ use std::sync::Arc;
 use fleet::{Fleet, Request};
 pub(crate) use lanes::Ended;
 use lanes::{FIRST_RECALL_AFTER, Lanes, Recall};
+use paces::Paces;
 use ready::Ready;
 pub(crate) use ready::Ticket;
 
 use crate::context::Context;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{
-    Attempt, AttemptId, Defined, Map, Message, NodeId, Outcome, OwnerId, Profile, Resources, ResultId, Sizes,
-    Template, TemplateId, Time,
+    Attempt, AttemptId, Defined, Map, Message, NodeId, Outcome, OwnerId, Profile, Resources, ResultId, Set,
+    Sizes, Template, Time,
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
 const HORIZON_US: u64 = 4_000;
 const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
-const ESTIMATES_LIMIT: usize = 4096;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
@@ -36,8 +37,9 @@ pub(crate) struct Placement {
     /// Only the nodes with attempts outstanding.
     outstanding: BTreeMap<NodeId, Lanes>,
     defined: Map<NodeId, Defined>,
-    /// How long a lane that begins with each template has lately taken.
-    lane_us: Map<TemplateId, u64>,
+    /// They are not in the fleet, though they may have attempts outstanding.
+    draining: Set<NodeId>,
+    paces: Paces,
     next_attempt: u64,
     next_recalls: Time,
 }
@@ -49,7 +51,8 @@ impl Placement {
             fleet: Fleet::new(me),
             outstanding: BTreeMap::new(),
             defined: Map::default(),
-            lane_us: Map::default(),
+            draining: Set::default(),
+            paces: Paces::default(),
             next_attempt: 0,
             next_recalls: Time::default(),
         }
@@ -106,7 +109,7 @@ impl Placement {
     pub fn send(&mut self, node: NodeId, attempt: Attempt, template: &Arc<Template>, cx: &mut Context) {
         let lanes = self.outstanding.entry(node).or_default();
         if let Some(leader) = attempt.follows {
-            lanes.follow(leader, attempt.id, attempt.task);
+            lanes.follow(leader, attempt.id, attempt.task, template.id);
         } else {
             lanes.start(attempt.id, attempt.task, template.clone());
             self.fleet.update(node, |load| {
@@ -123,15 +126,28 @@ impl Placement {
         cx.send(node, Message::Run(attempt));
     }
 
-    pub fn on_ended(&mut self, node: NodeId, attempt: AttemptId, outcome: &Outcome) -> Option<Ended> {
-        let ran_us = if let Outcome::Returned { ran_us, .. } = outcome { *ran_us } else { 0 };
+    pub fn on_ended(
+        &mut self,
+        node: NodeId,
+        attempt: AttemptId,
+        outcome: &Outcome,
+        now: Time,
+    ) -> Option<Ended> {
+        let (ran_us, took_us) = match *outcome {
+            Outcome::Returned { ran_us, took_us, .. } => (ran_us, took_us),
+            _ => (0, None),
+        };
         let lanes = self.outstanding.get_mut(&node)?;
-        let (ended, finished) = lanes.end(attempt, ran_us)?;
+        let (ended, template, finished) = lanes.end(attempt, ran_us)?;
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
         }
-        if ran_us > 0 && self.fleet.load(node).is_some_and(|load| load.is_stuck) {
-            self.fleet.update(node, |load| load.is_stuck = false);
+        let is_slow = took_us.map(|took_us| self.paces.on_attempt(node, template, took_us.into(), now));
+        if let Some(load) = self.fleet.load(node).filter(|_| ran_us > 0) {
+            let is_slow = is_slow.unwrap_or(load.is_slow);
+            if load.is_stuck || load.is_slow != is_slow {
+                self.fleet.update(node, |load| (load.is_stuck, load.is_slow) = (false, is_slow));
+            }
         }
         if let Some(lane) = finished {
             self.fleet.update(node, |load| {
@@ -139,7 +155,7 @@ impl Placement {
                 load.mine.subtract_named(&lane.template.needs);
             });
             if ran_us > 0 {
-                self.estimate(lane.template.id, lane.ran_us);
+                self.paces.on_lane(lane.template.id, lane.ran_us, HORIZON_US);
             }
         }
         Some(ended)
@@ -152,7 +168,24 @@ impl Placement {
     // Nodes
 
     pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, cx: &Context) {
-        self.fleet.add(node, profile, cx.suspicion.is_suspect(node));
+        if !self.is_draining(node) {
+            self.fleet.add(node, profile, cx.suspicion.is_suspect(node));
+        }
+    }
+
+    pub fn on_draining(&mut self, node: NodeId) {
+        if self.draining.insert(node) {
+            self.fleet.remove(node);
+        }
+    }
+
+    pub fn is_draining(&self, node: NodeId) -> bool {
+        self.draining.contains(&node)
+    }
+
+    /// The nodes that are staying take turns to inherit copies.
+    pub fn next_heir(&mut self) -> Option<NodeId> {
+        self.fleet.next_heir()
     }
 
     pub fn on_load(&mut self, node: NodeId, others: u64, stalled: u64) {
@@ -163,9 +196,20 @@ impl Placement {
         self.fleet.update(node, |load| load.is_suspect = is_suspect);
     }
 
-    /// The attempts on a suspect that should now be made elsewhere. They stay outstanding.
+    /// The slow nodes whose work should now be done again elsewhere, because other CPUs have none.
+    pub fn stragglers(&mut self, now: Time) -> Vec<NodeId> {
+        for node in self.paces.lapse(now) {
+            self.fleet.update(node, |load| load.is_slow = false);
+        }
+        let busy = self.paces.slow().filter(|node| self.outstanding.contains_key(node));
+        busy.filter(|_| self.fleet.free_cpu(1) > 0).collect()
+    }
+
+    /// The attempts on a suspect or a straggler that should now be made elsewhere. They stay outstanding.
     pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, ResultId)> {
-        let can_move = |template: &Template| self.fleet.can_run(&template.needs, |load| !load.is_suspect);
+        let can_move = |template: &Template| {
+            self.fleet.can_run(&template.needs, |load| !load.is_suspect && !load.is_slow)
+        };
         self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
     }
 
@@ -173,6 +217,8 @@ impl Placement {
     pub fn on_lost(&mut self, node: NodeId) -> Vec<Ended> {
         self.fleet.remove(node);
         self.defined.remove(&node);
+        self.draining.remove(&node);
+        self.paces.forget(node);
         let attempts = self.outstanding.remove(&node).map(|lanes| lanes.attempts()).unwrap_or_default();
         let ended = |(id, task)| Ended { id, task, is_void: true, follower: None, extend: None };
         attempts.into_iter().map(ended).collect()
@@ -259,18 +305,10 @@ impl Placement {
     }
 
     fn request<'a>(&self, template: &'a Template) -> Request<'a> {
-        let backlog = self.lane_us.get(&template.id).map_or(0, |lane_us| 16 * HORIZON_US / lane_us.max(&1));
+        let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * HORIZON_US / lane_us.max(1));
         Request {
             needs: &template.needs,
             backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
         }
-    }
-
-    fn estimate(&mut self, template: TemplateId, lane_us: u64) {
-        if self.lane_us.len() >= ESTIMATES_LIMIT {
-            self.lane_us.clear();
-        }
-        let estimate = self.lane_us.entry(template).or_insert(lane_us.max(HORIZON_US));
-        *estimate = (7 * *estimate + lane_us) / 8;
     }
 }

@@ -31,8 +31,8 @@ use crate::reads::ReadId;
 use crate::store::Unavailable;
 use crate::timing::ORPHAN_GRACE;
 use crate::{
-    Attempt, Effect, Ending, Exit, Extent, Map, NodeId, Outcome, OwnerId, ProcessId, Reach, Reply, RequestId,
-    Resources, ResultId, Seq, Sizes, Stop, Template, TemplateId, Time, Usage,
+    Attempt, Effect, Ending, Exit, Extent, Map, Message, NodeId, Outcome, OwnerId, ProcessId, Reach, Reply,
+    RequestId, Resources, ResultId, Seq, Sizes, Stop, Template, TemplateId, Time, Usage,
 };
 
 /// After this many workers have died before starting an attempt, that counts as a death under it.
@@ -47,6 +47,7 @@ pub(crate) struct Runner {
     slots: Slots,
     pool: Pool,
     dispatch: Dispatch,
+    is_draining: bool,
     templates: Map<NodeId, Map<TemplateId, Arc<Template>>>,
 }
 
@@ -56,6 +57,7 @@ impl Runner {
             slots: Slots::new(offer.cpu),
             pool: Pool::new(offer),
             dispatch: Dispatch::default(),
+            is_draining: false,
             templates: Map::default(),
         }
     }
@@ -71,6 +73,12 @@ impl Runner {
     }
 
     pub fn on_run(&mut self, submitter: NodeId, attempt: Attempt, services: &mut Services) {
+        if self.is_draining {
+            services.cx.send(submitter, Message::Draining);
+            return services
+                .cx
+                .send(submitter, Message::Ended { attempt: attempt.id, outcome: Outcome::HandedBack });
+        }
         let template = self.templates.get(&submitter).and_then(|templates| templates.get(&attempt.template));
         self.slots.open(
             submitter,
@@ -112,6 +120,15 @@ impl Runner {
         });
         for id in recalled.map(|(_, id, _)| id).collect::<Vec<_>>() {
             self.slots.end(id, Outcome::HandedBack, services);
+        }
+    }
+
+    /// Takes no more attempts, and hands back those that have not started.
+    pub fn drain(&mut self, services: &mut Services) {
+        self.is_draining = true;
+        self.templates.keys().for_each(|&submitter| services.cx.send(submitter, Message::Draining));
+        for id in self.slots.find(|_, _| true) {
+            self.halt(id, Halt::Superseded, services);
         }
     }
 
@@ -281,6 +298,7 @@ impl Runner {
             worker.revoke(cx);
         }
         self.pool.set_running(process, false, &mut self.slots.queue, cx.now);
+        self.slots.slot(id).delay_us = None;
         self.slots.set_activity(id, Activity::Blocked);
     }
 
@@ -333,6 +351,14 @@ impl Runner {
     }
 
     // Looking
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.slots.is_empty()
+    }
 
     pub fn needs_ticks(&self) -> bool {
         self.slots.queue.len() > 0 || self.slots.demand.has_invitations()

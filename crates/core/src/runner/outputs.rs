@@ -61,7 +61,12 @@ pub(super) fn store(
         return Outcome::NoRoom(full);
     }
     copies.into_iter().for_each(|(copy, extent)| services.store.insert(copy, extent, job));
-    Outcome::Returned { outputs, reach: if loaded_names { Reach::Names } else { slot.reach }, ran_us }
+    Outcome::Returned {
+        outputs,
+        reach: if loaded_names { Reach::Names } else { slot.reach },
+        ran_us,
+        took_us: slot.delay_us.map(|delay_us| delay_us.saturating_add(ran_us)),
+    }
 }
 
 /// The draft's pin passes to the caller.

@@ -21,6 +21,9 @@ use crate::{
 /// How many finished attempts' outputs are remembered, at the least, for followers that are on their way.
 const RECENT: usize = 1024;
 
+/// Inputs that come more slowly than this count against the node.
+const SLOW_LINK_BYTES_PER_US: u64 = 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct SlotId {
     pub submitter: NodeId,
@@ -39,6 +42,8 @@ pub(super) struct Slot {
     /// The handles that its worker took up under its cover.
     pub covered: Vec<ResultId>,
     pub reach: Reach,
+    /// How much longer its inputs took to come than they should. `None` once its time is no fair sample.
+    pub delay_us: Option<u32>,
     pub halt: Option<Halt>,
     /// How many workers died before they could start it.
     pub false_starts: u8,
@@ -48,7 +53,7 @@ pub(super) struct Slot {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     Following,
-    Fetching { missing: usize },
+    Fetching { missing: usize, since: Time },
     Queued,
     Assigned(ProcessId),
     Listing(Box<Outcome>),
@@ -162,6 +167,7 @@ impl Slots {
             follower: None,
             covered: Vec::new(),
             reach: Reach::Inputs,
+            delay_us: Some(0),
             halt: None,
             false_starts: 0,
             activity: Activity::None,
@@ -204,7 +210,7 @@ impl Slots {
                 *view = extent.map(View::Mapped);
             }
         }
-        self.await_inputs(id, missing, services);
+        self.await_inputs(id, missing, services.cx.now, services);
     }
 
     pub fn on_input(
@@ -214,13 +220,13 @@ impl Slots {
         extent: Result<Extent, Unavailable>,
         services: &mut Services,
     ) {
-        let Some(&Stage::Fetching { missing }) = self.get(id).map(|slot| &slot.stage) else {
+        let Some(&Stage::Fetching { missing, since }) = self.get(id).map(|slot| &slot.stage) else {
             return extent.into_iter().for_each(|extent| services.store.unpin(extent));
         };
         match extent {
             Ok(extent) => {
                 self.slot(id).views[index as usize] = Some(View::Mapped(extent));
-                self.await_inputs(id, missing - 1, services);
+                self.await_inputs(id, missing - 1, since, services);
             }
             Err(Unavailable::NoSource) => self.end(id, Outcome::InputMissing, services),
             Err(Unavailable::NoRoom(full)) => self.end(id, Outcome::NoRoom(full), services),
@@ -303,6 +309,10 @@ impl Slots {
         found
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty() && self.unsettled.is_empty()
+    }
+
     pub fn sizes(&self) -> Sizes {
         vec![
             ("slots", self.all.len()),
@@ -311,13 +321,17 @@ impl Slots {
         ]
     }
 
-    fn await_inputs(&mut self, id: SlotId, missing: usize, services: &Services) {
+    fn await_inputs(&mut self, id: SlotId, missing: usize, since: Time, services: &Services) {
         let slot = self.all.get_mut(&id).expect("it has not ended");
         if missing > 0 {
-            slot.stage = Stage::Fetching { missing };
+            slot.stage = Stage::Fetching { missing, since };
             return self.set_activity(id, Activity::Fetching);
         }
         slot.stage = Stage::Queued;
+        let size = |input: &Input| if let Input::Stored(location) = input { location.size } else { 0 };
+        let allowed_us = slot.attempt.inputs.iter().map(size).sum::<u64>() / SLOW_LINK_BYTES_PER_US;
+        let delay_us = ((services.cx.now - since).as_micros() as u64).saturating_sub(allowed_us);
+        slot.delay_us = Some(delay_us.try_into().unwrap_or(u32::MAX));
         self.queue.push(slot.place(id), &slot.template, services.cx.now);
         self.set_activity(id, Activity::Active);
     }

@@ -118,8 +118,9 @@ impl Worker {
     }
 
     /// Sends an attempt whose inputs have all been gathered, apart from those that the last will make.
-    pub fn assign(&mut self, id: SlotId, slot: &Slot, services: &mut Services) {
+    pub fn assign(&mut self, id: SlotId, slot: &mut Slot, services: &mut Services) {
         if let Some(must_forget) = self.defined.add(&slot.template) {
+            slot.delay_us = None;
             if must_forget {
                 services.cx.reply(self.id, Reply::UndefineAll);
             }

@@ -6,12 +6,14 @@
 mod arrivals;
 mod copies;
 mod extents;
+mod handover;
 mod room;
 mod shelf;
 mod space;
 
 use arrivals::Arrivals;
 use copies::Kind;
+use handover::Handover;
 use room::{Applicant, Purpose, Room};
 use shelf::{Finished, Lookup, Shelf};
 
@@ -19,8 +21,8 @@ use crate::context::{Context, Signal};
 use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::{
-    AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, NodeId, OwnerId, ProcessId,
-    RequestId, ResultId, Seq, Sizes, StoreFull, TransferId, Usage,
+    AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, Message, NodeId, OwnerId,
+    ProcessId, RequestId, ResultId, Seq, Sizes, StoreFull, TransferId, Usage,
 };
 
 /// Who wants a copy pinned on this node.
@@ -35,6 +37,11 @@ pub(crate) enum Taker {
     Owner {
         copy: CopyId,
         keeping: Keeping,
+    },
+    /// This node, which takes over a draining node's copy for this job.
+    Heir {
+        copy: CopyId,
+        job: NodeId,
     },
     /// It is only wanted at hand for later.
     Nobody,
@@ -63,6 +70,7 @@ pub(crate) struct Store {
     shelf: Shelf,
     room: Room,
     arrivals: Arrivals,
+    handover: Handover,
     uploads: Map<TransferId, Extent>,
 }
 
@@ -72,6 +80,7 @@ impl Store {
             shelf: Shelf::new(),
             room: Room::new(budget),
             arrivals: Arrivals::default(),
+            handover: Handover::default(),
             uploads: Map::default(),
         }
     }
@@ -165,6 +174,29 @@ impl Store {
     /// A peer says that what it was sent was damaged. If the damage is here, the copy is dropped.
     pub fn doubt(&mut self, copy: CopyId, cx: &mut Context) {
         self.arrivals.verify(copy, &mut self.shelf, cx);
+    }
+
+    // Draining
+
+    /// Offers copies to their owners. Returns whether none is left, and nobody is reading one.
+    pub fn hand_over(&mut self, cx: &mut Context) -> bool {
+        self.handover.advance(&self.shelf.copies, cx) && self.uploads.is_empty()
+    }
+
+    pub fn adopt(&mut self, location: &Location, cx: &mut Context) {
+        let Location { copy, job, .. } = *location;
+        if let Some(extent) = self.acquire(location, Taker::Heir { copy, job }, cx) {
+            self.on_inherited(copy, job, extent, cx);
+        }
+    }
+
+    /// Ends the caller's pin.
+    pub fn on_inherited(&mut self, copy: CopyId, job: NodeId, extent: Extent, cx: &mut Context) {
+        if !cx.roster.is_dead(copy.result.owner.node) {
+            self.keep(copy, extent, job);
+            cx.send(copy.result.owner.node, Message::Adopted(copy));
+        }
+        self.unpin(extent);
     }
 
     // Transfers and the disk

@@ -83,6 +83,15 @@ pub enum Message {
     Want(Wanter, String),
     Supply(Wanter, Blob),
 
+    // A draining node
+    /// Send it no more attempts.
+    Draining,
+    /// To an owner: free this copy, once it is safe elsewhere.
+    Offer(CopyId),
+    /// From an owner: fetch this, and do not drop it for lack of room. Answered by `Adopted`, if it works.
+    Adopt(Location),
+    Adopted(CopyId),
+
     // Anybody
     /// These nodes have outlived a verdict. It goes ahead of any handle that their new workers have made,
     /// whose owner would otherwise be taken to have died with the old incarnation.
@@ -157,6 +166,9 @@ pub enum Outcome {
         outputs: SmallVec<[Output; 1]>,
         reach: Reach,
         ran_us: u32,
+        /// How long it took, counting an undue wait for inputs. `None` if that says nothing of its node,
+        /// because it had to load its code or waited for other tasks.
+        took_us: Option<u32>,
     },
     Raised {
         exception: Blob,
