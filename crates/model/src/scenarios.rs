@@ -61,7 +61,7 @@ const THREE: Scenario =
 const LEND_X: &[Op] = &[Put('x', ""), Submit('f')];
 const KEEP_X: &[Op] = &[Detach("x", &[Get('x')])];
 
-pub static SCENARIOS: [Scenario; 10] = [
+pub static SCENARIOS: [Scenario; 11] = [
     // a -> b -> c in arguments. The middle borrower is the only cover that c has.
     Scenario {
         name: "arguments",
@@ -154,6 +154,19 @@ pub static SCENARIOS: [Scenario; 10] = [
         tasks: &[task('f', "bc", "x", KEEP_X)],
         suspicion: Some(('a', 'b')),
         sights: &[TwoAttempts],
+        ..THREE
+    },
+    // b owns x, c owns a value that holds it, and d reads the one out of the other. The driver passes them on.
+    Scenario {
+        name: "four-roles",
+        seats: "abcd",
+        driver: &[Submit('f'), Get('f'), Submit('g'), Drop("fx"), Get('g'), Submit('h')],
+        tasks: &[
+            task('f', "b", "", &[Put('x', ""), Return("x")]),
+            task('g', "c", "x", &[Put('v', "x"), Return("v")]),
+            task('h', "d", "v", &[Get('v')]),
+        ],
+        sights: &[OutputSettled, OutlivesSlack, OwnerLost],
         ..THREE
     },
     // a -> b -> c -> d in arguments.
