@@ -8,6 +8,7 @@ LOCK := requirements-dev.txt
 
 SEEDS ?= 4000
 CHAOS_SEED ?= 1
+FUZZ_SECONDS ?= 600
 # A fault scenario takes about three cores, and its time limits assume that it has them.
 JOBS ?= $(shell n=$$(( $$(nproc) / 3 )); echo $$(( n < 1 ? 1 : n > 8 ? 8 : n )))
 
@@ -17,7 +18,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 # Fault tests measure promised time limits, so nothing may run beside them.
 .NOTPARALLEL:
 .PHONY: help install demo test lint test-rust test-sim test-python test-acceptance \
-	test-saturation test-chaos test-sim-long format lock clean
+	test-saturation test-chaos test-sim-long model-check fuzz format lock clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s%s\n", $$1, $$2 }' Makefile
@@ -33,6 +34,8 @@ lint: install $(VENV)/.tools ## Formatters, linters and type checks
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
+	cp Cargo.lock fuzz/
+	cd fuzz && cargo fmt --check && cargo clippy --no-default-features --all-targets --target-dir ../target -- -D warnings
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
@@ -63,8 +66,16 @@ test-chaos: install $(VENV)/.tools ## Long: 20 chaos runs of 120 s, from CHAOS_S
 test-sim-long: ## Long: a million simulator seeds
 	$(MAKE) test-sim SEEDS=1000000
 
+model-check: ## Long: every interleaving of the holding protocol under faults, then planted bugs
+	grep -v '^#' crates/model/runs.txt | xargs -L 1 cargo run --quiet --locked --release --package tenure-model --
+	$(PYTHON) crates/model/planted/plant.py
+
+fuzz: ## Long: every decoder for FUZZ_SECONDS (needs nightly Rust, and cargo-fuzz)
+	fuzz/run.sh $(FUZZ_SECONDS)
+
 format: $(VENV)/.tools ## Format the Rust and the Python
 	cargo fmt --all
+	cd fuzz && cargo fmt
 	$(BIN)/ruff format
 
 lock: $(VENV)/.build-tools ## Pin the Python dependencies again, after a change to pyproject.toml
