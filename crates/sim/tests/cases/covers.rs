@@ -1,4 +1,4 @@
-//! A cover would end while the holder that it covers cannot reach the owner.
+//! A hold must stand though, for a while, its holder and its owner cannot talk.
 
 use std::time::Duration;
 
@@ -44,4 +44,15 @@ fn a_value_is_held_until_its_reader_is_listed_for_the_handle_inside() {
         .driver([put(LARGE, &[]), publish(0), sleep(1.0), release(0), sleep(20.0)])
         .at(0.1, Fault::Cut { from, to, span: Duration::from_secs(5) })
         .check(|report| saw(report, "get: values", 2..=2));
+}
+
+#[test]
+fn a_loan_stands_if_its_driver_is_back_within_the_slack() {
+    Script::new(1, [sleep(0.5), Step::Load(0), sleep(30.0), get(0), release(0)])
+        .driver([put(LARGE, &[]), publish(0), sleep(1.0), release(0), sleep(40.0)])
+        .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs(8)))
+        .check(|report| {
+            saw(report, "verdict: live driver", 1..=1);
+            saw(report, "get: values", 1..=1);
+        });
 }
