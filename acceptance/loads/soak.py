@@ -27,7 +27,7 @@ _kept: deque[tuple[float, list]] = deque()
 _lock = threading.Lock()
 
 
-@case(at_most={"spilled_mib": 0, "heap_growth_mib": 4, "descriptor_growth": 4, "thread_growth": 1})
+@case(at_most={"spilled_mib": 0, "repairs": 0, "heap_growth_mib": 4, "descriptor_growth": 4, "thread_growth": 1})
 def soak(options: Options) -> Figures:
     """30 minutes of steady load, with a borrower killed every second and a node every minute.
 
@@ -45,6 +45,7 @@ def soak(options: Options) -> Figures:
         figures["reclaim_s"] = rig.wait_until_empty()
         assert not (errors := wrong.take()), f"handles that were kept read wrong: {errors}"
         figures["spilled_mib"] = (reaper.spilled_bytes + rig.total("spilled_bytes_total")) / MIB
+        figures["repairs"] = reaper.repairs + rig.total("repairs_total")
         return figures | rig.recorder.peaks()
 
 
@@ -119,7 +120,7 @@ class Reaper(threading.Thread):
         super().__init__()
         self.rig, self.spared, self.mortal, self.node_every = rig, spared, mortal, node_every
         self.borrowers: deque[tuple[str, int]] = deque(maxlen=ROUNDS_PER_S)
-        self.borrowers_killed = self.nodes_killed = self.spilled_bytes = 0
+        self.borrowers_killed = self.nodes_killed = self.spilled_bytes = self.repairs = 0
         self._done, self._rng = threading.Event(), random.Random(rig.options.seed)
 
     def __enter__(self):
@@ -149,6 +150,7 @@ class Reaper(threading.Thread):
     def _kill_node(self, node: Machine) -> None:
         its = [member for member in self.rig.members() if node.name in member["resources"]]
         self.spilled_bytes += sum(member["spilled_bytes_total"] for member in its)
+        self.repairs += sum(member["repairs_total"] for member in its)
         node.kill()
         node.start()
         self.nodes_killed += 1

@@ -74,4 +74,4 @@ class Cluster(acceptance.Cluster):
 
     def wait_until_empty(self) -> None:
         eventually(lambda: self.total("store_objects") == 0, "the stores to empty", RECLAIM_LIMIT_S)
-        assert self.total("store_bytes") == 0
+        assert (self.total("store_bytes"), self.total("repairs_total")) == (0, 0)

@@ -88,6 +88,15 @@ impl Node {
             Message::Dropped(copy) => self.on_dropped(from, copy),
             Message::Free(copy) => self.on_free(from, copy),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
+            Message::Audit(mut copies) => {
+                copies.retain(|&copy| {
+                    !self.owners.get(copy.result.owner).is_some_and(|owner| owner.lists_copy(copy, from))
+                });
+                if !copies.is_empty() {
+                    services.cx.send(from, Message::Denied(copies));
+                }
+            }
+            Message::Denied(copies) => services.store.on_denied(copies),
             Message::OwnerGone(gone) => {
                 services.store.free_owners(|owner| owner == gone);
                 self.runner.on_owner_gone(gone, services);

@@ -249,6 +249,9 @@ impl Node {
         let Services { cx, borrows, placement, store, .. } = &mut self.services;
         borrows.flush(cx);
         store.tick(cx);
+        if !self.runner.is_withholding() {
+            store.audit(cx);
+        }
         placement.warn(
             |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
             cx,

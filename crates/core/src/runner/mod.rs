@@ -356,6 +356,11 @@ impl Runner {
         self.is_draining
     }
 
+    /// Whether some outcome has not been sent yet, so that its owner knows nothing of its outputs.
+    pub fn is_withholding(&self) -> bool {
+        self.slots.withheld > 0
+    }
+
     pub fn is_idle(&self) -> bool {
         self.slots.is_empty()
     }

@@ -88,6 +88,8 @@ pub(super) struct Slots {
     all: Map<SlotId, Box<Slot>>,
     pub queue: Queue,
     pub demand: Demand,
+    /// How many outcomes wait for this node to be listed.
+    pub withheld: usize,
     /// In two generations, the newer first.
     recent: [Map<SlotId, (ResultId, Outputs)>; 2],
     /// The handles inside outputs, held until the submitter says `Settled`.
@@ -137,7 +139,7 @@ impl Slot {
 impl Slots {
     pub fn new(cpus: u64) -> Self {
         let (all, queue, recent, unsettled) = Default::default();
-        Self { all, queue, demand: Demand::new(cpus), recent, unsettled }
+        Self { all, queue, demand: Demand::new(cpus), withheld: 0, recent, unsettled }
     }
 
     pub fn get(&self, id: SlotId) -> Option<&Slot> {
@@ -278,6 +280,7 @@ impl Slots {
     /// This node is now listed for all that the attempt left held.
     pub fn on_listed(&mut self, id: SlotId, services: &mut Services) {
         let slot = self.all.remove(&id).expect("a slot outlasts its gate");
+        self.withheld -= 1;
         let Stage::Listing(outcome) = slot.stage else { unreachable!("{id:?} was not waiting to be listed") };
         if slot.halt != Some(Halt::SubmitterGone) {
             services.cx.send(id.submitter, Message::Ended { attempt: id.attempt, outcome: *outcome });
@@ -367,6 +370,7 @@ impl Slots {
             self.unsettled.insert(id, inner);
         }
         if is_gated {
+            self.withheld += 1;
             slot.stage = Stage::Listing(Box::new(outcome));
             self.all.insert(id, slot);
         } else if slot.halt != Some(Halt::SubmitterGone) {

@@ -27,6 +27,8 @@ pub(super) struct Copy {
     pub job: NodeId,
     /// Whether it has been read since it was last passed over as a victim.
     pub is_hot: bool,
+    /// Whether its owner has been asked about it.
+    pub is_audited: bool,
     /// For a copy on disk, when its bytes were last known to be right.
     pub verified: Option<Time>,
 }

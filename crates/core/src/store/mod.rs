@@ -4,6 +4,7 @@
 //! never needs room to come back. This module decides, and the `tenure-store` crate moves the bytes.
 
 mod arrivals;
+mod audit;
 mod copies;
 mod extents;
 mod handover;
@@ -12,6 +13,7 @@ mod shelf;
 mod space;
 
 use arrivals::Arrivals;
+use audit::Audit;
 use copies::Kind;
 use handover::Handover;
 use room::{Applicant, Purpose, Room};
@@ -71,6 +73,7 @@ pub(crate) struct Store {
     room: Room,
     arrivals: Arrivals,
     handover: Handover,
+    audit: Audit,
     uploads: Map<TransferId, Extent>,
 }
 
@@ -81,6 +84,7 @@ impl Store {
             room: Room::new(budget),
             arrivals: Arrivals::default(),
             handover: Handover::default(),
+            audit: Audit::default(),
             uploads: Map::default(),
         }
     }
@@ -174,6 +178,15 @@ impl Store {
     /// A peer says that what it was sent was damaged. If the damage is here, the copy is dropped.
     pub fn doubt(&mut self, copy: CopyId, cx: &mut Context) {
         self.arrivals.verify(copy, &mut self.shelf, cx);
+    }
+
+    /// Call it only while every copy here has been reported to its owner.
+    pub fn audit(&mut self, cx: &mut Context) {
+        self.audit.tick(&mut self.shelf, cx);
+    }
+
+    pub fn on_denied(&mut self, copies: Vec<CopyId>) {
+        self.audit.on_denied(copies, &mut self.shelf);
     }
 
     // Draining
@@ -292,6 +305,7 @@ impl Store {
             store_objects: self.shelf.extents.count_in_memory(),
             disk_bytes: self.shelf.extents.disk_bytes(),
             spilled_bytes_total: self.shelf.spilled_bytes_total,
+            repairs_total: self.audit.repairs,
             ..Usage::default()
         }
     }
@@ -319,6 +333,7 @@ impl Store {
             ("disk jobs", self.shelf.jobs()),
             ("applicants", self.room.waiting()),
             ("uploads", self.uploads.len()),
+            ("copies that the audit found leaked", self.audit.repairs as usize),
         ]);
         sizes
     }

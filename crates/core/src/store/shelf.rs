@@ -63,8 +63,9 @@ impl Shelf {
 
     /// The copy takes over the caller's pin.
     pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind, job: NodeId) {
-        if let Some(replaced) =
-            self.copies.insert(id, Copy { extent, kind, job, is_hot: false, verified: None })
+        if let Some(replaced) = self
+            .copies
+            .insert(id, Copy { extent, kind, job, is_hot: false, is_audited: false, verified: None })
         {
             self.extents.unpin(replaced.extent);
         }

@@ -89,6 +89,8 @@ pub struct Usage {
     pub store_objects: u64,
     pub disk_bytes: u64,
     pub spilled_bytes_total: u64,
+    /// The copies that were found to have leaked, and freed. Any at all means a bug in tenure.
+    pub repairs_total: u64,
     pub resources_in_use: Resources,
     pub workers: u32,
     pub attempts_queued: u32,

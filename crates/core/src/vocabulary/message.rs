@@ -76,6 +76,9 @@ pub enum Message {
     Free(CopyId),
     /// To a source: what it sent failed the checksum.
     Doubt(CopyId),
+    /// The sender has these copies. Those that are not listed come back in `Denied`.
+    Audit(Vec<CopyId>),
+    Denied(Vec<CopyId>),
     /// The owner's process has died, and its node has not.
     OwnerGone(OwnerId),
 

@@ -1,0 +1,56 @@
+//! The backstop: a slow check that every copy here is one that its owner lists.
+//!
+//! The protocol leaves nothing for it to find, so it counts what it repairs, and the tests require none. An
+//! owner's denial comes after any `Free` that it has sent. So a copy that outlasts the denial, and has not
+//! been made afresh meanwhile, has leaked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::shelf::Shelf;
+use crate::context::Context;
+use crate::{CopyId, Message, NodeId, Time};
+
+const EVERY: Duration = Duration::from_secs(5);
+const COPIES_AT_A_TIME: usize = 4096;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Audit {
+    due: Time,
+    /// How many copies this round has been through. Those that come and go shift it, which only delays some.
+    done: usize,
+    pub repairs: u64,
+}
+
+impl Audit {
+    pub fn tick(&mut self, shelf: &mut Shelf, cx: &mut Context) {
+        if cx.now < self.due {
+            return;
+        }
+        self.due = cx.now + EVERY;
+        let copies: Vec<_> =
+            shelf.copies.of_owners(|_| true).skip(self.done).take(COPIES_AT_A_TIME).collect();
+        self.done = if copies.len() < COPIES_AT_A_TIME { 0 } else { self.done + copies.len() };
+        let mut by_node = BTreeMap::<NodeId, Vec<CopyId>>::new();
+        for copy in copies {
+            shelf.copies.get_mut(copy).expect("it was just found").is_audited = true;
+            by_node.entry(copy.result.owner.node).or_default().push(copy);
+        }
+        for (node, copies) in by_node {
+            if cx.roster.is_dead(node) {
+                self.on_denied(copies, shelf);
+            } else if !cx.suspicion.is_suspect(node) {
+                cx.send(node, Message::Audit(copies));
+            }
+        }
+    }
+
+    pub fn on_denied(&mut self, copies: Vec<CopyId>, shelf: &mut Shelf) {
+        for copy in copies {
+            if shelf.copies.get(copy).is_some_and(|copy| copy.is_audited) {
+                shelf.remove(copy);
+                self.repairs += 1;
+            }
+        }
+    }
+}
