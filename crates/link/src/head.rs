@@ -25,6 +25,8 @@ use crate::{Credentials, Heads, Listener, frame, tunnel};
 
 /// The largest frame is a whole roster.
 pub(crate) const GAUGE: Gauge = Gauge { frame_limit_bytes: 64 << 20, buffer_bytes: 4096 };
+/// A whole fleet calls at once when it loses its head, and one that is put out only calls again.
+const PORCH_PLACES: usize = 8192;
 const QUEUE_MESSAGES: usize = 256;
 /// How often a connection that takes no more bytes looks whether it is still wanted.
 const STUCK_RECHECK: Duration = Duration::from_millis(200);
@@ -88,7 +90,7 @@ pub async fn serve_as_head<Serving>(
             }
         }
     };
-    listener.serve(credentials, answer).await;
+    listener.serve(credentials, PORCH_PLACES, answer).await;
 }
 
 /// The head's end of a proven connection, whose caller waits to hear whether this head leads.

@@ -23,7 +23,6 @@ use crate::wire::Wire;
 use crate::{Credentials, Heads, Versions};
 
 const BACKLOG: i32 = 4096;
-const PORCH_PLACES: usize = 512;
 const PORCH_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
@@ -81,6 +80,7 @@ impl Listener {
     pub(crate) async fn serve<Answering>(
         self,
         credentials: Credentials,
+        porch_places: usize,
         answer: impl Fn(Call) -> Answering + Clone + Send + 'static,
     ) where
         Answering: Future<Output = ()> + Send + 'static,
@@ -97,7 +97,7 @@ impl Listener {
                 }
             };
             porch.retain(|caller| !caller.is_finished());
-            porch.drain(..porch.len().saturating_sub(PORCH_PLACES - 1)).for_each(|caller| caller.abort());
+            porch.drain(..porch.len().saturating_sub(porch_places - 1)).for_each(|caller| caller.abort());
             let (credentials, answer) = (credentials.clone(), answer.clone());
             porch.push_back(tokio::spawn(async move {
                 match timeout(PORCH_TIMEOUT, Call::prove(socket, credentials)).await {

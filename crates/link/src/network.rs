@@ -30,6 +30,7 @@ use crate::listener::Call;
 use crate::route::Router;
 use crate::{BindError, Credentials, HeadError, Heads, Listener, head, tunnel};
 
+const PORCH_PLACES: usize = 512;
 /// How long a stopping node waits for its goodbyes to go out.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -96,7 +97,7 @@ impl Network {
         let (post, inbox) = inbox::channel();
         let (uploader, calls) = (Uploader::new(arena.clone(), post.clone()), post.clone());
         let answer = move |call| answer(call, id, uploader.clone(), calls.clone());
-        background.handle().spawn(listener.serve(credentials.clone(), answer));
+        background.handle().spawn(listener.serve(credentials.clone(), PORCH_PLACES, answer));
 
         let router = Arc::new(Router { credentials, heads, relays: watch::Sender::default(), post });
         let (_stop, stopped) = oneshot::channel();

@@ -19,6 +19,9 @@ const WITNESSED_LIMIT: Duration = Duration::from_secs(2);
 /// Whatever is said of a node, it has this long to call after the one that said it did.
 const LAST_CHANCE: Duration = Duration::from_millis(750);
 
+/// A fleet may take this long to reach a new head. Replacing the head meanwhile would only start it again.
+const GATHERING_TAKES: Duration = Duration::from_secs(4);
+
 #[derive(Clone, Debug)]
 pub(super) struct Attendance {
     lives: BTreeMap<NodeId, Life>,
@@ -28,6 +31,8 @@ pub(super) struct Attendance {
     listened: Duration,
     ticked: Time,
     heard_anybody: Time,
+    /// Whether most nodes were quiet to this head at the last tick.
+    misses_most: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -62,7 +67,7 @@ struct Hearsay {
 impl Attendance {
     pub fn new(now: Time) -> Self {
         let (awake, listened) = Default::default();
-        Self { lives: BTreeMap::new(), awake, listened, ticked: now, heard_anybody: now }
+        Self { lives: BTreeMap::new(), awake, listened, ticked: now, heard_anybody: now, misses_most: false }
     }
 
     pub fn enrol(&mut self, peer: Peer) {
@@ -118,6 +123,8 @@ impl Attendance {
             self.awake += elapsed;
             self.listened += if is_deaf { Duration::ZERO } else { elapsed };
         }
+        let quiet = self.lives.values().filter(|life| self.listened - life.heard >= QUIET_AFTER);
+        self.misses_most = 2 * quiet.count() > self.lives.len();
         let overdue = self.lives.values().filter(|life| life.is_overdue(self.listened));
         overdue.map(|life| life.peer.incarnation).collect()
     }
@@ -141,8 +148,7 @@ impl Attendance {
     }
 
     pub fn hears_most(&self, now: Time) -> bool {
-        let quiet = self.lives.values().filter(|life| self.listened - life.heard >= QUIET_AFTER);
-        now - self.heard_anybody < QUIET_AFTER && 2 * quiet.count() <= self.lives.len()
+        self.awake < GATHERING_TAKES || now - self.heard_anybody < QUIET_AFTER && !self.misses_most
     }
 
     pub fn has_everybody_reported(&self) -> bool {

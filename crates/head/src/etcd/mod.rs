@@ -15,6 +15,7 @@ mod leading;
 mod standing;
 #[cfg(test)]
 mod tests;
+mod turnover;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -24,8 +25,6 @@ pub(crate) use standing::Standby;
 
 /// How often the leader looks for a challenge, and makes sure that it still leads.
 const LOOK_INTERVAL: Duration = Duration::from_millis(125);
-/// How long the leader has to remove a challenge.
-const CHALLENGE_STANDS_FOR: Duration = Duration::from_millis(500);
 /// A leader that has had no word from etcd for this long lets the nodes go, to look for another.
 const DOUBT_LIMIT: Duration = Duration::from_secs(2);
 

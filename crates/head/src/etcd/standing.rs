@@ -14,7 +14,8 @@ use super::client::Condition::WrittenAt;
 use super::client::Operation::{Delete, Get, GetRange, Put};
 use super::client::{Client, EtcdError};
 use super::leading::Leading;
-use super::{CHALLENGE_STANDS_FOR, EtcdOptions, Keys};
+use super::turnover::Turnover;
+use super::{EtcdOptions, Keys};
 use crate::records::decode_records;
 
 /// A member that takes longer over a read is passed over for the next.
@@ -33,6 +34,7 @@ pub(crate) struct Standby {
     keys: Keys,
     address: SocketAddr,
     challenge: Option<Challenge>,
+    turnover: Turnover,
     /// Whether etcd has been reported as out of reach.
     is_troubled: bool,
 }
@@ -61,7 +63,7 @@ impl Standby {
             }
             thread::sleep(START_PAUSE);
         }
-        Ok(Self { client, keys, address, challenge: None, is_troubled: false })
+        Ok(Self { client, keys, address, challenge: None, turnover: Turnover::default(), is_troubled: false })
     }
 
     /// Takes one step towards the lead, and returns the term and its roster if that was the last.
@@ -85,6 +87,7 @@ impl Standby {
             return Ok(None);
         };
         let written_at = |nth: usize| Some(look.read.get(nth)?.first()?.written_at);
+        written_at(0).into_iter().for_each(|term| self.turnover.see(term, Instant::now()));
         match (written_at(0), written_at(1), self.challenge) {
             (None, challenged, _) => return self.claim(0, challenged.unwrap_or(0)),
             (Some(_), None, Some(last)) if last.first_seen.elapsed() < CHALLENGE_INTERVAL => {}
@@ -94,7 +97,7 @@ impl Standby {
                 self.challenge = put.map(|put| Challenge::seen_now(put.revision));
             }
             (Some(led), Some(challenged), Some(last)) if last.written_at == challenged => {
-                if last.first_seen.elapsed() >= CHALLENGE_STANDS_FOR {
+                if last.first_seen.elapsed() >= self.turnover.patience() {
                     return self.claim(led, challenged);
                 }
             }

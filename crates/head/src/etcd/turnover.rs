@@ -1,0 +1,43 @@
+//! How long a leader is given to remove a challenge.
+//!
+//! A takeover brings the whole fleet to the new leader at once, which is the hardest work that a head
+//! does. If overload was the reason for it, the next would follow. So each recent term doubles the wait.
+
+use std::time::{Duration, Instant};
+
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+const MOST_DOUBLINGS: usize = 3;
+const RECENT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Turnover {
+    /// The terms that this standby has seen lately, and when it last saw each.
+    terms: Vec<(i64, Instant)>,
+}
+
+impl Turnover {
+    pub(super) fn see(&mut self, term: i64, now: Instant) {
+        self.terms.retain(|&(other, seen)| other != term && now - seen < RECENT);
+        self.terms.push((term, now));
+    }
+
+    pub(super) fn patience(&self) -> Duration {
+        LEAST_PATIENCE * (1 << self.terms.len().saturating_sub(1).min(MOST_DOUBLINGS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patience_grows_while_leaders_change_and_returns_when_one_lasts() {
+        let (mut turnover, start) = (Turnover::default(), Instant::now());
+        let mut after = |term, time| {
+            turnover.see(term, time);
+            turnover.patience().as_millis()
+        };
+        assert_eq!([1, 1, 2, 3, 4, 5].map(|term| after(term, start)), [500, 500, 1000, 2000, 4000, 4000]);
+        assert_eq!(after(5, start + RECENT), 500);
+    }
+}
