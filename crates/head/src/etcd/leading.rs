@@ -65,13 +65,13 @@ impl Leading {
     fn write(&mut self, operation: Operation) -> Result<(), Deposed> {
         let began = Instant::now();
         loop {
-            match self.fence.transact(operation, WRITE_PATIENCE) {
+            let patience = self.health.lock().time_left()?.min(WRITE_PATIENCE);
+            match self.fence.transact(operation, patience) {
                 Ok(Some(_)) => return Ok(()),
                 Ok(None) => return depose("another head has taken over"),
                 Err(error) if began.elapsed() >= DOUBT_LIMIT => return depose(&error.to_string()),
                 Err(error) => debug!("{error}"),
             }
-            self.health.lock().check()?;
             thread::sleep(PAUSE_AFTER_ERROR);
         }
     }
@@ -95,14 +95,15 @@ impl Term for Leading {
     fn go_on(&mut self, hears_most: bool) -> Result<(), Deposed> {
         let mut health = self.health.lock();
         health.fit = hears_most.then(Instant::now);
-        health.check()
+        health.time_left().map(drop)
     }
 }
 
 impl Health {
-    fn check(&self) -> Result<(), Deposed> {
-        match self.confirmed {
-            Some(confirmed) if confirmed.elapsed() < DOUBT_LIMIT => Ok(()),
+    /// Until the term lapses, unless etcd confirms it again.
+    fn time_left(&self) -> Result<Duration, Deposed> {
+        match self.confirmed.map(|confirmed| confirmed.elapsed()) {
+            Some(doubt) if doubt < DOUBT_LIMIT => Ok(DOUBT_LIMIT - doubt),
             Some(_) => depose("etcd has not confirmed its term lately"),
             None => depose("another head has taken over"),
         }
@@ -137,7 +138,7 @@ impl Fence {
     }
 }
 
-fn depose(why: &str) -> Result<(), Deposed> {
+fn depose<T>(why: &str) -> Result<T, Deposed> {
     warn!("this head stands by: {why}");
     Err(Deposed)
 }
