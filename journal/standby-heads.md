@@ -1,0 +1,87 @@
+# Standby heads, and a roster that forgets
+
+Three problems: replacing a head in time, starting one from a roster that may be old, and keeping the roster
+small for years. Options marked *reasoned* were not built.
+
+## Who leads
+
+A verdict takes 6 s and promise 4 allows 10. The head can die just before a verdict, so the rest has under 4 s.
+
+| Option | Why not |
+|---|---|
+| An etcd lease (reasoned) | It is at least 2 s long, and a new etcd leader extends it. It also says nothing of a head that reaches etcd but no node. |
+| A pulse written to etcd (reasoned) | Four a second are 350,000 revisions a day, in an etcd that by default never compacts. |
+| Standbys ping the leader (reasoned) | Two heads that cannot reach each other take the lead in turn for ever. |
+| **A challenge** | Chosen. |
+
+Nodes dial every head at once, and a standby keeps the call waiting. A call that is still there after 100 ms is from
+somebody with no leader, so the standby puts a challenge in etcd. The leader removes it, but only while its loop turns
+and it hears most nodes. If it stands for 500 ms, the standby takes over by compare-and-swap, and the waiting calls go
+straight through. One rule covers a dead, paused, stuck or cut-off leader, and a cluster at rest writes nothing.
+
+The timing may be wrong and safety does not care. Each write of the roster is a transaction on the leader's key,
+and no node hears of a line that was not written. The price: with no etcd there is no head, so nothing joins.
+
+The client is one call to etcd's JSON gateway, through `ureq`. `etcd-client` needs `protoc` to build.
+
+## Not restarting the clock
+
+A node's suspicions are too little: it has none of a node that it has no business with. So each tick the head tells
+16 nodes who is quiet and for how long, and they tell the next head. A suspicion adds up to 2 s of the time between
+heads. Going through the nodes, rather than etcd, means that a head that was cut off passes nothing on, that it works
+without etcd, and that the simulator runs it.
+
+## Forgetting
+
+A verdict cannot just expire: a node that was paused for a week would bring the dead back in its `Hello`. Version
+vectors would do, at the cost of a new field in every message (reasoned). Instead the incarnation's number carries it.
+A roster has a *horizon*, below which whoever is not listed as alive is dead, and new incarnations are numbered from
+the horizon up. The head raises it every 10 minutes if anybody has died, and verdicts go at the second raise.
+
+The price: a head that has lost its roster may admit a new node below a horizon that it learns only later, and must
+then condemn it. That is safe, and needs every older node to miss the head's first second. A straggler from an earlier
+cluster at the same address has the same effect. The random simulations leave out that combination.
+
+## Measured
+
+Real processes in network namespaces, three heads and three etcd members, with a job running. The 32 cores were
+shared with other work, at a load of 70 to 140. Each figure is from three runs of `tests/test_heads.py`.
+
+| The leading head is | Takeover | `OwnerLostError`, at worst | Reclaimed, at worst |
+|---|---|---|---|
+| killed | 0.6 to 0.7 s | 7.1 s | 17.8 s |
+| paused | 2.4 to 2.6 s | 8.8 s | 19.7 s |
+| unplugged | 2.3 to 2.5 s | 9.1 s | 20.2 s |
+| cut off from the nodes | 2.3 to 3.5 s | 9.0 s | 19.8 s |
+| cut off from etcd | 2.6 to 2.8 s | 9.5 s | 20.1 s |
+| unplugged with etcd's leader | 2.4 to 3.1 s | | |
+
+Losing etcd's leader alone caused a needless takeover in 2 runs of 9, after 3.2 and 4.1 s, and no false death.
+
+The table's last two columns are for a node that falls silent 0, 3 or 5.4 s before the fault, read by a worker. With etcd's
+leader and the head struck together, 5 s after the node, six runs gave 8.0 to 9.3 s. By arithmetic the worst case is
+9.9 s (6.25 to the verdict, 2 for nodes to give up on the head, 0.65 to take over, 1 to catch up), so there is little
+slack. In a leader's first 4 s, or within 30 s of another takeover, it can be more than 10.
+
+With 1,000 idle nodes on the one machine, one member of etcd, and 50 nodes stopped:
+
+| Fault | Takeover | All 50 verdicts | Live nodes lost |
+|---|---|---|---|
+| The head is paused 5 s after them | 2.2 s | 8.5 s | 0 |
+| The head is killed with them | 1.4 s | 7.4 s | 0 |
+
+The leader then used 0.3 cores and 56 MB. 2,000 nodes were not tried. A `Hello` lists the whole roster, so a takeover
+costs the square of the fleet; a digest would remove that, and 10,000 nodes will need it.
+
+## What was wrong at first
+
+- **10.1 s.** A takeover from a silent head took 3.6 s, not the 2.6 expected. Nodes waited a second for it to answer
+  their goodbye before they dialled another.
+- **Twelve leaders in a minute**, while 1,000 nodes joined a starved machine. Nodes were put out of the head's porch of
+  512 places, and a new leader that most had yet to reach looked cut off. The porch is larger, a leader is excused for
+  its first 4 s, and each recent takeover doubles the wait for the next. The next run had one leader, but the machine
+  was also less loaded (110, against 160), and the three changes were not tried apart.
+- **Memory "reclaimed" before the slack had passed.** A new head gave its status once every node had said `Hello`,
+  with empty stores for those that had not yet sent a heartbeat.
+- **A verdict after 4.8 s.** A suspicion counted for 2 s even when the outage had been shorter.
+- The simulator found an answer that was composed before a verdict and sent after it.
