@@ -1,0 +1,91 @@
+# The simulator: what it checks, and what it has found
+
+`crates/sim` runs the real `Node` and `Head` on a fake shell. It was written from the vocabulary and the
+contract alone, before the core existed.
+
+```
+cargo run --release -p tenure-sim -- run --seeds 100000   # failures, and counts of the paths reached
+cargo run --release -p tenure-sim -- replay SEED          # the story of the result at fault; --all for more
+python3 crates/sim/planted/plant.py                       # the table of planted bugs below
+```
+
+A seed costs about 5 ms of CPU. Its story changes whenever the core's timing does, so a bug is pinned by a
+script in `crates/sim/tests/cases`, not by its seed.
+
+## How it judges
+
+There is no second evaluator to compute expected values. Each fake value names the result that it was made
+for and the values that it was made from. So every read checks itself, and a value that reaches a reader
+fixes its ancestors' values too. That is what catches a chain that ran ahead on a second value.
+
+The oracle knows every handle object in every process, but not which tasks are pending. So it checks
+promise 3 only after 30 s in which no task ran and no link was cut. Crashes do not restart that clock.
+
+Faults at random times seldom hit the microseconds in which a hand-off happens. In half the seeds a fault
+lies in wait until a process is in the middle of something. Programs that give a result away and let go of
+it mattered too: before they were added, 8,868 seeds missed the planted bug "a dead owner's covers end at
+once", which now takes 83.
+
+## Bugs that it found
+
+| Where | What happened |
+|---|---|
+| owner | A task asked for an input before it was listed as waiting. If the input was corrupt, the task hung. |
+| store | A copy that was checked in memory and then spilled was trusted on disk, and a reader saw rotten bytes. |
+| runner | Assignments that a worker had already claimed were revoked again and again, until its `Done` arrived. |
+| owner | A follower that ran for over 10 s outlasted the failure of its leader's rebuild, and restarted it for ever. |
+| owner | A full store used up `max_retries`. |
+| owner | With no limit on retries, a rebuild that always raised ran for ever. |
+| cluster | A driver gave `OwnerLostError` for a live owner during the moment in which it redialled a healthy head. |
+| client | `Retire` crossed a thread's last `Submit`, and the worker exited with a task that never ran. |
+| client | A pickled name overtook its own `Submit`, and was refused as freed. |
+
+One is open. In seed 405147 of commit 31cf45c, an attempt whose submitter has died arrives 26 s late, after its
+silent driver is back. Its worker is shown `OwnerLostError` for that driver's handle, where it should be
+killed. Nobody reads its output.
+
+## What it excuses
+
+Each of these was first reported as a violation. The check was then narrowed, so each is a limit of the promises.
+
+- While the disk is full, a kept value that only a recipe needs stays in memory.
+- A `get` of several results, which has one and waits for another, does not fail when the first one's owner dies.
+- A read may succeed just after the owner's death, on an answer that was already on its way.
+- A driver gives up on a silent owner until a head that has just returned has listened long enough to vouch.
+- A result that was made before its driver was declared dead may have lapsed for its borrowers.
+- A name that is loaded while its owner seems dead may turn out to have been freed. Tasks that only carry it
+  then fail too.
+- What a silent driver borrowed is retained, but not third parties' handles inside those values.
+- Workers that die before they start anything count against a task in the end, and so does a kill for memory
+  that crosses its `Done`.
+
+It does not model `Want` and `Supply`, printing, or several heads, and a detour round a cut is only a cut
+that ends after 2.2 s.
+
+## Planted bugs
+
+Each is planted alone, and seeds run from 0. Three are too narrow for 12,000 seeds, and only a script finds them.
+
+| Planted bug | Seeds to find it | Rule broken |
+|---|---|---|
+| A runner sends its outcome without waiting to be listed | 2 | ErrorsHaveCause |
+| A reader lets go of a value before it is listed for the handles inside | not in 12000 | the case `covers::a_value_is_held_until_its_reader_is_listed_for_the_handle_inside` |
+| A result is ready before its owner's node is listed for the handles inside | 18 | NeverFreedWhileHeld |
+| A dead owner's covers end at once | 83 | NeverFreedWhileHeld |
+| A dead node's holds get no slack | not in 12000 | the case `covers::a_holder_that_is_listed_within_the_slack_reads_the_value` |
+| A dead node's holds get 40 s of slack | 6 | Reclaimed |
+| A silent driver's loans are not retained | 1415 | ErrorsHaveCause |
+| Borrowers do not register again with a driver that is back | not in 12000 | the case `covers::a_loan_stands_if_its_driver_is_back_within_the_slack` |
+| A message from a dead incarnation is accepted | 29 | NoPanic |
+| A message for an earlier incarnation is accepted | 20 | NoPanic |
+| A dead driver's workers are not killed | 23 | NoLeftovers |
+| A rebuild's digest is not checked | 49 | RunsWithOneValue |
+| A follower counts though its leader's output was not accepted | 127 | RunsWithOneValue |
+| An output with a borrowed input is not kept | 5 | NoPanic |
+| An output is not kept though its task could reach a borrowed handle | 858 | ReadsRight |
+| A lost node uses up a retry | 41 | ErrorsHaveCause |
+| A store does not report a download | 2 | Reclaimed |
+| A spilled copy is read without being checked | 18 | ReadsRight |
+| An upload does not pin its extent | 5 | MemorySafety |
+| A head counts its own pause as the nodes' silence | 15 | NoFalseDeath |
+| A driver with no head waits for ever for a dead owner | 650 | OwnerLossIsReported |
