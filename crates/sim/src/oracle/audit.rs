@@ -74,7 +74,7 @@ impl Oracle {
     }
 
     /// Whether a worker's cover may have gone before its node could be listed: because the owner was out of
-    /// reach, or because the task came late, from a submitter that had died, or been declared dead.
+    /// reach, or because the task came late, from a submitter that had died or was itself too late.
     fn may_be_late(&self, owner: OwnerId, hold: Hold, env: &Env) -> bool {
         let site = |process: OwnerId| Site::Node(process.node);
         let were_apart = |one, other, since| {
@@ -83,13 +83,11 @@ impl Oracle {
         let mut submitters = self.history.life(hold.process).ran.iter().map(|task| task.owner);
         were_apart(hold.process, owner, hold.since)
             || submitters.any(|submitter| {
-                self.history
-                    .outlawed_until(submitter.node)
-                    .is_some_and(|until| until + AFTERMATH > hold.since)
-                    || self.history.has_looked_dead(submitter)
-                        && [hold.process, owner]
-                            .into_iter()
-                            .any(|it| were_apart(submitter, it, Time::default()))
+                let outlawed_until = self.history.outlawed_until(submitter.node);
+                let came_late = were_apart(submitter, hold.process, Time::default());
+                outlawed_until.is_some_and(|until| until + AFTERMATH > hold.since)
+                    || came_late && self.history.has_looked_dead(submitter)
+                    || !is_driver(submitter) && were_apart(submitter, owner, Time::default())
             })
     }
 
