@@ -134,6 +134,8 @@ fn messages() -> Vec<Message> {
         Message::Located { result: RESULT, need: Need::Value, answer: Answer::Failed(failure()) },
         Message::Define(template()),
         Message::Run(Attempt {
+            is_sole_reader: true,
+            seniority: tenure_core::Seq(1),
             id: AttemptId(1),
             task: RESULT,
             template: template().id,

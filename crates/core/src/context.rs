@@ -5,6 +5,7 @@
 //! runner or store is no special case.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use crate::borrows::{Borrows, Gate};
 use crate::cluster::{Roster, Suspicion};
@@ -61,9 +62,23 @@ pub(crate) struct Context {
     pub suspicion: Suspicion,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
-    outbox: BTreeMap<NodeId, Vec<Message>>,
+    outbox: BTreeMap<NodeId, Batch>,
     /// The peers that have been told of every node that is known to have rejoined.
     briefed: BTreeSet<NodeId>,
+}
+
+/// Messages that nobody is waiting for gather for this long, or until there are this many. Waking a peer
+/// costs far more than a message does.
+const GATHER_FOR: Duration = Duration::from_millis(20);
+const GATHER_UP_TO: usize = 16;
+
+/// News of a larger value is never held back, since its memory is better used again while it is warm.
+const GATHER_BELOW_BYTES: u64 = 512 << 10;
+
+#[derive(Clone, Debug)]
+struct Batch {
+    messages: Vec<Message>,
+    due: Time,
 }
 
 /// The parts that owners, reads and the runner all draw on.
@@ -93,12 +108,23 @@ impl Context {
 
     /// Sends to whichever incarnation of the node is alive now, if any is.
     pub fn send(&mut self, to: NodeId, message: Message) {
+        self.send_by(self.now, to, message);
+    }
+
+    /// Sends news of a value of this size, which nobody is waiting for. It keeps its place in the order.
+    pub fn send_unhurried(&mut self, to: NodeId, message: Message, size: u64) {
+        let is_unhurried = size < GATHER_BELOW_BYTES;
+        self.send_by(if is_unhurried { self.now + GATHER_FOR } else { self.now }, to, message);
+    }
+
+    fn send_by(&mut self, due: Time, to: NodeId, message: Message) {
         if to == self.me.node {
             self.signal(Signal::Loopback(message));
         } else if let Some(batch) = self.outbox.get_mut(&to) {
-            batch.push(message);
+            batch.messages.push(message);
+            batch.due = batch.due.min(if batch.messages.len() < GATHER_UP_TO { due } else { self.now });
         } else if !self.roster.is_dead(to) {
-            self.outbox.insert(to, vec![message]);
+            self.outbox.insert(to, Batch { messages: vec![message], due });
         }
     }
 
@@ -117,9 +143,15 @@ impl Context {
         }
     }
 
-    /// Turns the outbox into one batch a peer. Messages for strangers wait until the head names them.
-    pub fn flush(&mut self) {
-        self.outbox.retain(|&node, messages| {
+    /// Sends the batches that are due, and says when the next is. Messages for strangers wait until the head
+    /// names them.
+    pub fn flush(&mut self) -> Option<Time> {
+        let mut next = None::<Time>;
+        self.outbox.retain(|&node, Batch { messages, due }| {
+            if *due > self.now {
+                next = Some(next.map_or(*due, |next| next.min(*due)));
+                return true;
+            }
             let Some(to) = self.roster.peer(node) else { return true };
             let mut rejoined = self.roster.rejoined().filter(|peer| *peer != to).peekable();
             if rejoined.peek().is_some() && self.briefed.insert(node) {
@@ -128,6 +160,7 @@ impl Context {
             self.effects.push(Effect::Send { from: self.me, to, messages: std::mem::take(messages) });
             false
         });
+        next
     }
 
     /// A node has rejoined, perhaps this one, so what peers were told is out of date or lost.

@@ -79,7 +79,7 @@ impl Node {
                 self.runner.on_promote(slot(attempt), depth, services.cx.now)
             }
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
-            Message::Load { others, stalled } => services.placement.on_load(from, others, stalled),
+            Message::Load(load) => services.placement.on_load(from, load),
 
             Message::Copied(copy) => match self.owners.get_mut(copy.result.owner) {
                 Some(owner) => owner.on_copied(from, copy, &mut services.cx),

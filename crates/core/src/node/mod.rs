@@ -121,11 +121,9 @@ impl Node {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.services.cx.now = now;
         let wake = if self.has_left { now + HEARTBEAT } else { self.work() };
-        if self.membership.is_admitted() {
-            self.services.cx.flush();
-        }
+        let next_batch = self.membership.is_admitted().then(|| self.services.cx.flush()).flatten();
         effects.append(&mut self.services.cx.effects);
-        wake
+        next_batch.map_or(wake, |due| due.min(wake))
     }
 
     /// Says goodbye to the head and to peers, and ends the driver's tasks. Poll once more, then stop.

@@ -165,8 +165,7 @@ fn can_be_recipe(
         Reach::Handles => task.handles().iter().all(|&handle| books.results.is_self_contained(handle)),
         Reach::Inputs if task.inputs().iter().all(|&input| books.results.own(input).is_some()) => true,
         Reach::Inputs => {
-            let size = |output: &Output| if let Body::Stored { size, .. } = output.body { size } else { 0 };
-            let bytes = outputs.iter().map(size).sum();
+            let bytes = outputs.iter().map(Output::stored_bytes).sum();
             bytes > 0 && stand_ins::substitute(books, seq, bytes, services)
         }
     }

@@ -296,10 +296,10 @@ impl Results {
     }
 
     pub fn free_copies(&mut self, seq: Seq, mut is_freed: impl FnMut(NodeId) -> bool, cx: &mut Context) {
-        let Some(Stored { checksum, copies, .. }) = self.entry(seq).stored().cloned() else { return };
+        let Some(Stored { checksum, size, copies, .. }) = self.entry(seq).stored().cloned() else { return };
         for node in copies.into_iter().filter(|&node| is_freed(node)) {
             self.unlist(seq, node);
-            cx.send(node, Message::Free(self.copy(seq, checksum)));
+            cx.send_unhurried(node, Message::Free(self.copy(seq, checksum)), size);
         }
     }
 

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::books::Books;
 use super::ending;
 use super::entry::Value;
-use super::tasks::Phase;
+use super::tasks::{Phase, Task};
 use crate::context::Services;
 use crate::locator::Asker;
 use crate::placement::Ticket;
@@ -26,6 +26,9 @@ const FEW_COPIES: usize = 2;
 
 /// Only this many of the tasks that wait for a result are considered for following its attempt.
 const FOLLOWER_CANDIDATES: usize = 4;
+
+/// The inputs of a task with no more than this many are worth making on one node.
+const SMALL_FAN_IN: usize = 4;
 
 enum Readiness {
     Ready,
@@ -114,7 +117,12 @@ pub(super) fn hurry(books: &mut Books, result: Seq, depth: u16, services: &mut S
 
 fn enqueue(books: &mut Books, seq: Seq, services: &mut Services) {
     let task = books.tasks.task(seq);
-    let ticket = Ticket { rank: task.rank(), task: Reverse(seq), owner: books.results.owner.process };
+    let ticket = Ticket {
+        rank: task.rank(),
+        seniority: Reverse(task.seniority(seq)),
+        task: Reverse(seq),
+        owner: books.results.owner.process,
+    };
     services.placement.enqueue(ticket, &task.template, services.cx.now);
     books.tasks.run(seq).phase = Phase::Ready;
 }
@@ -146,10 +154,20 @@ pub(super) fn place(books: &mut Books, seq: Seq, best: NodeId, services: &mut Se
     if !matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
         return restart(books, seq);
     }
-    let near = near(books, seq);
-    let node = services.placement.choose(best, &books.tasks.task(seq).template, &near);
+    let sources = near(books, seq);
+    let node = services.placement.choose(best, &books.tasks.task(seq).template, &sources);
     send(books, seq, node, None, services);
     extend_lane(books, seq, services);
+    for companion in companions(books, seq) {
+        let is_worth_it = books.tasks.phase(companion) == Some(Phase::Ready)
+            && near(books, companion).is_empty()
+            && services.placement.can_overfill(node, &books.tasks.task(companion).template)
+            && matches!(readiness(books, companion, 0, None, services), Readiness::Ready);
+        if is_worth_it {
+            send(books, companion, node, None, services);
+            extend_lane(books, companion, services);
+        }
+    }
 }
 
 /// Sends after a placed task as much of its chain as can follow.
@@ -255,6 +273,7 @@ fn send(
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
     let task = books.tasks.get(seq).expect("it has a run");
+    let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(books, leader, task));
     let inputs = task.inputs().iter().map(|&input| {
         let answer = match books.results.own(input) {
             Some(_) => books.results.answer(input.seq, Need::Value, &mut services.cx),
@@ -274,7 +293,29 @@ fn send(
         template: task.template.id,
         args: task.args.clone(),
         follows: leader.map(|(_, attempt)| attempt),
+        is_sole_reader,
         rank: task.rank(),
+        seniority: task.seniority(seq),
     };
     services.placement.send(node, attempt, &task.template, &mut services.cx);
+}
+
+fn is_sole_reader(books: &Books, leader: Seq, follower: &Task) -> bool {
+    let mut outputs = books.tasks.get(leader).into_iter().flat_map(|task| task.outputs(leader));
+    outputs.all(|output| {
+        let is_read = follower.inputs().contains(&books.results.owner.result(output));
+        books.results.get(output).is_none_or(|entry| entry.holds == u32::from(is_read))
+    })
+}
+
+/// The ready tasks whose outputs will meet this one's in a small fan-in.
+fn companions(books: &Books, seq: Seq) -> SmallVec<[Seq; SMALL_FAN_IN]> {
+    let Some(consumer) = books.waiters.tasks(seq).first().and_then(|&task| books.tasks.get(task)) else {
+        return SmallVec::new();
+    };
+    let inputs =
+        consumer.inputs().iter().filter(|_| consumer.inputs().len() <= SMALL_FAN_IN).take(SMALL_FAN_IN);
+    let unshared = inputs.filter(|&&input| books.results.own(input).is_some_and(|entry| entry.retains == 1));
+    let makers = unshared.filter_map(|input| books.results.task_of(input.seq));
+    makers.filter(|&task| books.tasks.phase(task) == Some(Phase::Ready)).collect()
 }

@@ -14,7 +14,10 @@ use super::results::Results;
 use super::seq_map::SeqMap;
 use crate::context::Services;
 use crate::timing::SLACK;
-use crate::{Answer, AttemptId, Blob, Map, NodeId, Rank, ResultId, Seq, Template, Time};
+use crate::{Answer, AttemptId, Blob, Call, Map, NodeId, Rank, ResultId, Seq, Template, Time};
+
+/// A chain that never ends must not stay ahead of everything else for ever.
+const HEAD_START_LIMIT: u64 = 1 << 22;
 
 /// About what a task and the entry of one result take, besides its arguments and handles.
 const OVERHEAD_BYTES: u64 = 280;
@@ -39,6 +42,8 @@ pub(super) struct Task {
     /// The results that depend on it.
     dependents: u32,
     pub depth: u16,
+    /// How far ahead of its own number it stands in line.
+    head_start: u32,
     pub run: Option<Box<Run>>,
 }
 
@@ -99,14 +104,21 @@ impl Task {
         self.covers > 0
     }
 
+    /// A task that is the first to wait for another's output stands in line with that one. So work that has
+    /// begun is finished, and its values freed, before more is begun, in whatever order it was submitted.
+    pub fn seniority(&self, seq: Seq) -> Seq {
+        Seq(seq.0 - u64::from(self.head_start))
+    }
+
     pub fn rank(&self) -> Rank {
         Rank { depth: self.depth, rebuild: self.run.as_ref().is_some_and(|run| run.is_rebuild) }
     }
 }
 
 impl Tasks {
-    pub fn insert(&mut self, call: crate::Call, template: Arc<Template>, depth: u16, results: &mut Results) {
+    pub fn insert(&mut self, call: Call, template: Arc<Template>, depth: u16, results: &mut Results) {
         let inputs = call.inputs.len() as u32;
+        let head_start = self.head_start(&call, results);
         let mut handles = call.inputs;
         handles.extend(call.carried);
         for &handle in &handles {
@@ -117,7 +129,17 @@ impl Tasks {
         let (dependents, handles) = (template.returns, handles.into());
         self.all.insert(
             call.seq,
-            Task { template, args: call.args, handles, inputs, covers: 0, dependents, depth, run: None },
+            Task {
+                template,
+                args: call.args,
+                handles,
+                inputs,
+                covers: 0,
+                dependents,
+                depth,
+                head_start,
+                run: None,
+            },
         );
         self.bytes += self.task(call.seq).bytes();
     }
@@ -224,6 +246,15 @@ impl Tasks {
     pub fn lose_dependent(&mut self, seq: Seq, results: &mut Results) {
         self.task(seq).dependents -= 1;
         self.forget_if_unneeded(seq, results);
+    }
+
+    fn head_start(&self, call: &Call, results: &Results) -> u32 {
+        let is_first =
+            |input: &&ResultId| results.own(**input).is_some_and(|it| it.retains == 0 && !it.is_finished());
+        let leaders = call.inputs.iter().filter(is_first).filter_map(|input| results.task_of(input.seq));
+        let latest = leaders.filter_map(|leader| Some(self.get(leader)?.seniority(leader))).max();
+
+        latest.map_or(0, |latest| call.seq.0.saturating_sub(latest.0).min(HEAD_START_LIMIT) as u32)
     }
 
     fn forget_if_unneeded(&mut self, seq: Seq, results: &mut Results) {

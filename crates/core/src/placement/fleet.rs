@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::{Map, NodeId, Profile, Resources, UNIT};
+use crate::{Load, Map, NodeId, Profile, Resources, UNIT};
 
 /// A named resource that more nodes than this offer does not narrow the search.
 const RARE: usize = 32;
@@ -19,23 +19,24 @@ const RARE: usize = 32;
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
     me: NodeId,
-    nodes: BTreeMap<NodeId, Load>,
+    nodes: BTreeMap<NodeId, Seat>,
     /// Suspects are left out.
     by_room: BTreeSet<Standing>,
     offering: Map<String, BTreeSet<NodeId>>,
+    cpu: u64,
     /// Where the last task that takes turns went.
     turn: NodeId,
     last_heir: NodeId,
 }
 
+/// This node's standing with one runner.
 #[derive(Clone, Debug)]
-pub(super) struct Load {
+pub(super) struct Seat {
     profile: Arc<Profile>,
     /// What this node's lanes there need.
     pub mine: Resources,
-    /// As the node last reported them.
-    pub others: u64,
-    pub stalled: u64,
+    /// As the runner last reported it.
+    pub load: Load,
     pub is_suspect: bool,
     /// It has finished nothing since work was recalled from it, so its window has no backlog.
     pub is_stuck: bool,
@@ -59,29 +60,30 @@ pub(super) struct Request<'a> {
     pub backlog_16ths: u64,
 }
 
-impl Load {
+impl Seat {
     fn cpus(&self) -> u64 {
         self.profile.resources.cpu
     }
 
     /// The CPU that this node's lanes there could use now.
     pub fn active(&self) -> u64 {
-        self.mine.cpu.saturating_sub(self.stalled)
+        self.mine.cpu.saturating_sub(self.load.blocked + self.load.fetching)
     }
 
+    /// A lane that is fetching leaves room in the window, but its CPU is spoken for.
     pub fn free_cpu(&self) -> u64 {
-        self.cpus().saturating_sub(self.active() + self.others)
+        self.cpus().saturating_sub(self.mine.cpu.saturating_sub(self.load.blocked) + self.load.others)
     }
 
     /// The CPU's worth of this node's lanes that must be waiting there.
     pub fn excess(&self) -> u64 {
-        (self.active() + self.others).saturating_sub(self.cpus()).min(self.active())
+        (self.active() + self.load.others).saturating_sub(self.cpus()).min(self.active())
     }
 
     /// The CPU that this node can count on. A node that others keep busy still gets some work, or a
     /// newcomer could never claim its fair share.
     fn share(&self) -> u64 {
-        self.cpus().saturating_sub(self.others).max(self.cpus().div_ceil(2))
+        self.cpus().saturating_sub(self.load.others).max(self.cpus().div_ceil(2))
     }
 
     fn fill(&self) -> u64 {
@@ -118,6 +120,7 @@ impl Fleet {
             nodes: BTreeMap::new(),
             by_room: BTreeSet::new(),
             offering: Map::default(),
+            cpu: 0,
             turn: me,
             last_heir: me,
         }
@@ -130,22 +133,24 @@ impl Fleet {
         for name in profile.resources.named.keys() {
             self.offering.entry(name.clone()).or_default().insert(node);
         }
-        let load = Load {
+        let seat = Seat {
             profile: profile.clone(),
             mine: Resources::default(),
-            others: 0,
-            stalled: 0,
+            load: Load::default(),
             is_suspect,
             is_stuck: false,
             is_slow: false,
         };
-        self.by_room.extend(standing(self.me, node, &load));
-        self.nodes.insert(node, load);
+        self.by_room.extend(standing(self.me, node, &seat));
+        self.cpu += seat.cpus();
+        self.nodes.insert(node, seat);
     }
 
     pub fn remove(&mut self, node: NodeId) {
-        self.update(node, |load| load.is_suspect = true);
-        for name in self.nodes.remove(&node).iter().flat_map(|load| load.profile.resources.named.keys()) {
+        self.update(node, |seat| seat.is_suspect = true);
+        let Some(seat) = self.nodes.remove(&node) else { return };
+        self.cpu -= seat.cpus();
+        for name in seat.profile.resources.named.keys() {
             let nodes = self.offering.get_mut(name).expect("it was added");
             nodes.remove(&node);
             if nodes.is_empty() {
@@ -154,11 +159,11 @@ impl Fleet {
         }
     }
 
-    pub fn update(&mut self, node: NodeId, change: impl FnOnce(&mut Load)) {
-        let Some(load) = self.nodes.get_mut(&node) else { return };
-        let before = standing(self.me, node, load);
-        change(load);
-        let after = standing(self.me, node, load);
+    pub fn update(&mut self, node: NodeId, change: impl FnOnce(&mut Seat)) {
+        let Some(seat) = self.nodes.get_mut(&node) else { return };
+        let before = standing(self.me, node, seat);
+        change(seat);
+        let after = standing(self.me, node, seat);
         if before != after {
             before.map(|before| self.by_room.remove(&before));
             self.by_room.extend(after);
@@ -180,7 +185,7 @@ impl Fleet {
 
     /// Whether the task would start on `node` about as soon as on `best`.
     pub fn is_as_good(&self, node: NodeId, best: NodeId, request: Request) -> bool {
-        let is_good = |load: &Load| load.takes(request) && (load.fill() == 0 || self.nodes[&best].fill() > 0);
+        let is_good = |seat: &Seat| seat.takes(request) && (seat.fill() == 0 || self.nodes[&best].fill() > 0);
         self.nodes.get(&node).is_some_and(is_good)
     }
 
@@ -207,8 +212,8 @@ impl Fleet {
     }
 
     /// Whether some live node, which need not have room now, could run such a task.
-    pub fn can_run(&self, needs: &Resources, mut is_eligible: impl FnMut(&Load) -> bool) -> bool {
-        let can_run = |load: &Load| is_eligible(load) && load.profile.resources.can_run(needs);
+    pub fn can_run(&self, needs: &Resources, mut is_eligible: impl FnMut(&Seat) -> bool) -> bool {
+        let can_run = |seat: &Seat| is_eligible(seat) && seat.profile.resources.can_run(needs);
         match self.rare(needs) {
             Some(rare) => rare.map(|node| &self.nodes[&node]).any(can_run),
             None => self.nodes.values().any(can_run),
@@ -227,7 +232,15 @@ impl Fleet {
         total
     }
 
-    pub fn load(&self, node: NodeId) -> Option<&Load> {
+    pub fn takes(&self, node: NodeId, request: Request) -> bool {
+        self.nodes.get(&node).is_some_and(|seat| seat.takes(request))
+    }
+
+    pub fn cpus(&self) -> usize {
+        self.cpu.div_ceil(UNIT) as usize
+    }
+
+    pub fn seat(&self, node: NodeId) -> Option<&Seat> {
         self.nodes.get(&node)
     }
 
@@ -240,9 +253,9 @@ impl Fleet {
 }
 
 /// Each node prefers itself, and then the others in an order of its own, so that small jobs spread out.
-fn standing(me: NodeId, node: NodeId, load: &Load) -> Option<Standing> {
+fn standing(me: NodeId, node: NodeId, seat: &Seat) -> Option<Standing> {
     let preference = if node == me { 0 } else { scramble((me, node)) };
-    (!load.is_suspect).then(|| Standing { fill: load.fill(), preference, node })
+    (!seat.is_suspect).then(|| Standing { fill: seat.fill(), preference, node })
 }
 
 fn scramble(value: impl Hash) -> u64 {

@@ -22,8 +22,8 @@ pub(crate) use ready::Ticket;
 use crate::context::Context;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{
-    Attempt, AttemptId, Defined, Map, Message, NodeId, Outcome, OwnerId, Profile, Resources, ResultId, Set,
-    Sizes, Template, Time,
+    Attempt, AttemptId, Defined, Load, Map, Message, NodeId, Outcome, OwnerId, Profile, Resources, ResultId,
+    Set, Sizes, Template, Time,
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
@@ -94,6 +94,15 @@ impl Placement {
         node
     }
 
+    /// Whether a task may go to a node whose window is full, for the sake of the bytes. That costs nothing
+    /// while plenty of other work is waiting, since no CPU elsewhere will go short.
+    pub fn can_overfill(&self, node: NodeId, template: &Template) -> bool {
+        let waiting = self.ready.lines.get(&template.needs).map_or(0, |line| line.tickets.len());
+        let request = self.request(template);
+        let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
+        !template.spread && waiting > 2 * self.fleet.cpus() && self.fleet.takes(node, doubled)
+    }
+
     pub fn can_follow(&self, node: NodeId, leader: AttemptId, template: &Template) -> bool {
         !template.spread
             && self.outstanding.get(&node).is_some_and(|lanes| lanes.can_follow(leader, template))
@@ -112,9 +121,9 @@ impl Placement {
             lanes.follow(leader, attempt.id, attempt.task, template.id);
         } else {
             lanes.start(attempt.id, attempt.task, template.clone());
-            self.fleet.update(node, |load| {
-                load.mine.cpu += template.needs.weight();
-                load.mine.add_named(&template.needs);
+            self.fleet.update(node, |seat| {
+                seat.mine.cpu += template.needs.weight();
+                seat.mine.add_named(&template.needs);
             });
         }
         if let Some(must_forget) = self.defined.entry(node).or_default().add(template) {
@@ -143,16 +152,16 @@ impl Placement {
             self.outstanding.remove(&node);
         }
         let is_slow = took_us.map(|took_us| self.paces.on_attempt(node, template, took_us.into(), now));
-        if let Some(load) = self.fleet.load(node).filter(|_| ran_us > 0) {
-            let is_slow = is_slow.unwrap_or(load.is_slow);
-            if load.is_stuck || load.is_slow != is_slow {
-                self.fleet.update(node, |load| (load.is_stuck, load.is_slow) = (false, is_slow));
+        if let Some(seat) = self.fleet.seat(node).filter(|_| ran_us > 0) {
+            let is_slow = is_slow.unwrap_or(seat.is_slow);
+            if seat.is_stuck || seat.is_slow != is_slow {
+                self.fleet.update(node, |seat| (seat.is_stuck, seat.is_slow) = (false, is_slow));
             }
         }
         if let Some(lane) = finished {
-            self.fleet.update(node, |load| {
-                load.mine.cpu -= lane.template.needs.weight();
-                load.mine.subtract_named(&lane.template.needs);
+            self.fleet.update(node, |seat| {
+                seat.mine.cpu -= lane.template.needs.weight();
+                seat.mine.subtract_named(&lane.template.needs);
             });
             if ran_us > 0 {
                 self.paces.on_lane(lane.template.id, lane.ran_us, HORIZON_US);
@@ -188,18 +197,18 @@ impl Placement {
         self.fleet.next_heir()
     }
 
-    pub fn on_load(&mut self, node: NodeId, others: u64, stalled: u64) {
-        self.fleet.update(node, |load| (load.others, load.stalled) = (others, stalled));
+    pub fn on_load(&mut self, node: NodeId, reported: Load) {
+        self.fleet.update(node, |seat| seat.load = reported);
     }
 
     pub fn set_suspect(&mut self, node: NodeId, is_suspect: bool) {
-        self.fleet.update(node, |load| load.is_suspect = is_suspect);
+        self.fleet.update(node, |seat| seat.is_suspect = is_suspect);
     }
 
     /// The slow nodes whose work should now be done again elsewhere, because other CPUs have none.
     pub fn stragglers(&mut self, now: Time) -> Vec<NodeId> {
         for node in self.paces.lapse(now) {
-            self.fleet.update(node, |load| load.is_slow = false);
+            self.fleet.update(node, |seat| seat.is_slow = false);
         }
         let busy = self.paces.slow().filter(|node| self.outstanding.contains_key(node));
         busy.filter(|_| self.fleet.free_cpu(1) > 0).collect()
@@ -208,7 +217,7 @@ impl Placement {
     /// The attempts on a suspect or a straggler that should now be made elsewhere. They stay outstanding.
     pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, ResultId)> {
         let can_move = |template: &Template| {
-            self.fleet.can_run(&template.needs, |load| !load.is_suspect && !load.is_slow)
+            self.fleet.can_run(&template.needs, |seat| !seat.is_suspect && !seat.is_slow)
         };
         self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
     }
@@ -258,7 +267,7 @@ impl Placement {
         let (mut spoken_for, mut wake) = (0, None::<Time>);
         for (&node, lanes) in &mut self.outstanding {
             let excess =
-                self.fleet.load(node).filter(|load| !load.is_suspect).map_or(0, |load| load.excess());
+                self.fleet.seat(node).filter(|seat| !seat.is_suspect).map_or(0, |seat| seat.excess());
             if excess == 0 {
                 lanes.recall = None;
                 continue;
@@ -270,7 +279,7 @@ impl Placement {
                 let is_stuck = !recall.has_progressed;
                 let cpu = if is_stuck { excess } else { free.clamp(excess / 2, excess) };
                 cx.send(node, Message::Recall { cpu });
-                self.fleet.update(node, |load| load.is_stuck = is_stuck);
+                self.fleet.update(node, |seat| seat.is_stuck = is_stuck);
                 spoken_for += cpu;
                 recall.note(excess, cx.now);
             }

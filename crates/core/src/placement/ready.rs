@@ -1,7 +1,7 @@
 //! The tasks of this node's owners that have all their inputs, and wait for room on some node.
 //!
 //! Tasks with the same needs wait in one line, so one that cannot be placed blocks no other kind. The
-//! oldest goes first, which finishes chains before it starts new ones.
+//! most senior goes first, which finishes chains before it starts new ones.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -13,6 +13,7 @@ use crate::{Map, ProcessId, Rank, Resources, Seq, Template, Time};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket {
     pub rank: Rank,
+    pub seniority: Reverse<Seq>,
     pub task: Reverse<Seq>,
     pub owner: ProcessId,
 }

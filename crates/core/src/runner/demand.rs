@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::Context;
-use crate::{Message, NodeId, UNIT};
+use crate::{Load, Message, NodeId, UNIT};
 
 /// When the node has CPU to spare, this many who think otherwise are told at a time.
 const INVITATIONS: usize = 2;
+
+const FETCHING_PER_CPU: u64 = 16;
 
 /// What an attempt is doing about the CPU that it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +40,7 @@ struct Submitter {
     fetching: u64,
     active: u64,
     blocked: u64,
-    told: (u64, u64),
+    told: Load,
 }
 
 impl Demand {
@@ -59,7 +61,7 @@ impl Demand {
     /// The node's next incarnation will know nothing of what this one was told.
     pub fn forget_told(&mut self, node: NodeId) {
         if let Some(submitter) = self.submitters.get_mut(&node) {
-            submitter.told = (0, 0);
+            submitter.told = Load::default();
             self.changed.insert(node);
         }
     }
@@ -76,9 +78,13 @@ impl Demand {
             // Beyond a full node and a short queue, the exact figure changes nothing.
             let others = (self.active - submitter.active).min(self.cpus + self.cpus.max(UNIT));
             // Slow transfers widen a window only so far, or they would draw in the whole job.
-            let stalled = submitter.blocked + submitter.fetching.min(self.cpus);
-            if std::mem::replace(&mut submitter.told, (others, stalled)) != (others, stalled) {
-                cx.send(node, Message::Load { others, stalled });
+            let load = Load {
+                others,
+                blocked: submitter.blocked,
+                fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
+            };
+            if std::mem::replace(&mut submitter.told, load) != load {
+                cx.send(node, Message::Load(load));
             }
             if *submitter == Submitter::default() {
                 self.submitters.remove(&node);

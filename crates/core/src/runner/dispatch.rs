@@ -10,7 +10,7 @@ use super::pool::Pool;
 use super::slots::{Leader, SlotId, Slots, Stage};
 use super::worker::State;
 use crate::context::Services;
-use crate::{ProcessId, Rank, Time};
+use crate::{ProcessId, Rank, Resources, Time, UNIT};
 
 /// A worker is sent unrelated tasks until it has about this much to do...
 const BACKLOG: Duration = Duration::from_micros(1_000);
@@ -25,6 +25,8 @@ const LONG: Duration = Duration::from_millis(4);
 
 /// When nothing has started or finished for this long, the rules that make attempts wait are relaxed.
 const STALLED: Duration = Duration::from_millis(250);
+
+const BRIEF_READ: Duration = Duration::from_millis(30);
 
 const NAMED_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -82,6 +84,8 @@ impl Dispatch {
             if let Some(process) = pool.take_idle(template.job.driver, now) {
                 pool.grant(process, &template, &mut slots.queue, now);
                 assign(place.slot, process, slots, pool, services);
+            } else if is_only_briefly_free(place.rank.0, &template.needs, slots, pool, now) {
+                continue;
             } else if (is_stalled && !pool.is_full()) || bar(slots, pool).is_none_or(|bar| place.rank.0 > bar)
             {
                 let process = pool.spawn(place.slot, &template, &mut services.cx);
@@ -106,6 +110,20 @@ pub(super) fn assign(
 ) {
     slots.assign(id, process);
     pool.worker(process).assign(id, slots.slot(id), services);
+}
+
+/// Whether a task would need the CPU of one that may be about to want it back. That is worth a spare worker
+/// for each CPU, but a new process costs more than most reads take.
+fn is_only_briefly_free(rank: Rank, needs: &Resources, slots: &Slots, pool: &Pool, now: Time) -> bool {
+    if (pool.len() as u64) < 2 * pool.offer.cpu / UNIT || needs.cpu == 0 {
+        return false;
+    }
+    let lately_blocked =
+        pool.iter().filter(|worker| !worker.reads.is_empty() && now - worker.blocked_since < BRIEF_READ);
+    let lenders = lately_blocked
+        .filter_map(|worker| slots.get(worker.running()?))
+        .filter(|slot| slot.attempt.rank >= rank);
+    !pool.has_cpu(needs.cpu + lenders.map(|slot| slot.template.needs.cpu).sum::<u64>())
 }
 
 /// The rank that a task must exceed to get a new process on a crowded node. Whatever the highest blocked

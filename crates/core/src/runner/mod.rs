@@ -292,7 +292,7 @@ impl Runner {
         let Some(worker) = self.pool.get_mut(process) else { return };
         let Some(id) = worker.running() else { return };
         worker.reads.insert(request);
-        worker.hurry_at = cx.now + HURRY_AFTER;
+        (worker.blocked_since, worker.hurry_at) = (cx.now, cx.now + HURRY_AFTER);
         // What it waits for may be in line behind it.
         if worker.line.len() > 1 {
             worker.revoke(cx);

@@ -1,7 +1,7 @@
 //! The attempts that lack only a CPU, and whose turn it is.
 //!
 //! Jobs share the node by weighted CPU time: the one that has had least goes next. Within a job, the
-//! highest rank goes first, and then the oldest task.
+//! highest rank goes first, and then the most senior.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -20,6 +20,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     pub rank: Reverse<Rank>,
+    pub seniority: Seq,
     pub task: Seq,
     pub slot: SlotId,
 }

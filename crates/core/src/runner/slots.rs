@@ -98,7 +98,12 @@ pub(super) struct Slots {
 
 impl Slot {
     fn place(&self, slot: SlotId) -> Place {
-        Place { rank: Reverse(self.attempt.rank), task: self.attempt.task.seq, slot }
+        Place {
+            rank: Reverse(self.attempt.rank),
+            seniority: self.attempt.seniority,
+            task: self.attempt.task.seq,
+            slot,
+        }
     }
 
     /// Pins the inputs that are at hand. Returns whether that is all of them, apart from the leader's.
@@ -366,6 +371,10 @@ impl Slots {
         let is_gated = services.borrows.wait(Gate::Outcome(id), &slot.covered, &mut services.cx);
         let outputs = outputs.filter(|_| !is_gated && !loaded_names && inner.is_empty());
         let follower = self.lead(id, &slot, outputs, services);
+        let is_unawaited = follower
+            .is_some_and(|id| self.all[&id].leader == Leader::Met && self.all[&id].attempt.is_sole_reader);
+        let unawaited_bytes =
+            outputs.filter(|_| is_unawaited).map(|outputs| outputs.iter().map(Output::stored_bytes).sum());
         if !inner.is_empty() {
             self.unsettled.insert(id, inner);
         }
@@ -374,7 +383,11 @@ impl Slots {
             slot.stage = Stage::Listing(Box::new(outcome));
             self.all.insert(id, slot);
         } else if slot.halt != Some(Halt::SubmitterGone) {
-            services.cx.send(id.submitter, Message::Ended { attempt: id.attempt, outcome });
+            let ended = Message::Ended { attempt: id.attempt, outcome };
+            match unawaited_bytes {
+                Some(bytes) => services.cx.send_unhurried(id.submitter, ended, bytes),
+                None => services.cx.send(id.submitter, ended),
+            }
         }
         follower
     }

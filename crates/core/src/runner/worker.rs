@@ -31,6 +31,7 @@ pub(super) struct Worker {
     pub grant: Option<Arc<Template>>,
     /// The running task's unanswered reads. While there are any, its CPU is lent out.
     pub reads: BTreeSet<RequestId>,
+    pub blocked_since: Time,
     /// When to hurry what those reads wait for.
     pub hurry_at: Time,
     /// The tasks that the running task has submitted.
@@ -87,6 +88,7 @@ impl Worker {
             line: VecDeque::new(),
             grant: None,
             reads: BTreeSet::new(),
+            blocked_since: now,
             hurry_at: now,
             children: Vec::new(),
             is_revoking: false,

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, OwnerId, Peer, Printed, Resources,
-    ResultId, StoreFull, Template, TemplateId, Wanter,
+    ResultId, Seq, StoreFull, Template, TemplateId, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,11 +64,7 @@ pub enum Message {
     Recall {
         cpu: u64,
     },
-    /// The CPU that others want of the sender, and how much of the receiver's there is stalled.
-    Load {
-        others: u64,
-        stalled: u64,
-    },
+    Load(Load),
 
     // An owner and a store
     Copied(CopyId),
@@ -108,6 +104,16 @@ pub enum Message {
     },
 }
 
+/// What a submitter cannot work out for itself about a runner's CPUs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Load {
+    /// How much other submitters want.
+    pub others: u64,
+    /// How much of its own is blocked in reads, and how much is waiting for inputs.
+    pub blocked: u64,
+    pub fetching: u64,
+}
+
 /// Why an owner's node will not list a holder or locate a result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Refusal {
@@ -142,10 +148,14 @@ pub struct Attempt {
     pub inputs: Vec<Input>,
     /// The attempt on the same node whose outputs this one waits for. No other follows that one.
     pub follows: Option<AttemptId>,
+    /// Whether nothing else holds those outputs, so that nobody can be waiting to hear of them.
+    pub is_sole_reader: bool,
     pub rank: Rank,
+    /// Among attempts of equal rank, the least goes first.
+    pub seniority: Seq,
 }
 
-/// The order in which a job's attempts start: the greatest first, and among equals the oldest task.
+/// The order in which a job's attempts start: the greatest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Rank {
     /// How many tasks, one upon another, are taken to wait for this one: its ancestors, or more if others
@@ -204,6 +214,12 @@ pub struct Output {
     pub digest: Digest,
     /// The runner holds these until `Settled`.
     pub inner: Vec<ResultId>,
+}
+
+impl Output {
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        if let Body::Stored { size, .. } = self.body { size } else { 0 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
