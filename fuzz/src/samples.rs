@@ -127,7 +127,12 @@ fn segments(batch: &[u8]) -> Vec<u8> {
 fn messages() -> Vec<Message> {
     let location = Location { job: NODE, copy: COPY, size: 9, sources: vec![NODE; 3].into() };
     let output = Output { body: Body::Inline(blob()), digest: Digest(1), inner: vec![RESULT] };
-    let outcome = Outcome::Returned { outputs: vec![output; 2].into(), reach: Reach::Handles, ran_us: 9, took_us: Some(9) };
+    let outcome = Outcome::Returned {
+        outputs: vec![output; 2].into(),
+        reach: Reach::Handles,
+        ran_us: 9,
+        took_us: Some(9),
+    };
     vec![
         Message::Hold(vec![RESULT; 2]),
         Message::Listed { refused: vec![(RESULT, Refusal::Freed)] },
