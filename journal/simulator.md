@@ -40,9 +40,17 @@ once", which now takes 83.
 | client | `Retire` crossed a thread's last `Submit`, and the worker exited with a task that never ran. |
 | client | A pickled name overtook its own `Submit`, and was refused as freed. |
 
-One is open. In seed 405147 of commit 31cf45c, an attempt whose submitter has died arrives 26 s late, after its
-silent driver is back. Its worker is shown `OwnerLostError` for that driver's handle, where it should be
-killed. Nobody reads its output.
+## A million seeds, not yet clean
+
+Seeds 0 to 999,999 were run on commit 31cf45c, and 13 failed. In nine, a handle was already past saving, as
+described below, and the oracle did not follow it from one task to the next. With that mended, those nine pass
+on the same core. The other four are two bugs, both open:
+
+- 405147: an attempt whose submitter has died arrives 26 s late, after its silent driver is back. Its worker is
+  shown `OwnerLostError` for that driver's lapsed handle, where it should be killed. 798760 and 922459 also end
+  with a worker being told of a lapsed handle of its own driver.
+- 929585: a head that has just started declares a node dead after a cut of only 2.3 s. In an earlier seed,
+  that came of another node's suspicion.
 
 ## What it excuses
 
