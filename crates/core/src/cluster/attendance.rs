@@ -29,6 +29,7 @@ pub(super) struct Attendance {
     awake: Duration,
     /// How much of that it has been able to hear.
     listened: Duration,
+    started: Time,
     ticked: Time,
     heard_anybody: Time,
     /// Whether most nodes were quiet to this head at the last tick.
@@ -67,7 +68,15 @@ struct Hearsay {
 impl Attendance {
     pub fn new(now: Time) -> Self {
         let (awake, listened) = Default::default();
-        Self { lives: BTreeMap::new(), awake, listened, ticked: now, heard_anybody: now, misses_most: false }
+        Self {
+            lives: BTreeMap::new(),
+            awake,
+            listened,
+            started: now,
+            ticked: now,
+            heard_anybody: now,
+            misses_most: false,
+        }
     }
 
     pub fn enrol(&mut self, peer: Peer) {
@@ -102,13 +111,17 @@ impl Attendance {
     }
 
     pub fn hear_of(&mut self, Unheard { by_head, by_node, outage }: Unheard) {
-        let witnessed = outage.saturating_sub(self.listened).min(WITNESSED_LIMIT);
+        // A node that only reconnects brings back this head's own count, which must not be added to itself.
+        if outage <= self.heard_anybody - self.started {
+            return;
+        }
         for (incarnation, silence) in by_head {
             if let Some(hearsay) = self.hearsay(incarnation) {
                 hearsay.silence = silence.clamp(hearsay.silence, VERDICT_AFTER);
             }
         }
-        for incarnation in by_node {
+        for (incarnation, silence) in by_node {
+            let witnessed = outage.min(silence).saturating_sub(self.listened).min(WITNESSED_LIMIT);
             if let Some(hearsay) = self.hearsay(incarnation) {
                 hearsay.witnessed = hearsay.witnessed.max(witnessed);
             }

@@ -125,10 +125,10 @@ impl Membership {
         let known = cx.roster.members().map(|line| Member { profile: None, ..*line }).collect();
         let (quiet, told) = &self.quiet;
         let outage = cx.now - *told;
-        let suspects = cx.suspicion.suspects().filter_map(|node| cx.roster.peer(node));
+        let silence = |node| Some((cx.roster.peer(node)?.incarnation, cx.suspicion.silence(node, cx.now)));
         let unheard = Unheard {
             by_head: if outage < QUIET_IS_STALE_AFTER { quiet.clone() } else { Vec::new() },
-            by_node: suspects.map(|peer| peer.incarnation).collect(),
+            by_node: cx.suspicion.suspects().filter_map(silence).collect(),
             outage,
         };
         let hello = Hello { me, known, horizon: cx.roster.horizon(), unheard };

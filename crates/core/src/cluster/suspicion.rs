@@ -58,6 +58,11 @@ impl Suspicion {
         self.watches.iter().filter(|(_, watch)| watch.stage == Stage::Suspected).map(|(&node, _)| node)
     }
 
+    /// How long the node has been silent while something was expected of it.
+    pub fn silence(&self, node: NodeId, now: Time) -> Duration {
+        self.watches.get(&node).map_or(Duration::ZERO, |watch| now - watch.since)
+    }
+
     pub fn silent_for(&self, span: Duration, now: Time) -> impl Iterator<Item = NodeId> {
         self.watches.iter().filter(move |(_, watch)| now - watch.since >= span).map(|(&node, _)| node)
     }

@@ -114,8 +114,8 @@ pub struct Hello {
 pub struct Unheard {
     /// With how long, as the last head told it.
     pub by_head: Vec<(Incarnation, Duration)>,
-    /// Its own suspects.
-    pub by_node: Vec<Incarnation>,
+    /// Its own suspects, with how long it has been waiting for each.
+    pub by_node: Vec<(Incarnation, Duration)>,
     /// How long ago the last head told it.
     pub outage: Duration,
 }

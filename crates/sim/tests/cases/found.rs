@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::plan::Manner::Plain;
-use tenure_sim::plan::{Fault, Nature, Pick, Place, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Nature, Pick, Place, Step, Task};
 
 use crate::script::*;
 
@@ -95,4 +95,16 @@ fn a_driver_does_not_give_up_on_an_owner_while_it_redials_the_head() {
         .at(1.5, Fault::Cut { from, to, span: Duration::from_secs(20) })
         .at(15.0, Fault::Reconnect(0))
         .check(|report| saw(report, "error", ..1));
+}
+
+#[test]
+fn a_new_head_does_not_add_its_own_count_of_a_silence_to_itself() {
+    let (manner, folder, restart_after) = (Plain, Folder::Current, Duration::from_secs(1));
+    // The driver is unheard for 4.5 s of the new head's time, and the node reconnects 3.5 s into that.
+    let cut = Fault::Cut { from: Some(Place::Node(0)), to: Some(Place::Head), span: Duration::from_secs(5) };
+    Script::new(1, [sleep(12.0)])
+        .at(1.0, Fault::CrashHead { manner, restart_after, folder })
+        .at(1.5, cut)
+        .at(5.5, Fault::Reconnect(1))
+        .check(|report| saw(report, "verdict: live", ..1));
 }
