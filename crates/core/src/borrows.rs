@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::context::{Context, Signal};
 use crate::runner::{Doom, SlotId};
-use crate::{AttemptId, Map, Message, NodeId, ProcessId, Refusal, RequestId, ResultId, Seq, Sizes};
+use crate::{AttemptId, Map, Message, NodeId, OwnerId, ProcessId, Refusal, RequestId, ResultId, Seq, Sizes};
 
 /// Something that must not happen until this node is listed for some results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,12 +59,26 @@ enum State {
     Refused(Refusal),
 }
 
+/// A worker that was promised a handle, and must not live to see it refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Promise {
+    pub process: ProcessId,
+    pub job: NodeId,
+}
+
+impl Promise {
+    /// Another job's driver may look lost. A worker that saw its own do so might turn that into a result.
+    fn is_broken(self, result: ResultId, refusal: Refusal) -> bool {
+        let is_drivers = result.owner == OwnerId { node: self.job, process: ProcessId::DRIVER };
+        refusal == Refusal::Freed || (refusal == Refusal::Lapsed && is_drivers)
+    }
+}
+
 /// Who cares how the listing turns out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Claim {
     Gate(u64),
-    /// A worker that was promised the handle, and must not live to see it refused.
-    Worker(ProcessId),
+    Worker(Promise),
 }
 
 impl Borrows {
@@ -83,7 +97,7 @@ impl Borrows {
 
     /// A hold that has just come from elsewhere. A rebuild may have revived a result that was refused
     /// before, so it is asked for afresh. `worker` dies if it turns out to have been freed.
-    pub fn hold_arrival(&mut self, result: ResultId, worker: Option<ProcessId>, cx: &Context) {
+    pub fn hold_arrival(&mut self, result: ResultId, worker: Option<Promise>, cx: &Context) {
         self.hold(result, cx);
         let lender = self.lenders.get_mut(&result.owner.node).expect("it is held");
         let loan = lender.loans.get_mut(&result).expect("it is held");
@@ -301,8 +315,10 @@ impl Gates {
     fn settle(&mut self, claims: Vec<Claim>, result: ResultId, refusal: Option<Refusal>, cx: &mut Context) {
         for claim in claims {
             match claim {
-                Claim::Worker(process) if refusal == Some(Refusal::Freed) => {
-                    cx.signal(Signal::Kill(process, Doom::TooLate(result)));
+                Claim::Worker(promise)
+                    if refusal.is_some_and(|refusal| promise.is_broken(result, refusal)) =>
+                {
+                    cx.signal(Signal::Kill(promise.process, Doom::TooLate(result)));
                 }
                 Claim::Worker(_) => {}
                 Claim::Gate(id) => {

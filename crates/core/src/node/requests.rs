@@ -1,7 +1,7 @@
 //! What local processes ask of their node.
 
 use super::Node;
-use crate::borrows::Gate;
+use crate::borrows::{Gate, Promise};
 use crate::context::Services;
 use crate::reads::{Mode, ReadId};
 use crate::{
@@ -99,7 +99,8 @@ impl Node {
         let (owner, account) = (self.owners.of(process).expect("it is alive"), processes.account(process));
         let me = OwnerId { node: cx.me.node, process };
         results.retain(|result| result.owner != me || !owner.hold(result.seq));
-        let promised = (cover != Cover::Name && process != ProcessId::DRIVER).then_some(process);
+        let promised =
+            self.runner.job_of(process).filter(|_| cover != Cover::Name).map(|job| Promise { process, job });
         for &result in &results {
             account.holds.add(result);
             borrows.hold_arrival(result, promised, cx);
