@@ -125,7 +125,7 @@ fn segments(batch: &[u8]) -> Vec<u8> {
 }
 
 fn messages() -> Vec<Message> {
-    let location = Location { job: NODE, copy: COPY, size: 9, sources: vec![NODE; 3].into() };
+    let location = Location { job: NODE, copy: COPY, size: 9, sources: vec![NODE; 3].into(), hops: 1 };
     let output = Output { body: Body::Inline(blob()), digest: Digest(1), inner: vec![RESULT] };
     let outcome = Outcome::Returned {
         outputs: vec![output; 2].into(),

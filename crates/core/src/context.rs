@@ -14,6 +14,7 @@ use crate::placement::Placement;
 use crate::processes::Processes;
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
+use crate::trees::Trees;
 use crate::{
     Answer, Effect, Extent, Incarnation, Message, NodeId, ProcessId, Refusal, Reply, RequestId, ResultId,
     Seq, StoreFull, Time,
@@ -90,6 +91,17 @@ pub(crate) struct Services {
     pub placement: Placement,
     pub processes: Processes,
     pub store: Store,
+    pub trees: Trees,
+}
+
+impl Services {
+    /// Fits an answer to the node that will act on it.
+    pub fn route(&mut self, mut answer: Answer, reader: NodeId) -> Answer {
+        if let Answer::Stored(location) = &mut answer {
+            self.trees.route(location, reader, &self.cx);
+        }
+        answer
+    }
 }
 
 impl Context {

@@ -11,6 +11,7 @@
 //! | `placement` | which node a task goes to |
 //! | `runner` | which worker it goes to, and when |
 //! | `store` | what is in shared memory, and what on disk |
+//! | `trees` | who downloads a popular value from whom |
 //! | `cluster` | who is suspected, and who is dead |
 //! | `node` | nothing: it routes events between the others |
 
@@ -28,6 +29,7 @@ mod reads;
 mod runner;
 mod store;
 pub mod timing;
+mod trees;
 mod vocabulary;
 
 pub use cluster::{Head, HeadConfig, HeadEffect, HeadEvent, Origin};

@@ -2,7 +2,7 @@
 //!
 //! It is bounded: when the loop falls behind, tasks stop reading, and TCP slows the senders.
 
-use tenure_core::{CopyId, Event, Incarnation, Peer, ToHead, TransferId};
+use tenure_core::{Event, Incarnation, Peer, ToHead, TransferId, Wanted};
 use tokio::sync::mpsc;
 
 use crate::HeadError;
@@ -21,7 +21,7 @@ pub(crate) enum Inbound {
         to: Incarnation,
         generation: u64,
     },
-    UploadWanted(TransferId, CopyId, Grants),
+    UploadWanted(TransferId, Wanted, Grants),
     /// The way to write travels with the news, so nothing meant for an older connection gets onto it.
     HeadConnected(mpsc::Sender<ToHead>),
     HeadMissed(HeadError),

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tenure_core::{
-    CopyId, DownloadError, Event, Extent, Incarnation, Message, NodeId, Peer, ToHead, TransferId,
+    Download, DownloadError, Event, Extent, Incarnation, Message, NodeId, Peer, ToHead, TransferId,
 };
 use tenure_store::Arena;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -149,11 +149,11 @@ impl Network {
         self.head.trouble.clone()
     }
 
-    pub fn download(&mut self, transfer: TransferId, from: Peer, copy: CopyId, into: Extent) {
-        if self.is_dead(from.incarnation) {
-            self.refused.push_back(Event::Downloaded(transfer, Err(DownloadError::Broken)));
+    pub fn download(&mut self, download: Download) {
+        if self.is_dead(download.from.incarnation) {
+            self.refused.push_back(Event::Downloaded(download.transfer, Err(DownloadError::Broken)));
         } else {
-            self.downloads.start(transfer, from, copy, into);
+            self.downloads.start(download);
         }
     }
 
@@ -228,9 +228,9 @@ impl Network {
                 }
                 return None;
             }
-            Inbound::UploadWanted(transfer, copy, grants) => {
+            Inbound::UploadWanted(transfer, wanted, grants) => {
                 self.uploads.insert(transfer, grants);
-                Event::UploadWanted(transfer, copy)
+                Event::UploadWanted(transfer, wanted)
             }
             Inbound::HeadConnected(sender) => self.head.connected(sender),
             Inbound::HeadMissed(error) => return self.head.missed(error),

@@ -218,9 +218,7 @@ impl Shell {
             }
             Effect::Disk(op) => self.disk.start(op),
 
-            Effect::Download { transfer, from, copy, into } => {
-                self.network.download(transfer, from, copy, into)
-            }
+            Effect::Download(download) => self.network.download(download),
             Effect::Abort(transfer) => self.network.abort(transfer),
             Effect::Upload(transfer, extent) => self.network.upload(transfer, extent),
         }

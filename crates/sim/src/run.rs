@@ -32,6 +32,8 @@ pub struct Report {
     pub coverage: Coverage,
     /// The most workers that any node had at once.
     pub most_workers: usize,
+    /// The most nodes that downloaded from any one node.
+    pub widest_fan_out: usize,
     /// What each node knew of the result at fault, or else what it had left over.
     pub explanation: Vec<String>,
     /// Empty, but for a replay.
@@ -66,6 +68,7 @@ fn conduct(mut world: World) -> Report {
         violation,
         coverage,
         most_workers: world.oracle.history.most_workers,
+        widest_fan_out: world.transfers.widest_fan_out(),
         explanation,
         story: world.env.story.unwrap_or_default(),
     }

@@ -25,7 +25,7 @@ pub struct World<'plan> {
     pub machines: Machines,
     pub head: HeadServer,
     pub network: Network,
-    transfers: Transfers,
+    pub transfers: Transfers,
     armed: Vec<Fault>,
     effects: Vec<Effect>,
 }
@@ -242,10 +242,7 @@ impl<'plan> World<'plan> {
             Effect::Trim(extent) => machine.store.trim(extent)?,
             Effect::Disk(op) => machine.start_disk(op, env)?,
 
-            Effect::Download { transfer, from, copy, into } => {
-                machine.store.begin_write(into).map_err(|broken| broken.about(copy.result))?;
-                self.transfers.download(from.incarnation.node, node, copy, (transfer, into), env);
-            }
+            Effect::Download(download) => self.transfers.download(machine, download, env)?,
             Effect::Abort(transfer) => self.transfers.ask_to_abort(node, transfer, env),
             Effect::Upload(transfer, extent) => {
                 let sent = extent.map(|extent| machine.store.lock(extent).map(|bytes| (extent, bytes)));

@@ -26,6 +26,7 @@ use crate::reads::Reads;
 use crate::runner::Runner;
 use crate::store::Store;
 use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
+use crate::trees::Trees;
 use crate::{
     Effect, Event, Incarnation, Message, NodeId, Peer, ProcessId, Profile, ResultId, Sizes, Time, ToHead,
     Usage,
@@ -69,6 +70,7 @@ impl Node {
             placement: Placement::new(id),
             processes: Processes::default(),
             store: Store::new(profile.store_bytes),
+            trees: Trees::new(address.ip()),
         };
         services.placement.on_joined(id, &Arc::new(profile.clone()), &services.cx);
         let mut owners = Owners::new(id, recipe_budget_bytes);
@@ -108,8 +110,9 @@ impl Node {
                 self.runner.on_revoked(process, claimed, &mut self.services)
             }
             Event::MemoryLow(usage) => self.runner.on_memory_low(&usage, cx),
+            Event::Progressed(transfer, filled) => store.on_progressed(transfer, filled, cx),
             Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),
-            Event::UploadWanted(transfer, copy) => store.on_upload_wanted(transfer, copy, cx),
+            Event::UploadWanted(transfer, wanted) => store.on_upload_wanted(transfer, wanted, cx),
             Event::Uploaded(transfer) => store.on_uploaded(transfer),
             Event::DiskDone { ok } => store.on_disk_done(ok, cx),
         }
@@ -165,9 +168,9 @@ impl Node {
 
     /// The tables that are not empty, with their sizes. At rest, with every handle dropped, there are none.
     pub fn leftovers(&self) -> Sizes {
-        let Services { borrows, locator, placement, processes, store, .. } = &self.services;
+        let Services { borrows, locator, placement, processes, store, trees, .. } = &self.services;
         let shared = [borrows.sizes(), locator.sizes(), placement.sizes(), processes.sizes(), store.sizes()];
-        let own = [self.owners.sizes(), self.reads.sizes(), self.runner.sizes()];
+        let own = [self.owners.sizes(), self.reads.sizes(), self.runner.sizes(), trees.sizes()];
         shared.into_iter().chain(own).flatten().filter(|(_, size)| *size > 0).collect()
     }
 
@@ -208,7 +211,7 @@ impl Node {
         self.place_tasks();
         let recall = self.services.placement.rebalance(&mut self.services.cx);
         let expiry = self.reads.poll(&mut self.services);
-        self.services.store.admit(&mut self.services.cx);
+        self.services.store.poll(&mut self.services.cx);
         self.route_signals();
         let dispatch = self.runner.poll(&mut self.services);
         self.is_drained = self.runner.is_draining()
@@ -244,8 +247,9 @@ impl Node {
         self.is_stirred = false;
         self.watch_peers();
         self.owners.tick(&mut self.services);
-        let Services { cx, borrows, placement, store, .. } = &mut self.services;
+        let Services { cx, borrows, placement, store, trees, .. } = &mut self.services;
         borrows.flush(cx);
+        trees.tick(now);
         store.tick(cx);
         if !self.runner.is_withholding() {
             store.audit(cx);

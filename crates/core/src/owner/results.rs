@@ -248,7 +248,13 @@ impl Results {
         let sources: SmallVec<_> = alive.take(SOURCES).collect();
         // If the reader finds a source silent, this node must come to suspect it too.
         sources.iter().for_each(|&source| cx.expect(source));
-        Some(Location { copy: self.copy(seq, stored.checksum), size: stored.size, job: self.job, sources })
+        Some(Location {
+            copy: self.copy(seq, stored.checksum),
+            size: stored.size,
+            job: self.job,
+            sources,
+            hops: 0,
+        })
     }
 
     /// Replaces the value, freeing any copies of the old one.

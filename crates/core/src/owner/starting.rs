@@ -248,15 +248,15 @@ fn ask_for(books: &mut Books, seq: Seq, index: usize, services: &mut Services) {
 fn near(books: &Books, seq: Seq) -> SmallVec<[NodeId; 2]> {
     let task = books.tasks.get(seq).expect("it has a run");
     let places = task.inputs().iter().filter_map(|&input| match books.results.own(input) {
-        Some(entry) => entry.stored().map(|stored| (stored.size, &stored.copies)),
+        Some(entry) => entry.stored().map(|stored| (stored.size, &stored.copies[..])),
         None => match task.run.as_ref()?.borrowed.get(&input)? {
-            Some(Answer::Stored(location)) => Some((location.size, &location.sources)),
+            Some(Answer::Stored(location)) => Some((location.size, location.finished())),
             _ => None,
         },
     });
     let worth_going_to =
         places.filter(|(size, nodes)| *size >= WORTH_GOING_TO_BYTES && nodes.len() <= FEW_COPIES);
-    worth_going_to.max_by_key(|(size, _)| *size).map(|(_, nodes)| nodes.clone()).unwrap_or_default()
+    worth_going_to.max_by_key(|(size, _)| *size).map(|(_, nodes)| nodes.into()).unwrap_or_default()
 }
 
 fn send(
@@ -279,7 +279,7 @@ fn send(
             Some(_) => books.results.answer(input.seq, Need::Value, &mut services.cx),
             None => task.run.as_ref().and_then(|run| run.borrowed[&input].clone()),
         };
-        match (answer, leader) {
+        match (answer.map(|answer| services.route(answer, node)), leader) {
             (Some(Answer::Inline(bytes)), _) => Input::Inline(bytes),
             (Some(Answer::Stored(location)), _) => Input::Stored(location),
             (None, Some((leader, _))) => Input::Followed((input.seq.0 - leader.0) as u32),

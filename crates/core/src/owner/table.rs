@@ -110,6 +110,7 @@ impl Owner {
         let refusal = (!self.is_held(seq)).then(|| Answer::Refused(self.refusal(seq)));
         if let Some(answer) = refusal.or_else(|| self.books.results.answer(seq, need, &mut services.cx)) {
             let result = self.books.results.owner.result(seq);
+            let answer = services.route(answer, node);
             return services.cx.send(node, Message::Located { result, need, answer });
         }
         self.books.waiters.add_node(seq, node, need);
@@ -274,9 +275,7 @@ impl Owner {
     /// Does one small piece of outstanding work. Returns whether there was any.
     pub(super) fn step(&mut self, services: &mut Services) -> bool {
         let books = &mut self.books;
-        if let Some((seq, tasks, is_wanted)) =
-            books.waiters.next_changed(&mut books.results, &mut services.cx)
-        {
+        if let Some((seq, tasks, is_wanted)) = books.waiters.next_changed(&mut books.results, services) {
             books.stirred.extend(tasks);
             if is_wanted {
                 starting::demand(books, seq, services);

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 
 use super::results::Results;
-use crate::context::Context;
+use crate::context::{Context, Services};
 use crate::{Answer, Map, Message, Need, NodeId, Refusal, Seq, Set};
 
 #[derive(Clone, Debug, Default)]
@@ -60,13 +60,14 @@ impl Waiters {
     pub fn next_changed(
         &mut self,
         results: &mut Results,
-        cx: &mut Context,
+        services: &mut Services,
     ) -> Option<(Seq, SmallVec<[Seq; 2]>, bool)> {
         let seq = self.changed.pop_front()?;
         let Waiting { tasks, mut nodes } = self.by_result.remove(&seq).unwrap_or_default();
         nodes.retain(|&mut (node, need)| {
-            let Some(answer) = results.answer(seq, need, cx) else { return true };
-            cx.send(node, Message::Located { result: results.owner.result(seq), need, answer });
+            let Some(answer) = results.answer(seq, need, &mut services.cx) else { return true };
+            let answer = services.route(answer, node);
+            services.cx.send(node, Message::Located { result: results.owner.result(seq), need, answer });
             false
         });
         let is_wanted = nodes.iter().any(|(_, need)| *need == Need::Value);

@@ -14,8 +14,8 @@ use crate::borrows::Gate;
 use crate::context::Services;
 use crate::store::{Taker, Unavailable};
 use crate::{
-    Attempt, AttemptId, Body, CopyId, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Reach,
-    ResultId, Sizes, Template, Time, View,
+    Attempt, AttemptId, Body, CopyId, Extent, Input, Location, Map, Message, NodeId, Outcome, Output,
+    ProcessId, Reach, ResultId, Sizes, Template, Time, View,
 };
 
 /// How many finished attempts' outputs are remembered, at the least, for followers that are on their way.
@@ -124,6 +124,17 @@ impl Slot {
         is_complete
     }
 
+    /// Starts on the inputs that other nodes may be sent here for, though the attempt does not need them yet.
+    fn join_trees(&self, services: &mut Services) {
+        for input in &self.attempt.inputs {
+            if let Input::Stored(location @ Location { hops: 1.., .. }) = input
+                && let Some(extent) = services.store.acquire(location, Taker::Nobody, &mut services.cx)
+            {
+                services.store.unpin(extent);
+            }
+        }
+    }
+
     /// Takes the leader's outputs as inputs. `None` if one of them has already left the store.
     fn meet(&mut self, leader: ResultId, outputs: &[Output], services: &mut Services) -> Option<()> {
         for (input, view) in self.attempt.inputs.iter().zip(&mut self.views) {
@@ -205,7 +216,7 @@ impl Slots {
             return self.end(id, Outcome::HandedBack, services);
         }
         if slot.leader == Leader::Awaited {
-            return;
+            return slot.join_trees(services);
         }
         let mut missing = 0;
         if !slot.gather(services) {

@@ -1,9 +1,11 @@
 //! Copies that somebody is waiting for: being downloaded, or being checked after a time on disk.
 //!
 //! However many want a copy, it crosses to this node once. A download tries each source that the owner
-//! named, passing over suspects. If none serves, the takers must ask the owner again.
+//! named, passing over suspects, and each goes on from where the last stopped. So bytes that have arrived
+//! are never written again, and can be forwarded. If no source serves, the takers must ask the owner again.
 
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -12,12 +14,18 @@ use super::room::{Applicant, Purpose, Room};
 use super::shelf::{Lookup, Shelf};
 use super::{Taker, Unavailable};
 use crate::context::{Context, Signal};
-use crate::{CopyId, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Sizes, TransferId};
+use crate::{
+    CopyId, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Sizes, Time, TransferId,
+};
+
+/// An unfinished source that sends nothing for this long, and this much more for each hop, is given up. So
+/// of all those below a slow node, the nearest leaves it first, and the rest stay where they are.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Arrivals {
     pending: Map<CopyId, Arrival>,
-    downloads: Map<TransferId, Download>,
+    downloads: Map<TransferId, Running>,
     next_transfer: u64,
     /// These are told at the next tick, so that asking again does not spin.
     disappointed: Vec<Taker>,
@@ -30,13 +38,24 @@ struct Arrival {
     /// Those not yet tried, best last.
     sources: SmallVec<[NodeId; 2]>,
     takers: SmallVec<[Taker; 1]>,
+    /// Those of the source that is being tried, or will be.
+    hops: u8,
+    /// Where it is going, while it has a download, and how much is there.
+    into: Option<Extent>,
+    filled: u64,
 }
 
 #[derive(Clone, Debug)]
-struct Download {
+struct Running {
     copy: CopyId,
     from: NodeId,
-    into: Extent,
+    progressed: Time,
+}
+
+impl Arrival {
+    fn new(size: u64, job: NodeId) -> Self {
+        Self { size, job, sources: SmallVec::new(), takers: SmallVec::new(), hops: 0, into: None, filled: 0 }
+    }
 }
 
 impl Arrivals {
@@ -53,20 +72,16 @@ impl Arrivals {
         }
         let sources = location.sources.iter().rev().copied().collect();
         let takers = SmallVec::from_elem(taker, 1);
-        self.pending
-            .insert(location.copy, Arrival { size: location.size, job: location.job, sources, takers });
+        let arrival =
+            Arrival { sources, takers, hops: location.hops, ..Arrival::new(location.size, location.job) };
+        self.pending.insert(location.copy, arrival);
         self.advance(location.copy, shelf, room, cx);
     }
 
     /// Checks a copy that nobody is waiting for.
     pub fn verify(&mut self, copy: CopyId, shelf: &mut Shelf, cx: &mut Context) {
         if let (Some(found), Entry::Vacant(vacant)) = (shelf.copies.get(copy), self.pending.entry(copy)) {
-            vacant.insert(Arrival {
-                size: found.extent.len,
-                job: found.job,
-                sources: SmallVec::new(),
-                takers: SmallVec::new(),
-            });
+            vacant.insert(Arrival::new(found.extent.len, found.job));
             shelf.verify(copy, cx);
         }
     }
@@ -91,20 +106,37 @@ impl Arrivals {
         }
     }
 
-    /// Downloads into an extent from the next source that seems alive.
-    pub fn download(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
-        let mut sources = std::iter::from_fn(|| self.pending.get_mut(&copy)?.sources.pop());
-        let Some(from) =
-            sources.find_map(|node| cx.roster.peer(node).filter(|_| !cx.suspicion.is_suspect(node)))
-        else {
-            shelf.extents.unpin(into);
-            return self.disappoint(copy);
+    pub fn on_room(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
+        let arrival = self.arrival(copy);
+        (arrival.into, arrival.filled) = (Some(into), 0);
+        self.download(copy, into, shelf, cx);
+    }
+
+    /// Downloads the rest from the next source that seems alive.
+    fn download(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
+        let Arrival { sources, hops, filled, .. } = self.arrival(copy);
+        let from = loop {
+            let Some(node) = sources.pop() else {
+                shelf.extents.unpin(into);
+                return self.disappoint(copy);
+            };
+            match cx.roster.peer(node).filter(|_| !cx.suspicion.is_suspect(node)) {
+                Some(from) => break from,
+                None => *hops = 0,
+            }
         };
-        let transfer = TransferId(self.next_transfer);
+        let (filled, hops, transfer) = (*filled, *hops, TransferId(self.next_transfer));
         self.next_transfer += 1;
-        self.downloads.insert(transfer, Download { copy, from: from.incarnation.node, into });
+        self.downloads.insert(transfer, Running { copy, from: from.incarnation.node, progressed: cx.now });
         cx.expect(from.incarnation.node);
-        cx.effects.push(Effect::Download { transfer, from, copy, into });
+        cx.effects.push(Effect::Download(Download { transfer, from, copy, into, filled, hops }));
+    }
+
+    pub fn on_progressed(&mut self, transfer: TransferId, filled: u64, now: Time) {
+        let running = self.downloads.get_mut(&transfer).expect("only a running download progresses");
+        running.progressed = now;
+        let copy = running.copy;
+        self.arrival(copy).filled = filled;
     }
 
     pub fn on_downloaded(
@@ -112,15 +144,27 @@ impl Arrivals {
         transfer: TransferId,
         result: Result<(), DownloadError>,
         shelf: &mut Shelf,
+        room: &mut Room,
         cx: &mut Context,
     ) {
-        let Download { copy, from, into } = self.downloads.remove(&transfer).expect("a download ends once");
-        if result == Err(DownloadError::Corrupt) {
-            cx.send(from, Message::Doubt(copy));
+        let Running { copy, from, .. } = self.downloads.remove(&transfer).expect("a download ends once");
+        let arrival = self.arrival(copy);
+        let into = arrival.into.expect("a download has room");
+        arrival.hops = 0;
+        match result {
+            Ok(()) => self.on_arrived(copy, into, shelf, cx),
+            Err(DownloadError::Missing | DownloadError::Broken) => self.download(copy, into, shelf, cx),
+            Err(DownloadError::Corrupt) => {
+                // Uploads may still be reading the extent, so the next try gets another.
+                arrival.into = None;
+                shelf.extents.unpin(into);
+                cx.send(from, Message::Doubt(copy));
+                self.advance(copy, shelf, room, cx);
+            }
         }
-        if result.is_err() {
-            return self.download(copy, into, shelf, cx);
-        }
+    }
+
+    fn on_arrived(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
         let owner = copy.result.owner.node;
         if shelf.copies.get(copy).is_none() && !cx.roster.is_dead(owner) {
             shelf.extents.pin(into);
@@ -145,7 +189,23 @@ impl Arrivals {
         for taker in self.disappointed.drain(..) {
             cx.signal(Signal::Acquired { taker, extent: Err(Unavailable::NoSource) });
         }
-        self.downloads.values().for_each(|download| cx.expect(download.from));
+        for (&transfer, running) in &self.downloads {
+            cx.expect(running.from);
+            let hops = u32::from(self.pending[&running.copy].hops);
+            if hops > 0 && cx.now - running.progressed >= PATIENCE * (1 + hops) {
+                cx.effects.push(Effect::Abort(transfer));
+            }
+        }
+    }
+
+    /// The extent that a copy is arriving in, if it has got this far.
+    pub fn filled_to(&self, copy: CopyId, end: u64) -> Option<Extent> {
+        self.pending.get(&copy).filter(|arrival| arrival.filled >= end)?.into
+    }
+
+    /// `None` unless the copy is on its way.
+    pub fn hops(&self, copy: CopyId) -> Option<u8> {
+        self.pending.get(&copy).map(|arrival| arrival.hops)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -163,6 +223,10 @@ impl Arrivals {
             cx.signal(Signal::Acquired { taker, extent: Ok(extent) });
         }
         shelf.extents.unpin(extent);
+    }
+
+    fn arrival(&mut self, copy: CopyId) -> &mut Arrival {
+        self.pending.get_mut(&copy).expect("an arrival outlasts its download")
     }
 
     fn disappoint(&mut self, copy: CopyId) {

@@ -7,6 +7,7 @@ mod arrivals;
 mod audit;
 mod copies;
 mod extents;
+mod forwarding;
 mod handover;
 mod room;
 mod shelf;
@@ -15,6 +16,7 @@ mod space;
 use arrivals::Arrivals;
 use audit::Audit;
 use copies::Kind;
+use forwarding::{Forward, Prospect};
 use handover::Handover;
 use room::{Applicant, Purpose, Room};
 use shelf::{Finished, Lookup, Shelf};
@@ -24,7 +26,7 @@ use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::{
     AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, Message, NodeId, OwnerId,
-    ProcessId, RequestId, ResultId, Seq, Sizes, StoreFull, TransferId, Usage,
+    ProcessId, RequestId, ResultId, Seq, Sizes, StoreFull, TransferId, Usage, Wanted,
 };
 
 /// Who wants a copy pinned on this node.
@@ -75,6 +77,7 @@ pub(crate) struct Store {
     handover: Handover,
     audit: Audit,
     uploads: Map<TransferId, Extent>,
+    forwards: Vec<Forward>,
 }
 
 impl Store {
@@ -86,6 +89,7 @@ impl Store {
             handover: Handover::default(),
             audit: Audit::default(),
             uploads: Map::default(),
+            forwards: Vec::new(),
         }
     }
 
@@ -214,14 +218,29 @@ impl Store {
 
     // Transfers and the disk
 
-    pub fn on_upload_wanted(&mut self, transfer: TransferId, copy: CopyId, cx: &mut Context) {
-        let Some((size, job)) = self.shelf.copies.get(copy).map(|copy| (copy.extent.len, copy.job)) else {
-            self.shelf.drop_and_report(copy, cx);
-            return self.upload(transfer, None, cx);
-        };
-        let here = Location { copy, size, job, sources: Default::default() };
-        if let Some(extent) = self.acquire(&here, Taker::Upload(transfer), cx) {
-            self.upload(transfer, Some(extent), cx);
+    pub fn on_upload_wanted(&mut self, transfer: TransferId, wanted: Wanted, cx: &mut Context) {
+        self.serve(Forward { transfer, wanted, since: cx.now }, cx);
+    }
+
+    fn serve(&mut self, forward: Forward, cx: &mut Context) {
+        let Forward { transfer, wanted: Wanted { copy, .. }, .. } = forward;
+        if let Some((size, job)) = self.shelf.copies.get(copy).map(|copy| (copy.extent.len, copy.job)) {
+            let here = Location { copy, size, job, sources: Default::default(), hops: 0 };
+            if let Some(extent) = self.acquire(&here, Taker::Upload(transfer), cx) {
+                self.upload(transfer, Some(extent), cx);
+            }
+            return;
+        }
+        match forward.prospect(&self.arrivals, cx.now) {
+            Prospect::Here(extent) => {
+                self.pin(extent);
+                self.upload(transfer, Some(extent), cx);
+            }
+            Prospect::Coming => self.forwards.push(forward),
+            Prospect::Hopeless => {
+                self.shelf.drop_and_report(copy, cx);
+                self.upload(transfer, None, cx);
+            }
         }
     }
 
@@ -237,13 +256,17 @@ impl Store {
         }
     }
 
+    pub fn on_progressed(&mut self, transfer: TransferId, filled: u64, cx: &Context) {
+        self.arrivals.on_progressed(transfer, filled, cx.now);
+    }
+
     pub fn on_downloaded(
         &mut self,
         transfer: TransferId,
         result: Result<(), DownloadError>,
         cx: &mut Context,
     ) {
-        self.arrivals.on_downloaded(transfer, result, &mut self.shelf, cx);
+        self.arrivals.on_downloaded(transfer, result, &mut self.shelf, &mut self.room, cx);
     }
 
     pub fn abort_downloads(&self, is_lost: impl FnMut(NodeId) -> bool, cx: &mut Context) {
@@ -259,7 +282,13 @@ impl Store {
         }
     }
 
-    pub fn admit(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, cx: &mut Context) {
+        // These go first, or a copy that has just arrived could be dropped to make room.
+        std::mem::take(&mut self.forwards).into_iter().for_each(|forward| self.serve(forward, cx));
+        self.admit(cx);
+    }
+
+    fn admit(&mut self, cx: &mut Context) {
         while let Some((purpose, extent)) = self.room.admit(&mut self.shelf, cx) {
             self.decide(purpose, extent, cx);
         }
@@ -275,7 +304,7 @@ impl Store {
             (Purpose::Create(process, request), extent) => {
                 cx.signal(Signal::Created { process, request, extent })
             }
-            (Purpose::Download(copy), Ok(into)) => self.arrivals.download(copy, into, &mut self.shelf, cx),
+            (Purpose::Download(copy), Ok(into)) => self.arrivals.on_room(copy, into, &mut self.shelf, cx),
             (Purpose::Download(copy), Err(full)) => self.arrivals.refuse(copy, Unavailable::NoRoom(full), cx),
         }
     }
@@ -296,7 +325,10 @@ impl Store {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        self.room.waiting() > 0 || self.arrivals.is_waiting() || self.shelf.extents.is_trimming()
+        self.room.waiting() > 0
+            || self.arrivals.is_waiting()
+            || !self.forwards.is_empty()
+            || self.shelf.extents.is_trimming()
     }
 
     pub fn usage(&self) -> Usage {
@@ -333,6 +365,7 @@ impl Store {
             ("disk jobs", self.shelf.jobs()),
             ("applicants", self.room.waiting()),
             ("uploads", self.uploads.len()),
+            ("forwards", self.forwards.len()),
             ("copies that the audit found leaked", self.audit.repairs as usize),
         ]);
         sizes

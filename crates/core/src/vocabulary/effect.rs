@@ -40,10 +40,12 @@ pub enum Event {
     /// The machine is nearly out of memory. These are the bytes that each worker has to itself.
     MemoryLow(Vec<(ProcessId, u64)>),
 
+    /// This many of a download's first bytes have arrived, and will not be written again.
+    Progressed(TransferId, u64),
     /// Ends every `Download`, once nothing will write to its extent any more.
     Downloaded(TransferId, Result<(), DownloadError>),
-    /// A peer asks for a copy. Answered by `Upload`.
-    UploadWanted(TransferId, CopyId),
+    /// A peer asks for part of a copy. Answered by `Upload`.
+    UploadWanted(TransferId, Wanted),
     /// Ends every `Upload` of an extent, once nothing will read it any more.
     Uploaded(TransferId),
 
@@ -51,6 +53,27 @@ pub enum Event {
     DiskDone {
         ok: bool,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Wanted {
+    pub copy: CopyId,
+    /// The upload will read nothing from this byte on.
+    pub end: u64,
+    /// Those of the peer's download.
+    pub hops: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Download {
+    pub transfer: TransferId,
+    pub from: Peer,
+    pub copy: CopyId,
+    pub into: Extent,
+    /// This many of the first bytes are there already, as an earlier download reported. They are checked too.
+    pub filled: u64,
+    /// As in [`Location::hops`](crate::Location::hops).
+    pub hops: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -98,12 +121,7 @@ pub enum Effect {
     Trim(Extent),
     Disk(DiskOp),
 
-    Download {
-        transfer: TransferId,
-        from: Peer,
-        copy: CopyId,
-        into: Extent,
-    },
+    Download(Download),
     /// Does nothing if the download has ended.
     Abort(TransferId),
     /// `None` if there is no such copy.

@@ -64,6 +64,15 @@ pub struct Location {
     /// The job whose share of a store it counts against.
     pub job: NodeId,
     pub sources: SmallVec<[NodeId; 2]>,
+    /// How many unfinished copies lie on the way through the first source. The other sources have finished.
+    pub hops: u8,
+}
+
+impl Location {
+    /// The sources that are known to have all of it.
+    pub fn finished(&self) -> &[NodeId] {
+        self.sources.get(usize::from(self.hops > 0)..).unwrap_or_default()
+    }
 }
 
 /// A serialised value on its way from a process to its node.

@@ -4,15 +4,17 @@
 //! So an abort need not wait for any lane, and a late chunk cannot touch memory that has been reused.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, RwLock};
 
-use tenure_core::{BLOCK_BYTES, Checksum, CopyId, DownloadError, Extent};
+use tenure_core::{BLOCK_BYTES, Checksum, CopyId, Download, DownloadError, Event, Extent};
 use tenure_store::Arena;
 use tokio::sync::oneshot;
 use tracing::warn;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Request, Road, WIDE_LANES};
+use crate::inbox::Post;
 
 /// A copy up to this size goes by the small lane.
 const SMALL_BYTES: u64 = 512 * 1024;
@@ -25,6 +27,7 @@ type Outcome = Result<(), DownloadError>;
 struct Target {
     arena: Arena,
     copy: CopyId,
+    hops: u8,
     /// `None` once the download has ended. A lane holds the read lock while it writes.
     extent: RwLock<Option<Extent>>,
 }
@@ -41,7 +44,7 @@ pub(super) struct Piece {
 
 impl Piece {
     pub(super) fn request(&self, number: u64) -> Request {
-        Request { number, copy: self.target.copy, at: self.at, len: self.len }
+        Request { number, copy: self.target.copy, at: self.at, len: self.len, hops: self.target.hops }
     }
 
     pub(super) fn remaining_bytes(&self) -> u64 {
@@ -69,64 +72,78 @@ impl Piece {
     }
 }
 
-pub(super) struct Download {
+pub(super) struct Fetch {
+    download: Download,
     road: Arc<Road>,
     target: Arc<Target>,
-    into: Extent,
+    post: Post,
 }
 
-impl Download {
-    pub(super) fn new(road: Arc<Road>, arena: Arena, copy: CopyId, into: Extent) -> Self {
-        Self { road, target: Arc::new(Target { arena, copy, extent: RwLock::new(Some(into)) }), into }
+impl Fetch {
+    pub(super) fn new(download: Download, road: Arc<Road>, arena: Arena, post: Post) -> Self {
+        let Download { copy, hops, into, .. } = download;
+        let target = Arc::new(Target { arena, copy, hops, extent: RwLock::new(Some(into)) });
+        Self { download, road, target, post }
     }
 
-    pub(super) async fn run(self, aborted: oneshot::Receiver<()>) -> Outcome {
+    pub(super) async fn run(self, aborted: oneshot::Receiver<()>) {
         let outcome = tokio::select! {
             biased;
             _ = aborted => Err(DownloadError::Broken),
             outcome = self.fetch() => outcome,
         };
         *self.target.extent.write().expect("no writer panics") = None;
-        outcome
+        self.post.event(Event::Downloaded(self.download.transfer, outcome)).await;
     }
 
     async fn fetch(&self) -> Outcome {
-        let mut unasked = 0..(self.skew() + self.into.len).div_ceil(PIECE_BYTES);
-        let mut asked = VecDeque::new();
+        let Download { transfer, copy, into, filled, .. } = self.download;
+        let mut unasked = self.pieces(filled..into.len).enumerate();
+        let mut asked: VecDeque<_> = unasked.by_ref().take(PIECES_AT_ONCE).map(|it| self.ask(it)).collect();
         let mut hasher = Xxh3Default::new();
-        asked.extend(unasked.by_ref().take(PIECES_AT_ONCE).map(|index| self.ask(index)));
-        while let Some((extent, done)) = asked.pop_front() {
+        for piece in self.pieces(0..filled) {
+            self.hash(piece, &mut hasher).await?;
+        }
+        while let Some((piece, done)) = asked.pop_front() {
             done.await.unwrap_or(Err(DownloadError::Broken))?;
-            asked.extend(unasked.next().map(|index| self.ask(index)));
-            if extent.len > SMALL_BYTES {
-                // The lane that was just woken would otherwise wait on this thread for the hashing.
-                tokio::task::yield_now().await;
+            asked.extend(unasked.next().map(|it| self.ask(it)));
+            if piece.end < into.len {
+                self.post.event(Event::Progressed(transfer, piece.end)).await;
             }
-            super::read(&self.target.arena, extent, |bytes| hasher.update(bytes)).map_err(disk_failed)?;
+            self.hash(piece, &mut hasher).await?;
         }
-        if Checksum(hasher.digest()) == self.target.copy.checksum {
-            Ok(())
-        } else {
-            Err(DownloadError::Corrupt)
-        }
+        if Checksum(hasher.digest()) == copy.checksum { Ok(()) } else { Err(DownloadError::Corrupt) }
     }
 
     /// Pieces end where the store's blocks do, so that each block is filled from its start by one lane.
-    fn skew(&self) -> u64 {
-        if self.into.len > PIECE_BYTES { self.into.offset % BLOCK_BYTES } else { 0 }
+    fn pieces(&self, mut rest: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+        let into = self.download.into;
+        let skew = if into.len > PIECE_BYTES { into.offset % BLOCK_BYTES } else { 0 };
+        std::iter::from_fn(move || {
+            let end = ((skew + rest.start + 1).next_multiple_of(PIECE_BYTES) - skew).min(rest.end);
+            (!rest.is_empty()).then(|| std::mem::replace(&mut rest.start, end)..end)
+        })
     }
 
-    fn ask(&self, index: u64) -> (Extent, oneshot::Receiver<Outcome>) {
-        let at = (index * PIECE_BYTES).saturating_sub(self.skew());
-        let len = ((index + 1) * PIECE_BYTES - self.skew()).min(self.into.len) - at;
-        let lane = match self.into.len {
+    fn ask(&self, (index, piece): (usize, Range<u64>)) -> (Range<u64>, oneshot::Receiver<Outcome>) {
+        let lane = match self.download.into.len {
             ..=SMALL_BYTES => &self.road.small,
-            _ => &self.road.wide[index as usize % WIDE_LANES],
+            _ => &self.road.wide[index % WIDE_LANES],
         };
         let (done, outcome) = oneshot::channel();
+        let (at, len) = (piece.start, piece.end - piece.start);
         // A lane that has been closed drops the piece.
         let _ = lane.send(Piece { target: self.target.clone(), at, len, outcome: Ok(()), done });
-        (Extent { offset: self.into.offset + at, len }, outcome)
+        (piece, outcome)
+    }
+
+    async fn hash(&self, piece: Range<u64>, hasher: &mut Xxh3Default) -> Outcome {
+        let extent = Extent { offset: self.download.into.offset + piece.start, len: piece.end - piece.start };
+        if extent.len > SMALL_BYTES {
+            // The lane that was just woken would otherwise wait on this thread for the hashing.
+            tokio::task::yield_now().await;
+        }
+        super::read(&self.target.arena, extent, |bytes| hasher.update(bytes)).map_err(disk_failed)
     }
 }
 

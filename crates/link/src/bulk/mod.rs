@@ -14,13 +14,13 @@ use std::{array, io};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tenure_core::{CopyId, Event, Extent, Incarnation, Peer, TransferId};
+use tenure_core::{CopyId, Download, Extent, Incarnation, Peer, TransferId};
 use tenure_store::Arena;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
-use self::download::{Download, Piece};
+use self::download::{Fetch, Piece};
 use self::lane::Lane;
 pub(crate) use self::upload::{Grants, Uploader};
 use crate::route::Router;
@@ -43,6 +43,8 @@ pub struct Request {
     pub copy: CopyId,
     pub at: u64,
     pub len: u64,
+    /// How many unfinished copies the downloader expects the bytes to pass through.
+    pub hops: u8,
 }
 
 /// Requests are answered in any order, so one that the source's core holds back delays no other.
@@ -76,13 +78,12 @@ impl Downloads {
         Self { runtime, router, arena, roads: FxHashMap::default(), running: FxHashMap::default() }
     }
 
-    pub(crate) fn start(&mut self, transfer: TransferId, from: Peer, copy: CopyId, into: Extent) {
-        let download = Download::new(self.road_to(from), self.arena.clone(), copy, into);
+    pub(crate) fn start(&mut self, download: Download) {
+        let fetch =
+            Fetch::new(download, self.road_to(download.from), self.arena.clone(), self.router.post.clone());
         let (abort, aborted) = oneshot::channel();
-        self.running.insert(transfer, abort);
-        let post = self.router.post.clone();
-        self.runtime
-            .spawn(async move { post.event(Event::Downloaded(transfer, download.run(aborted).await)).await });
+        self.running.insert(download.transfer, abort);
+        self.runtime.spawn(fetch.run(aborted));
     }
 
     /// Aborts the download, unless it has ended.

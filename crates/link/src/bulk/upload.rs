@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tenure_core::{Event, Extent, TransferId};
+use tenure_core::{Event, Extent, TransferId, Wanted};
 use tenure_store::Arena;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -114,7 +114,9 @@ impl Session {
         }
         let transfer = TransferId(self.uploader.next_transfer.fetch_add(1, Ordering::Relaxed));
         self.waiting.insert(transfer, request);
-        self.uploader.post.send(Inbound::UploadWanted(transfer, request.copy, self.grants.clone())).await;
+        let wanted =
+            Wanted { copy: request.copy, end: request.at.saturating_add(request.len), hops: request.hops };
+        self.uploader.post.send(Inbound::UploadWanted(transfer, wanted, self.grants.clone())).await;
         Ok(())
     }
 

@@ -2,7 +2,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tenure_core::{
-    CopyId, DISK_BASE, DownloadError, Event, Extent, NodeId, OwnerId, Peer, ProcessId, Seq, TransferId,
+    CopyId, DISK_BASE, Download, DownloadError, Event, Extent, NodeId, OwnerId, Peer, ProcessId, Seq,
+    TransferId,
 };
 use tenure_link::Notice;
 use tenure_store::checksum;
@@ -30,8 +31,13 @@ fn store(node: &Node, offset: u64, len: u64) -> Stored {
 
 /// Returns where it goes, which is where the source has it in its own share.
 fn download(node: &Node, number: u64, from: Peer, stored: Stored) -> Extent {
+    resume(node, number, from, stored, 0)
+}
+
+fn resume(node: &Node, number: u64, from: Peer, stored: Stored, filled: u64) -> Extent {
     let into = node.extent(stored.copy.result.seq.0, stored.extent.len);
-    node.effect(move |network| network.download(TransferId(number), from, stored.copy, into));
+    let download = Download { transfer: TransferId(number), from, copy: stored.copy, into, filled, hops: 0 };
+    node.effect(move |network| network.download(download));
     into
 }
 
@@ -49,12 +55,13 @@ async fn serve(
             event = sink.event() => event,
         };
         match event {
-            Event::UploadWanted(transfer, copy) => {
-                let extent = grant(copy);
+            Event::UploadWanted(transfer, wanted) => {
+                let extent = grant(wanted.copy);
                 pinned.extend(extent.map(|_| transfer));
                 source.effect(move |network| network.upload(transfer, extent));
             }
             Event::Uploaded(transfer) => assert!(pinned.remove(&transfer)),
+            Event::Progressed(..) => {}
             Event::Downloaded(_, outcome) => outcomes.push(outcome),
             other => panic!("{other:?}"),
         }
@@ -79,6 +86,36 @@ async fn copies_of_every_size_arrive_whole_in_either_tier() {
             assert_eq!(serve(&mut source, &mut sink, 1, |_| Some(stored.extent)).await, [Ok(())]);
             assert!(ARENA.view(into) == ARENA.view(stored.extent));
         }
+    }
+}
+
+#[tokio::test]
+async fn a_download_goes_on_from_what_another_reported_and_checks_that_too() {
+    for (is_damaged, expected) in [(false, Ok(())), (true, Err(DownloadError::Corrupt))] {
+        let (mut first, mut second, mut sink) = (Node::start(), Node::start(), Node::start());
+        let stored = store(&first, 64, LARGE);
+        let into = download(&sink, 0, first.peer, stored);
+        let filled = loop {
+            tokio::select! {
+                event = first.event() => if let Event::UploadWanted(transfer, wanted) = event {
+                    let granted = (wanted.end < LARGE / 2).then_some(stored.extent);
+                    first.effect(move |network| network.upload(transfer, granted));
+                },
+                event = sink.event() => match event {
+                    Event::Progressed(_, filled) => break filled,
+                    other => panic!("{other:?}"),
+                },
+            }
+        };
+        assert!(ARENA.view(into)[..filled as usize] == ARENA.view(stored.extent)[..filled as usize]);
+        sink.effect(|network| network.abort(TransferId(0)));
+        while !matches!(sink.event().await, Event::Downloaded(..)) {}
+
+        if is_damaged {
+            ARENA.write(into, &[!ARENA.view(into)[0]]).unwrap();
+        }
+        resume(&sink, 1, second.peer, stored, filled);
+        assert_eq!(serve(&mut second, &mut sink, 1, |_| Some(stored.extent)).await, [expected]);
     }
 }
 

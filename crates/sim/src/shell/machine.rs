@@ -43,7 +43,8 @@ pub struct Machine {
 
 impl Machine {
     fn new(id: NodeId, slot: Slot, plan: &NodePlan, env: &mut Env) -> Self {
-        let address = SocketAddr::from(([127, 0, 0, 1], 7000 + slot as u16));
+        // One slot in four shares a machine with the one before it.
+        let address = SocketAddr::from(([127, 0, 0, (slot - slot / 4) as u8], 7000 + slot as u16));
         let profile = Profile {
             hostname: format!("slot-{slot}"),
             pid: id.0 as u32,

@@ -15,6 +15,11 @@ pub enum Bytes {
     Reserved,
     /// Half written, or never written.
     Garbage,
+    /// The first half of a download.
+    Half {
+        of: Checksum,
+        is_sound: bool,
+    },
     Value(Checksum),
     /// It was this value until the disk flipped a bit.
     Rotten(Checksum),
@@ -47,7 +52,12 @@ impl Store {
 
     pub fn end_write(&mut self, extent: Extent, bytes: Bytes) {
         self.unlock(extent);
-        self.regions.insert(extent.offset, Region { len: extent.len, bytes, locks: 0 });
+        self.write(extent, bytes);
+    }
+
+    /// The caller has begun to write. Uploads may be reading what it wrote before.
+    pub fn write(&mut self, extent: Extent, bytes: Bytes) {
+        self.regions.get_mut(&extent.offset).expect("a locked region stays").bytes = bytes;
     }
 
     pub fn fill(&mut self, extent: Extent, bytes: Bytes) -> Checked {

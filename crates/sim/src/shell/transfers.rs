@@ -1,13 +1,15 @@
 //! Bulk transfers, which travel apart from the control links and in no order with them.
 //!
 //! The downloader's extent is locked until it is told that the download has ended, and the source's until the
-//! upload has. A transfer that is cut hangs until it is aborted or times out.
+//! upload has. A transfer that is cut hangs until it is aborted or times out. A large copy comes as two
+//! transfers, so that its first half can be forwarded, or be kept when its source fails.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tenure_core::{CopyId, DownloadError, Event, Extent, NodeId, Time, TransferId};
+use tenure_core::{CopyId, Download, DownloadError, Event, Extent, NodeId, Time, TransferId, Wanted};
 
-use super::{Bytes, Machines};
+use super::{Bytes, Machine, Machines};
 use crate::agenda::Action;
 use crate::env::Env;
 use crate::troubles::Site;
@@ -15,6 +17,7 @@ use crate::violation::{Checked, ensure};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_millis(250);
+const HALVED_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
@@ -25,14 +28,23 @@ enum Source {
     Done,
 }
 
+#[derive(Clone, Copy)]
 struct Transfer {
     from: NodeId,
     to: NodeId,
-    copy: CopyId,
+    /// Its `filled` is where this transfer starts.
+    download: Download,
     source: Source,
-    /// `None` once the download has ended.
-    download: Option<(TransferId, Extent)>,
+    sink: Sink,
     gives_up: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sink {
+    Writing,
+    /// The download goes on as this transfer.
+    Continued(usize),
+    Ended,
 }
 
 /// An upload's id is its index.
@@ -40,44 +52,68 @@ struct Transfer {
 pub struct Transfers(Vec<Transfer>);
 
 impl Transfers {
-    pub fn download(
-        &mut self,
-        from: NodeId,
-        to: NodeId,
-        copy: CopyId,
-        into: (TransferId, Extent),
-        env: &mut Env,
-    ) {
+    pub fn download(&mut self, machine: &mut Machine, download: Download, env: &mut Env) -> Checked {
+        let Download { copy, into, filled, hops, .. } = download;
+        if filled == 0 {
+            machine.store.begin_write(into).map_err(|broken| broken.about(copy.result))?;
+        } else {
+            let bytes = machine.store.lock(into)?;
+            let is_half = matches!(bytes, Bytes::Half { of, .. } if of == copy.checksum);
+            ensure!(is_half, MemorySafety, copy.result, "{:?} resumes after {bytes:?}", machine.id);
+            env.coverage.count("download: resumed");
+        }
+        env.coverage.add("download: from an unfinished copy", u64::from(hops > 0));
+        self.start(machine.id, download, env);
+        Ok(())
+    }
+
+    fn start(&mut self, to: NodeId, download: Download, env: &mut Env) {
         env.soon(env.pace.link, Action::Transfer(self.0.len()));
-        let gives_up = env.now() + TIMEOUT;
-        self.0.push(Transfer { from, to, copy, source: Source::Unasked, download: Some(into), gives_up });
+        let (from, gives_up) = (download.from.incarnation.node, env.now() + TIMEOUT);
+        self.0.push(Transfer { from, to, download, source: Source::Unasked, sink: Sink::Writing, gives_up });
+    }
+
+    /// The most nodes that any one node was asked for bytes by.
+    pub fn widest_fan_out(&self) -> usize {
+        let mut readers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for transfer in &self.0 {
+            readers.entry(transfer.from).or_default().insert(transfer.to);
+        }
+        readers.values().map(BTreeSet::len).max().unwrap_or(0)
     }
 
     pub fn upload(&mut self, upload: TransferId, sent: Option<(Extent, Bytes)>, env: &mut Env) -> Checked {
         let transfer = &mut self.0[upload.0 as usize];
-        let CopyId { result, checksum } = transfer.copy;
+        let CopyId { result, checksum } = transfer.download.copy;
         ensure!(transfer.source == Source::Asked, ShellContract, result, "{upload:?} is answered twice");
         if let Some((_, bytes)) = sent {
-            let is_right = bytes == Bytes::Value(checksum) || bytes == Bytes::Rotten(checksum);
+            let is_right = match bytes {
+                Bytes::Value(of) | Bytes::Rotten(of) => of == checksum,
+                Bytes::Half { of, .. } => of == checksum && !transfer.is_last(),
+                Bytes::Reserved | Bytes::Garbage => false,
+            };
             ensure!(is_right, MemorySafety, result, "{:?} uploads {bytes:?} for it", transfer.from);
+            env.coverage.add("upload: of an unfinished copy", u64::from(matches!(bytes, Bytes::Half { .. })));
         }
         transfer.source = Source::Sending(sent);
-        let mib = sent.map_or(0.0, |(extent, _)| extent.len as f32 / (1 << 20) as f32);
+        let mib = sent.map_or(0.0, |_| (transfer.end() - transfer.download.filled) as f32 / (1 << 20) as f32);
         env.soon(env.pace.link + env.pace.transfer_per_mib.mul_f32(mib), Action::Transfer(upload.0 as usize));
         Ok(())
     }
 
     /// The download goes on for a moment, and may even finish.
     pub fn ask_to_abort(&self, node: NodeId, download: TransferId, env: &mut Env) {
-        let is_it =
-            |transfer: &Transfer| transfer.to == node && transfer.download.is_some_and(|it| it.0 == download);
+        let is_it = |transfer: &Transfer| transfer.to == node && transfer.download.transfer == download;
         if let Some(index) = self.0.iter().rposition(is_it) {
             env.soon(env.pace.channel, Action::AbortTransfer(index));
         }
     }
 
     pub fn abort(&mut self, index: usize, machines: &mut Machines, env: &mut Env) {
-        self.0[index].end_download(Err(DownloadError::Broken), machines, env);
+        match self.0[index].sink {
+            Sink::Continued(next) => self.abort(next, machines, env),
+            _ => self.0[index].end_download(Err(DownloadError::Broken), machines, env),
+        }
     }
 
     pub fn advance(&mut self, index: usize, machines: &mut Machines, env: &mut Env) {
@@ -92,32 +128,75 @@ impl Transfers {
             _ if is_blocked => env.agenda.after(RETRY, Action::Transfer(index)),
             Source::Unasked => {
                 transfer.source = Source::Asked;
-                let wanted = Event::UploadWanted(TransferId(index as u64), transfer.copy);
+                let wanted = Event::UploadWanted(TransferId(index as u64), transfer.wanted());
                 env.soon(env.pace.channel, Action::Tell(transfer.from, wanted));
                 // The source may die before it answers.
                 env.agenda.after(TIMEOUT, Action::Transfer(index));
             }
             Source::Sending(sent) => {
-                let outcome = match sent {
-                    None => Err(DownloadError::Missing),
-                    Some(_) if env.chance(env.pace.broken_transfers) => Err(DownloadError::Broken),
-                    Some((_, Bytes::Value(_))) if !env.chance(env.pace.corrupt_transfers) => Ok(()),
-                    Some(_) => Err(DownloadError::Corrupt),
-                };
-                transfer.end_download(outcome, machines, env);
-                transfer.end_upload(index, machines, env);
+                match sent {
+                    None => transfer.end_download(Err(DownloadError::Missing), machines, env),
+                    Some(_) if env.chance(env.pace.broken_transfers) => {
+                        transfer.end_download(Err(DownloadError::Broken), machines, env)
+                    }
+                    Some((_, bytes)) => self.land(index, bytes, machines, env),
+                }
+                self.0[index].end_upload(index, machines, env);
             }
             Source::Asked | Source::Done => {}
         }
     }
+
+    fn land(&mut self, index: usize, bytes: Bytes, machines: &mut Machines, env: &mut Env) {
+        let next = self.0.len();
+        let transfer = &mut self.0[index];
+        let Transfer { to, download: download @ Download { copy, into, .. }, .. } = *transfer;
+        let Some(machine) = machines.get_mut(to).filter(|_| transfer.sink == Sink::Writing) else { return };
+        let is_spoilt = |bytes| matches!(bytes, Bytes::Rotten(_) | Bytes::Half { is_sound: false, .. });
+        let is_sound = !is_spoilt(bytes)
+            && !machine.store.peek(into).is_some_and(is_spoilt)
+            && !env.chance(env.pace.corrupt_transfers);
+        if transfer.is_last() {
+            return transfer.end_download(
+                if is_sound { Ok(()) } else { Err(DownloadError::Corrupt) },
+                machines,
+                env,
+            );
+        }
+        let filled = transfer.end();
+        transfer.sink = Sink::Continued(next);
+        machine.store.write(into, Bytes::Half { of: copy.checksum, is_sound });
+        // At once, since it must not be overtaken by the download's end.
+        machine.tell(Event::Progressed(download.transfer, filled), env);
+        self.start(to, Download { filled, ..download }, env);
+    }
 }
 
 impl Transfer {
+    fn end(&self) -> u64 {
+        let Download { into, filled, .. } = self.download;
+        if filled == 0 && into.len >= HALVED_BYTES { into.len / 2 } else { into.len }
+    }
+
+    fn is_last(&self) -> bool {
+        self.end() == self.download.into.len
+    }
+
+    fn wanted(&self) -> Wanted {
+        Wanted { copy: self.download.copy, end: self.end(), hops: self.download.hops }
+    }
+
     fn end_download(&mut self, outcome: Result<(), DownloadError>, machines: &mut Machines, env: &mut Env) {
-        let Some((download, extent)) = self.download.take() else { return };
+        if self.sink != Sink::Writing {
+            return;
+        }
+        self.sink = Sink::Ended;
+        let Download { transfer: download, copy, into, .. } = self.download;
         let Some(machine) = machines.get_mut(self.to) else { return };
-        let bytes = if outcome.is_ok() { Bytes::Value(self.copy.checksum) } else { Bytes::Garbage };
-        machine.store.end_write(extent, bytes);
+        match outcome {
+            Ok(()) => machine.store.end_write(into, Bytes::Value(copy.checksum)),
+            Err(_) => machine.store.unlock(into),
+        }
         env.coverage.count(match outcome {
             Ok(()) => "download: done",
             Err(DownloadError::Missing) => "download: missing",

@@ -6,3 +6,4 @@ mod covers;
 mod found;
 mod script;
 mod seeds;
+mod trees;

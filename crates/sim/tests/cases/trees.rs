@@ -1,0 +1,74 @@
+//! A large value that many nodes want at once.
+
+use std::time::Duration;
+
+use tenure_sim::plan::{Fault, Manner, Pick, Place, Step};
+
+use crate::script::*;
+
+const NODES: usize = 40;
+const HUGE: u64 = 64 << 20;
+
+/// Two other machines, and the one other node that a simulated machine may have.
+const FAN_OUT: usize = 3;
+
+fn read_everywhere(handle: usize) -> Vec<Step> {
+    let tasks = (1..=NODES).map(|slot| submit(task_on(slot, [], value(SMALL, &[])), &[handle], &[]));
+    tasks.chain([Step::Get((1..=NODES).map(|task| Pick::At(handle + task)).collect())]).collect()
+}
+
+/// The value sets out two seconds after the driver starts, and takes about a second.
+fn broadcast(steps: Vec<Step>) -> Script {
+    let mut script = Script::new(NODES, [vec![put(HUGE, &[]), sleep(2.0)], steps].concat());
+    script.0.pace.transfer_per_mib = Duration::from_millis(5);
+    script
+}
+
+#[test]
+fn no_node_sends_an_input_to_more_than_a_few() {
+    broadcast(read_everywhere(0)).check(|report| {
+        assert!(report.widest_fan_out <= FAN_OUT, "{}", report.widest_fan_out);
+        saw(report, "upload: of an unfinished copy", 1..);
+        saw(report, "download: done", NODES as u64..=NODES as u64);
+    });
+}
+
+#[test]
+fn nor_a_value_that_tasks_get() {
+    let readers = (1..=NODES).map(|slot| submit(task_on(slot, [get(0)], value(SMALL, &[])), &[], &[0]));
+    broadcast(readers.collect()).check(|report| assert!(report.widest_fan_out <= FAN_OUT));
+}
+
+#[test]
+fn nor_an_input_that_was_borrowed() {
+    let parent = task_on(1, read_everywhere(0), value(SMALL, &[]));
+    broadcast(vec![submit(parent, &[], &[0])]).check(|report| assert!(report.widest_fan_out <= FAN_OUT));
+}
+
+#[test]
+fn submitters_whose_trees_cross_do_not_wait_for_each_other() {
+    let parent = |slot| {
+        let mut steps = read_everywhere(0);
+        steps[..NODES].rotate_left(slot * 7);
+        submit(task_on(slot, steps, value(SMALL, &[])), &[], &[0])
+    };
+    broadcast((1..=4).map(parent).collect()).check(|report| saw(report, "download: broken", 0..=0));
+}
+
+#[test]
+fn only_those_next_to_a_node_that_fails_change_their_source() {
+    let pause = Fault::Pause(Place::Node(1), Duration::from_secs(4));
+    for fault in [crash(1, Manner::Plain), crash(1, Manner::Silent), pause] {
+        for at in [2.9, 3.0, 3.1, 3.2, 3.3, 3.4] {
+            let script = broadcast(read_everywhere(0)).at(at, fault);
+            script.check(|report| assert!(report.widest_fan_out <= 2 * FAN_OUT, "{}", report.widest_fan_out));
+        }
+    }
+}
+
+#[test]
+fn damage_that_is_forwarded_is_never_read() {
+    let mut script = broadcast(read_everywhere(0)).at(20.0, Fault::Reconnect(1));
+    (script.0.pace.corrupt_transfers, script.0.pace.broken_transfers) = (0.1, 0.1);
+    script.check(|report| saw(report, "download: corrupt", 1..));
+}
