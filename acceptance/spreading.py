@@ -1,0 +1,71 @@
+"""How long a large result takes to reach every machine, in multiples of the time of one transfer.
+
+    python spreading.py --machines 32 --nodes-each 2 --link-mb-s 50
+    python spreading.py --fault kill      # or pause: the first machine to be sent the result fails half-way
+
+Each machine is a network namespace with a capped link. It prints one line of JSON.
+"""
+
+from __future__ import annotations
+
+import argparse
+import json
+import threading
+import time
+import zlib
+
+import numpy as np
+from cluster import RUNTIMES, Cluster, Machine, isolate, kill_all, pause_all
+from network import Network
+
+MB = 1_000_000
+FAULTS = {"none": None, "kill": kill_all, "pause": pause_all}
+
+
+def spread(rt, maker: Machine, readers: list[Machine], size: int, meanwhile=lambda: None, spared=0) -> float:
+    """Seconds until all but the first `spared` readers have read a new result, and found it right."""
+    make = rt.remote(lambda: np.frombuffer(np.random.default_rng().bytes(size), np.uint8))
+    check = rt.remote(lambda array: zlib.crc32(array))
+    result = make.options(**maker.pin).remote()
+    expected = rt.get(check.options(**maker.pin).remote(result))
+    start = time.perf_counter()
+    meanwhile()
+    sums = [check.options(**reader.pin).remote(result) for reader in readers]
+    assert set(rt.get(sums[spared:])) == {expected}
+    return time.perf_counter() - start
+
+
+def measure(options) -> dict:
+    size = options.size_mb * MB
+    with Network() as network, Cluster(options.runtime, host=network.hub.address) as cluster:
+        for _ in range(options.machines):
+            host = network.add_host()
+            network.throttle(host, options.link_mb_s * MB)
+            cluster.add_nodes(options.nodes_each, host=host.address, prefix=host.prefix)
+        rt = cluster.connect()
+        maker, others = cluster.nodes[0], cluster.nodes[options.nodes_each :]
+        spread(rt, maker, others, 1)  # starts the workers
+        one_s = spread(rt, maker, others[-1:], size)
+        strike = FAULTS[options.fault]
+        victims = others[: options.nodes_each] if strike else []
+        fault = threading.Timer(one_s, lambda: strike and strike(victims))
+        all_s = spread(rt, maker, others, size, fault.start, len(victims))
+        fault.join()
+        return {"one_s": one_s, "all_s": all_s, "transfers": all_s / one_s}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--runtime", choices=RUNTIMES, default="tenure")
+    parser.add_argument("--machines", type=int, default=16)
+    parser.add_argument("--nodes-each", type=int, default=1)
+    parser.add_argument("--link-mb-s", type=float, default=50)
+    parser.add_argument("--size-mb", type=int, default=200)
+    parser.add_argument("--fault", choices=FAULTS, default="none")
+    options = parser.parse_args()
+    isolate()
+    print(json.dumps(vars(options) | {name: round(value, 2) for name, value in measure(options).items()}))
+
+
+if __name__ == "__main__":
+    main()
