@@ -55,7 +55,9 @@ def measure(options) -> dict:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--runtime", choices=RUNTIMES, default="tenure")
     parser.add_argument("--machines", type=int, default=16)
     parser.add_argument("--nodes-each", type=int, default=1)
