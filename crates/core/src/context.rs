@@ -63,6 +63,7 @@ pub(crate) struct Context {
     pub suspicion: Suspicion,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
+    pub messages_total: u64,
     outbox: BTreeMap<NodeId, Batch>,
     /// The peers that have been told of every node that is known to have rejoined.
     briefed: BTreeSet<NodeId>,
@@ -113,6 +114,7 @@ impl Context {
             suspicion: Suspicion::default(),
             signals: VecDeque::new(),
             effects: Vec::new(),
+            messages_total: 0,
             outbox: BTreeMap::new(),
             briefed: BTreeSet::new(),
         }
@@ -169,6 +171,7 @@ impl Context {
             if rejoined.peek().is_some() && self.briefed.insert(node) {
                 messages.insert(0, Message::Rejoined(rejoined.collect()));
             }
+            self.messages_total += messages.len() as u64;
             self.effects.push(Effect::Send { from: self.me, to, messages: std::mem::take(messages) });
             false
         });

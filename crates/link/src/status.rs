@@ -48,6 +48,7 @@ pub struct NodeStatus {
     pub attempts_queued: u32,
     pub tasks_finished_total: u64,
     pub tasks_rebuilt_total: u64,
+    pub messages_total: u64,
 }
 
 /// So many [`UNIT`]s of a resource, shown as users count it: `4`, or `0.5`.
@@ -109,6 +110,7 @@ impl NodeStatus {
             attempts_queued: usage.attempts_queued,
             tasks_finished_total: usage.tasks_finished_total,
             tasks_rebuilt_total: usage.tasks_rebuilt_total,
+            messages_total: usage.messages_total,
         })
     }
 }

@@ -20,6 +20,7 @@ impl Node {
             }
         }
         self.on_heard(node);
+        self.services.cx.messages_total += messages.len() as u64;
         for message in messages {
             self.on_message(node, message);
             self.route_signals();

@@ -163,6 +163,7 @@ impl Node {
     pub fn usage(&self) -> Usage {
         let (mut usage, tally) = (self.services.store.usage(), self.owners.tally());
         self.runner.report(&mut usage);
+        usage.messages_total = self.services.cx.messages_total;
         Usage { tasks_finished_total: tally.finished, tasks_rebuilt_total: tally.rebuilt, ..usage }
     }
 

@@ -97,6 +97,8 @@ pub struct Usage {
     /// Of this node's owners: tasks that have ended, and tasks that were started again for a lost value.
     pub tasks_finished_total: u64,
     pub tasks_rebuilt_total: u64,
+    /// To and from other nodes. One that lists many results counts once.
+    pub messages_total: u64,
 }
 
 /// A node's first word on a connection, from which a new head catches up.
