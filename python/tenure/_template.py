@@ -6,6 +6,7 @@ It imports what workers usually need, once, and starts no thread, so that it is 
 import contextlib
 import gc
 import os
+import select
 import signal
 import sys
 
@@ -19,6 +20,8 @@ def main() -> None:
         _worker.run(_native.Newborn.inherit(descriptors))
     # A node runs a task on each core, so a pool of threads in each would only get in the way.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
+    # NumPy is a quarter of an idle node's memory, so it waits until a worker is first ordered.
+    select.select([sys.stdin], [], [])
     with contextlib.suppress(Exception):  # If it is broken, the task that imports it will say so.
         import numpy  # noqa: F401
     # The collector writes to each object that it visits, which would copy these pages into every worker.
