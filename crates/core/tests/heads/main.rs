@@ -123,3 +123,15 @@ fn no_roster_grows_with_the_drivers_that_have_come_and_gone() {
     cluster.start_head(cluster.folder.clone());
     assert_eq!(cluster.status(), (vec![a, b], 0));
 }
+
+#[test]
+fn a_head_does_not_count_again_what_it_told_a_node_that_reconnects() {
+    let (mut cluster, [a, _, slow]) = Cluster::of();
+    cluster.pause(slow);
+    cluster.start_head(cluster.folder.clone());
+    cluster.pass(seconds(3.0));
+    cluster.pause(a);
+    cluster.machine(a).is_paused = false;
+    cluster.pass(VERDICT_AFTER - seconds(3.5));
+    assert_eq!(cluster.machine(a).buried, []);
+}
