@@ -92,9 +92,9 @@ def clerk(loan: list, wrong: Ledger) -> tuple[list[int], tuple[str, int]]:
 def keep(loan: list, wrong: Ledger) -> tuple[str, int]:
     """Holds these beyond the task's end, reads them later, and lets go. Returns who does."""
     with _lock:
-        if not _kept:
-            threading.Thread(target=_read_later, args=(wrong,)).start()
         _kept.append((time.monotonic() + KEEP_S, loan))
+        if len(_kept) == 1:
+            threading.Thread(target=_read_later, args=(wrong,)).start()
     return os.environ["ACCEPTANCE_NODE"], os.getpid()
 
 
