@@ -32,8 +32,6 @@ rebuilt, and `verify=False` asks for no check, so those use the checksum too.
 - A buffer inside a pickle is hashed twice, for the checksum and for the digest, a stride at a time while it
   is in the cache. One hash over all the buffers would come free, but `[a, a]` has one buffer and
   `[a, a.copy()]` has two.
-- It overlooks some differences: a dict's order, a function's globals, a by-value class's body, and a cycle
-  against a copy of its start. A first test expected a list that contains itself to differ from `[[]]`, and
-  it does not.
+- It overlooks some differences: a dict's order, a function's globals, and a by-value class's body.
 - It can still raise a false alarm on uninitialised padding in a buffer, and on a set whose members refer
   to each other and hash by address. `verify=False` is the way out.

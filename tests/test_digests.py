@@ -94,8 +94,10 @@ def test_different_values_have_different_digests():
     def scale(factor):
         return lambda x: x * factor
 
+    looped: list = []
+    looped.append(looped)
     values = [
-        *(None, True, 1, 1.0, 2**70, "1", b"1", bytearray(b"1")),
+        *(None, True, 1, 1.0, 2**70, "1", b"1", bytearray(b"1"), looped),
         *([], (), {}, set(), frozenset(), [[]], [1, 2], [2, 1], (1, 2), {1, 2}, {1, 3}, [[1], 2], [1, [2]]),
         *({1: 2}, {2: 1}, {1: 2, 3: 4}, {1: 4, 3: 2}),
         *(collections.OrderedDict(a=1, b=2), collections.OrderedDict(b=2, a=1)),

@@ -2,8 +2,7 @@
 //!
 //! It runs the pickle on a machine whose objects are hashes, in one pass. So it is blind to whether equal
 //! objects were one or several, to the order of sets and dicts, and to what cloudpickle notes about the
-//! process at hand. A cycle closes on the hash that its first object had so far, so a list that contains
-//! only itself is taken for `[[]]`.
+//! process at hand. A cycle closes on the hash that its first object had so far, and marks that object.
 //!
 //! A false alarm would deny a reader a good value, so where the two conflict it overlooks a difference:
 //! a class that is pickled by value counts only by name, and a function without its globals.
@@ -60,6 +59,8 @@ struct Object {
     hash: u64,
     kind: Kind,
     memo_index: Option<u32>,
+    /// In the memo: it has been referred to since it last changed. If it changes again, that was a cycle.
+    is_recalled: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -136,7 +137,9 @@ impl<'a> Machine<'a> {
 
     fn recall(&mut self, width: usize) -> Option<()> {
         let index = self.number(width)?;
-        self.stack.push(*self.memo.get(index)?);
+        let object = self.memo.get_mut(index)?;
+        self.stack.push(*object);
+        object.is_recalled = true;
         Some(())
     }
 
@@ -198,7 +201,11 @@ impl<'a> Machine<'a> {
         let top = self.stack.last_mut()?;
         top.hash = hash;
         if let Some(index) = top.memo_index {
-            self.memo[index as usize].hash = hash;
+            let noted = &mut self.memo[index as usize];
+            if std::mem::take(&mut noted.is_recalled) {
+                top.hash = mix(hash, op::BINGET.into());
+            }
+            noted.hash = top.hash;
         }
         Some(())
     }
@@ -209,7 +216,7 @@ impl<'a> Machine<'a> {
     }
 
     fn push(&mut self, hash: u64, kind: Kind) -> Option<()> {
-        self.stack.push(Object { hash, kind, memo_index: None });
+        self.stack.push(Object { hash, kind, memo_index: None, is_recalled: false });
         Some(())
     }
 
