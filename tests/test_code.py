@@ -97,6 +97,23 @@ def test_a_node_with_a_full_disk_still_imports(cluster, project):
     assert get(handle) == 5
 
 
+def test_other_users_cannot_read_a_jobs_code(cluster, project):
+    [node] = cluster.start()
+    pricing = project.load("pricing", PRICING)
+    assert get(tenure.remote(pricing.discount).remote(10)) == 5
+    assert (node.folder / "tenure.code").stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.privileged
+def test_a_folder_for_code_that_another_user_made_is_not_used(cluster, project):
+    [node] = cluster.start()
+    (planted := node.folder / "tenure.code").mkdir()
+    os.chown(planted, 65534, 65534)
+    pricing = project.load("pricing", PRICING)
+    assert get(tenure.remote(pricing.discount).remote(10)) == 5
+    assert list(planted.iterdir()) == []
+
+
 def test_a_class_imported_after_the_function_was_sent_arrives_in_an_argument(pair, project):
     call = tenure.remote(lambda thing: thing())
     assert get([call.options(**node.pin).remote(int) for node in pair]) == [0, 0]

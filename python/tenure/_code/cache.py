@@ -22,6 +22,7 @@ def folder_of(parcel: Parcel, client: Client) -> str:
     root = os.environ["TENURE_CODE_FOLDER"]
     slot = os.path.join(root, f"{parcel.digest}-{max(parcel.unpacked_bytes, _LEAST_SLOT_BYTES)}")
     files = os.path.join(slot, "files")
+    _make_private(root)
     _occupy(slot)
     if not os.path.isdir(files):
         with open(os.path.join(slot, "filling"), "w") as lock:
@@ -52,6 +53,13 @@ def evict(root: str, limit_bytes: int) -> None:
     for _, size, slot in sorted(slots):
         if excess > 0 and _remove_if_unused(slot):
             excess -= size
+
+
+def _make_private(root: str) -> None:
+    """The node's folder may be open to other users, who must neither read code here nor plant any."""
+    os.makedirs(root, mode=0o700, exist_ok=True)
+    if os.lstat(root).st_uid != os.geteuid():
+        raise PermissionError(f"{root} is another user's; give the node a --dir that only its user can write")
 
 
 def _occupy(slot: str) -> None:
