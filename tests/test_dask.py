@@ -16,6 +16,12 @@ from support import MIB, PATIENCE_S
 from support.trace import eventually
 
 
+def test_an_exception_keeps_its_fields_in_a_worker_that_has_imported_dask(local):
+    with pytest.raises(UnicodeDecodeError) as caught:
+        dask.delayed(lambda: da and b"\xff".decode())().compute(scheduler=tenure.dask.get)
+    assert (caught.value.object, caught.value.reason) == (b"\xff", "invalid start byte")
+
+
 def held_at(trace, gate: str):
     def hold(block):
         trace.stop_at(gate)

@@ -4,6 +4,8 @@ Neither direction can fail. Whatever part of an exception will not travel, its t
 """
 
 import contextlib
+import copyreg
+import io
 import os
 import pickle
 import sys
@@ -28,6 +30,15 @@ class _Report(NamedTuple):
     """The exception, then its parts with less and less detail. The first that loads is used."""
 
 
+class _ErrorPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, obj: object) -> Any:
+        # Importing Dask registers tblib's reducer for every exception, and with it some lose their fields.
+        registered = copyreg.dispatch_table.get(type(obj))
+        if getattr(registered, "__module__", None) == "tblib.pickling_support":
+            return obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+        return super().reducer_override(obj)
+
+
 def pack(error: BaseException) -> bytes:
     """The worker's side."""
     text = "".join(traceback.format_exception(error))
@@ -45,7 +56,8 @@ def pack(error: BaseException) -> bytes:
     pickles = []
     for form in (error, (kind, error.args, vars(error)), (kind, (_summary(error),), {})):
         with contextlib.suppress(Exception):
-            pickles.append(cloudpickle.dumps(form))
+            _ErrorPickler(file := io.BytesIO()).dump(form)
+            pickles.append(file.getvalue())
     return pickle.dumps(_Report(os.getpid(), text, frames, pickles))
 
 
