@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Failure, OwnerId, ResultId, StoreFull};
+use tenure_core::{Cause, Failure, OwnerId, ResultId, StoreFull, Time};
 
 use super::{Call, Oracle, Read};
 use crate::env::Env;
@@ -29,6 +29,8 @@ impl Oracle {
         }
         if failure.cause == Cause::Freed && self.results[&failure.result].is_in_doubt {
             // Such a handle may be of nothing. That fails even the tasks that only carry it.
+            let is_reached = read.results.iter().any(|&it| self.within_reach(it).contains(&failure.result));
+            ensure!(is_reached, ErrorsHaveCause, read.results[0], "{failure:?} is nothing to do with it");
             return Ok(());
         }
         let origin = self.call(failure.result).map_or(failure.result, |call| call.id);
@@ -53,7 +55,7 @@ impl Oracle {
         let call = self.call(origin);
         let fate = call.map(|call| call.fate.get()).unwrap_or_default();
         let is_allowed = match failure.cause {
-            Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin.owner, env),
+            Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
                 self.may_be_lost_to(result, origin.owner)
@@ -92,7 +94,8 @@ impl Oracle {
         Ok(())
     }
 
-    fn may_be_told_lost(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
+    fn may_be_told_lost(&self, reader: OwnerId, result: ResultId, env: &Env) -> bool {
+        let owner = result.owner;
         if self.history.is_dead(owner) {
             return true;
         }
@@ -100,7 +103,15 @@ impl Oracle {
         if owner == driver_of(self.history.life(reader).job) {
             return false;
         }
-        self.history.has_looked_dead(owner) || self.may_give_up(reader, owner, env)
+        // What it makes once it is back is lost only to a reader that has not had the news.
+        let news_is_late = |back: Time| {
+            let deaf_until = env.troubles.end_of(|it| it.parts(Site::Node(reader.node), Site::Head));
+            back.max(deaf_until) >= env.ago(SILENCE_WINDOW)
+        };
+        let seems_lost =
+            |back| self.results[&result].announced.is_none_or(|at| at <= back) || news_is_late(back);
+        self.history.outlawed_until(owner.node).is_some_and(seems_lost)
+            || self.may_give_up(reader, owner, env)
     }
 
     /// Whether a task may fail for want of this owner of one of its ancestors. Only another job is ever told
@@ -157,6 +168,20 @@ impl Oracle {
             next += 1;
         }
         lineage
+    }
+
+    /// The result, and every handle that was given to a task of its lineage, or lies inside one that was.
+    fn within_reach(&self, result: ResultId) -> FxHashSet<ResultId> {
+        let (mut reach, mut found) = (FxHashSet::default(), vec![result]);
+        while let Some(result) = found.pop() {
+            if reach.insert(result) {
+                found.extend(
+                    self.call(result).iter().flat_map(|call| call.inputs.iter().chain(&call.carried)),
+                );
+                found.extend(self.results[&result].values.iter().flat_map(|value| &value.inner));
+            }
+        }
+        reach
     }
 
     /// Promise 5, at the end: a task has run unless it was cancelled, its owner died or an input failed.
