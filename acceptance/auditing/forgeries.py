@@ -1,0 +1,64 @@
+"""Shows that the judge can fail: a sound record passes, and each of these additions to it must not."""
+
+from auditing import judge
+from auditing.record import Event
+
+
+def _made(id, job="d0", needs=(), **traits):
+    return Event(kind="made", at=1, id=id, job=job, needs=needs, **{"tag": 7, "size": 8} | traits)
+
+
+def _read(id, start, error=None, seconds=1, tag=7, reader="d0"):
+    outcome = {"error": [error]} if error else {"tag": tag, "size": 8}
+    return Event(kind="read", at=start + seconds, start=start, id=id, job="d0", reader=reader, **outcome)
+
+
+def _outage(fault, victim, start, end):
+    return [Event(kind=kind, at=at, fault=fault, victim=victim) for kind, at in [("fault", start), ("healed", end)]]
+
+
+def _status(at, objects=0, repairs=0, members=2):
+    return Event(kind="status", at=at, start=at, store_objects=objects, repairs_total=repairs, members=members, expected=2)
+
+
+SOUND = [
+    _made("own"), _made("lent", "d1"), _made("child", needs=["lent"]), _made("unread", needs=["lent"]),
+    _made("fragile", fragile=True), _made("gamble", tag=None, gamble=True), _made("other", "d2"),
+    *_outage("pause", "d0", 2, 12), *_outage("pause", "d2", 2, 4), *_outage("restart", "n0", 2, 4),
+    _read("own", 13), _read("child", 13), _read("gamble", 13),
+    Event(kind="fault", at=20, fault="kill_driver", victim="d1"), Event(kind="killed", at=20, victim="d1"),
+    _read("lent", 21, "OwnerLostError"), _read("unread", 21, "OwnerLostError"),
+    Event(kind="let_go", at=50, job="d0"), _status(51),
+]  # fmt: skip
+
+FORGERIES = [
+    ("P1", _read("other", 15, tag=8)),
+    ("P1", _read("own", 15, "OwnerLostError")),
+    ("P1", _read("own", 15, "OwnerLostError", reader="worker")),
+    ("P1", _read("own", 15, "GetTimeoutError")),
+    ("P1", _read("own", 15, "NondeterministicTaskError")),
+    ("P1", _read("own", 15, "ObjectStoreFullError")),
+    ("P1", _read("own", 15, "TaskCancelledError")),
+    ("P1", _read("other", 15, "OwnerLostError")),
+    ("P1", _read("child", 25, "OwnerLostError")),
+    ("P1", _read("fragile", 3, "WorkerCrashedError")),
+    ("P2", _read("other", 15, "ObjectFreedError")),
+    ("P3", _status(81, objects=1)),
+    ("P3", _status(52, repairs=1)),
+    ("P4", _read("lent", 21, "OwnerLostError", seconds=10.5)),
+    ("P4", _read("lent", 31)),
+    ("P5", _read("gamble", 15, tag=8)),
+    ("P5", Event(kind="forgotten", at=5, job="d0", salt=1)),
+    ("views", Event(kind="viewed", at=5, is_right=False)),
+    ("secret", Event(kind="door", at=5, door="a port", leaked="the roster")),
+    ("carries on", _status(52, members=1)),
+    ("carries on", Event(kind="refused", at=5, error="RuntimeError")),
+]
+
+
+def try_all() -> int:
+    assert not judge.findings(SOUND), judge.findings(SOUND)
+    for promise, forgery in FORGERIES:
+        found = judge.findings(sorted([*SOUND, forgery], key=lambda event: event.at))
+        assert [it.promise for it in found] == [promise], (forgery, found)
+    return len(FORGERIES)

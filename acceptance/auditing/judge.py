@@ -1,0 +1,206 @@
+"""Judges a record against the promises. An error needs a cause that the contract names, and a value never has one."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from auditing.record import Event
+
+OWNER_LOST_S, RECLAIM_S = 10, 30
+LEAST_SILENCE_S = 4.5  # The verdict takes "about 6 seconds".
+REJOIN_S = 5  # After a cut has healed, until the victim is heard again.
+SILENCES = {"pause", "unplug", "deafen", "mute"}
+
+
+class Finding(NamedTuple):
+    promise: str
+    detail: str
+
+
+class Outage(NamedTuple):
+    fault: str
+    start: float
+    end: float
+
+
+def findings(events: list[Event]) -> list[Finding]:
+    return list(Judge(events).findings())
+
+
+def summary(events: list[Event]) -> str:
+    def tally(names) -> str:
+        return ", ".join(f"{count} {name}" for name, count in Counter(names).most_common())
+
+    reads = (_error(it) or "values" for it in events if it.kind == "read")
+    faults = (it.fault for it in events if it.kind == "fault")
+    return f"events: {tally(it.kind for it in events)}\nreads: {tally(reads)}\nfaults: {tally(faults)}"
+
+
+def _error(read: Event) -> str | None:
+    """The most telling of its classes. A task that lets an error of the runtime's through raises it too."""
+    classes = getattr(read, "error", [])
+    return next((it for it in classes if not it.startswith(("TaskError", "TenureError"))), None)
+
+
+class Judge:
+    def __init__(self, events: list[Event]):
+        self.of = defaultdict(list)
+        for event in events:
+            self.of[event.kind].append(event)
+        self.origin = events[0].at
+        self.made = {it.id: it for it in self.of["made"]}
+        self.cancelled = {it.id: it.at for it in self.of["cancelled"]}
+        self.outages = defaultdict(list)
+        for fault in self.of["fault"]:
+            healings = (it for it in self.of["healed"] if (it.victim, it.fault) == (fault.victim, fault.fault))
+            end = next((it.at for it in healings if it.at > fault.at), math.inf)
+            self.outages[fault.victim].append(Outage(fault.fault, fault.at, end))
+        self.ready = {it.id: it.at for it in self.of["made"] if hasattr(it, "ready")}
+        self.values = defaultdict(set)
+        for read in self.of["read"]:
+            if not _error(read):
+                self.ready.setdefault(read.id, read.at)
+                self.values[read.id].add(read.tag)
+
+    def findings(self) -> Iterator[Finding]:
+        for read in self.of["read"]:
+            for promise, why in self.judge_read(read):
+                when = f"{read.start - self.origin:.1f}-{read.at - self.origin:.1f} s"
+                what = f"{read.reader} of {read.job} read {self.made[read.id].job}'s {read.id} at {when}"
+                yield Finding(promise, f"{what}: {why} {getattr(read, 'text', '')[-250:]!r}")
+        yield from (Finding("P5", f"{id} had {len(it)} values") for id, it in self.values.items() if len(it) > 1)
+        yield from (Finding("views", str(it)) for it in self.of["viewed"] if not it.is_right)
+        yield from (Finding("secret", f"{it.door}: {it.leaked}") for it in self.of["door"] if it.leaked)
+        for it in self.of["refused"]:
+            if not (it.error == "ObjectStoreFullError" and self.a_disk_was_full(it.at - 30, it.at)):
+                yield Finding("carries on", f"at {it.at - self.origin:.1f} s: {it}")
+        ran, survivors = {it.salt for it in self.of["ran"]}, {it.job for it in self.of["let_go"]}
+        for it in self.of["forgotten"]:
+            if it.job in survivors and it.salt not in ran:
+                yield Finding("P5", f"{it.job}'s task of {it.at - self.origin:.1f} s never ran")
+        yield from self.judge_ending()
+
+    def judge_ending(self) -> Iterator[Finding]:
+        if not self.of["status"]:
+            yield Finding("carries on", "the run did not reach its end")
+            return
+        last_reference = max(it.at for it in self.of["let_go"] + self.of["read"])
+        full = [it for it in self.of["status"] if it.store_objects]
+        if full and full[-1].start > last_reference + RECLAIM_S:
+            yield Finding("P3", f"{full[-1].store_objects} objects {full[-1].start - last_reference:.0f} s after")
+        last = self.of["status"][-1]
+        if last.repairs_total:
+            yield Finding("P3", f"the backstop repaired {last.repairs_total} copies")
+        if last.members < last.expected:
+            yield Finding("carries on", f"only {last.members} of {last.expected} members are back")
+
+    def judge_read(self, read: Event) -> Iterator[tuple[str, str]]:
+        made, error = self.made[read.id], _error(read)
+        if (died := self.death(made)) < read.at:
+            limit = self.deadline(read, died)
+            if read.at > max(limit, self.deadline(read, read.start)):
+                yield "P4", f"its owner died at {died - self.origin:.1f} s, and the answer is late"
+            if read.start > limit and not error:
+                yield "P4", f"a value, though its owner died at {died - self.origin:.1f} s"
+        if not error:
+            if hasattr(made, "raises") or made.tag is not None and (read.tag, read.size) != (made.tag, made.size):
+                yield "P1", "a wrong value"
+        elif not self.is_allowed(read, made, error):
+            yield {"ObjectFreedError": "P2"}.get(error, "P1"), f"{error} without a cause"
+
+    def is_allowed(self, read: Event, made: Event, error: str) -> bool:
+        if error == "OwnerLostError" and self.may_seem_lost(made, read.job, read.reader == "worker", read.at):
+            return True
+        if error == "ObjectFreedError" and self.was_stale(made.id, read):
+            return True
+        if error == "NondeterministicTaskError":
+            return hasattr(made, "gamble")
+        if error == "ObjectStoreFullError" and self.a_disk_was_full(read.start, read.at):
+            return True
+        if self.ready.get(made.id, math.inf) < read.start:
+            return False
+        match error:
+            case "ZeroDivisionError":
+                return hasattr(made, "raises") and "TaskError" in read.error
+            case "WorkerCrashedError":
+                kills = [it.at for it in self.of["fault"] if it.fault == "kill_lender"]
+                return hasattr(made, "fragile") and any(made.at - 1 < at < read.at for at in kills)
+            case "TaskCancelledError":
+                return any(self.was_cancelled(it.id) for it in [made, *(it for _, it in self.unsecured(made))])
+            case "ObjectStoreFullError":
+                tasks = [made, *(it for _, it in self.unsecured(made))]
+                return any(self.a_disk_was_full(it.at, read.at) for it in tasks)
+            case "OwnerLostError":
+                return any(self.may_seem_lost(it, task.job, True, read.at) for task, it in self.unsecured(made))
+            case "ObjectFreedError":
+                return any(self.was_stale(it.id, read) for _, it in self.unsecured(made))
+        return False
+
+    def unsecured(self, made: Event) -> Iterator[tuple[Event, Event]]:
+        """Each task and input on the way up, as far as inputs that were ready before the task was submitted."""
+        todo, seen = [made], set()
+        while todo:
+            task = todo.pop()
+            for needed in map(self.made.get, task.needs):
+                yield task, needed
+                if needed.id not in seen and self.ready.get(needed.id, math.inf) > task.at:
+                    seen.add(needed.id)
+                    todo.append(needed)
+
+    def was_cancelled(self, id: str) -> bool:
+        return self.cancelled.get(id, math.inf) < self.ready.get(id, math.inf)
+
+    def was_stale(self, id: str, read: Event) -> bool:
+        """Whether its name was loaded when no living driver had it on offer."""
+
+        def offers(kind, until):
+            return Counter(it.job for it in self.of[kind] if it.id == id and it.at < until)
+
+        for load in (it for it in self.of["loaded"] if it.id == id and it.start < read.at):
+            standing = offers("offered", load.start) - offers("withdrawn", load.at)
+            if all(self.looked_dead(job, self.made[id].at, load.at) for job in standing):
+                return True
+        return False
+
+    def may_seem_lost(self, made: Event, job: str, is_worker: bool, until: float) -> bool:
+        if worker := getattr(made, "worker", None):
+            since = worker["since"] - REJOIN_S
+            forced = (it for it in self.of["cancelled"] if it.force and it.job == made.job)
+            hosts = [worker["pid"], worker["node"], made.job]
+            if any(self.looked_dead(it, since, until) for it in hosts) or any(since < it.at < until for it in forced):
+                return True
+        elif made.job == job:
+            return False
+        elif self.looked_dead(made.job, made.at, until):
+            return True
+        # A driver that hears neither from the owner nor from a head gives up.
+        cuts = (it for it in self.outages[job] if it.fault in SILENCES - {"pause"})
+        return not is_worker and any(it.start + LEAST_SILENCE_S < until < it.end + REJOIN_S for it in cuts)
+
+    def looked_dead(self, victim, since: float, until: float) -> bool:
+        for it in self.outages[victim]:
+            is_kill = it.fault.startswith(("kill", "restart"))
+            is_long = it.fault in SILENCES and min(it.end, until) - it.start > LEAST_SILENCE_S
+            if (is_kill or is_long) and it.start < until and it.end + REJOIN_S > since:
+                return True
+        return False
+
+    def a_disk_was_full(self, since: float, until: float) -> bool:
+        outages = (it for each in self.outages.values() for it in each)
+        return any(it.fault == "fill_disk" and it.start < until and it.end > since for it in outages)
+
+    def death(self, made: Event) -> float:
+        """When its owner was certainly dead."""
+        worker = getattr(made, "worker", {"pid": None, "node": None, "since": 0})
+        hosts = (made.job, worker["pid"], worker["node"])
+        return min((it.at for it in self.of["killed"] if it.victim in hosts and it.at > worker["since"]), default=math.inf)
+
+    def deadline(self, read: Event, since: float) -> float:
+        """The clock stops for a paused driver. A worker waits for a head, and its own node may be in trouble."""
+        victims = [read.reader] if read.reader != "worker" else [it for it in self.outages if str(it)[0] in "hn"]
+        stops = SILENCES | {"restart", "restart_empty"} if read.reader == "worker" else {"pause"}
+        for it in sorted((it for victim in victims for it in self.outages[victim]), key=lambda it: it.start):
+            if it.fault in stops and it.start < since + OWNER_LOST_S:
+                since = max(since, it.end)
+        return since + OWNER_LOST_S

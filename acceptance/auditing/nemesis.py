@@ -1,0 +1,127 @@
+"""The faults. Each kind of victim has a thread and a seeded schedule of its own, so that faults overlap."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import threading
+import time
+
+from auditing.record import folder, note
+
+# On both sides of suspicion, of the verdict, and of the slack after it.
+OUTAGES_S = [1, 2, 5, 5.8, 6.3, 7, 9, 14, 18]
+LANES = {
+    "drivers": (4, ["pause", "unplug", "deafen", "mute", "fill_disk"]),
+    "nodes": (3, ["restart", "restart_empty", "pause", "unplug", "deafen", "mute", "fill_disk"]),
+    "heads": (12, ["restart", "restart_empty", "pause"]),
+    "links": (8, ["cut_one_way"]),
+    "workers": (5, ["kill_lender"]),
+}
+FAULTS = [*LANES, "kill_driver", *sorted({fault for _, faults in LANES.values() for fault in faults})]
+
+
+class Nemesis:
+    def __init__(self, site, seed: int, without: list[str]):
+        self.site, self.seed, self.without = site, seed, without
+        self.calm = threading.Event()
+
+    def rage(self, seconds: float) -> None:
+        """Returns once every fault has healed."""
+        lanes = [threading.Thread(target=self.run_lane, args=[it]) for it in LANES if it not in self.without]
+        for lane in lanes:
+            lane.start()
+        first_s = seconds * random.Random(self.seed).uniform(0.3, 0.7)
+        time.sleep(first_s)
+        if "kill_driver" not in self.without:
+            note("fault", fault="kill_driver", victim=self.site.doomed.name)
+            self.site.doomed.kill()
+            note("killed", victim=self.site.doomed.name)
+        time.sleep(seconds - first_s)
+        self.calm.set()
+        for lane in lanes:
+            lane.join()
+
+    def run_lane(self, lane: str) -> None:
+        choices, (gap_s, faults) = random.Random(f"{self.seed} {lane}"), LANES[lane]
+        site = self.site
+        victims = {"drivers": site.drivers, "heads": [site.cluster.head], "links": site.drivers + site.nodes}
+        victims = victims.get(lane, site.nodes)
+        while not self.calm.wait(gap_s * choices.uniform(0.3, 1.7)):
+            fault, victim, seconds = choices.choice(faults), choices.choice(victims), choices.choice(OUTAGES_S)
+            other = choices.choice([it for it in site.drivers + site.nodes if it is not victim])
+            if fault in self.without:
+                continue
+            if fault == "kill_lender":
+                self.kill_lender()
+                continue
+            note("fault", fault=fault, victim=victim.name, other=other.name)
+            with getattr(self, fault)(victim, other):
+                self.calm.wait(seconds / 3 if fault.startswith("restart") else seconds)
+            note("healed", fault=fault, victim=victim.name)
+
+    def kill_lender(self) -> None:
+        for path in sorted((folder() / "lenders").iterdir(), key=os.path.getmtime)[-1:]:
+            path.unlink()
+            note("fault", fault="kill_lender", victim=int(path.name))
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(path.name), signal.SIGKILL)
+                note("killed", victim=int(path.name))
+
+    @contextlib.contextmanager
+    def pause(self, victim, _):
+        victim.pause()
+        yield
+        victim.resume()
+
+    @contextlib.contextmanager
+    def restart(self, victim, _):
+        victim.check_running()
+        victim.kill()
+        note("killed", victim=victim.name)
+        yield
+        victim.start()
+
+    @contextlib.contextmanager
+    def restart_empty(self, victim, other):
+        with self.restart(victim, other):
+            shutil.rmtree(victim.folder, ignore_errors=True)
+            yield
+
+    @contextlib.contextmanager
+    def fill_disk(self, victim, _):
+        room = shutil.disk_usage(victim.folder)
+        self.site.resize_disk(victim, room.used)
+        yield
+        self.site.resize_disk(victim, room.total)
+
+    def unplug(self, victim, _):
+        others = self.others(victim)
+        return self.drop([(self.site.hosts[victim], it) for it in others], both_ways=True)
+
+    def deafen(self, victim, _):
+        return self.drop([(it, self.site.hosts[victim]) for it in self.others(victim)])
+
+    def mute(self, victim, _):
+        return self.drop([(self.site.hosts[victim], it) for it in self.others(victim)])
+
+    def cut_one_way(self, victim, other):
+        return self.drop([(self.site.hosts[victim], self.site.hosts[other])])
+
+    def others(self, victim):
+        return [host for host in self.site.network.hosts if host != self.site.hosts[victim]]
+
+    @contextlib.contextmanager
+    def drop(self, routes, both_ways=False):
+        """Each route is a sender and a receiver. Every fault has tables of its own, so they may overlap."""
+        routes = routes + [route[::-1] for route in routes if both_ways]
+        table = f"ip lane{threading.get_native_id()}"
+        receivers = {receiver for _, receiver in routes}
+        for receiver in receivers:
+            senders = ", ".join(sender.address for sender, it in routes if it == receiver)
+            rule = f"type filter hook input priority 0; ip saddr {{ {senders} }} drop;"
+            receiver.nft(f"table {table} {{", f"chain input {{ {rule} }}", "}")
+        yield
+        for receiver in receivers:
+            receiver.nft(f"delete table {table}")

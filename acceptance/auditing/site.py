@@ -1,0 +1,95 @@
+"""One run, inside the sandbox: builds the cluster, lets the nemesis loose, and watches the memory come back."""
+
+import os
+import shutil
+import subprocess
+import sys
+import threading
+import time
+
+from auditing import stranger
+from auditing.client import PATIENCE_S
+from auditing.nemesis import Nemesis
+from auditing.record import folder, load, note, now
+from cluster import MIB, Cluster, Machine, wait_until
+from network import Network
+
+NODES = 4
+DRIVERS = 3
+STORE_BYTES = 40 * MIB
+DISK_BYTES = 2048 * MIB
+WATCH_S = 60
+
+
+class Site:
+    def __init__(self, network: Network, cluster: Cluster):
+        self.network, self.cluster, self.nodes = network, cluster, cluster.nodes
+        self.hosts, self.drivers = {}, []
+        for index in range(NODES):
+            host = network.add_host()
+            self.mount_disk(f"n{index}")
+            self.hosts[cluster.add_node(2, STORE_BYTES, host=host.address, prefix=host.prefix)] = host
+        cluster.wait_for_nodes()
+
+    def mount_disk(self, name: str):
+        (disk := self.cluster.folder / name).mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", disk], check=True)
+        return disk
+
+    def resize_disk(self, machine: Machine, size: int) -> None:
+        """It cannot be made smaller than what it holds, which may be growing."""
+        while subprocess.run(["mount", "-o", f"remount,size={max(size, 4096)}", machine.folder]).returncode:
+            size = shutil.disk_usage(machine.folder).used + MIB
+
+    def start_drivers(self, seed: int, without: list[str]) -> None:
+        for name in (f"d{index}" for index in range(DRIVERS + 1)):
+            host, disk = self.network.add_host(), self.mount_disk(name)
+            client = [sys.executable, "-m", "auditing.client", name, self.cluster.address, str(seed), *without]
+            self.drivers.append(Machine(name, [*host.prefix, "env", f"TMPDIR={disk}", *client], disk))
+            self.hosts[self.drivers[-1]] = host
+        self.doomed = self.drivers.pop()
+        wait_until(lambda: sum(it.kind == "joined" for it in load(folder())) > DRIVERS, 60, "the drivers")
+
+    def watch_reclaiming(self) -> None:
+        deadline = now() + WATCH_S
+        while now() < deadline:
+            start, members = now(), self.cluster.runtime._alive(self.cluster.address)
+            totals = {key: sum(it[key] for it in members) for key in ("store_objects", "repairs_total")}
+            note("status", start=start, members=len(members), expected=NODES + len(self.drivers), **totals)
+            if totals["store_objects"] == 0:
+                return
+            time.sleep(0.5)
+        (folder() / "status.log").write_text("\n".join(map(str, members)))
+
+
+def run(seed: int, seconds: float, without: list[str]) -> str:
+    os.environ["ACCEPTANCE_ISOLATED"] = "1"
+    for name in ("record", "offers", "lenders"):
+        (folder() / name).mkdir()
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        try:
+            return _run(Site(network, cluster), seed, seconds, without)
+        finally:
+            for log in cluster.folder.glob("*.log"):
+                shutil.copy(log, folder())
+
+
+def _run(site: Site, seed: int, seconds: float, without: list[str]) -> str:
+    site.start_drivers(seed, without)
+    knocking = threading.Thread(target=stranger.try_every_door, args=[site])
+    knocking.start()
+    Nemesis(site, seed, without).rage(seconds)
+    note("calm")
+    (folder() / "stop").touch()
+    if not site.doomed.killed:
+        site.drivers.append(site.doomed)
+
+    def have_let_go():
+        for machine in [site.cluster.head, *site.nodes, *site.drivers]:
+            machine.check_running()
+        return all((folder() / f"{driver.name}.done").exists() for driver in site.drivers)
+
+    wait_until(have_let_go, 2 * PATIENCE_S, "the drivers to finish")
+    site.watch_reclaiming()
+    knocking.join()
+    return "ran to its end"

@@ -1,0 +1,100 @@
+"""The audit's tasks. Every byte of a value follows from its tag, and its tag from every byte of its inputs.
+
+So a driver knows what a handle must read as without making the value.
+"""
+
+import hashlib
+import os
+import secrets
+import threading
+import time
+
+import numpy as np
+
+import tenure
+from auditing.record import note
+
+GARBLED = -1
+
+
+def tag_from(salt: int, *input_tags: int) -> int:
+    return int(hashlib.sha256(repr((salt, input_tags)).encode()).hexdigest()[:12], 16)
+
+
+def value(tag: int, size: int) -> np.ndarray:
+    return np.arange(tag, tag + size // 8)
+
+
+def tag_of(array: np.ndarray) -> int:
+    """A value that was cut short is still told apart, since readers record its size too."""
+    return int(array[0]) if np.array_equal(array, value(int(array[0]), array.nbytes)) else GARBLED
+
+
+def outcome_of(read) -> dict:
+    try:
+        array = read()
+        return {"tag": tag_of(array), "size": array.nbytes}
+    except Exception as error:
+        classes = [each.__name__ for each in type(error).__mro__]
+        return {"error": classes, "text": str(error)[-400:]}
+
+
+def blend(salt, size, *inputs, seconds=0.0, ballast=None):
+    time.sleep(seconds)
+    return value(tag_from(salt, *map(tag_of, inputs)), size)
+
+
+def split(salt, sizes, *inputs):
+    return [blend(salt + index, size, *inputs) for index, size in enumerate(sizes)]
+
+
+def delegate(salt, size, loan, depth):
+    """Passes what it borrowed down through `depth` more tasks, each of which waits for the next."""
+    if depth == 0:
+        return blend(salt, size, *tenure.get(loan))
+    return tenure.get(submit(delegate, salt, size, loan, depth - 1))
+
+
+def carry(salt, size, _never_read):
+    return blend(salt, size)
+
+
+def sublet(salt, size, *inputs):
+    """Returns a handle that its worker owns, and says who that is."""
+    made = blend(salt, size, *inputs)
+    handle = tenure.put(made) if salt % 2 else submit(value, tag_of(made), size)
+    return handle, os.environ["ACCEPTANCE_NODE"], os.getpid(), time.monotonic()
+
+
+def keep(reader, job, loan, seconds):
+    """Reads a handle from a thread, well after the task and its submitter have let go of it."""
+
+    def read_later():
+        time.sleep(seconds)
+        read(reader, job, loan.pop())
+
+    threading.Thread(target=read_later).start()
+
+
+def read(reader: str, job: str, handle, how=lambda handle: tenure.get(handle)) -> dict:
+    start = time.monotonic()
+    outcome = outcome_of(lambda: how(handle))
+    note("read", reader=reader, job=job, id=handle.hex(), start=start, **outcome)
+    return outcome
+
+
+def fail(salt):
+    raise ZeroDivisionError(salt)
+
+
+def gamble(size):
+    return value(secrets.randbits(48), size)
+
+
+def mark(salt, *_inputs):
+    note("ran", salt=salt)
+
+
+def submit(function, *args, options=None, **kwargs):
+    """Workers are killed at random, so only the tasks that say otherwise have a limit on retries."""
+    return tenure.remote(function).options(**{"max_retries": -1} | (options or {})).remote(*args, **kwargs)
