@@ -28,7 +28,7 @@ use crate::{Driver, NodeOptions, Requests, StartError, Stopped};
 /// The most notices that one turn takes from the network. Each may be a batch of messages.
 const NETWORK_BITE: usize = 64;
 
-/// About 400,000 recipes. Beyond this an owner cuts lineage, by keeping values on its disk.
+/// About 400,000 recipes. Beyond this an owner keeps values or recipes on its disk.
 const RECIPE_BUDGET_BYTES: u64 = 128 << 20;
 
 /// What the loop shares with its [`RunningNode`](crate::RunningNode).
@@ -210,6 +210,11 @@ impl Shell {
 
             Effect::Write(extent, bytes) => {
                 self.tether.arena.write(extent, &bytes).expect("a write to shared memory cannot fail");
+            }
+            Effect::Read(copy, extent) => {
+                let mut bytes = vec![0; extent.len as usize];
+                let read = self.tether.arena.read(extent, 0, &mut bytes);
+                self.events.push(Event::Read(copy, extent, read.ok().map(|()| bytes.into())));
             }
             Effect::Trim(extent) => {
                 if let Err(error) = self.tether.arena.trim(extent) {

@@ -18,7 +18,8 @@ pub enum Action {
     Poll(NodeId),
     /// An event that is in no order with any other.
     Tell(NodeId, Event),
-    Revoked(NodeId),
+    /// The events that a shell has for its core as soon as it has started an effect.
+    Answers(NodeId),
     Disk(NodeId),
     Stop(NodeId),
 
@@ -54,7 +55,7 @@ impl Action {
     pub fn route(&self) -> Option<(Site, Site)> {
         let at = |node: NodeId| Some((Site::Node(node), Site::Node(node)));
         match *self {
-            Self::Poll(node) | Self::Tell(node, _) | Self::Revoked(node) | Self::Disk(node) => at(node),
+            Self::Poll(node) | Self::Tell(node, _) | Self::Answers(node) | Self::Disk(node) => at(node),
             Self::Stop(node) | Self::Dial(node) => at(node),
             Self::ToNode(process) => at(process.node),
             Self::ToProcess(process) | Self::Wake(process, _) if crate::is_driver(process) => {

@@ -9,7 +9,7 @@ use tenure_core::{Blob, Effect, Event, Job, NodeId, OwnerId, Peer, ProcessId, Re
 use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
 use crate::env::Env;
-use crate::oracle::{Oracle, Value};
+use crate::oracle::Oracle;
 use crate::plan::{Fault, Folder, Manner, Plan, Slot};
 use crate::process::{Death, Process, Scene};
 use crate::shell::{Bytes, HeadServer, Machine, Machines, Network, Transfers};
@@ -74,7 +74,7 @@ impl<'plan> World<'plan> {
                 }
             }
             Action::Tell(node, event) => self.tell(node, Some(event)),
-            Action::Revoked(node) => machines.get_mut(node).into_iter().for_each(|it| it.report_revoked(env)),
+            Action::Answers(node) => machines.get_mut(node).into_iter().for_each(|it| it.report_answers(env)),
             Action::Disk(node) => machines.get_mut(node).map_or(Ok(()), |it| it.finish_disk(env, oracle))?,
             Action::Stop(node) => self.leave(node)?,
 
@@ -236,9 +236,8 @@ impl<'plan> World<'plan> {
             }
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 
-            Effect::Write(extent, blob) => {
-                machine.store.fill(extent, Bytes::Value(Value::checksum_in(&blob)))?
-            }
+            Effect::Write(extent, blob) => machine.store.fill(extent, Bytes::Value(oracle.written(blob)))?,
+            Effect::Read(copy, extent) => machine.read(copy, extent, env, oracle),
             Effect::Trim(extent) => machine.store.trim(extent)?,
             Effect::Disk(op) => machine.start_disk(op, env)?,
 

@@ -114,6 +114,10 @@ impl Node {
             Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),
             Event::UploadWanted(transfer, wanted) => store.on_upload_wanted(transfer, wanted, cx),
             Event::Uploaded(transfer) => store.on_uploaded(transfer),
+            Event::Read(copy, extent, bytes) => {
+                store.unpin(extent);
+                self.on_pack_read(copy, bytes);
+            }
             Event::DiskDone { ok } => store.on_disk_done(ok, cx),
         }
         self.route_signals();

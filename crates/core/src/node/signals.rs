@@ -5,7 +5,7 @@ use crate::borrows::Gate;
 use crate::context::Signal;
 use crate::locator::Asker;
 use crate::store::{Taker, Unavailable};
-use crate::{Extent, ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull};
+use crate::{Blob, CopyId, Effect, Extent, ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull};
 
 impl Node {
     pub(super) fn route_signals(&mut self) {
@@ -70,7 +70,17 @@ impl Node {
                     .into_iter()
                     .for_each(|extent| services.store.on_inherited(copy, job, extent, &mut services.cx));
             }
+            Taker::Unpacker(copy) => match extent {
+                Ok(extent) => services.cx.effects.push(Effect::Read(copy, extent)),
+                Err(_) => self.on_pack_read(copy, None),
+            },
             Taker::Nobody => extent.into_iter().for_each(|extent| services.store.unpin(extent)),
+        }
+    }
+
+    pub(super) fn on_pack_read(&mut self, copy: CopyId, bytes: Option<Blob>) {
+        if let Some(owner) = self.owners.get_mut(copy.result.owner) {
+            owner.on_pack_read(copy, bytes, &mut self.services);
         }
     }
 

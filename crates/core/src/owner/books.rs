@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::lineage::Lineage;
+use super::packs::Packs;
 use super::results::Results;
 use super::stand_ins::StandIns;
 use super::tasks::Tasks;
@@ -15,6 +16,7 @@ pub(super) struct Books {
     pub tasks: Tasks,
     pub waiters: Waiters,
     pub lineage: Lineage,
+    pub packs: Packs,
     pub stand_ins: StandIns,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<Seq>,
@@ -35,6 +37,7 @@ impl Books {
         Self {
             results: Results::new(owner, job),
             lineage: Lineage::new(recipe_budget_bytes),
+            packs: Packs::default(),
             stand_ins: StandIns::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),

@@ -1,18 +1,18 @@
 //! Keeps an owner's recipes within its memory budget, without ever evicting one.
 //!
 //! A value that the owner's node keeps needs no recipe. So lineage is *cut* by fetching a result to that
-//! node's disk, after which the recipes that only it descended from go by themselves. The results that
-//! are cut first are those that free the most recipe for the fewest bytes.
+//! node's disk, after which the recipes that only it descended from go by themselves. If the value is
+//! larger than those recipes, they are *packed* onto that disk instead, and the value stays where it is.
 
 use super::books::Books;
 use super::ending;
-use super::entry::Entry;
+use super::packs::{self, Packed};
 use crate::context::Services;
 use crate::store::Keeping;
 use crate::{CopyId, Seq};
 
-/// How many results are looked at in one tick, while the budget is exceeded.
-const SCAN_PER_TICK: u64 = 16 << 10;
+/// How many results are looked at, or recipes packed, in one tick while the budget is exceeded.
+const SCAN_PER_TICK: usize = 16 << 10;
 
 /// Cuts must not crowd out the work.
 const CUTS_IN_FLIGHT: usize = 2048;
@@ -52,30 +52,42 @@ pub(super) fn on_ready(books: &mut Books, seq: Seq, services: &mut Services) {
     }
 }
 
-/// While the budget is exceeded, goes round the held results. The further over, the larger a value it takes.
+/// While the budget is exceeded, goes round the held results, and cuts or packs their histories.
 pub(super) fn scan(books: &mut Books, end: Seq, services: &mut Services) {
-    let bytes_per_recipe_byte = match excess(books) {
-        0 => return,
-        excess => 1 << (2 * (excess - 1)).min(24),
-    };
-    // Cutting a result with no history would save less than it costs to remember a copy on disk.
-    let least = 2 * books.tasks.mean_bytes();
-    let is_worth_it = |entry: &Entry| {
-        let lineage_bytes = u64::from(entry.lineage_bytes);
-        let is_cheap =
-            entry.stored().is_some_and(|stored| stored.size <= lineage_bytes * bytes_per_recipe_byte);
-        entry.holds > 0 && lineage_bytes >= least && is_cheap
-    };
-    for _ in 0..SCAN_PER_TICK.min(end.0) {
+    let excess = excess(books);
+    let mut work = 0;
+    while excess > 0 && work < SCAN_PER_TICK && !services.store.is_disk_full(&services.cx) {
         let Some(seq) = books.results.next_from(books.lineage.hand).filter(|seq| *seq < end) else {
             books.lineage.hand = Seq(0);
             return;
         };
-        if books.results.get(seq).is_some_and(is_worth_it) && !cut(books, seq, services) {
-            return;
-        }
+        let Some(packed) = relieve(books, seq, excess, services) else { return };
+        work += 1 + packed;
         books.lineage.hand = seq.nth(1);
     }
+}
+
+/// Frees a result's history in the cheapest way, if any is cheap enough. Returns how many recipes it
+/// packed, or `None` if it must wait for other cuts.
+fn relieve(books: &mut Books, seq: Seq, excess: u64, services: &mut Services) -> Option<usize> {
+    let entry = books.results.entry(seq);
+    let (lineage_bytes, size) = (u64::from(entry.lineage_bytes), entry.stored().map(|stored| stored.size));
+    // With no history, it would save less than it costs to remember a copy on disk.
+    let least = 2 * books.tasks.mean_bytes();
+    let is_wanted = entry.holds > 0 && lineage_bytes >= least;
+    let Some(task) = books.results.task_of(seq).filter(|_| is_wanted) else { return Some(0) };
+    if size.is_some_and(|size| size <= lineage_bytes) {
+        return cut(books, seq, services).then_some(0);
+    }
+    let Packed { recipes, shared_bytes } = packs::pack(books, task, services);
+    if recipes > 0 {
+        books.results.entry(seq).lineage_bytes = shared_bytes.try_into().unwrap_or(u32::MAX);
+        return Some(recipes);
+    }
+    // Only a cut can free a shared history. The further over budget, the larger a value it takes.
+    let limit = shared_bytes.saturating_mul(1 << (2 * (excess - 1)).min(24));
+    let is_cheap = shared_bytes >= least && size.is_some_and(|size| size <= limit);
+    (!is_cheap || cut(books, seq, services)).then_some(0)
 }
 
 /// The copy has arrived, or never will.
@@ -95,7 +107,8 @@ pub(super) fn on_fetched(books: &mut Books, copy: CopyId, size: u64, is_kept: bo
 
 /// By how many quarters of the budget the recipes of unheld results exceed it, rounded up.
 fn excess(books: &Books) -> u64 {
-    let history_bytes = books.results.unheld() as u64 * books.tasks.mean_bytes();
+    let recipes = books.results.unheld().saturating_sub(books.packs.len());
+    let history_bytes = recipes as u64 * books.tasks.mean_bytes();
     (4 * history_bytes.saturating_sub(books.lineage.budget_bytes)).div_ceil(books.lineage.budget_bytes)
 }
 

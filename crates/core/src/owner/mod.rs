@@ -7,13 +7,14 @@
 //! | `holders` | the nodes that are listed for them |
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
-//! | `stand_ins`, `lineage` | what is kept so that recipes need no other owner, and stay within a budget |
+//! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 
 mod books;
 mod ending;
 mod entry;
 mod holders;
 mod lineage;
+mod packs;
 mod results;
 mod seq_map;
 mod stand_ins;

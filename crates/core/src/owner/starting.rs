@@ -10,9 +10,9 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::books::Books;
-use super::ending;
 use super::entry::Value;
 use super::tasks::{Phase, Task};
+use super::{ending, packs};
 use crate::context::Services;
 use crate::locator::Asker;
 use crate::placement::Ticket;
@@ -39,6 +39,9 @@ enum Readiness {
 /// Makes sure that a result's value is on its way, if it cannot be read now.
 pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
     let Some(entry) = books.results.get(seq).filter(|entry| entry.is_finished()) else { return };
+    if packs::is_pack(seq) && entry.stored().is_some() {
+        return packs::fetch(books, seq, services);
+    }
     if entry.is_available(&services.cx) {
         return;
     }
@@ -208,6 +211,7 @@ fn readiness(books: &Books, seq: Seq, from: usize, leader: Option<Seq>, services
         let failure = match books.results.own(input) {
             Some(entry) if entry.is_available(&services.cx) => match &entry.value {
                 Value::Failed(failure) => Some(failure.clone()),
+                _ if packs::is_pack(input.seq) => return Readiness::Missing { input: index },
                 _ => None,
             },
             Some(_) if leader.is_some() && books.results.task_of(input.seq) == leader => None,

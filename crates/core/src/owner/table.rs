@@ -9,12 +9,12 @@ use super::ending::{self, Insecure};
 use super::entry::{Entry, Stage, Stored, Value};
 use super::holders::Holders;
 use super::tasks::Phase;
-use super::{lineage, starting};
+use super::{lineage, packs, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::{Keeping, Unavailable};
 use crate::{
-    Answer, AttemptId, Call, CopyId, Extent, Message, Need, NodeId, Outcome, OwnerId, Payload, Refusal,
+    Answer, AttemptId, Blob, Call, CopyId, Extent, Message, Need, NodeId, Outcome, OwnerId, Payload, Refusal,
     ResultId, Sealed, Seq, Set, Sizes, Stop, Template,
 };
 
@@ -191,6 +191,11 @@ impl Owner {
         }
     }
 
+    /// A pack of recipes has been read, or could not be.
+    pub fn on_pack_read(&mut self, copy: CopyId, bytes: Option<Blob>, services: &mut Services) {
+        packs::on_read(&mut self.books, copy, bytes, services);
+    }
+
     // Copies and nodes
 
     pub fn on_copied(&mut self, node: NodeId, copy: CopyId, cx: &mut Context) {
@@ -286,6 +291,7 @@ impl Owner {
             books.waiters.refuse(swept.seq, &books.results, Refusal::Freed, &mut services.cx);
             if swept.is_gone {
                 books.stand_ins.forget(swept.seq);
+                books.packs.forget(swept.seq);
             }
             swept.task.into_iter().for_each(|task| books.tasks.lose_dependent(task, &mut books.results));
         } else {
@@ -356,12 +362,13 @@ impl Owner {
 
     pub(super) fn sizes(&self) -> Sizes {
         let mut sizes = self.holders.sizes();
-        let Books { results, tasks, waiters, stand_ins, .. } = &self.books;
+        let Books { results, tasks, waiters, stand_ins, packs, .. } = &self.books;
         sizes.extend([
             ("results", results.len()),
             ("tasks", tasks.len()),
             ("waiters", waiters.len()),
             ("stand-ins", stand_ins.len()),
+            ("packs", packs.len()),
         ]);
         sizes
     }

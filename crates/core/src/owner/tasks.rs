@@ -110,6 +110,18 @@ impl Task {
         Seq(seq.0 - u64::from(self.head_start))
     }
 
+    /// Whether it is remembered only because one of its results depends on it.
+    pub fn serves_one_result(&self) -> bool {
+        self.covers == 0 && self.dependents == 1
+    }
+
+    /// The call that would make it again.
+    pub fn call(&self, seq: Seq) -> Call {
+        let (inputs, carried) = self.handles.split_at(self.inputs as usize);
+        let (template, args) = (self.template.id, self.args.clone());
+        Call { seq, template, args, inputs: inputs.into(), carried: carried.into() }
+    }
+
     pub fn rank(&self) -> Rank {
         Rank { depth: self.depth, rebuild: self.run.as_ref().is_some_and(|run| run.is_rebuild) }
     }
@@ -158,6 +170,28 @@ impl Tasks {
             }
         }
         task.handles = handles.into();
+    }
+
+    /// Gives a task other handles in place of those it has. All of them are its owner's.
+    pub fn replace_handles(
+        &mut self,
+        seq: Seq,
+        inputs: Vec<ResultId>,
+        carried: Vec<ResultId>,
+        results: &mut Results,
+    ) {
+        let task = self.task(seq);
+        let bytes_before = task.bytes();
+        task.inputs = inputs.len() as u32;
+        let before = std::mem::replace(&mut task.handles, [inputs, carried].concat().into());
+        task.handles.iter().for_each(|handle| results.retain(handle.seq));
+        if task.is_covering() {
+            task.handles.iter().for_each(|handle| results.hold(handle.seq));
+            before.iter().for_each(|handle| results.release(handle.seq));
+        }
+        before.iter().for_each(|handle| results.unretain(handle.seq));
+        let bytes = task.bytes();
+        self.bytes = self.bytes + bytes - bytes_before;
     }
 
     pub fn mean_bytes(&self) -> u64 {

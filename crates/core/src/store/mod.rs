@@ -47,6 +47,8 @@ pub(crate) enum Taker {
         copy: CopyId,
         job: NodeId,
     },
+    /// A local owner, which will read the recipes in it.
+    Unpacker(CopyId),
     /// It is only wanted at hand for later.
     Nobody,
     Upload(TransferId),

@@ -49,6 +49,8 @@ pub enum Event {
     /// Ends every `Upload` of an extent, once nothing will read it any more.
     Uploaded(TransferId),
 
+    /// Ends every `Read`. `None` if the bytes could not be read.
+    Read(CopyId, Extent, Option<Blob>),
     /// Ends every `Disk` effect but `Trim`. They end in the order that they were asked for.
     DiskDone {
         ok: bool,
@@ -117,6 +119,8 @@ pub enum Effect {
 
     /// Fill an extent of shared memory, before starting the next effect.
     Write(Extent, Blob),
+    /// Copy out a small extent of either tier, which has lately been written or verified.
+    Read(CopyId, Extent),
     /// Give these pages of shared memory back to the system, before starting the next effect.
     Trim(Extent),
     Disk(DiskOp),

@@ -133,7 +133,9 @@ impl Oracle {
             ensure!(!is_held, Reclaimed, result, "it is still held, 30 s after its last reference went");
         }
         for machine in machines.running() {
-            let needed = machine.store.count_needed(|checksum| live.contains(&self.values[&checksum].result));
+            let needed = machine
+                .store
+                .count_needed(|sum| self.values.get(&sum).is_some_and(|it| live.contains(&it.result)));
             let usage = machine.core.usage();
             let is_tidy = usage.store_objects <= needed && (needed > 0 || usage.store_bytes == 0);
             ensure!(is_tidy, Reclaimed, None, "{:?} needs {needed} objects, and has {usage:?}", machine.id);

@@ -20,10 +20,12 @@ impl Oracle {
     pub(super) fn judge(&self, reader: OwnerId, read: &Read, failure: &Failure, env: &mut Env) -> Checked {
         env.coverage.count(name(&failure.cause));
         if !self.results.contains_key(&failure.result) {
-            // The owner's own copy of a borrowed input has a name that no process knows.
+            // The owner's own copy of a borrowed input has a name that no process knows. So has a pack.
             let has_rotted =
                 |&result: &ResultId| self.lineage(result).iter().any(|it| self.results[it].has_rotted);
-            let is_allowed = failure.cause == Cause::Corrupt && read.results.iter().any(has_rotted);
+            let may_be_rotten = read.results.iter().any(has_rotted)
+                || self.with_rotten_packs.contains(&failure.result.owner.node);
+            let is_allowed = failure.cause == Cause::Corrupt && may_be_rotten;
             ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
             return Ok(());
         }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_core::{
-    Checksum, Cover, Digest, Ending, Got, Message, NodeId, OwnerId, Request, RequestId, ResultId, Time,
+    Blob, Checksum, Cover, Digest, Ending, Got, Message, NodeId, OwnerId, Request, RequestId, ResultId, Time,
 };
 
 use self::history::History;
@@ -92,6 +92,8 @@ pub struct Oracle {
     /// The last time that a task, a read or a view was at work.
     pub active_at: Time,
     results: FxHashMap<ResultId, Entry>,
+    packs: FxHashMap<Checksum, Blob>,
+    with_rotten_packs: Vec<NodeId>,
     values: FxHashMap<Checksum, Rc<Value>>,
     reads: FxHashMap<(OwnerId, RequestId), Read>,
     /// When each node last had word of each result from its owner.
@@ -258,7 +260,25 @@ impl Oracle {
         known.clone()
     }
 
-    pub fn rot(&mut self, checksum: Checksum) {
+    /// The checksum of bytes that a node has put in its store: a task's value, or else a pack of recipes.
+    pub fn written(&mut self, blob: Blob) -> Checksum {
+        let checksum = Value::checksum_in(&blob);
+        if self.values.contains_key(&checksum) {
+            return checksum;
+        }
+        let checksum = Checksum(xxhash_rust::xxh3::xxh3_64(&blob));
+        self.packs.insert(checksum, blob);
+        checksum
+    }
+
+    pub fn pack(&self, checksum: Checksum) -> Blob {
+        self.packs[&checksum].clone()
+    }
+
+    pub fn rot(&mut self, node: NodeId, checksum: Checksum) {
+        if self.packs.contains_key(&checksum) {
+            return self.with_rotten_packs.push(node);
+        }
         self.results.entry(self.values[&checksum].result).or_default().has_rotted = true;
     }
 

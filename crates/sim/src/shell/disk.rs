@@ -60,7 +60,7 @@ impl Disk {
         let ok = self.has_room(to, store, env);
         if ok {
             env.coverage.count(if bytes == Bytes::Reserved { "disk: reserved" } else { "disk: spilled" });
-            store.fill(to, Self::perhaps_rotten(bytes, env, oracle))?;
+            store.fill(to, self.perhaps_rotten(bytes, env, oracle))?;
         } else {
             env.coverage.count("disk: full");
             oracle.history.a_disk_was_full = true;
@@ -75,10 +75,10 @@ impl Disk {
             && (self.capacity == u64::MAX || store.disk_bytes() + extent.len <= self.capacity)
     }
 
-    fn perhaps_rotten(bytes: Bytes, env: &mut Env, oracle: &mut Oracle) -> Bytes {
+    fn perhaps_rotten(&self, bytes: Bytes, env: &mut Env, oracle: &mut Oracle) -> Bytes {
         match bytes {
             Bytes::Value(checksum) if env.chance(env.pace.corrupt_spills) => {
-                oracle.rot(checksum);
+                oracle.rot(self.node, checksum);
                 Bytes::Rotten(checksum)
             }
             _ => bytes,

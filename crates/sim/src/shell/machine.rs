@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    DiskOp, Effect, Event, Job, Node, NodeConfig, NodeId, OwnerId, ProcessId, Profile, Reply, ResultId, Time,
+    CopyId, DiskOp, Effect, Event, Extent, Job, Node, NodeConfig, NodeId, OwnerId, ProcessId, Profile, Reply,
+    ResultId, Time,
 };
 
 use super::disk::Disk;
-use super::store::Store;
+use super::store::{Bytes, Store};
 use crate::agenda::{Action, Alarm};
 use crate::env::Env;
 use crate::oracle::Oracle;
@@ -34,7 +35,7 @@ pub struct Machine {
     /// No two clocks agree.
     clock_offset: Duration,
     alarm: Alarm,
-    revoked: VecDeque<Event>,
+    answers: VecDeque<Event>,
     /// It has had events since its last poll, so it may have decided things that have not happened yet.
     pub is_stirred: bool,
     /// Since the last poll. The workers that it kills are charged for it.
@@ -69,7 +70,7 @@ impl Machine {
             processes: BTreeMap::new(),
             clock_offset,
             alarm,
-            revoked: VecDeque::new(),
+            answers: VecDeque::new(),
             is_stirred: false,
             was_short_of_memory: false,
         }
@@ -136,14 +137,21 @@ impl Machine {
 
     pub fn revoke(&mut self, process: ProcessId, turn: u64, env: &mut Env) {
         if let Some(worker) = self.processes.get_mut(&process) {
-            self.revoked.push_back(Event::Revoked { process, claimed: worker.swap_turnstile(turn) });
-            env.soon(env.pace.poll, Action::Revoked(self.id));
+            self.answers.push_back(Event::Revoked { process, claimed: worker.swap_turnstile(turn) });
+            env.soon(env.pace.poll, Action::Answers(self.id));
             env.coverage.count("worker: revoked");
         }
     }
 
-    pub fn report_revoked(&mut self, env: &mut Env) {
-        while let Some(event) = self.revoked.pop_front() {
+    pub fn read(&mut self, copy: CopyId, extent: Extent, env: &mut Env, oracle: &Oracle) {
+        let is_intact = self.store.peek(extent) == Some(Bytes::Value(copy.checksum));
+        self.answers.push_back(Event::Read(copy, extent, is_intact.then(|| oracle.pack(copy.checksum))));
+        env.soon(env.pace.poll, Action::Answers(self.id));
+        env.coverage.count("pack: read");
+    }
+
+    pub fn report_answers(&mut self, env: &mut Env) {
+        while let Some(event) = self.answers.pop_front() {
             self.tell(event, env);
         }
     }
@@ -171,7 +179,7 @@ impl Machine {
         let event = self.processes.get_mut(&id.process)?.next_event()?;
         match &event {
             Event::Exited { .. } => {
-                self.report_revoked(env);
+                self.report_answers(env);
                 self.processes.remove(&id.process);
                 oracle.history.mourned(id, env.now());
             }

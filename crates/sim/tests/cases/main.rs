@@ -4,6 +4,7 @@
 mod background;
 mod covers;
 mod found;
+mod packs;
 mod script;
 mod seeds;
 mod trees;

@@ -1,0 +1,58 @@
+//! Histories that have gone to their owner's disk, because its budget for recipes is tiny.
+
+use tenure_sim::plan::Manner::Plain;
+use tenure_sim::plan::{Nature, Step, Task};
+
+use crate::script::*;
+
+const LINKS: usize = 20;
+
+/// Extends the chain whose end is at `first`, with steps that also read the `put` at place 0.
+fn links(first: usize, task: &Task) -> Vec<Step> {
+    let link = |place| [submit(task.clone(), &[place, 0], &[]), release(place)];
+    (first..first + LINKS).flat_map(link).chain([finish(first + LINKS), sleep(1.0)]).collect()
+}
+
+/// After these steps, the node with every value crashes, and the driver reads the last result.
+fn lose_and_read(steps: &[Vec<Step>]) -> Script {
+    let start = [put(LARGE, &[]), submit(leaf(1), &[], &[])];
+    let end = [release(0), sleep(50.0), get(1 + steps.len() * LINKS)];
+    let mut script = Script::new(1, [&start[..], &steps.concat(), &end].concat()).at(40.0, crash(1, Plain));
+    script.0.nodes[0].recipe_budget_bytes = 1024;
+    script
+}
+
+#[test]
+fn a_packed_history_is_read_back_for_a_rebuild() {
+    lose_and_read(&[links(1, &leaf(1))]).check(|report| {
+        saw(report, "pack: read", 1..);
+        saw(report, "task: rebuilt", LINKS as u64 + 1..=LINKS as u64 + 1);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn a_pack_may_lead_to_an_older_one() {
+    lose_and_read(&[links(1, &leaf(1)), links(1 + LINKS, &leaf(1))]).check(|report| {
+        saw(report, "pack: read", 2..);
+        saw(report, "task: rebuilt", 2 * LINKS as u64 + 1..=2 * LINKS as u64 + 1);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn a_packed_recipe_still_knows_the_value_that_it_gave() {
+    lose_and_read(&[links(1, &Task { nature: Nature::Random, ..leaf(1) })]).check(|report| {
+        saw(report, "error: nondeterministic", 1..);
+    });
+}
+
+#[test]
+fn a_damaged_pack_is_an_error_and_no_wrong_answer() {
+    let mut script = lose_and_read(&[links(1, &leaf(1))]);
+    script.0.pace.corrupt_spills = 1.0;
+    script.check(|report| {
+        saw(report, "task: run again", ..1);
+        saw(report, "error: corrupt", 1..);
+    });
+}
