@@ -12,7 +12,8 @@ use crate::context::Context;
 use crate::{CopyId, Message, NodeId, Time};
 
 const EVERY: Duration = Duration::from_secs(5);
-const COPIES_AT_A_TIME: usize = 4096;
+/// Few, since every node that has an owner's copies asks that one owner, even when nothing is going on.
+const COPIES_AT_A_TIME: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Audit {
