@@ -28,10 +28,11 @@ srun --whole --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL \
     bash -c 'exec tenure node --cpus "$SLURM_CPUS_ON_NODE"' &
 nodes=$!
 
-# A signal to srun would kill the nodes outright, and leave their spill files behind.
+# A signal to srun would kill the nodes outright, and leave their spill files behind. SIGTERM would
+# have them drain, and the job is over.
 stop() {
     while kill -0 "$nodes" 2>/dev/null; do
-        scancel --quiet --signal=TERM "$SLURM_JOB_ID" || true
+        scancel --quiet --signal=INT "$SLURM_JOB_ID" || true
         sleep 1
     done
     kill "$HEAD_PID"

@@ -86,7 +86,7 @@ def test_a_driver_of_a_cluster_takes_its_workers_and_results_with_it(cluster, sc
 @pytest.mark.parametrize("folder", ["given", "default"])
 def test_a_node_leaves_nothing(cluster, trace, tmp_path, ending, folder):
     def start_node(name):
-        flags = [f"--address={cluster.address}", "--cpus=2", "--store-memory=8MiB"]
+        flags = [f"--address={cluster.address}", "--cpus=2", "--store-memory=8MiB", "--drain-timeout=1"]
         flags += [f"--dir={disk}"] if folder == "given" else []
         return Program([program("tenure"), "node", *flags], tmp_path / name)
 

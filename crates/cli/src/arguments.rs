@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, value_parser};
@@ -35,6 +36,8 @@ pub(crate) enum Command {
     Node(Node),
     /// Show a cluster's nodes
     Status(Status),
+    /// Have nodes finish their tasks, hand over their results and leave, and wait until they have
+    Drain(Drain),
 }
 
 #[derive(Debug, Args)]
@@ -115,6 +118,9 @@ pub(crate) struct Node {
     /// Other resources to offer, as in '{"licence": 2}'
     #[arg(long, value_name = "JSON", value_parser = resources)]
     pub(crate) resources: Option<BTreeMap<String, f64>>,
+    /// How long to drain after SIGTERM. A second signal, or Ctrl-C, stops the node at once
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
+    pub(crate) drain_timeout: Duration,
 }
 
 #[derive(Debug, Args)]
@@ -127,6 +133,16 @@ pub(crate) struct Status {
     pub(crate) json: bool,
 }
 
+#[derive(Debug, Args)]
+pub(crate) struct Drain {
+    /// A node's id, or a hostname for all the nodes there
+    #[arg(value_name = "NODE", required = true)]
+    pub(crate) nodes: Vec<String>,
+    /// The head's HOST:PORT, or several with commas between [default: the cluster of `up`]
+    #[arg(long, env = "TENURE_ADDRESS")]
+    pub(crate) address: Option<Heads>,
+}
+
 fn host(text: &str) -> Result<IpAddr, String> {
     let found = (text, 0).to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
     found
@@ -136,6 +152,11 @@ fn host(text: &str) -> Result<IpAddr, String> {
 
 fn cpus(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|&cpus: &f64| cpus >= 0.0 && cpus.is_finite()).ok_or("give a number, 0 or more")
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let span = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    span.ok_or("give a number of seconds, 0 or more")
 }
 
 fn size(text: &str) -> Result<u64, &'static str> {

@@ -3,6 +3,7 @@
 //! Results go to stdout, and logs and hints to stderr. `TENURE_LOG` sets what is logged.
 
 mod arguments;
+mod drain;
 mod local;
 mod serve;
 mod status;
@@ -50,6 +51,7 @@ fn dispatch(arguments: Arguments, interpreter: PathBuf, python: PythonVersion) -
         Command::Head(options) => serve::head(options, credentials()?),
         Command::Node(options) => serve::node(options, credentials()?, interpreter),
         Command::Status(options) => status::show(options, &credentials()?),
+        Command::Drain(options) => drain::run(options, &credentials()?),
         Command::Up(options) => local::up(&options, &credentials()?, &interpreter),
         Command::Down => local::down(),
     }

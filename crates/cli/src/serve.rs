@@ -10,7 +10,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_link::Credentials;
-use tenure_node::{NodeOptions, Stopped};
+use tenure_node::{NodeOptions, RunningNode, Stopped};
 use tracing::{info, warn};
 
 use crate::arguments;
@@ -57,7 +57,11 @@ pub(crate) fn node(arguments: arguments::Node, credentials: Credentials, interpr
     let waiting = signals.handle();
     let why = thread::scope(|scope| {
         scope.spawn(|| {
-            if signals.forever().next().is_some() {
+            let mut signals = signals.forever().peekable();
+            if signals.next_if_eq(&SIGTERM).is_some() {
+                scope.spawn(|| drain(&node, arguments.drain_timeout));
+            }
+            if signals.next().is_some() {
                 info!("stopping");
                 node.stop();
             }
@@ -72,6 +76,15 @@ pub(crate) fn node(arguments: arguments::Node, credentials: Credentials, interpr
     match why {
         Stopped::Asked => Ok(()),
         failure => Err(failure.into()),
+    }
+}
+
+fn drain(node: &RunningNode, timeout: Duration) {
+    info!("draining for up to {timeout:?}; signal again to stop at once");
+    node.drain();
+    if node.wait_until_stopped(timeout).is_none() {
+        warn!("stopping before it has drained, so some tasks will run again; see --drain-timeout");
+        node.stop();
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytesize::ByteSize;
 use tenure_link::{Amount, Credentials, NodeStatus};
 
@@ -12,14 +12,7 @@ const HEADINGS: [&str; 9] =
     ["NODE", "KIND", "ADDRESS", "CPUS", "QUEUED", "STORE", "RESULTS", "DISK", "RESOURCES"];
 
 pub(crate) fn show(arguments: arguments::Status, credentials: &Credentials) -> Result<()> {
-    let heads = match arguments.address {
-        Some(heads) => heads,
-        None => local::address()?
-            .context(
-                "no cluster was named; give --address, set TENURE_ADDRESS, or start one with `tenure up`",
-            )?
-            .into(),
-    };
+    let heads = local::or_this_machine(arguments.address)?;
     let status = tenure_link::status(&heads, credentials)?;
     let text = if arguments.json { serde_json::to_string(&status)? } else { describe(&status.nodes) };
     Ok(writeln!(io::stdout(), "{text}")?)
@@ -49,7 +42,7 @@ fn row(node: &NodeStatus) -> [String; HEADINGS.len()] {
     let resources = node.resources.iter().filter(|(name, _)| *name != "memory");
     [
         node.id.clone(),
-        if node.has_driver { "driver" } else { "node" }.to_owned(),
+        kind(node).to_owned(),
         node.address.to_string(),
         format!("{} / {}", node.cpus_in_use, node.cpus),
         node.attempts_queued.to_string(),
@@ -58,6 +51,14 @@ fn row(node: &NodeStatus) -> [String; HEADINGS.len()] {
         ByteSize(node.disk_bytes).to_string(),
         resources.map(|(name, amount)| format!("{name}={amount}")).collect::<Vec<_>>().join(" "),
     ]
+}
+
+fn kind(node: &NodeStatus) -> &'static str {
+    match node {
+        NodeStatus { has_driver: true, .. } => "driver",
+        NodeStatus { draining: Some(_), .. } => "draining",
+        _ => "node",
+    }
 }
 
 fn align<const COLUMNS: usize>(rows: &[[String; COLUMNS]]) -> String {

@@ -36,4 +36,4 @@ pub use head::{HeadError, NodeCall, serve_as_head};
 pub use listener::{BindError, Listener, raise_descriptor_limit};
 pub use network::{Network, NetworkOptions, Notice};
 pub use secret::{Secret, SecretError};
-pub use status::{Amount, NodeStatus, Status, status};
+pub use status::{Amount, NodeStatus, Status, drain, status};

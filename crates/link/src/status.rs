@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use serde::{Serialize, Serializer};
-use tenure_core::{FromHead, Member, Resources, ToHead, UNIT, Usage, Verdict};
+use tenure_core::{FromHead, Member, NodeId, Remains, Resources, ToHead, UNIT, Usage, Verdict};
 use tokio::time::{Instant, timeout};
 
 use crate::search::Search;
@@ -25,10 +25,13 @@ pub struct Status {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeStatus {
+    #[serde(skip)]
+    pub node: NodeId,
     pub id: String,
     pub incarnation: u32,
     pub alive: bool,
     pub verdict: Option<Verdict>,
+    pub draining: Option<Remains>,
     pub address: SocketAddr,
     pub hostname: String,
     pub pid: u32,
@@ -88,10 +91,12 @@ impl NodeStatus {
         let profile = member.profile.as_ref()?;
         let named = |of: &Resources| of.named.iter().map(|(name, &n)| (name.clone(), Amount(n))).collect();
         Some(Self {
+            node: member.peer.incarnation.node,
             id: member.peer.incarnation.node.to_string(),
             incarnation: member.peer.incarnation.number,
             alive: member.verdict.is_none(),
             verdict: member.verdict,
+            draining: usage.draining,
             address: member.peer.address,
             hostname: profile.hostname.clone(),
             pid: profile.pid,
@@ -117,19 +122,32 @@ impl NodeStatus {
 
 /// Blocks until the leading head answers. Not to be called from within a runtime.
 pub fn status(heads: &Heads, credentials: &Credentials) -> Result<Status, HeadError> {
+    query(&ToHead::Status, heads, credentials)
+}
+
+/// Like [`status`], but the head first tells those of these nodes that it is in touch with to drain.
+pub fn drain(nodes: &[NodeId], heads: &Heads, credentials: &Credentials) -> Result<Status, HeadError> {
+    query(&ToHead::Drain(nodes.into()), heads, credentials)
+}
+
+fn query(question: &ToHead, heads: &Heads, credentials: &Credentials) -> Result<Status, HeadError> {
     let query = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(ask_the_leader(heads, credentials))
+        runtime.block_on(ask_the_leader(question, heads, credentials))
     };
     query().map_err(|cause| HeadError { heads: heads.clone(), cause })
 }
 
-async fn ask_the_leader(heads: &Heads, credentials: &Credentials) -> Result<Status, DialError> {
+async fn ask_the_leader(
+    question: &ToHead,
+    heads: &Heads,
+    credentials: &Credentials,
+) -> Result<Status, DialError> {
     let (mut search, began) = (Search::begin(heads, credentials), Instant::now());
     loop {
         let failure = match search.next().await {
             Ok(wire) => {
-                let failure = match timeout(ANSWER_TIMEOUT, ask(wire)).await {
+                let failure = match timeout(ANSWER_TIMEOUT, ask(question, wire)).await {
                     Ok(Ok(status)) => return Ok(status),
                     Ok(Err(error)) => DialError::Broke(error),
                     Err(_) => DialError::Silent,
@@ -147,9 +165,9 @@ async fn ask_the_leader(heads: &Heads, credentials: &Credentials) -> Result<Stat
     }
 }
 
-async fn ask(wire: Wire) -> io::Result<Status> {
+async fn ask(question: &ToHead, wire: Wire) -> io::Result<Status> {
     let mut wire = wire.settle(head::GAUGE)?;
-    wire.queue(&ToHead::Status);
+    wire.queue(question);
     loop {
         if let (FromHead::Status(roster), _) = frame::decode(&wire.expect_frame().await?)? {
             return Ok(roster.into());

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::rand::{GetRandomFlags, getrandom};
 use tenure_core::NodeId;
 use tenure_store::Arena;
-use tokio::sync::oneshot;
+use tokio::sync::mpsc as orders;
 use tokio::task::unconstrained;
 
 use crate::folder::{self, Folder};
@@ -33,7 +33,7 @@ pub struct RunningNode {
     requests: Requests,
     phase: Arc<SharedPhase>,
     pid: u32,
-    thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+    thread: Mutex<Option<(orders::Sender<()>, JoinHandle<()>)>>,
 }
 
 /// Returns once the node listens. It joins the cluster in the background.
@@ -42,9 +42,9 @@ pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
     let folder = claim_folder(options.dir.as_deref(), id)?;
     let arena = Arena::create(&folder.spill_path()).map_err(StartError::Store)?;
     let (requests, phase) = (Requests::default(), Arc::<SharedPhase>::default());
-    let (stop, stop_wanted) = oneshot::channel();
+    let (order, orders) = orders::channel(1);
     let tether =
-        Tether { id, arena: arena.clone(), requests: requests.clone(), phase: phase.clone(), stop_wanted };
+        Tether { id, arena: arena.clone(), requests: requests.clone(), phase: phase.clone(), orders };
 
     let (started, outcome) = mpsc::sync_channel(1);
     let thread = thread::Builder::new()
@@ -52,7 +52,7 @@ pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
         .spawn(move || live(options, tether, folder, &started))?;
     match outcome.recv().unwrap_or_else(|_| Err(io::Error::other("its thread panicked").into())) {
         Ok(address) => {
-            let thread = Mutex::new(Some((stop, thread)));
+            let thread = Mutex::new(Some((order, thread)));
             Ok(RunningNode { id, address, arena, requests, phase, pid: process::id(), thread })
         }
         Err(error) => {
@@ -98,6 +98,14 @@ impl RunningNode {
         }
     }
 
+    /// Has the node finish its tasks, hand over its copies and then stop. It returns at once.
+    pub fn drain(&self) {
+        if let Some((order, _)) = &*self.thread.lock() {
+            // It fails only if the node has stopped, or has this order already.
+            let _ = order.try_send(());
+        }
+    }
+
     /// Leaves the cluster, and returns once the workers are dead and the files are gone.
     pub fn stop(&self) {
         if process::id() != self.pid {
@@ -105,8 +113,8 @@ impl RunningNode {
         }
         // The lock is held throughout, so that a second caller waits too.
         let mut thread = self.thread.lock();
-        if let Some((stop, thread)) = thread.take() {
-            drop(stop);
+        if let Some((order, thread)) = thread.take() {
+            drop(order);
             let _ = thread.join();
         }
     }

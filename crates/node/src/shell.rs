@@ -6,7 +6,7 @@
 use std::future::poll_fn;
 use std::mem;
 use std::net::SocketAddr;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use tenure_core::{Effect, Event, Node, NodeConfig, NodeId, ProcessId, Reply, Time};
 use tenure_link::{Heads, Network, NetworkOptions, Notice};
 use tenure_store::Arena;
-use tokio::sync::oneshot;
+use tokio::sync::mpsc;
 
 use crate::alarm::Alarm;
 use crate::disk::Disk;
@@ -37,7 +37,8 @@ pub struct Tether {
     pub arena: Arena,
     pub requests: Requests,
     pub phase: Arc<SharedPhase>,
-    pub stop_wanted: oneshot::Receiver<()>,
+    /// A message asks the node to drain, and the end of them to stop.
+    pub orders: mpsc::Receiver<()>,
 }
 
 pub struct Shell {
@@ -119,6 +120,10 @@ impl Shell {
                 break why;
             }
             let deadline = self.turn(&mut driver);
+            if self.core.is_drained() {
+                tracing::info!("drained");
+                break Stopped::Asked;
+            }
             self.rest(deadline).await;
         };
         // The core hears nothing after this, so it cannot take the killing of its workers for crashes.
@@ -131,8 +136,9 @@ impl Shell {
     }
 
     fn gather(&mut self, cx: &mut Context) -> Result<(), Stopped> {
-        if Pin::new(&mut self.tether.stop_wanted).poll(cx).is_ready() {
-            return Err(Stopped::Asked);
+        while let Poll::Ready(order) = self.tether.orders.poll_recv(cx) {
+            order.ok_or(Stopped::Asked)?;
+            self.core.drain(self.time(Instant::now()));
         }
         for _ in 0..NETWORK_BITE {
             match self.notice.take().or_else(|| self.network.try_recv()) {

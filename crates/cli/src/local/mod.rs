@@ -15,14 +15,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use tenure_link::Credentials;
+use tenure_link::{Credentials, Heads};
 
 use self::process::Process;
-pub(crate) use self::record::address;
 pub use self::record::decode_processes;
-use self::record::{Record, Role};
+use self::record::{Record, Role, address};
 use crate::arguments::Up;
 
 const STORE_PERCENT: u64 = 30;
@@ -57,6 +56,13 @@ pub(crate) fn down() -> Result<()> {
         count => eprintln!("Stopped {count} processes."),
     }
     Ok(())
+}
+
+/// The cluster that was named, or else the one that `up` started.
+pub(crate) fn or_this_machine(named: Option<Heads>) -> Result<Heads> {
+    const UNNAMED: &str =
+        "no cluster was named; give --address, set TENURE_ADDRESS, or start one with `tenure up`";
+    named.map_or_else(|| Ok(address()?.context(UNNAMED)?.into()), Ok)
 }
 
 /// The nodes go first, so that they have a head to say goodbye to.

@@ -52,7 +52,8 @@ impl Process {
 pub(super) fn end_all(mut processes: Vec<&Process>) -> Result<usize> {
     processes.retain(|process| process.is_running());
     let count = processes.len();
-    for signal in [Signal::TERM, Signal::KILL] {
+    // SIGTERM would have nodes drain, and they have nobody to hand over to.
+    for signal in [Signal::INT, Signal::KILL] {
         for process in &processes {
             process.signal(signal);
             process.signal(Signal::CONT);

@@ -180,6 +180,11 @@ impl Head {
         match (message, sender) {
             (ToHead::Hello(hello), _) => self.on_hello(connection, hello),
             (ToHead::Status, _) => drop(self.asking.insert(connection)),
+            (ToHead::Drain(nodes), _) => {
+                let named = self.listeners.iter().filter(|(_, listener)| nodes.contains(&listener.node));
+                self.effects.extend(named.map(|(&to, _)| HeadEffect::Send(to, FromHead::Drain)));
+                self.asking.insert(connection);
+            }
             (ToHead::Leave, Some(sender)) => {
                 self.unwelcomed.remove(&connection);
                 self.listeners.remove(&connection);

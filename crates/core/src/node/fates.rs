@@ -73,6 +73,9 @@ impl Node {
 
     pub(super) fn on_head_message(&mut self, message: FromHead) {
         self.membership.on_message(&message, &mut self.services.cx);
+        if message == FromHead::Drain {
+            return self.runner.drain(&mut self.services);
+        }
         let Services { cx, borrows, .. } = &mut self.services;
         if matches!(message, FromHead::Horizon(horizon) if cx.roster.raise(horizon)) {
             // A lender may be a driver that comes back, and must then be asked again.

@@ -114,6 +114,8 @@ impl Node {
                 peers.into_iter().for_each(|peer| self.learn(Member { peer, profile: None, verdict: None }));
             }
             Message::Draining => services.placement.on_draining(from),
+            Message::Parting => services.cx.send(from, Message::Farewell),
+            Message::Farewell => self.runner.on_farewell(from),
             Message::Offer(copy) => {
                 services.placement.on_draining(from);
                 match self.owners.get_mut(copy.result.owner).filter(|owner| owner.lists_copy(copy, from)) {

@@ -28,8 +28,8 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
 use crate::trees::Trees;
 use crate::{
-    Effect, Event, Incarnation, Message, NodeId, Peer, ProcessId, Profile, ResultId, Sizes, Time, ToHead,
-    Usage,
+    Effect, Event, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes, Time,
+    ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -168,6 +168,11 @@ impl Node {
         let (mut usage, tally) = (self.services.store.usage(), self.owners.tally());
         self.runner.report(&mut usage);
         usage.messages_total = self.services.cx.messages_total;
+        usage.draining = self.runner.is_draining().then(|| Remains {
+            tasks: self.runner.attempts() as u64,
+            copies: self.services.store.copies() as u64,
+            owned: self.owners.results() as u64,
+        });
         Usage { tasks_finished_total: tally.finished, tasks_rebuilt_total: tally.rebuilt, ..usage }
     }
 
@@ -221,7 +226,7 @@ impl Node {
         let dispatch = self.runner.poll(&mut self.services);
         self.is_drained = self.runner.is_draining()
             && self.services.store.hand_over(&mut self.services.cx)
-            && self.runner.is_idle()
+            && self.runner.has_parted()
             && self.owners.is_empty();
         let has_signals = !self.services.cx.signals.is_empty();
         self.route_signals();

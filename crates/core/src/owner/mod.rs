@@ -145,6 +145,10 @@ impl Owners {
         self.living.values().all(Owner::is_empty)
     }
 
+    pub fn results(&self) -> usize {
+        self.living.values().map(Owner::results).sum()
+    }
+
     pub fn tally(&self) -> Tally {
         let mut tally = self.tally_of_dead;
         self.living.values().for_each(|owner| tally += owner.tally());

@@ -337,6 +337,10 @@ impl Owner {
         self.books.results.len() == 0 && self.books.tasks.len() == 0
     }
 
+    pub(super) fn results(&self) -> usize {
+        self.books.results.len()
+    }
+
     pub(super) fn tally(&self) -> Tally {
         self.books.tally
     }

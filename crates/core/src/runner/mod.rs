@@ -6,12 +6,14 @@
 //! | `queue`, `dispatch` | whose turn it is |
 //! | `pool`, `worker` | the processes, and what they have been given |
 //! | `demand` | what submitters are told of the load |
+//! | `service` | whether more are taken |
 
 mod demand;
 mod dispatch;
 mod outputs;
 mod pool;
 mod queue;
+mod service;
 mod slots;
 mod worker;
 
@@ -21,6 +23,7 @@ use std::time::Duration;
 use demand::Activity;
 use dispatch::Dispatch;
 use pool::Pool;
+use service::Service;
 pub(crate) use slots::SlotId;
 use slots::{Halt, Leader, Slots, Stage};
 pub(crate) use worker::Doom;
@@ -47,7 +50,7 @@ pub(crate) struct Runner {
     slots: Slots,
     pool: Pool,
     dispatch: Dispatch,
-    is_draining: bool,
+    service: Service,
     templates: Map<NodeId, Map<TemplateId, Arc<Template>>>,
 }
 
@@ -57,7 +60,7 @@ impl Runner {
             slots: Slots::new(offer.cpu),
             pool: Pool::new(offer),
             dispatch: Dispatch::default(),
-            is_draining: false,
+            service: Service::Open,
             templates: Map::default(),
         }
     }
@@ -73,7 +76,7 @@ impl Runner {
     }
 
     pub fn on_run(&mut self, submitter: NodeId, attempt: Attempt, services: &mut Services) {
-        if self.is_draining {
+        if self.is_draining() {
             services.cx.send(submitter, Message::Draining);
             return services
                 .cx
@@ -125,11 +128,18 @@ impl Runner {
 
     /// Takes no more attempts, and hands back those that have not started.
     pub fn drain(&mut self, services: &mut Services) {
-        self.is_draining = true;
+        if self.is_draining() {
+            return;
+        }
+        self.service = Service::Finishing;
         self.templates.keys().for_each(|&submitter| services.cx.send(submitter, Message::Draining));
         for id in self.slots.find(|_, _| true) {
             self.halt(id, Halt::Superseded, services);
         }
+    }
+
+    pub fn on_farewell(&mut self, submitter: NodeId) {
+        self.service.dismiss(submitter);
     }
 
     pub fn on_owner_gone(&mut self, owner: OwnerId, services: &mut Services) {
@@ -146,6 +156,7 @@ impl Runner {
         self.slots.settle(|id| id.submitter == node, services);
         self.slots.demand.forget_told(node);
         self.templates.remove(&node);
+        self.service.dismiss(node);
     }
 
     pub fn on_input(
@@ -319,6 +330,9 @@ impl Runner {
     pub fn poll(&mut self, services: &mut Services) -> Option<Time> {
         let wake = self.dispatch.run(&mut self.slots, &mut self.pool, services);
         self.slots.demand.report(&mut services.cx);
+        if self.slots.is_empty() {
+            self.service.part(self.templates.keys().copied(), &mut services.cx);
+        }
         wake
     }
 
@@ -353,7 +367,7 @@ impl Runner {
     // Looking
 
     pub fn is_draining(&self) -> bool {
-        self.is_draining
+        self.service != Service::Open
     }
 
     /// Whether some outcome has not been sent yet, so that its owner knows nothing of its outputs.
@@ -361,8 +375,13 @@ impl Runner {
         self.slots.withheld > 0
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.slots.is_empty()
+    /// Whether it has drained, and every outcome has been heard.
+    pub fn has_parted(&self) -> bool {
+        self.service.has_ended()
+    }
+
+    pub fn attempts(&self) -> usize {
+        self.slots.len()
     }
 
     pub fn needs_ticks(&self) -> bool {

@@ -328,6 +328,10 @@ impl Slots {
         found
     }
 
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.all.is_empty() && self.unsettled.is_empty()
     }

@@ -317,6 +317,10 @@ impl Store {
         self.shelf.is_disk_full(cx.now)
     }
 
+    pub fn copies(&self) -> usize {
+        self.shelf.copies.len()
+    }
+
     pub fn has(&self, copy: CopyId) -> bool {
         self.shelf.copies.get(copy).is_some()
     }

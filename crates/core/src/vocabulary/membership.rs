@@ -97,8 +97,18 @@ pub struct Usage {
     /// Of this node's owners: tasks that have ended, and tasks that were started again for a lost value.
     pub tasks_finished_total: u64,
     pub tasks_rebuilt_total: u64,
+    pub draining: Option<Remains>,
     /// To and from other nodes. One that lists many results counts once.
     pub messages_total: u64,
+}
+
+/// What a draining node has yet to be rid of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Remains {
+    pub tasks: u64,
+    pub copies: u64,
+    /// Results that its workers own. They cannot move, so it stays until they are dropped.
+    pub owned: u64,
 }
 
 /// A node's first word on a connection, from which a new head catches up.
@@ -133,6 +143,8 @@ pub enum ToHead {
     Leave,
     /// Needs no `Hello`. Answered by `Status`.
     Status,
+    /// The same, but these nodes are told to drain first.
+    Drain(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -149,4 +161,5 @@ pub enum FromHead {
         quiet: Vec<(Incarnation, Duration)>,
     },
     Status(Vec<(Member, Usage)>),
+    Drain,
 }

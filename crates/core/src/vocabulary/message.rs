@@ -85,6 +85,9 @@ pub enum Message {
     // A draining node
     /// Send it no more attempts.
     Draining,
+    /// It has ended every attempt. Answered by `Farewell`.
+    Parting,
+    Farewell,
     /// To an owner: free this copy, once it is safe elsewhere.
     Offer(CopyId),
     /// From an owner: fetch this, and do not drop it for lack of room. Answered by `Adopted`, if it works.

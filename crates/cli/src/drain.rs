@@ -1,0 +1,78 @@
+//! `tenure drain`: asks nodes, through the head, to finish what they have and leave, and waits until they have.
+//!
+//! The request is repeated with every look at the status, so it outlasts a change of head.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use tenure_core::{NodeId, Remains, Verdict};
+use tenure_link::{Credentials, NodeStatus};
+
+use crate::{arguments, local};
+
+const POLL: Duration = Duration::from_millis(250);
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+
+pub(crate) fn run(arguments: arguments::Drain, credentials: &Credentials) -> Result<()> {
+    let heads = local::or_this_machine(arguments.address)?;
+    let mut staying = choose(&arguments.nodes, &tenure_link::status(&heads, credentials)?.nodes)?;
+    let (mut reported, mut last_report) = (String::new(), None::<Instant>);
+    while !staying.is_empty() {
+        let nodes = tenure_link::drain(&staying, &heads, credentials)?.nodes;
+        let mut waits = Vec::new();
+        for id in std::mem::take(&mut staying) {
+            match nodes.iter().find(|node| node.node == id) {
+                Some(NodeStatus { verdict: Some(Verdict::Silent), .. }) => {
+                    bail!("node {id} fell silent before it had drained; if it comes back, drain it again")
+                }
+                Some(node) if node.alive => {
+                    staying.push(id);
+                    waits
+                        .extend(node.draining.map(|left| format!("Node {id} waits for {}.", describe(left))));
+                }
+                _ => eprintln!("Node {id} has left."),
+            }
+        }
+        let report = waits.join("\n");
+        if !waits.is_empty()
+            && report != reported
+            && last_report.is_none_or(|at| at.elapsed() >= REPORT_EVERY)
+        {
+            eprintln!("{report}");
+            (reported, last_report) = (report, Some(Instant::now()));
+        }
+        if !staying.is_empty() {
+            thread::sleep(POLL);
+        }
+    }
+    Ok(())
+}
+
+fn describe(Remains { tasks, copies, owned }: Remains) -> String {
+    let parts = [
+        (tasks, "tasks to finish"),
+        (copies, "copies to hand over"),
+        (owned, "results that its workers own, which must be dropped"),
+    ];
+    let left = parts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{what}: {count}"));
+    left.reduce(|all, part| format!("{all}; {part}")).unwrap_or_else(|| "its peers' goodbyes".into())
+}
+
+/// A hostname stands for all the nodes there, apart from drivers.
+fn choose(names: &[String], nodes: &[NodeStatus]) -> Result<Vec<NodeId>> {
+    let mut chosen = Vec::new();
+    for name in names {
+        let named = nodes.iter().filter(|node| node.alive && (node.id == *name || node.hostname == *name));
+        let (drivers, others): (Vec<_>, Vec<_>) = named.partition(|node| node.has_driver);
+        ensure!(
+            !others.is_empty() || drivers.is_empty(),
+            "{name} has only a driver, which ends with its job"
+        );
+        ensure!(!others.is_empty(), "no live node has the id or hostname {name}; `tenure status` lists them");
+        chosen.extend(others.iter().map(|node| node.node));
+    }
+    chosen.sort_unstable();
+    chosen.dedup();
+    Ok(chosen)
+}

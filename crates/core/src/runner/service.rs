@@ -1,0 +1,35 @@
+//! Whether a runner takes attempts, and how it stops.
+//!
+//! News of a node's leaving goes through the head, and could overtake its last outcomes. Their tasks would
+//! then run again. So a draining runner is done only when each submitter has said that it has them all.
+
+use crate::context::Context;
+use crate::{Message, NodeId, Set};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) enum Service {
+    #[default]
+    Open,
+    Finishing,
+    /// With the submitters that have yet to say farewell.
+    Parting(Set<NodeId>),
+}
+
+impl Service {
+    /// Call it once every attempt has ended.
+    pub fn part(&mut self, submitters: impl Iterator<Item = NodeId>, cx: &mut Context) {
+        if *self == Self::Finishing {
+            *self = Self::Parting(submitters.inspect(|&node| cx.send(node, Message::Parting)).collect());
+        }
+    }
+
+    pub fn dismiss(&mut self, submitter: NodeId) {
+        if let Self::Parting(awaited) = self {
+            awaited.remove(&submitter);
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self, Self::Parting(awaited) if awaited.is_empty())
+    }
+}

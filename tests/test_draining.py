@@ -1,0 +1,114 @@
+"""Nodes that join in the middle of a job, and nodes that leave it for maintenance."""
+
+import signal
+import socket
+
+import numpy as np
+import pytest
+from cluster import program
+
+import tenure
+from support import KIB, MIB, PATIENCE_S
+from support.processes import Program, command
+from support.tasks import digest, digest_of, finish, gated, get, lend, make, noise
+from support.trace import eventually
+
+CHAINS, DEPTH, STATE_BYTES = 24, 30, 256 * KIB
+
+
+def member_of(cluster, node) -> dict:
+    return next(member for member in cluster.members() if member["pid"] == node.process.pid)
+
+
+def start_drain(cluster, name: str, tmp_path) -> Program:
+    return Program([program("tenure"), "drain", f"--address={cluster.address}", name], tmp_path / "drain")
+
+
+def test_a_node_that_joins_gets_work_that_was_already_waiting(cluster, trace):
+    cluster.start(1)
+    tasks = [gated.remote(trace, "gate", number) for number in range(4)]
+    trace.wait_for("gate", times=2)
+    newcomer = cluster.add_node(cpus=2)
+    trace.wait_for("gate", times=4)
+    assert [note.node for note in trace.notes("gate")[2:]] == [newcomer.name] * 2
+    trace.open("gate")
+    assert get(tasks) == list(range(4))
+
+
+@pytest.mark.parametrize("how", ["SIGTERM", "command"])
+def test_draining_under_load_runs_nothing_twice(cluster, trace, tmp_path, how):
+    @tenure.remote
+    def step(state, curve, is_gated):
+        trace.note("step")
+        if is_gated:
+            trace.stop_at("halfway")
+        return np.roll(state, 1) + curve
+
+    leaver, *_ = cluster.start(3, store_bytes=16 * MIB)
+    spilled = [make.options(**leaver.pin).remote(trace, seed) for seed in range(32)]
+    finish(*spilled)
+    curve = tenure.put(noise(CHAINS, STATE_BYTES))
+    history = [[tenure.remote(noise).remote(chain, STATE_BYTES) for chain in range(CHAINS)]]
+    for depth in range(DEPTH):
+        history.append([step.remote(state, curve, depth == DEPTH // 2) for state in history[-1]])
+    trace.wait_for("halfway", times=6)
+
+    if how == "SIGTERM":
+        leaver.process.terminate()
+    else:
+        drain = start_drain(cluster, member_of(cluster, leaver)["id"], tmp_path)
+    eventually(lambda: member_of(cluster, leaver)["draining"], "the status to show the drain")
+    trace.open("halfway")
+    assert leaver.process.wait(PATIENCE_S) == 0
+    assert how == "SIGTERM" or drain.exit_code() == 0
+
+    states = [noise(chain, STATE_BYTES) for chain in range(CHAINS)]
+    for handles in history:
+        assert get([digest_of.remote(handle) for handle in handles]) == list(map(digest, states))
+        states = [np.roll(state, 1) + noise(CHAINS, STATE_BYTES) for state in states]
+    assert list(map(digest, get(spilled))) == [digest(noise(seed)) for seed in range(32)]
+    assert (trace.count("step"), trace.count("make")) == (CHAINS * DEPTH, 32)
+    del spilled, curve, history, handles
+    cluster.wait_until_empty()
+    assert cluster.total("tasks_rebuilt_total") == 0
+
+
+def test_drain_says_what_it_waits_for(cluster, trace, tmp_path):
+    [node] = cluster.start(1)
+    _, lent = get(lend.remote())
+    running = gated.remote(trace, "gate", 7)
+    trace.wait_for("gate")
+    drain = start_drain(cluster, socket.gethostname(), tmp_path)
+    eventually(lambda: "tasks to finish: 1" in drain.output, "the running task to be mentioned")
+    assert "results that its workers own" in drain.output
+    assert "draining" in command("status", f"--address={cluster.address}").stdout
+
+    trace.open("gate")
+    assert (get(running), digest(get(lent))) == (7, digest(noise(0)))
+    del lent
+    assert (drain.exit_code(), node.process.wait(PATIENCE_S)) == (0, 0)
+    assert "has left" in drain.output
+
+
+def test_drain_refuses_a_driver_and_a_stranger(cluster):
+    cluster.start(1)
+    driver = next(member["id"] for member in cluster.members() if member["has_driver"])
+    for name, remedy in [(driver, "ends with its job"), ("nowhere", "`tenure status` lists them")]:
+        refused = command("drain", f"--address={cluster.address}", name)
+        assert (refused.returncode, remedy in refused.stderr) == (1, True)
+
+
+@pytest.mark.parametrize("second", [signal.SIGTERM, signal.SIGINT], ids=["SIGTERM", "Ctrl-C"])
+def test_a_second_signal_ends_a_drain(cluster, trace, second):
+    [node] = cluster.start(1)
+    running = gated.remote(trace, "gate", 7)
+    trace.wait_for("gate")
+    node.process.terminate()
+    eventually(lambda: member_of(cluster, node)["draining"], "the status to show the drain")
+    node.process.send_signal(second)
+    assert node.process.wait(PATIENCE_S) == 0
+    assert "--drain-timeout" not in node.log.read_text()
+
+    trace.open("gate")
+    cluster.add_node()
+    assert get(running) == 7
