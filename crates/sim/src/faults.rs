@@ -2,23 +2,26 @@
 
 use std::time::Duration;
 
-use tenure_core::{Event, NodeId, OwnerId};
+use tenure_core::{Event, FromHead, NodeId, OwnerId};
 
 use crate::agenda::Action;
-use crate::plan::{Fault, Manner, Place, Slot};
+use crate::plan::{DRAIN_TIMEOUT, Fault, Manner, Place, Slot};
 use crate::process::Death;
 use crate::troubles::{Site, Trouble};
 use crate::violation::Checked;
 use crate::world::World;
 
 pub fn inject(fault: Fault, world: &mut World) -> Checked {
-    world.oracle.history.has_been_shaken = true;
+    world.oracle.history.has_been_shaken |= !matches!(fault, Fault::Drain { .. });
     match fault {
         Fault::CrashWorker(slot) => {
             strike(slot, "fault: worker crash", world).map(|node| crash_worker(node, world))
         }
         Fault::CrashNode { slot, manner, restart_after } => {
             return crash_node(slot, manner, restart_after, world);
+        }
+        Fault::Drain { slot, restart_after } => {
+            strike(slot, "fault: drain", world).map(|node| drain(node, restart_after, world))
         }
         Fault::CrashHead { manner, restart_after, folder } => world.head.is_running().then(|| {
             begin(Trouble::HeadDown, "fault: head crash", restart_after, world);
@@ -82,6 +85,14 @@ fn crash_node(slot: Slot, manner: Manner, restart_after: Duration, world: &mut W
         world.env.agenda.after(restart_after, Action::StartNode(slot));
     }
     world.stop_node(node, manner)
+}
+
+fn drain(node: NodeId, restart_after: Duration, world: &mut World) {
+    let machine = world.machines.get_mut(node).expect("it was struck");
+    if machine.restart_after.replace(restart_after).is_none() {
+        world.env.agenda.after(Duration::ZERO, Action::Tell(node, Event::FromHead(FromHead::Drain)));
+        world.env.agenda.after(DRAIN_TIMEOUT, Action::Stop(node));
+    }
 }
 
 fn run_low(node: NodeId, world: &mut World) {

@@ -12,6 +12,7 @@ use crate::coverage::Coverage;
 use crate::driver_of;
 use crate::plan::{Pace, Plan};
 use crate::process::Process;
+use crate::shell::Machines;
 use crate::story::Story;
 use crate::violation::{Checked, Violation, ensure, violation};
 use crate::world::World;
@@ -60,9 +61,7 @@ fn conduct(mut world: World) -> Report {
     let violation = violation.err();
     let explanation = violation.as_ref().map(|violation| explain(violation, &world)).unwrap_or_default();
     let mut coverage = world.env.coverage;
-    for machine in world.machines.running() {
-        coverage.add("task: rebuilt", machine.core.usage().tasks_rebuilt_total);
-    }
+    coverage.add("task: rebuilt", rebuilt_by_the_living(&world.machines));
     coverage.add("virtual seconds", world.env.agenda.now().micros / 1_000_000);
     Report {
         violation,
@@ -92,7 +91,17 @@ fn phases(world: &mut World) -> Checked {
     }
     finish_work(world)?;
     tidy_up(world)?;
-    world.oracle.check_all_ran()
+    world.oracle.check_all_ran()?;
+    let history = &world.oracle.history;
+    // The `Free` for an output that was not accepted may hit the same bytes from the next run on that node.
+    let has_gone_well = plan.is_calm() && !history.has_been_shaken && !history.a_node_ran_a_task_twice;
+    let rebuilt = world.env.coverage.total("task: rebuilt") + rebuilt_by_the_living(&world.machines);
+    ensure!(!has_gone_well || rebuilt == 0, NoNeedlessRebuild, None, "{rebuilt} tasks were rebuilt");
+    Ok(())
+}
+
+fn rebuilt_by_the_living(machines: &Machines) -> u64 {
+    machines.running().map(|machine| machine.core.usage().tasks_rebuilt_total).sum()
 }
 
 /// Lets time pass, and then audits the cluster.
@@ -114,7 +123,8 @@ fn pass(span: Duration, world: &mut World) -> Checked {
 /// If not, tasks may be pending with nothing to show for it.
 fn has_room_for_every_task(world: &World) -> bool {
     let is_up = |needs: &Resources| {
-        world.machines.running().any(|machine| world.plan.nodes[machine.slot].resources.can_run(needs))
+        let mut staying = world.machines.running().filter(|machine| machine.restart_after.is_none());
+        staying.any(|machine| world.plan.nodes[machine.slot].resources.can_run(needs))
     };
     world.plan.nodes.iter().all(|node| node.driver.is_some() || is_up(&node.resources))
 }

@@ -18,6 +18,8 @@ pub enum Rule {
     NoFalseDeath,
     /// A verdict is for good, even once it is forgotten.
     NoRevival,
+    /// While nothing goes wrong, nothing is rebuilt, however many nodes drain.
+    NoNeedlessRebuild,
     /// Bytes do not change under a view, a writer or a transfer.
     MemorySafety,
     /// The core keeps to what the vocabulary says of effects and replies.

@@ -71,6 +71,9 @@ impl<'plan> World<'plan> {
             Action::Poll(node) => {
                 if machines.get_mut(node).is_some_and(|machine| machine.is_due(env)) {
                     self.poll(node)?;
+                    if running(&mut self.machines, node).core.is_drained() {
+                        self.leave(node)?;
+                    }
                 }
             }
             Action::Tell(node, event) => self.tell(node, Some(event)),
@@ -170,7 +173,18 @@ impl<'plan> World<'plan> {
     fn leave(&mut self, node: NodeId) -> Checked {
         let Some(machine) = self.machines.get_mut(node) else { return Ok(()) };
         self.env.announce(Site::Node(node), format_args!("leaves"));
-        self.env.coverage.count("driver: left");
+        match machine.restart_after {
+            None => self.env.coverage.count("driver: left"),
+            Some(pause) => {
+                self.env.agenda.after(pause, Action::StartNode(machine.slot));
+                let is_drained = machine.core.is_drained();
+                self.env.coverage.count(if is_drained { "drain: done" } else { "drain: timed out" });
+                self.oracle.history.has_been_shaken |= !is_drained;
+                for process in machine.workers().filter(|_| is_drained) {
+                    self.oracle.doomed(OwnerId { node, process }, &self.env)?;
+                }
+            }
+        }
         machine.leave(&self.env);
         self.poll(node)?;
         self.stop_node(node, Manner::Plain)

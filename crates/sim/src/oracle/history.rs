@@ -43,6 +43,7 @@ pub struct History {
     admitted: Vec<NodeId>,
     /// A fault, a crash or a cancellation: anything that gives the core a reason to kill a worker.
     pub has_been_shaken: bool,
+    pub a_node_ran_a_task_twice: bool,
     pub a_disk_was_full: bool,
     pub a_driver_fell_silent: bool,
     /// Workers that died before they ran anything. A task cannot wait for ever for one that starts.

@@ -51,6 +51,7 @@ pub struct Call {
 #[derive(Clone, Copy, Debug, Default)]
 struct Fate {
     raises: u32,
+    last_ran_on: Option<NodeId>,
     /// Its own worker's deaths under it.
     deaths: u32,
     found_no_room: bool,
@@ -173,6 +174,8 @@ impl Oracle {
         let call = self.call(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
+        self.history.a_node_ran_a_task_twice |= call.fate.get().last_ran_on == Some(worker.node);
+        self.update(task, |fate| fate.last_ran_on = Some(worker.node));
         self.history.life_mut(worker).ran.push(task);
         self.running += 1;
         call

@@ -12,6 +12,8 @@ pub use program::*;
 use tenure_core::Resources;
 use tenure_core::timing::REMEMBRANCE;
 
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// Decides whatever the plan leaves open, such as each message's delay.
@@ -24,6 +26,13 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Whether nothing is planned to go wrong. A drain is not something going wrong.
+    pub(crate) fn is_calm(&self) -> bool {
+        let Pace { failed_spawns, broken_transfers, corrupt_transfers, corrupt_spills, .. } = self.pace;
+        self.faults.iter().all(|(_, fault)| matches!(fault, Fault::Drain { .. }))
+            && [failed_spawns, broken_transfers, corrupt_transfers, corrupt_spills] == [0.0; 4]
+    }
+
     /// How long the head remembers the dead. In half of the runs it is so short that the faults strike while
     /// they are being forgotten. Not so if the head loses its folder: a node that it admits before any
     /// other has told it the horizon is then rightly, and safely, made to join again.
@@ -98,6 +107,11 @@ pub enum Fault {
         manner: Manner,
         restart_after: Duration,
     },
+    /// The node leaves once it has drained, or when [`DRAIN_TIMEOUT`] is up, and is then restarted.
+    Drain {
+        slot: Slot,
+        restart_after: Duration,
+    },
     CrashHead {
         manner: Manner,
         restart_after: Duration,
@@ -137,6 +151,7 @@ impl Fault {
     pub(crate) fn span(self) -> Duration {
         match self {
             Self::CrashNode { restart_after, .. } | Self::CrashHead { restart_after, .. } => restart_after,
+            Self::Drain { restart_after, .. } => DRAIN_TIMEOUT + restart_after,
             Self::Pause(_, span) | Self::Cut { span, .. } | Self::FillDisk(_, span) => span,
             Self::CrashWorker(_) | Self::Reconnect(_) | Self::MemoryLow(_) => Duration::ZERO,
         }

@@ -86,6 +86,7 @@ enum Kind {
     CrashWorker,
     CrashRunner,
     CrashDriver,
+    Drain,
     CrashHead,
     PauseNode,
     PauseHead,
@@ -98,7 +99,7 @@ enum Kind {
 }
 
 /// Listed once for each share of the faults that the kind gets.
-const KINDS: [Kind; 16] = {
+const KINDS: [Kind; 18] = {
     use Kind::*;
     [
         CrashWorker,
@@ -107,6 +108,8 @@ const KINDS: [Kind; 16] = {
         CrashRunner,
         CrashRunner,
         CrashDriver,
+        Drain,
+        Drain,
         CrashHead,
         PauseNode,
         PauseNode,
@@ -129,7 +132,9 @@ struct Storm<'a> {
 
 impl Storm<'_> {
     fn faults(&mut self, span: Duration) -> Vec<(Duration, Fault)> {
-        let kinds: Vec<_> = (0..self.rng.usize(1..=6)).map(|_| one_of(self.rng, &KINDS)).collect();
+        let is_maintenance = self.rng.u8(..10) == 0;
+        let kind = |rng: &mut Rng| if is_maintenance { Kind::Drain } else { one_of(rng, &KINDS) };
+        let kinds: Vec<_> = (0..self.rng.usize(1..=6)).map(|_| kind(self.rng)).collect();
         let (mut faults, mut at) = (Vec::new(), Duration::ZERO);
         for _ in 0..one_of(self.rng, &[0, 1, 2, 3, 4, 6, 8, 12, 20]) {
             // Some strike as the work ends, so that the last reads find their values lost, and some together.
@@ -147,7 +152,7 @@ impl Storm<'_> {
                 faults.push((at, Fault::Cut { from: to, to: from, span }));
             }
         }
-        if self.rng.u8(..5) == 0 {
+        if !is_maintenance && self.rng.u8(..5) == 0 {
             // Every copy that a driver has not fetched is lost at once.
             let (at, manner) =
                 (up_to(self.rng, span * 2), one_of(self.rng, &[Manner::Plain, Manner::Silent]));
@@ -170,6 +175,9 @@ impl Storm<'_> {
             },
             Kind::CrashDriver => {
                 Fault::CrashNode { slot: self.rng.usize(..self.drivers), manner, restart_after: span }
+            }
+            Kind::Drain => {
+                Fault::Drain { slot: self.rng.usize(self.drivers..self.nodes), restart_after: span }
             }
             Kind::CrashHead => {
                 let folder = one_of(self.rng, &[Folder::Current, Folder::Old, Folder::Empty]);

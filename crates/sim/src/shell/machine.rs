@@ -32,6 +32,8 @@ pub struct Machine {
     pub disk: Disk,
     /// A worker stays until the core has been told that it exited.
     pub processes: BTreeMap<ProcessId, Process>,
+    /// Set once it is told to drain.
+    pub restart_after: Option<Duration>,
     /// No two clocks agree.
     clock_offset: Duration,
     alarm: Alarm,
@@ -68,6 +70,7 @@ impl Machine {
             store: Store::new(id),
             disk: Disk::new(id, plan.disk_bytes),
             processes: BTreeMap::new(),
+            restart_after: None,
             clock_offset,
             alarm,
             answers: VecDeque::new(),

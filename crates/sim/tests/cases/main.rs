@@ -3,6 +3,7 @@
 
 mod background;
 mod covers;
+mod drains;
 mod found;
 mod packs;
 mod script;
