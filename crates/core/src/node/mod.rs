@@ -238,6 +238,10 @@ impl Node {
     }
 
     fn place_tasks(&mut self) {
+        let links = |ticket: &Ticket| {
+            self.owners.of(ticket.owner).map_or(0, |owner| owner.links_behind(ticket.task.0))
+        };
+        self.services.placement.put_long_chains_first(links);
         for needs in self.services.placement.kinds() {
             while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.next(&needs) {
                 if let Some(owner) = self.owners.of(owner) {

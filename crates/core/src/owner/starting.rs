@@ -122,6 +122,8 @@ fn enqueue(books: &mut Books, seq: Seq, services: &mut Services) {
     let task = books.tasks.task(seq);
     let ticket = Ticket {
         rank: task.rank(),
+        length: 0,
+        is_measured: false,
         seniority: Reverse(task.seniority(seq)),
         task: Reverse(seq),
         owner: books.results.owner.process,

@@ -18,6 +18,8 @@ use crate::{
     ResultId, Sealed, Seq, Set, Sizes, Stop, Template,
 };
 
+const LINKS_COUNTED: usize = 256;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Owner {
     books: Books,
@@ -124,6 +126,12 @@ impl Owner {
     /// A task of this depth, less one, is blocked on the result.
     pub fn hurry(&mut self, seq: Seq, depth: u16, services: &mut Services) {
         starting::hurry(&mut self.books, seq, depth, services);
+    }
+
+    /// How many tasks wait one upon another behind this one, counting only so far.
+    pub fn links_behind(&self, task: Seq) -> usize {
+        let next = |&task: &Seq| self.books.waiters.tasks(task).first().copied();
+        std::iter::successors(next(&task), next).take(LINKS_COUNTED).count()
     }
 
     pub fn is_ready(&self, task: Seq) -> bool {

@@ -30,6 +30,9 @@ use crate::{
 const HORIZON_US: u64 = 4_000;
 const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 
+/// A line is running out when it has no more than this many tasks for each CPU.
+const LAST_ROUNDS: usize = 16;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
     ready: Ready,
@@ -62,6 +65,11 @@ impl Placement {
 
     pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>, now: Time) {
         self.ready.push(ticket, template, now);
+    }
+
+    /// `links` counts the tasks that wait in a chain behind one.
+    pub fn put_long_chains_first(&mut self, links: impl FnMut(&Ticket) -> usize) {
+        self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.cpus(), links);
     }
 
     /// The kinds of task that are waiting, the most urgent first.
