@@ -140,7 +140,6 @@ fn messages() -> Vec<Message> {
         Message::Define(template()),
         Message::Run(Attempt {
             is_sole_reader: true,
-            seniority: tenure_core::Seq(1),
             id: AttemptId(1),
             task: RESULT,
             template: template().id,

@@ -301,7 +301,6 @@ fn send(
         follows: leader.map(|(_, attempt)| attempt),
         is_sole_reader,
         rank: task.rank(),
-        seniority: task.seniority(seq),
     };
     services.placement.send(node, attempt, &task.template, &mut services.cx);
 }

@@ -1,14 +1,14 @@
 //! The attempts that lack only a CPU, and whose turn it is.
 //!
 //! Jobs share the node by weighted CPU time: the one that has had least goes next. Within a job, the
-//! highest rank goes first, and then the most senior.
+//! highest rank goes first, and then the lane that came first.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::SlotId;
-use crate::{Job, NodeId, Rank, Resources, Seq, Template, Time, UNIT};
+use crate::{Job, NodeId, Rank, Resources, Template, Time, UNIT};
 
 /// A running task is charged this much in advance, so that several free CPUs go to several jobs.
 const ADVANCE_US: u64 = 5_000;
@@ -20,8 +20,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     pub rank: Reverse<Rank>,
-    pub seniority: Seq,
-    pub task: Seq,
+    pub arrival: u64,
     pub slot: SlotId,
 }
 

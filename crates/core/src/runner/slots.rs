@@ -48,6 +48,8 @@ pub(super) struct Slot {
     /// How many workers died before they could start it.
     pub false_starts: u8,
     activity: Activity,
+    /// When its lane came. The submitter has put them in order already.
+    arrival: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +92,7 @@ pub(super) struct Slots {
     pub demand: Demand,
     /// How many outcomes wait for this node to be listed.
     pub withheld: usize,
+    arrivals: u64,
     /// In two generations, the newer first.
     recent: [Map<SlotId, (ResultId, Outputs)>; 2],
     /// The handles inside outputs, held until the submitter says `Settled`.
@@ -98,12 +101,7 @@ pub(super) struct Slots {
 
 impl Slot {
     fn place(&self, slot: SlotId) -> Place {
-        Place {
-            rank: Reverse(self.attempt.rank),
-            seniority: self.attempt.seniority,
-            task: self.attempt.task.seq,
-            slot,
-        }
+        Place { rank: Reverse(self.attempt.rank), arrival: self.arrival, slot }
     }
 
     /// Pins the inputs that are at hand. Returns whether that is all of them, apart from the leader's.
@@ -155,7 +153,7 @@ impl Slot {
 impl Slots {
     pub fn new(cpus: u64) -> Self {
         let (all, queue, recent, unsettled) = Default::default();
-        Self { all, queue, demand: Demand::new(cpus), withheld: 0, recent, unsettled }
+        Self { all, queue, demand: Demand::new(cpus), withheld: 0, arrivals: 0, recent, unsettled }
     }
 
     pub fn get(&self, id: SlotId) -> Option<&Slot> {
@@ -175,6 +173,7 @@ impl Slots {
         services: &mut Services,
     ) {
         let id = SlotId { submitter, attempt: attempt.id };
+        self.arrivals += 1;
         let leader = attempt.follows.map(|attempt| SlotId { submitter, attempt });
         let mut slot = Slot {
             views: attempt.inputs.iter().map(|_| None).collect(),
@@ -189,12 +188,13 @@ impl Slots {
             halt: None,
             false_starts: 0,
             activity: Activity::None,
+            arrival: self.arrivals,
         };
         if let Some(leader) = leader {
             slot.leader =
                 match self.all.get_mut(&leader).filter(|leader| !matches!(leader.stage, Stage::Listing(_))) {
                     Some(leader) => {
-                        leader.follower = Some(id);
+                        (leader.follower, slot.arrival) = (Some(id), leader.arrival);
                         Leader::Awaited
                     }
                     None => {

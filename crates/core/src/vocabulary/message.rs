@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, OwnerId, Peer, Printed, Resources,
-    ResultId, Seq, StoreFull, Template, TemplateId, Wanter,
+    ResultId, StoreFull, Template, TemplateId, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -154,8 +154,6 @@ pub struct Attempt {
     /// Whether nothing else holds those outputs, so that nobody can be waiting to hear of them.
     pub is_sole_reader: bool,
     pub rank: Rank,
-    /// Among attempts of equal rank, the least goes first.
-    pub seniority: Seq,
 }
 
 /// The order in which a job's attempts start: the greatest first.
