@@ -172,7 +172,7 @@ impl Node {
         services.cx.drop_unsent(node);
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
-        self.owners.on_lost(node, may_return, &services.cx);
+        self.owners.on_lost(node, may_return, services);
         for ended in services.placement.on_lost(node) {
             self.owners.prolong_cover(ended.task, services);
             self.owners.on_ended(node, ended, Outcome::HandedBack, services);

@@ -13,6 +13,8 @@ pub(super) struct Entry {
     pub stage: Stage,
     /// The owner's handles, pending tasks and held containers, and one for each listed node.
     pub holds: u32,
+    /// How many of those holds are pending tasks'.
+    pub task_holds: u32,
     /// The recipes, containers and silent drivers that may want the value again one day.
     pub retains: u32,
     /// Which of its task's results it is, for as long as it depends on that task.
@@ -73,6 +75,7 @@ impl Entry {
             value: Value::Absent,
             stage: Stage::Pending,
             holds: 1,
+            task_holds: 0,
             retains: 0,
             output,
             is_seen: false,

@@ -29,7 +29,7 @@ use books::Tally;
 use table::Estate;
 pub(crate) use table::Owner;
 
-use crate::context::{Context, Services};
+use crate::context::Services;
 use crate::placement::Ended;
 use crate::timing::SLACK;
 use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes, Time};
@@ -110,8 +110,8 @@ impl Owners {
         self.each().for_each(Owner::on_cleared);
     }
 
-    pub fn on_lost(&mut self, node: NodeId, may_return: bool, cx: &Context) {
-        self.each().for_each(|owner| owner.on_lost(node, may_return, cx));
+    pub fn on_lost(&mut self, node: NodeId, may_return: bool, services: &mut Services) {
+        self.each().for_each(|owner| owner.on_lost(node, may_return, services));
     }
 
     /// Does at most `budget` small pieces of work for each owner, so that no event takes long.

@@ -111,6 +111,16 @@ impl Results {
         }
     }
 
+    pub fn hold_for_task(&mut self, seq: Seq) {
+        self.entry(seq).task_holds += 1;
+        self.hold(seq);
+    }
+
+    pub fn release_for_task(&mut self, seq: Seq) {
+        self.entry(seq).task_holds -= 1;
+        self.release(seq);
+    }
+
     pub fn retain(&mut self, seq: Seq) {
         self.entry(seq).retains += 1;
     }

@@ -249,10 +249,14 @@ impl Owner {
     }
 
     /// The node has nothing of this owner's any more, and holds nothing.
-    pub(super) fn on_lost(&mut self, node: NodeId, may_return: bool, cx: &Context) {
-        self.holders.strike(node, may_return, &mut self.books.results, cx.now);
+    pub(super) fn on_lost(&mut self, node: NodeId, may_return: bool, services: &mut Services) {
+        self.holders.strike(node, may_return, &mut self.books.results, services.cx.now);
         for seq in self.books.results.remove_node(node) {
             self.books.waiters.wake(seq);
+            // Left until the task's turn came, the rebuild would run alone at the end of the job.
+            if self.books.results.entry(seq).task_holds > 0 {
+                starting::demand(&mut self.books, seq, services);
+            }
         }
     }
 

@@ -163,7 +163,7 @@ impl Tasks {
         let mut handles = std::mem::take(&mut task.handles).into_vec();
         for index in 0..task.inputs as usize {
             if let Some(&stand_in) = stand_ins.get(&handles[index]) {
-                results.hold(stand_in);
+                results.hold_for_task(stand_in);
                 results.retain(stand_in);
                 handles.push(handles[index]);
                 handles[index] = results.owner.result(stand_in);
@@ -235,7 +235,7 @@ impl Tasks {
         task.covers += 1;
         for &handle in task.handles.iter().filter(|_| task.covers == 1) {
             match results.own(handle) {
-                Some(_) => results.hold(handle.seq),
+                Some(_) => results.hold_for_task(handle.seq),
                 None => services.borrows.hold(handle, &services.cx),
             }
         }
@@ -246,7 +246,7 @@ impl Tasks {
         task.covers -= 1;
         for &handle in task.handles.iter().filter(|_| task.covers == 0) {
             match results.own(handle) {
-                Some(_) => results.release(handle.seq),
+                Some(_) => results.release_for_task(handle.seq),
                 None => services.borrows.release(handle, &mut services.cx),
             }
         }
