@@ -186,8 +186,8 @@ impl Tasks {
         let before = std::mem::replace(&mut task.handles, [inputs, carried].concat().into());
         task.handles.iter().for_each(|handle| results.retain(handle.seq));
         if task.is_covering() {
-            task.handles.iter().for_each(|handle| results.hold(handle.seq));
-            before.iter().for_each(|handle| results.release(handle.seq));
+            task.handles.iter().for_each(|handle| results.hold_for_task(handle.seq));
+            before.iter().for_each(|handle| results.release_for_task(handle.seq));
         }
         before.iter().for_each(|handle| results.unretain(handle.seq));
         let bytes = task.bytes();
