@@ -220,7 +220,8 @@ impl Borrows {
         lender.ask(node, lender.loans.keys().copied().collect(), cx);
     }
 
-    /// Stops making the driver wait for an owner that it presumes lost.
+    /// Stops making the driver wait for an owner that it presumes lost. A name has no cover, so loading one
+    /// waits on: the owner may be alive, and would free the result under a handle that it never heard of.
     pub fn presume_lost(&mut self, node: NodeId, cx: &mut Context) {
         let claims = self.lenders.get(&node).into_iter().flat_map(|lender| lender.loans.values());
         for &claim in claims.flat_map(|loan| &loan.claims) {
@@ -334,7 +335,7 @@ impl Gates {
     }
 
     fn open_if_drivers(&mut self, id: u64, cx: &mut Context) {
-        if let Some(Closed { gate: Gate::Reply { process: ProcessId::DRIVER, .. }, .. }) =
+        if let Some(Closed { gate: Gate::Reply { process: ProcessId::DRIVER, by_name: false, .. }, .. }) =
             self.closed.get(&id)
         {
             self.open(id, cx);

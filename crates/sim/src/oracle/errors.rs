@@ -124,7 +124,7 @@ impl Oracle {
         self.history.is_dead(owner) || self.history.has_looked_dead(owner) && may_be_told()
     }
 
-    pub(super) fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
+    fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
         let (here, since) = (Site::Node(reader.node), env.ago(SILENCE_WINDOW));
         let apart = |other| env.troubles.total(since, env.now(), |trouble| trouble.parts(here, other));
         // Nobody answers a node that has been declared dead.

@@ -349,9 +349,8 @@ impl Oracle {
     }
 
     /// A process that loaded a name has not been refused.
-    pub fn loaded(&mut self, result: ResultId, process: OwnerId, env: &Env) {
-        let seems_dead = self.history.outlawed_until(result.owner.node).is_some();
-        if seems_dead || self.may_give_up(process, result.owner, env) {
+    pub fn loaded(&mut self, result: ResultId) {
+        if self.history.outlawed_until(result.owner.node).is_some() {
             self.results.entry(result).or_default().is_in_doubt = true;
         }
     }

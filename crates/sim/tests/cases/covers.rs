@@ -56,3 +56,12 @@ fn a_loan_stands_if_its_driver_is_back_within_the_slack() {
             saw(report, "get: values", 1..=1);
         });
 }
+
+#[test]
+fn a_driver_that_is_cut_off_takes_no_handle_from_a_name_until_it_is_listed() {
+    let span = Duration::from_secs(25);
+    Script::new(1, [sleep(2.0), Step::Load(0), sleep(40.0), get(0)])
+        .driver([put(LARGE, &[]), publish(0), sleep(15.0), release(0), sleep(60.0)])
+        .at(1.0, Fault::Cut { from: Some(Place::Node(0)), to: None, span })
+        .check(|report| saw(report, "hold: name refused", 1..=1));
+}
