@@ -235,9 +235,6 @@ impl<'plan> World<'plan> {
                 env.announce(Site::Node(node), format_args!("joins as incarnation {}", incarnation.number));
                 oracle.history.joined(incarnation, env.now());
                 if let Some(program) = self.plan.nodes[machine.slot].driver.clone() {
-                    if oracle.history.outlawed_until(node).is_some() {
-                        oracle.driver_is_back(driver_of(node), |result| self.machines.is_held(result));
-                    }
                     self.with_process(driver_of(node), |driver, scene| driver.start_main(program, scene))?;
                 }
             }

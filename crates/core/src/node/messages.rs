@@ -41,6 +41,11 @@ impl Node {
                         .for_each(|owner| owner.unlist(from, result.seq));
                 }
             }
+            Message::Retain { result, driver } => {
+                if let Some(owner) = self.owners.get_mut(result.owner) {
+                    owner.retain_for(driver, result.seq, &services.cx);
+                }
+            }
             Message::Locate { result, need } => match self.owners.get_mut(result.owner) {
                 Some(owner) => owner.locate(from, result.seq, need, services),
                 None => {

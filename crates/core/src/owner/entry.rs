@@ -61,7 +61,7 @@ pub(super) enum Stage {
 pub(super) struct Inner {
     /// The same owner's. They are retained, and also held while `is_holding`.
     pub own: Vec<crate::Seq>,
-    /// Other owners'. They are held until the value is first unheld.
+    /// Other owners'. They are held while `is_holding`.
     pub borrowed: Vec<ResultId>,
     pub is_holding: bool,
     /// Whether it is known for good that no other owner's result can be reached from here.

@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 
 use super::results::Results;
+use crate::context::Context;
 use crate::timing::{DORMANCY, SLACK};
-use crate::{Map, NodeId, Seq, Set, Sizes, Time};
+use crate::{Map, Message, NodeId, Seq, Set, Sizes, Time};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Holders {
@@ -53,11 +54,26 @@ impl Holders {
     pub fn strike(&mut self, node: NodeId, may_return: bool, results: &mut Results, now: Time) {
         let Some(held) = self.listed.remove(&node) else { return };
         if may_return {
-            let dormant = self.dormant.entry(node).or_default();
-            dormant.until = now + DORMANCY;
-            held.iter().filter(|&&seq| dormant.results.insert(seq)).for_each(|&seq| results.retain(seq));
+            held.iter().for_each(|&seq| self.retain_for(node, seq, results, now));
         }
         self.lingering.push_back((now + SLACK, held));
+    }
+
+    pub fn retain_for(&mut self, driver: NodeId, seq: Seq, results: &mut Results, now: Time) {
+        let dormant = self.dormant.entry(driver).or_default();
+        if dormant.results.insert(seq) {
+            dormant.until = now + DORMANCY;
+            results.retain(seq);
+        }
+    }
+
+    /// A value is no longer held. If a silent driver had borrowed it, the handles inside must last as it does.
+    pub fn pass_on_dormancy(&self, seq: Seq, results: &Results, cx: &mut Context) {
+        for (&driver, _) in self.dormant.iter().filter(|(_, dormant)| dormant.results.contains(&seq)) {
+            for result in results.borrowed_within(seq) {
+                cx.send(result.owner.node, Message::Retain { result, driver });
+            }
+        }
     }
 
     pub fn tick(&mut self, results: &mut Results, now: Time) {

@@ -30,6 +30,8 @@ pub(super) struct Results {
     copies_on: Map<NodeId, Set<Seq>>,
     /// Those that may have lost their last hold, or their last retainer.
     loose: Vec<Seq>,
+    /// Other owners' handles inside values that are held again, which this node has yet to count.
+    revived: Vec<ResultId>,
     /// Kept values that nothing holds, and when to move them to disk.
     parking: VecDeque<(Time, Seq)>,
     /// Spreads readers over the copies of a popular result.
@@ -54,6 +56,7 @@ impl Results {
             unheld: 0,
             copies_on: Map::default(),
             loose: Vec::new(),
+            revived: Vec::new(),
             parking: VecDeque::new(),
             rotation: 0,
         }
@@ -87,16 +90,17 @@ impl Results {
         self.get(seq).is_some_and(|entry| entry.holds > 0)
     }
 
-    /// A rebuild may hold again what had been let go, and then the handles inside it too.
+    /// A rebuild, or a driver that was silent, may hold again what had been let go, and then the handles inside it too.
     pub fn hold(&mut self, seq: Seq) {
         let mut revived = SmallVec::<[Seq; 1]>::from_elem(seq, 1);
         while let Some(seq) = revived.pop() {
-            let entry = self.entry(seq);
+            let entry = self.entries.get_mut(seq).expect("it is held or retained");
             entry.holds += 1;
             let is_revived = entry.holds == 1;
             if let Some(inner) = entry.inner.as_mut().filter(|inner| !inner.is_holding) {
                 inner.is_holding = true;
                 revived.extend_from_slice(&inner.own);
+                self.revived.extend_from_slice(&inner.borrowed);
             }
             self.unheld -= usize::from(is_revived);
         }
@@ -134,11 +138,12 @@ impl Results {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.loose.is_empty()
+        self.loose.is_empty() && self.revived.is_empty()
     }
 
     /// Lets go of what the next unheld result no longer needs. `None` once there are no more.
     pub fn sweep(&mut self, services: &mut Services) -> Option<Swept> {
+        self.count_revived(services);
         let seq = std::iter::from_fn(|| self.loose.pop())
             .find(|&seq| self.entries.get(seq).is_some_and(|entry| entry.holds == 0))?;
         self.release_inner(seq, services);
@@ -203,10 +208,26 @@ impl Results {
     fn release_inner(&mut self, seq: Seq, services: &mut Services) {
         let Some(mut inner) = self.entry(seq).inner.take() else { return };
         if std::mem::take(&mut inner.is_holding) {
+            self.count_revived(services);
             inner.own.iter().for_each(|&own| self.release(own));
+            inner.borrowed.iter().for_each(|&handle| services.borrows.release(handle, &mut services.cx));
         }
-        inner.borrowed.drain(..).for_each(|handle| services.borrows.release(handle, &mut services.cx));
         self.entry(seq).inner = Some(inner);
+    }
+
+    pub fn count_revived(&mut self, services: &mut Services) {
+        self.revived.drain(..).for_each(|handle| services.borrows.hold_arrival(handle, None, &services.cx));
+    }
+
+    /// Other owners' handles inside a value, or inside the values of this owner's that it contains.
+    pub fn borrowed_within(&self, seq: Seq) -> Vec<ResultId> {
+        let (mut found, mut frontier, mut borrowed) = (Set::default(), vec![seq], Vec::new());
+        while let Some(seq) = frontier.pop() {
+            let Some(inner) = self.get(seq).and_then(|entry| entry.inner.as_ref()) else { continue };
+            borrowed.extend_from_slice(&inner.borrowed);
+            frontier.extend(inner.own.iter().filter(|&&own| found.insert(own)));
+        }
+        borrowed
     }
 
     /// Whether a task that was given this handle can have read nothing but this owner's results. One that
@@ -349,7 +370,8 @@ impl Results {
 
     /// Every hold that values have on other owners' results.
     pub fn borrowed(&self) -> impl Iterator<Item = ResultId> {
-        self.entries.iter().flat_map(|(_, entry)| &entry.inner).flat_map(|inner| &inner.borrowed).copied()
+        let inners = self.entries.iter().flat_map(|(_, entry)| &entry.inner);
+        inners.filter(|inner| inner.is_holding).flat_map(|inner| &inner.borrowed).copied()
     }
 
     /// The first result from this number on.

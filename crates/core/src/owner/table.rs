@@ -103,6 +103,12 @@ impl Owner {
         self.holders.unlist(node, seq, &mut self.books.results);
     }
 
+    pub fn retain_for(&mut self, driver: NodeId, seq: Seq, cx: &Context) {
+        if self.is_held(seq) {
+            self.holders.retain_for(driver, seq, &mut self.books.results, cx.now);
+        }
+    }
+
     /// The answer for a reader, if the result is held and it can be given now.
     pub fn answer(&mut self, seq: Seq, need: Need, cx: &mut Context) -> Option<Answer> {
         self.is_held(seq).then(|| self.books.results.answer(seq, need, cx))?
@@ -283,6 +289,7 @@ impl Owner {
             nodes.extend(services.placement.on_owner_gone(results.owner));
         }
         nodes.into_iter().for_each(|node| services.cx.send(node, Message::OwnerGone(results.owner)));
+        results.count_revived(services);
         let borrowed = results.borrowed().chain(tasks.borrowed(results)).collect();
         Estate { borrowed, attempts_outstanding: *attempts_outstanding }
     }
@@ -301,6 +308,7 @@ impl Owner {
             starting::advance(books, task, services);
         } else if let Some(swept) = books.results.sweep(services) {
             books.waiters.refuse(swept.seq, &books.results, Refusal::Freed, &mut services.cx);
+            self.holders.pass_on_dormancy(swept.seq, &books.results, &mut services.cx);
             if swept.is_gone {
                 books.stand_ins.forget(swept.seq);
                 books.packs.forget(swept.seq);

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, OwnerId, Peer, Printed, Resources,
-    ResultId, StoreFull, Template, TemplateId, Wanter,
+    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, NodeId, OwnerId, Peer, Printed,
+    Resources, ResultId, StoreFull, Template, TemplateId, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,11 @@ pub enum Message {
         refused: Vec<(ResultId, Refusal)>,
     },
     Release(Vec<ResultId>),
+    /// Sent ahead of a `Release`: the handle lies inside a value that this silent driver had borrowed.
+    Retain {
+        result: ResultId,
+        driver: NodeId,
+    },
     /// Answered once, by `Located`, when the result has got as far as `need`.
     Locate {
         result: ResultId,

@@ -72,8 +72,7 @@ struct Entry {
     /// Set once a reader has seen its value, or a value that was made from it.
     handed_out: Option<Digest>,
     has_rotted: bool,
-    /// A process may have a handle though it was freed: it loaded the name while the owner seemed dead,
-    /// or it was silent while the handle lay inside a value that it had borrowed.
+    /// A process may have a handle though it was freed: it loaded the name while the owner seemed dead.
     is_in_doubt: bool,
 }
 
@@ -149,23 +148,6 @@ impl Oracle {
         for message in messages {
             if let &Message::Located { result, .. } = message {
                 self.located.insert((node, result), now);
-            }
-        }
-    }
-
-    /// What a silent driver borrowed is retained, but not the third parties' handles inside it.
-    pub fn driver_is_back(&mut self, driver: OwnerId, is_held: impl Fn(ResultId) -> bool) {
-        let held =
-            self.holds.held().filter(|&it| self.holds.on(it).iter().any(|hold| hold.process == driver));
-        let calls =
-            self.results.values().flat_map(|entry| &entry.call).filter(|call| call.id.owner == driver);
-        let given = calls.flat_map(|call| call.inputs.iter().chain(&call.carried).copied());
-        let reach = self.with_all_inside(held.chain(given).collect(), |_| true);
-        let is_retained =
-            |result: ResultId| result.owner != driver && reach.contains(&result) && !is_held(result);
-        for value in self.values.values().filter(|value| is_retained(value.result)) {
-            for &inner in value.inner.iter().filter(|&&it| it.owner != value.result.owner) {
-                self.results.entry(inner).or_default().is_in_doubt = true;
             }
         }
     }

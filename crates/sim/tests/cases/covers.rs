@@ -65,3 +65,13 @@ fn a_driver_that_is_cut_off_takes_no_handle_from_a_name_until_it_is_listed() {
         .at(1.0, Fault::Cut { from: Some(Place::Node(0)), to: None, span })
         .check(|report| saw(report, "hold: name refused", 1..=1));
 }
+
+#[test]
+fn a_silent_driver_can_still_read_a_third_owners_handle_inside_what_it_borrowed() {
+    let wrap = [sleep(0.5), Step::Load(0), put(SMALL, &[0]), publish(1), sleep(2.0), release(0), release(1)];
+    Script::new(1, [sleep(1.0), Step::Load(0), sleep(60.0), get(0), get(1), release(0), release(1)])
+        .driver([&wrap[..], &[sleep(90.0)]].concat())
+        .driver([put(LARGE, &[]), publish(0), sleep(2.0), release(0), sleep(90.0)])
+        .at(3.0, Fault::Pause(Place::Node(0), Duration::from_secs(40)))
+        .check(|report| saw(report, "get: values", 2..=2));
+}
