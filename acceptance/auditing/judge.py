@@ -175,7 +175,9 @@ class Judge:
         elif self.looked_dead(made.job, made.at, until):
             return True
         # A driver that hears neither from the owner nor from a head gives up.
-        cuts = (it for it in self.outages[job] if it.fault in SILENCES - {"pause"})
+        cuts = [it for it in self.outages[job] if it.fault in SILENCES - {"pause"}]
+        # Nobody answers one that has been declared dead, until a head has admitted it again.
+        cuts += [it for it in self.outages["head"] if self.looked_dead(job, it.start, it.end)]
         return not is_worker and any(it.start + LEAST_SILENCE_S < until < it.end + REJOIN_S for it in cuts)
 
     def looked_dead(self, victim, since: float, until: float) -> bool:

@@ -11,7 +11,7 @@ import time
 from auditing.record import folder, note
 
 # On both sides of suspicion, of the verdict, and of the slack after it.
-OUTAGES_S = [1, 2, 5, 5.8, 6.3, 7, 9, 14, 18]
+OUTAGES_S = [1, 2, 5, 5.8, 6.3, 7, 9, 14, 18, 24]
 LANES = {
     "drivers": (4, ["pause", "unplug", "deafen", "mute", "fill_disk"]),
     "nodes": (3, ["restart", "restart_empty", "pause", "unplug", "deafen", "mute", "fill_disk"]),
