@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Failure, OwnerId, ResultId, StoreFull, Time};
+use tenure_core::{Cause, Failure, OwnerId, ResultId, StoreFull};
 
 use super::{Call, Oracle, Read};
 use crate::env::Env;
@@ -105,15 +105,16 @@ impl Oracle {
         if owner == driver_of(self.history.life(reader).job) {
             return false;
         }
-        // What it makes once it is back is lost only to a reader that has not had the news.
-        let news_is_late = |back: Time| {
-            let deaf_until = env.troubles.end_of(|it| it.parts(Site::Node(reader.node), Site::Head));
-            back.max(deaf_until) >= env.ago(SILENCE_WINDOW)
-        };
-        let seems_lost =
-            |back| self.results[&result].announced.is_none_or(|at| at <= back) || news_is_late(back);
-        self.history.outlawed_until(owner.node).is_some_and(seems_lost)
-            || self.may_give_up(reader, owner, env)
+        let made = self.results[&result].announced.unwrap_or_default();
+        let may_have_lapsed = self.history.outlawed_until(owner.node).is_some_and(|back| made <= back);
+        may_have_lapsed || self.may_seem_outlawed(owner, reader, env) || self.may_give_up(reader, owner, env)
+    }
+
+    /// Whether the owner has been declared dead, and the reader may not have had the news that it is back.
+    pub(super) fn may_seem_outlawed(&self, owner: OwnerId, reader: OwnerId, env: &Env) -> bool {
+        let deaf_until = env.troubles.end_of(|it| it.parts(Site::Node(reader.node), Site::Head));
+        let back = self.history.outlawed_until(owner.node);
+        back.is_some_and(|back| back.max(deaf_until) >= env.ago(SILENCE_WINDOW))
     }
 
     /// Whether a task may fail for want of this owner of one of its ancestors. Only another job is ever told

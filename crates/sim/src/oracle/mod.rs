@@ -331,8 +331,8 @@ impl Oracle {
     }
 
     /// A process that loaded a name has not been refused.
-    pub fn loaded(&mut self, result: ResultId) {
-        if self.history.outlawed_until(result.owner.node).is_some() {
+    pub fn loaded(&mut self, result: ResultId, process: OwnerId, env: &Env) {
+        if self.may_seem_outlawed(result.owner, process, env) {
             self.results.entry(result).or_default().is_in_doubt = true;
         }
     }

@@ -150,7 +150,7 @@ impl Thread {
                 let listed = results.into_iter().filter(|result| !refused.contains(result));
                 let handles: Vec<_> = listed.map(|result| client.adopt(result, false, scene)).collect();
                 if cover == Cover::Name {
-                    handles.iter().for_each(|it| scene.oracle.loaded(it.result));
+                    handles.iter().for_each(|it| scene.oracle.loaded(it.result, client.id, scene.env));
                 }
                 self.keep(handles, keep, client, scene);
             }
