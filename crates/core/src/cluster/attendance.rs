@@ -29,6 +29,8 @@ pub(super) struct Attendance {
     awake: Duration,
     /// How much of that it has been able to hear.
     listened: Duration,
+    /// On that clock, when it last missed some time.
+    lapsed: Duration,
     started: Time,
     ticked: Time,
     heard_anybody: Time,
@@ -72,6 +74,7 @@ impl Attendance {
             lives: BTreeMap::new(),
             awake,
             listened,
+            lapsed: Duration::ZERO,
             started: now,
             ticked: now,
             heard_anybody: now,
@@ -136,6 +139,9 @@ impl Attendance {
             self.awake += elapsed;
             self.listened += if is_deaf { Duration::ZERO } else { elapsed };
         }
+        if elapsed >= OWN_PAUSE || is_deaf {
+            self.lapsed = self.listened;
+        }
         let quiet = self.lives.values().filter(|life| self.listened - life.heard >= QUIET_AFTER);
         self.misses_most = 2 * quiet.count() > self.lives.len();
         let overdue = self.lives.values().filter(|life| life.is_overdue(self.listened));
@@ -179,6 +185,11 @@ impl Attendance {
     /// Whether any node that is running has had the time that it is allowed, to make itself known.
     pub fn vouches(&self) -> bool {
         self.listened >= VERDICT_AFTER
+    }
+
+    /// Whether its verdicts are on time. After a pause they are late by that much, for a while.
+    pub fn is_punctual(&self) -> bool {
+        self.listened - self.lapsed >= VERDICT_AFTER
     }
 
     pub fn ticked(&self) -> Time {

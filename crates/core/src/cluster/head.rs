@@ -200,7 +200,7 @@ impl Head {
                 let (quiet, witnesses_wanted) = &mut self.quiet;
                 let quiet = if *witnesses_wanted > 0 { quiet.clone() } else { Vec::new() };
                 *witnesses_wanted = witnesses_wanted.saturating_sub(1);
-                self.send(connection, FromHead::Ack { vouches: self.attendance.vouches(), quiet });
+                self.send(connection, FromHead::Ack { vouches: self.attendance.is_punctual(), quiet });
             }
             (_, None) => {}
         }
