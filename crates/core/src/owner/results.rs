@@ -230,24 +230,23 @@ impl Results {
         borrowed
     }
 
-    /// Whether a task that was given this handle can have read nothing but this owner's results. One that
-    /// is unfinished cannot have been read at all.
+    /// Whether this handle leads to nothing but this owner's results. One that is unfinished may yet lead
+    /// anywhere, and a task need not wait for it to pass it on.
     pub fn is_self_contained(&mut self, handle: ResultId) -> bool {
         let Some(entry) = self.own(handle) else { return false };
         if entry.inner.as_ref().is_none_or(|inner| inner.is_self_contained) {
-            return true;
+            return entry.is_finished();
         }
-        let (mut found, mut frontier, mut is_final) = (Set::default(), vec![handle.seq], true);
+        let (mut found, mut frontier) = (Set::default(), vec![handle.seq]);
         while let Some(seq) = frontier.pop() {
             let entry = self.entry(seq);
-            is_final &= entry.is_finished();
-            let Some(inner) = entry.inner.as_ref().filter(|inner| !inner.is_self_contained) else { continue };
-            if !inner.borrowed.is_empty() {
+            let inner = entry.inner.as_ref().filter(|inner| !inner.is_self_contained);
+            if !entry.is_finished() || inner.is_some_and(|inner| !inner.borrowed.is_empty()) {
                 return false;
             }
-            frontier.extend(inner.own.iter().filter(|&&own| found.insert(own)));
+            frontier.extend(inner.iter().flat_map(|inner| &inner.own).filter(|&&own| found.insert(own)));
         }
-        self.entry(handle.seq).inner.as_mut().expect("it has handles inside").is_self_contained = is_final;
+        self.entry(handle.seq).inner.as_mut().expect("it has handles inside").is_self_contained = true;
         true
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::Manner::Plain;
+use tenure_sim::plan::Manner::{Plain, Silent};
 use tenure_sim::plan::{Fault, Folder, Nature, Pick, Place, Step, Task};
 
 use crate::script::*;
@@ -107,4 +107,23 @@ fn a_new_head_does_not_add_its_own_count_of_a_silence_to_itself() {
         .at(1.5, cut)
         .at(5.5, Fault::Reconnect(1))
         .check(|report| saw(report, "verdict: live", ..1));
+}
+
+#[test]
+fn a_handle_that_is_passed_on_unfinished_cannot_revive_without_what_is_inside_it() {
+    let container = task_on(2, [sleep(1.0), put(SMALL, &[])], value(SMALL, &[0]));
+    let passer = task_on(1, [submit(leaf(2), &[0], &[])], value(LARGE, &[]));
+    let make = [submit(container, &[], &[]), submit(passer, &[], &[0]), finish(1), release(0)];
+    Script::new(2, [&make[..], &[sleep(10.0), get(1), release(1)]].concat())
+        .at(5.0, crash(1, Plain))
+        .check(|report| saw(report, "process: killed", ..1));
+}
+
+#[test]
+fn a_pause_of_the_head_does_not_delay_word_of_a_lost_owner() {
+    Script::new(1, [sleep(1.0), Step::Load(0), sleep(7.0), get(0), release(0)])
+        .driver([put(SMALL, &[]), publish(0), sleep(30.0)])
+        .at(7.9, crash(2, Silent))
+        .at(9.0, Fault::Pause(Place::Head, Duration::from_secs(5)))
+        .check(|report| saw(report, "error: owner lost", 1..=1));
 }
