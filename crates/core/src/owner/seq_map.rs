@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use crate::{Map, Seq};
 
-const PAGE: u64 = 64;
+/// Small, since a result that outlives its neighbours keeps a whole page.
+const PAGE: u64 = 16;
 
 #[derive(Clone, Debug)]
 pub(super) struct SeqMap<T> {
