@@ -40,17 +40,18 @@ once", which now takes 83.
 | client | `Retire` crossed a thread's last `Submit`, and the worker exited with a task that never ran. |
 | client | A pickled name overtook its own `Submit`, and was refused as freed. |
 
-## A million seeds, not yet clean
+## A million seeds
 
-Seeds 0 to 999,999 were run on commit 31cf45c, and 13 failed. In nine, a handle was already past saving, as
-described below, and the oracle did not follow it from one task to the next. With that mended, those nine pass
-on the same core. The other four are two bugs, both open:
+Seeds 0 to 999,999 were first run on commit 31cf45c, and 13 failed. In nine, a handle was already past saving,
+as described below, and the oracle did not follow it from one task to the next. Another 600,000 on a later
+core found three more. The seven were four bugs:
 
-- 405147: an attempt whose submitter has died arrives 26 s late, after its silent driver is back. Its worker is
-  shown `OwnerLostError` for that driver's lapsed handle, where it should be killed. 798760 and 922459 also end
-  with a worker being told of a lapsed handle of its own driver.
-- 929585: a head that has just started declares a node dead after a cut of only 2.3 s. In an earlier seed,
-  that came of another node's suspicion.
+| Seeds | Bug |
+|---|---|
+| 405147, 798760, 922459 | A worker was shown `OwnerLostError` for a lapsed handle of its own driver, which had come back. It is now killed instead. No script pins this. |
+| 929585 | A node that reconnected brought a new head its own count of another's silence, which the head added to itself. |
+| 1179281, 1440749 | We had reasoned that a task cannot have read a handle that is still unfinished when it ends, so its recipe is safe. But it can pass the handle on. Rebuilt, it revived a value whose inner handles had gone. Such an output is now kept. |
+| 1248013 | A head that had been paused went on vouching for a dead owner, so a driver waited 10.2 s. |
 
 ## What it excuses
 
