@@ -53,6 +53,11 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("messages", messages().iter().map(|message| encode(&vec![message])).collect()),
         ("to_head", vec![framed(&hello, &[]), framed(&heartbeat, &[])]),
         ("from_head", vec![framed(&FromHead::Welcome(vec![member()]), &[]), framed(&status, &[])]),
+        ("inquiries", vec![framed(&Inquiry::Tables(Question::Dossier(RESULT)), &[])]),
+        (
+            "visit",
+            vec![b"GET /key/api/logs?job=a%20b HTTP/1.1\r\nAuthorization: Bearer key\r\n\r\n".to_vec()],
+        ),
         ("bulk", vec![framed(&request, &[]), framed(&bulk::Response::Chunk(1), b"bytes")]),
         ("requests", vec![channel(&requests())]),
         ("replies", vec![channel(&replies())]),
@@ -83,8 +88,15 @@ fn resources() -> Resources {
 }
 
 fn member() -> Member {
-    let profile =
-        Profile { hostname: "host".into(), pid: 7, has_driver: true, resources: resources(), store_bytes: 9 };
+    let profile = Profile {
+        hostname: "host".into(),
+        pid: 7,
+        program: "job.py".into(),
+        started: Moment(1),
+        has_driver: true,
+        resources: resources(),
+        store_bytes: 9,
+    };
     Member { peer: peer(), profile: Some(Arc::new(profile)), verdict: Some(Verdict::Silent) }
 }
 
@@ -155,8 +167,14 @@ fn messages() -> Vec<Message> {
 
 fn requests() -> Vec<Request> {
     let (template, results) = (template(), vec![RESULT; 2]);
-    let call =
-        Call { seq: Seq(1), template: template.id, args: blob(), inputs: results.clone(), carried: vec![] };
+    let call = Call {
+        seq: Seq(1),
+        template: template.id,
+        site: SiteId(1),
+        args: blob(),
+        inputs: results.clone(),
+        carried: vec![],
+    };
     let value = Sealed {
         payload: Payload::Written(EXTENT),
         checksum: Checksum(1),

@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
 
-class _ToDriver(io.RawIOBase):
+class _ToNode(io.RawIOBase):
     def __init__(self, client: Client, descriptor: int) -> None:
         self._client = client
         self._descriptor = descriptor
@@ -34,9 +34,9 @@ class _ToDriver(io.RawIOBase):
 
 
 def forward_streams(client: Client) -> None:
-    """Sends what this worker prints or logs to its driver, a line at a time."""
+    """Sends what this worker prints or logs to its node, a line at a time."""
     sys.stdout, sys.stderr = (
-        io.TextIOWrapper(_ToDriver(client, descriptor), "utf-8", "backslashreplace", write_through=True)
+        io.TextIOWrapper(_ToNode(client, descriptor), "utf-8", "backslashreplace", write_through=True)
         for descriptor in (1, 2)
     )
 

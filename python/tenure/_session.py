@@ -53,7 +53,7 @@ def init(
         runtime_env: The `working_dir`, `py_modules`, `excludes` and `env_vars` of this job's workers. Local
             modules reach them without it.
         ignore_reinit_error: Do nothing if there is a session already, rather than raise.
-        log_to_driver: Whether what tasks print is shown here, rather than by their nodes.
+        log_to_driver: Whether what tasks print is shown here. `tenure logs` has it either way.
         weight: This job's share of contended nodes, relative to other jobs.
         ignored: Those of Ray's options that mean nothing here, such as `include_dashboard`.
 

@@ -19,6 +19,8 @@ from tblib import Traceback
 
 from tenure.exceptions import TaskError
 
+_HEADLINE_LENGTH = 300
+
 _task_error_classes: WeakValueDictionary[type[BaseException], type[TaskError]] = WeakValueDictionary()
 
 
@@ -40,7 +42,7 @@ class _ErrorPickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 def pack(error: BaseException) -> bytes:
-    """The worker's side."""
+    """The worker's side. The first line is plain text, for `tenure explain`."""
     text = "".join(traceback.format_exception(error))
     if isinstance(error, ModuleNotFoundError) and not isinstance(error, TaskError):
         text += f"\n{_missing_module(error)}"
@@ -58,12 +60,15 @@ def pack(error: BaseException) -> bytes:
         with contextlib.suppress(Exception):
             _ErrorPickler(file := io.BytesIO()).dump(form)
             pickles.append(file.getvalue())
-    return pickle.dumps(_Report(os.getpid(), text, frames, pickles))
+    headline = " ".join(f"{kind.__name__}: {_summary(error)}".split())[:_HEADLINE_LENGTH]
+    return (
+        headline.encode(errors="replace") + b"\n" + pickle.dumps(_Report(os.getpid(), text, frames, pickles))
+    )
 
 
 def unpack(packed: bytes, task: str, result: str, node: str) -> TaskError:
     """The reader's side."""
-    report: _Report = pickle.loads(packed)
+    report: _Report = pickle.loads(packed.partition(b"\n")[2])
     cause = _load_cause(report)
     error = TaskError() if cause is None else _imitate(cause)
     error.function_name, error.traceback_str, error.cause = task, report.text, cause

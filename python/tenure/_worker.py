@@ -55,9 +55,8 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     setup.apply(worker.client)
     _session.current = worker.client
     _companions.introduce()
-    if setup.log_to_driver:
-        worker.forward_descriptors()
-        _output.forward_streams(worker.client)
+    worker.forward_descriptors(setup.log_to_driver)
+    _output.forward_streams(worker.client)
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()

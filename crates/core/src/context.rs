@@ -10,14 +10,15 @@ use std::time::Duration;
 use crate::borrows::{Borrows, Gate};
 use crate::cluster::{Roster, Suspicion};
 use crate::locator::{Asker, Locator};
+use crate::memoirs::Memoirs;
 use crate::placement::Placement;
 use crate::processes::Processes;
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
 use crate::trees::Trees;
 use crate::{
-    Answer, Effect, Extent, Incarnation, Message, NodeId, ProcessId, Refusal, Reply, RequestId, ResultId,
-    Seq, StoreFull, Time,
+    Answer, Effect, Extent, Happening, Incarnation, Message, NodeId, ProcessId, Refusal, Reply, RequestId,
+    ResultId, Seq, StoreFull, Time,
 };
 
 #[derive(Clone, Debug)]
@@ -64,6 +65,7 @@ pub(crate) struct Context {
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
     pub messages_total: u64,
+    pub memoirs: Memoirs,
     outbox: BTreeMap<NodeId, Batch>,
     /// The peers that have been told of every node that is known to have rejoined.
     briefed: BTreeSet<NodeId>,
@@ -115,6 +117,7 @@ impl Context {
             signals: VecDeque::new(),
             effects: Vec::new(),
             messages_total: 0,
+            memoirs: Memoirs::default(),
             outbox: BTreeMap::new(),
             briefed: BTreeSet::new(),
         }
@@ -144,6 +147,11 @@ impl Context {
 
     pub fn reply(&mut self, to: ProcessId, reply: Reply) {
         self.effects.push(Effect::Reply(to, reply));
+    }
+
+    /// Adds to the history of a result that is owned on this node.
+    pub fn note(&mut self, result: ResultId, what: Happening) {
+        self.memoirs.history.note(self.now, result, what);
     }
 
     pub fn signal(&mut self, signal: Signal) {

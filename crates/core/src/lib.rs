@@ -13,6 +13,7 @@
 //! | `store` | what is in shared memory, and what on disk |
 //! | `trees` | who downloads a popular value from whom |
 //! | `cluster` | who is suspected, and who is dead |
+//! | `memoirs` | nothing: it remembers what has happened, for people who ask |
 //! | `node` | nothing: it routes events between the others |
 
 #![forbid(unsafe_code)]
@@ -21,6 +22,7 @@ mod borrows;
 mod cluster;
 mod context;
 mod locator;
+mod memoirs;
 mod node;
 mod owner;
 mod placement;

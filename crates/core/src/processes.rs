@@ -55,10 +55,15 @@ impl Processes {
         account.pins.into_each().chain(account.drafts).for_each(|extent| store.unpin(extent));
     }
 
+    /// The processes that have borrowed a result, and how many handles each has.
+    pub fn borrowers(&self, result: ResultId) -> impl Iterator<Item = (ProcessId, u32)> {
+        self.accounts
+            .iter()
+            .filter_map(move |(&process, account)| Some((process, *account.holds.0.get(&result)?)))
+    }
+
     pub fn explain(&self, result: ResultId) -> impl Iterator<Item = String> {
-        self.accounts.iter().filter_map(move |(process, account)| {
-            Some(format!("{process:?} has {} handles", account.holds.0.get(&result)?))
-        })
+        self.borrowers(result).map(|(process, count)| format!("{process:?} has {count} handles"))
     }
 
     pub fn sizes(&self) -> Sizes {

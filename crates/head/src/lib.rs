@@ -82,7 +82,12 @@ impl HeadServer {
         let office = Office::open(keeping, port, address)?;
         let lobby = Arc::<Lobby>::default();
         let calls = lobby.clone();
-        runtime.spawn(serve_as_head(listener, credentials.clone(), move |call| calls.clone().serve(call)));
+        runtime.spawn(serve_as_head(
+            listener,
+            credentials.clone(),
+            move |call| calls.clone().serve(call),
+            |_| async {},
+        ));
 
         let (stop, stopped) = oneshot::channel();
         let ended = Arc::<OnceLock<()>>::default();

@@ -8,7 +8,7 @@ use tenure_link::frame;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Seeds the checksums. Change it with the encoding of [`RosterRecord`], and older rosters read as empty.
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
 
 /// Each is a frame, whose header is the checksum of its payload.
 pub(crate) fn encode_records(records: &[RosterRecord]) -> Vec<u8> {

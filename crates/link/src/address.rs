@@ -13,7 +13,7 @@ pub struct Heads(Vec<String>);
 pub struct AddressError(String);
 
 impl Heads {
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &str> {
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
         self.0.iter().map(String::as_str)
     }
 

@@ -20,6 +20,7 @@ use rustls::{
     ServerConfig, SignatureScheme,
 };
 use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
 
 use crate::Secret;
 
@@ -51,6 +52,27 @@ pub struct Credentials {
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
     pub(crate) versions: Arc<Versions>,
+    viewing_key: ViewingKey,
+}
+
+/// Lets a browser look at the cluster, and nothing more. The secret cannot be worked out from it.
+#[derive(Clone)]
+pub struct ViewingKey(Arc<str>);
+
+impl ViewingKey {
+    fn new(secret: &Secret) -> Self {
+        let digits = secret.derive("viewing key").map(|byte| format!("{byte:02x}"));
+        Self(digits[..16].concat().into())
+    }
+
+    pub fn reveal(&self) -> &str {
+        &self.0
+    }
+
+    /// How long it takes says nothing of how near a guess was.
+    pub fn is(&self, guess: &str) -> bool {
+        self.0.as_bytes().ct_eq(guess.as_bytes()).into()
+    }
 }
 
 impl Credentials {
@@ -85,7 +107,16 @@ impl Credentials {
         server.send_tls13_tickets = 0;
 
         let versions = Versions { tenure: env!("CARGO_PKG_VERSION").to_owned(), python };
-        Self { client: client.into(), server: server.into(), versions: versions.into() }
+        Self {
+            client: client.into(),
+            server: server.into(),
+            versions: versions.into(),
+            viewing_key: ViewingKey::new(secret),
+        }
+    }
+
+    pub fn viewing_key(&self) -> &ViewingKey {
+        &self.viewing_key
     }
 }
 

@@ -26,6 +26,7 @@ pub enum Purpose {
     Tunnel(SocketAddr),
     /// Only to hear that the node is there.
     Probe(NodeId),
+    Inquiry(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_core::{Event, FromHead, ToHead};
+use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -73,11 +74,14 @@ pub(crate) async fn stay_connected(router: Arc<Router>, mut stop: oneshot::Recei
 }
 
 /// For ever, gives each connection to the head a task of its own, and relays for whoever asks.
-pub async fn serve_as_head<Serving>(
+/// `browse` is given the callers that do not speak TLS, and has ten seconds for each.
+pub async fn serve_as_head<Serving, Browsing>(
     listener: Listener,
     credentials: Credentials,
     serve: impl Fn(NodeCall) -> Serving + Clone + Send + 'static,
+    browse: impl Fn(TcpStream) -> Browsing + Clone + Send + 'static,
 ) where
+    Browsing: Future<Output = ()> + Send + 'static,
     Serving: Future<Output = ()> + Send + 'static,
 {
     let answer = move |call: Call| {
@@ -90,7 +94,7 @@ pub async fn serve_as_head<Serving>(
             }
         }
     };
-    listener.serve(credentials, PORCH_PLACES, answer).await;
+    listener.serve(credentials, PORCH_PLACES, answer, browse).await;
 }
 
 /// The head's end of a proven connection, whose caller waits to hear whether this head leads.

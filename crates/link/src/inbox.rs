@@ -2,12 +2,12 @@
 //!
 //! It is bounded: when the loop falls behind, tasks stop reading, and TCP slows the senders.
 
-use tenure_core::{Event, Incarnation, Peer, ToHead, TransferId, Wanted};
+use tenure_core::{Event, Incarnation, Inquiry, Peer, ToHead, TransferId, Wanted};
 use tokio::sync::mpsc;
 
-use crate::HeadError;
 use crate::bulk::Grants;
 use crate::listener::Call;
+use crate::{HeadError, Inquirer};
 
 const CAPACITY: usize = 1024;
 
@@ -25,6 +25,7 @@ pub(crate) enum Inbound {
     /// The way to write travels with the news, so nothing meant for an older connection gets onto it.
     HeadConnected(mpsc::Sender<ToHead>),
     HeadMissed(HeadError),
+    Inquiry(Inquiry, Inquirer),
 }
 
 #[derive(Clone)]

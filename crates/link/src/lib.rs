@@ -5,7 +5,7 @@
 //! |---|---|
 //! | A proven, framed connection | `secret`, `credentials`, `transport`, [`frame`], `wire`, [`greeting`] |
 //! | Making and taking them | `dial`, `route`, `search`, `listener`, `tunnel` |
-//! | What they carry | [`control`] messages, [`bulk`] bytes, and talk with the `head` |
+//! | What they carry | [`control`] messages, [`bulk`] bytes, an `inquiry`, and talk with the `head` |
 //! | A node's handle on it all | [`Network`] |
 
 mod address;
@@ -19,6 +19,7 @@ pub mod frame;
 pub mod greeting;
 mod head;
 mod inbox;
+mod inquiry;
 mod listener;
 mod network;
 mod route;
@@ -30,10 +31,11 @@ mod tunnel;
 mod wire;
 
 pub use address::{AddressError, Heads};
-pub use credentials::{Credentials, PythonVersion, Versions};
+pub use credentials::{Credentials, PythonVersion, Versions, ViewingKey};
 pub use dial::{DialError, is_gone};
 pub use head::{HeadError, NodeCall, serve_as_head};
+pub use inquiry::{Inquirer, Interview};
 pub use listener::{BindError, Listener, raise_descriptor_limit};
 pub use network::{Network, NetworkOptions, Notice};
 pub use secret::{Secret, SecretError};
-pub use status::{Amount, NodeStatus, Status, drain, status};
+pub use status::{Amount, NodeStatus, Status, drain, roster, status};

@@ -25,6 +25,8 @@ use crate::{Credentials, Heads, Versions};
 const BACKLOG: i32 = 4096;
 const PORCH_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+/// The first byte of every TLS connection.
+const TLS_HANDSHAKE: u8 = 0x16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BindError {
@@ -76,13 +78,16 @@ impl Listener {
         self.address
     }
 
-    /// For ever, gives each proven call a task of its own.
-    pub(crate) async fn serve<Answering>(
+    /// For ever, gives each proven call a task of its own. A caller that does not speak TLS is for `browse`,
+    /// and never leaves the porch.
+    pub(crate) async fn serve<Answering, Browsing>(
         self,
         credentials: Credentials,
         porch_places: usize,
         answer: impl Fn(Call) -> Answering + Clone + Send + 'static,
+        browse: impl Fn(TcpStream) -> Browsing + Clone + Send + 'static,
     ) where
+        Browsing: Future<Output = ()> + Send + 'static,
         Answering: Future<Output = ()> + Send + 'static,
     {
         let mut porch = VecDeque::<JoinHandle<()>>::new();
@@ -98,10 +103,21 @@ impl Listener {
             };
             porch.retain(|caller| !caller.is_finished());
             porch.drain(..porch.len().saturating_sub(porch_places - 1)).for_each(|caller| caller.abort());
-            let (credentials, answer) = (credentials.clone(), answer.clone());
+            let (credentials, answer, browse) = (credentials.clone(), answer.clone(), browse.clone());
+            let receive = async move {
+                let mut first = [0];
+                socket.peek(&mut first).await?;
+                if first == [TLS_HANDSHAKE] {
+                    let call = Call::prove(socket, credentials).await?;
+                    tokio::spawn(answer(call));
+                } else {
+                    browse(socket).await;
+                }
+                io::Result::Ok(())
+            };
             porch.push_back(tokio::spawn(async move {
-                match timeout(PORCH_TIMEOUT, Call::prove(socket, credentials)).await {
-                    Ok(Ok(call)) => drop(tokio::spawn(answer(call))),
+                match timeout(PORCH_TIMEOUT, receive).await {
+                    Ok(Ok(())) => {}
                     Ok(Err(error)) => debug!(%from, "turned a caller away: {error}"),
                     Err(_) => debug!(%from, "turned a silent caller away"),
                 }

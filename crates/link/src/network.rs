@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tenure_core::{
-    Download, DownloadError, Event, Extent, Incarnation, Message, NodeId, Peer, ToHead, TransferId,
+    Download, DownloadError, Event, Extent, Incarnation, Inquiry, Message, NodeId, Peer, ToHead, TransferId,
 };
 use tenure_store::Arena;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -28,7 +28,7 @@ use crate::greeting::{Purpose, Rebuff};
 use crate::inbox::{self, Inbound, Post};
 use crate::listener::Call;
 use crate::route::Router;
-use crate::{BindError, Credentials, HeadError, Heads, Listener, head, tunnel};
+use crate::{BindError, Credentials, HeadError, Heads, Inquirer, Listener, head, inquiry, tunnel};
 
 const PORCH_PLACES: usize = 512;
 /// How long a stopping node waits for its goodbyes to go out.
@@ -50,6 +50,7 @@ pub enum Notice {
     Event(Event),
     /// A link looks for a way round a cut. Answer with [`Network::set_relays`].
     RelaysWanted,
+    Inquiry(Inquiry, Inquirer),
     /// This node cannot join: what is at the head's address has another secret or version, or is no head.
     Fatal(HeadError),
 }
@@ -97,7 +98,7 @@ impl Network {
         let (post, inbox) = inbox::channel();
         let (uploader, calls) = (Uploader::new(arena.clone(), post.clone()), post.clone());
         let answer = move |call| answer(call, id, uploader.clone(), calls.clone());
-        background.handle().spawn(listener.serve(credentials.clone(), PORCH_PLACES, answer));
+        background.handle().spawn(listener.serve(credentials.clone(), PORCH_PLACES, answer, |_| async {}));
 
         let router = Arc::new(Router { credentials, heads, relays: watch::Sender::default(), post });
         let (_stop, stopped) = oneshot::channel();
@@ -220,6 +221,7 @@ impl Network {
         let event = match inbound {
             Inbound::Event(event) => event,
             Inbound::RelaysWanted => return Some(Notice::RelaysWanted),
+            Inbound::Inquiry(inquiry, inquirer) => return Some(Notice::Inquiry(inquiry, inquirer)),
             Inbound::ControlCall { call, from, to, generation } => {
                 if self.is_dead(from.incarnation) || self.is_dead(to) {
                     tokio::spawn(call.rebuff(Rebuff::Dead));
@@ -273,9 +275,10 @@ async fn answer(call: Call, us: NodeId, uploader: Uploader, post: Post) {
         }
         Purpose::Bulk(node) if node == us => uploader.serve(call.accept()).await,
         Purpose::Probe(node) if node == us => call.accept().close().await,
+        Purpose::Inquiry(node) if node == us => drop(inquiry::serve(call.accept(), post).await),
         Purpose::Tunnel(to) => tunnel::relay(call, to).await,
         Purpose::Head => call.rebuff(Rebuff::NotAHead).await,
-        Purpose::Control { .. } | Purpose::Bulk(_) | Purpose::Probe(_) => {
+        Purpose::Control { .. } | Purpose::Bulk(_) | Purpose::Probe(_) | Purpose::Inquiry(_) => {
             call.rebuff(Rebuff::SomebodyElse).await
         }
     }

@@ -51,6 +51,7 @@ pub struct NodeStatus {
     pub attempts_queued: u32,
     pub tasks_finished_total: u64,
     pub tasks_rebuilt_total: u64,
+    pub tasks_failed_total: u64,
     pub messages_total: u64,
 }
 
@@ -115,6 +116,7 @@ impl NodeStatus {
             attempts_queued: usage.attempts_queued,
             tasks_finished_total: usage.tasks_finished_total,
             tasks_rebuilt_total: usage.tasks_rebuilt_total,
+            tasks_failed_total: usage.tasks_failed_total,
             messages_total: usage.messages_total,
         })
     }
@@ -135,20 +137,27 @@ fn query(question: &ToHead, heads: &Heads, credentials: &Credentials) -> Result<
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(ask_the_leader(question, heads, credentials))
     };
-    query().map_err(|cause| HeadError { heads: heads.clone(), cause })
+    query().map(Status::from).map_err(|cause| HeadError { heads: heads.clone(), cause })
+}
+
+/// What the leading head knows of each node.
+pub async fn roster(heads: &Heads, credentials: &Credentials) -> Result<Vec<(Member, Usage)>, HeadError> {
+    ask_the_leader(&ToHead::Status, heads, credentials)
+        .await
+        .map_err(|cause| HeadError { heads: heads.clone(), cause })
 }
 
 async fn ask_the_leader(
     question: &ToHead,
     heads: &Heads,
     credentials: &Credentials,
-) -> Result<Status, DialError> {
+) -> Result<Vec<(Member, Usage)>, DialError> {
     let (mut search, began) = (Search::begin(heads, credentials), Instant::now());
     loop {
         let failure = match search.next().await {
             Ok(wire) => {
                 let failure = match timeout(ANSWER_TIMEOUT, ask(question, wire)).await {
-                    Ok(Ok(status)) => return Ok(status),
+                    Ok(Ok(roster)) => return Ok(roster),
                     Ok(Err(error)) => DialError::Broke(error),
                     Err(_) => DialError::Silent,
                 };
@@ -165,12 +174,12 @@ async fn ask_the_leader(
     }
 }
 
-async fn ask(question: &ToHead, wire: Wire) -> io::Result<Status> {
+async fn ask(question: &ToHead, wire: Wire) -> io::Result<Vec<(Member, Usage)>> {
     let mut wire = wire.settle(head::GAUGE)?;
     wire.queue(question);
     loop {
         if let (FromHead::Status(roster), _) = frame::decode(&wire.expect_frame().await?)? {
-            return Ok(roster.into());
+            return Ok(roster);
         }
     }
 }

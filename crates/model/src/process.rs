@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use tenure_core::{
     Argument, Assignment, Blob, Call, Cover, Ending, OwnerId, ProcessId, Reply, Request, RequestId, ResultId,
-    Seq,
+    Seq, SiteId,
 };
 
 use crate::Scenario;
@@ -139,7 +139,7 @@ impl Process {
         match op {
             Op::Put(name, inner) => {
                 let value = seal(&thread.find(inner));
-                vec![Request::Put { seq: create(thread, name), value }]
+                vec![Request::Put { seq: create(thread, name), site: SiteId::default(), value }]
             }
             Op::Submit(name) => {
                 let (task, template) = (scenario.task(name), scenario.template(name));
@@ -147,7 +147,14 @@ impl Process {
                 let args =
                     postcard::to_stdvec(&(&carried, thread.find(task.names))).expect("it is plain data");
                 let (seq, carried) = (create(thread, name), ids(&carried));
-                let call = Call { seq, template: template.id, args: args.into(), inputs, carried };
+                let call = Call {
+                    seq,
+                    template: template.id,
+                    site: SiteId::default(),
+                    args: args.into(),
+                    inputs,
+                    carried,
+                };
                 vec![Request::Define(template), Request::Submit(call)]
             }
             Op::Get(name) => {

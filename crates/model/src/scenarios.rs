@@ -6,7 +6,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use tenure_core::{Blob, Job, NodeId, Profile, Resources, Template, TemplateId, UNIT};
+use tenure_core::{Blob, Job, Moment, NodeId, Profile, Resources, Template, TemplateId, UNIT};
 
 use self::Op::{Detach, Drop, Get, Load, Put, Return, Submit};
 use crate::head::{self, DRIVER_SEAT};
@@ -219,7 +219,15 @@ impl Scenario {
         let named = tasks.map(|task| (task.name.into(), AMOUNT)).collect();
         let has_driver = seat == DRIVER_SEAT;
         let resources = Resources { cpu: if has_driver { 0 } else { AMOUNT }, named };
-        Profile { hostname: seat.into(), pid: 0, has_driver, resources, store_bytes: 1 << 20 }
+        Profile {
+            hostname: seat.into(),
+            pid: 0,
+            program: String::new(),
+            started: Moment::default(),
+            has_driver,
+            resources,
+            store_bytes: 1 << 20,
+        }
     }
 
     pub(crate) fn may_suspect(&self, node: NodeId, peer: NodeId) -> bool {

@@ -1,4 +1,4 @@
-//! The node's folder, which holds its spill file and the code that its workers have fetched.
+//! The node's folder, which holds its spill file, its logs and the code that its workers have fetched.
 //!
 //! A live node holds a lock on its folder, and the kernel drops the lock when the node dies. So a default
 //! folder that can be locked is stale, and whoever starts next removes it.
@@ -70,6 +70,10 @@ impl Folder {
             }
             thread::yield_now();
         }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn spill_path(&self) -> PathBuf {

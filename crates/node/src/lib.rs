@@ -9,10 +9,12 @@
 //! [`Effect`]: tenure_core::Effect
 
 mod alarm;
+mod calendar;
 mod disk;
 mod driver;
 mod error;
 mod folder;
+mod logs;
 mod lull;
 mod memory;
 mod options;

@@ -10,7 +10,7 @@ use tenure_core::{DISK_BASE, Profile, Resources, UNIT};
 use tenure_link::{Credentials, Heads};
 
 use crate::memory::Memory;
-use crate::{Driver, StartError};
+use crate::{Driver, StartError, calendar};
 
 const DEFAULT_STORE_PERCENT: u64 = 30;
 /// Leaves most of the arena's address space spare, since views cannot be moved to make room.
@@ -39,6 +39,8 @@ pub struct NodeOptions {
     pub head_patience: Option<Duration>,
     /// The driver that embeds this node, if any.
     pub driver: Option<Box<dyn Driver>>,
+    /// What to call that driver's job.
+    pub program: String,
 }
 
 impl NodeOptions {
@@ -56,6 +58,7 @@ impl NodeOptions {
             store_bytes: None,
             head_patience: None,
             driver: None,
+            program: String::new(),
         }
     }
 
@@ -70,6 +73,8 @@ impl NodeOptions {
         Ok(Profile {
             hostname: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             pid: std::process::id(),
+            program: self.program.clone(),
+            started: calendar::date(),
             has_driver: self.driver.is_some(),
             resources: self.offer(memory_bytes.saturating_sub(store_bytes))?,
             store_bytes,

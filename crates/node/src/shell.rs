@@ -3,6 +3,7 @@
 //! Every source gives a bounded bite a turn, and sockets and timers are served between any two turns, so
 //! no flood starves anything. A source that has more to give wakes the loop again.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::mem;
 use std::net::SocketAddr;
@@ -11,19 +12,20 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use tenure_core::{Effect, Event, Node, NodeConfig, NodeId, ProcessId, Reply, Time};
-use tenure_link::{Heads, Network, NetworkOptions, Notice};
+use tenure_core::{Effect, Event, Inquiry, Node, NodeConfig, NodeId, ProcessId, Reply, Report, Time};
+use tenure_link::{Heads, Inquirer, Network, NetworkOptions, Notice};
 use tenure_store::Arena;
 use tokio::sync::mpsc;
 
 use crate::alarm::Alarm;
 use crate::disk::Disk;
 use crate::folder::Folder;
+use crate::logs::LogKeeper;
 use crate::lull::LullWatch;
 use crate::memory::Memory;
 use crate::phase::{Phase, SharedPhase};
 use crate::workers::{Launch, Workers};
-use crate::{Driver, NodeOptions, Requests, StartError, Stopped};
+use crate::{Driver, NodeOptions, Requests, StartError, Stopped, calendar};
 
 /// The most notices that one turn takes from the network. Each may be a batch of messages.
 const NETWORK_BITE: usize = 64;
@@ -49,12 +51,15 @@ pub struct Shell {
     network: Network,
     workers: Workers,
     disk: Disk,
+    logs: LogKeeper,
     alarm: Alarm,
     lulls: LullWatch,
     /// Present until the node first joins, if it is not to wait for ever.
     patience: Option<(Heads, Duration)>,
     /// The notice that ended the last rest.
     notice: Option<Notice>,
+    /// At most one for each inquirer.
+    inquiries: VecDeque<(Inquiry, Inquirer)>,
     // These three are kept from turn to turn for their capacity.
     events: Vec<Event>,
     effects: Vec<Effect>,
@@ -96,6 +101,7 @@ impl Shell {
             ),
             born: Instant::now(),
             disk: Disk::new(tether.arena.clone())?,
+            logs: LogKeeper::start(folder.path())?,
             tether,
             network,
             workers,
@@ -104,6 +110,7 @@ impl Shell {
             patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
             notice: None,
             events: Vec::new(),
+            inquiries: VecDeque::new(),
             effects: Vec::new(),
             replies: Vec::new(),
         })
@@ -124,6 +131,7 @@ impl Shell {
                 tracing::info!("drained");
                 break Stopped::Asked;
             }
+            self.answer_one();
             self.rest(deadline).await;
         };
         // The core hears nothing after this, so it cannot take the killing of its workers for crashes.
@@ -144,6 +152,9 @@ impl Shell {
             match self.notice.take().or_else(|| self.network.try_recv()) {
                 Some(Notice::Event(event)) => self.events.push(event),
                 Some(Notice::RelaysWanted) => self.network.set_relays(self.core.relays()),
+                Some(Notice::Inquiry(inquiry, inquirer)) => {
+                    self.inquiries.push_back((inquiry, inquirer));
+                }
                 Some(Notice::Fatal(error)) => return Err(Stopped::Refused(Arc::new(error))),
                 None => break,
             }
@@ -212,6 +223,7 @@ impl Shell {
             // The worker learns its job from `Welcome`.
             Effect::Spawn(process, _) => self.workers.spawn(process),
             Effect::Kill(process) => self.workers.kill(process, &mut self.events),
+            Effect::Log(job, printed) => self.logs.append(calendar::date(), job, *printed),
             Effect::Revoke { process, turn } => self.workers.revoke(process, turn, &mut self.events),
 
             Effect::Write(extent, bytes) => {
@@ -235,6 +247,18 @@ impl Shell {
         }
     }
 
+    /// One a turn, so that however many ask, the work is never held up for long.
+    fn answer_one(&mut self) {
+        match self.inquiries.pop_front() {
+            Some((Inquiry::Tables(question), inquirer)) => {
+                inquirer.tell(self.core.answer(question, self.time(Instant::now()), calendar::date()));
+            }
+            Some((Inquiry::Workers, inquirer)) => inquirer.tell(Report::Workers(self.workers.pids())),
+            Some((Inquiry::Logs(query), inquirer)) => self.logs.answer(query, inquirer),
+            None => {}
+        }
+    }
+
     /// Hands the thread to the runtime exactly once, until anything at all wakes the loop. That is when
     /// links write, and sockets are polled. With work left over, the loop is woken at once.
     async fn rest(&mut self, deadline: Instant) {
@@ -247,7 +271,7 @@ impl Shell {
             if let Poll::Ready(notice) = next_notice.as_mut().poll(cx) {
                 self.notice = Some(notice);
             }
-            if self.notice.is_some() || !self.events.is_empty() {
+            if self.notice.is_some() || !self.events.is_empty() || !self.inquiries.is_empty() {
                 cx.waker().wake_by_ref();
             }
             self.tether.requests.wake_when_ready(cx);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use tenure_core::{Cover, Reply, Request, RequestId};
@@ -11,13 +12,14 @@ use crate::completions::Completions;
 use crate::driver::{self, Embedded};
 use crate::handle::{self, Listed, ObjectRef};
 use crate::holds::Claim;
+use crate::notices::Notices;
 use crate::resources::{self, Amounts};
 use crate::roster::{self, NodeInfo};
 use crate::session::Session;
 use crate::template::{Code, Options, Template};
 use crate::value::Encoded;
 use crate::worker::Activity;
-use crate::{errors, output, reads};
+use crate::{errors, reads};
 
 #[pyclass(frozen, module = "tenure._native")]
 pub struct Client {
@@ -26,11 +28,12 @@ pub struct Client {
     pub activity: Arc<Activity>,
     /// A worker has none.
     embedded: Option<Embedded>,
+    notices: Mutex<Notices>,
 }
 
 impl Client {
     pub fn for_worker(session: Session) -> Self {
-        Self { session, activity: Arc::default(), embedded: None }
+        Self { session, activity: Arc::default(), embedded: None, notices: Mutex::default() }
     }
 
     fn open_session(&self) -> PyResult<&Session> {
@@ -55,7 +58,7 @@ impl Client {
     ) -> PyResult<Self> {
         let options = driver::Options { address, port, cpus, resources, store_bytes, weight, setup };
         let (session, embedded) = driver::start(py, options)?;
-        Ok(Self { session, activity: Arc::default(), embedded: Some(embedded) })
+        Ok(Self { session, activity: Arc::default(), embedded: Some(embedded), notices: Mutex::default() })
     }
 
     fn close(&self, py: Python<'_>) {
@@ -203,6 +206,6 @@ impl Client {
 
     /// Waits for something to show, and says whether it is for standard error. `None` after the last.
     fn next_notice(&self, py: Python<'_>) -> Option<(String, bool)> {
-        py.detach(|| self.session.channel.receive_for_certain(Topic::Notices).map(output::render))
+        py.detach(|| self.notices.lock().next(&self.session.channel))
     }
 }

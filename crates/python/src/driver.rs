@@ -1,9 +1,10 @@
 //! What a driver embeds: a node, and with no cluster to join, a head too. Their threads never take the GIL.
 
 use std::error::Error;
+use std::ffi::OsStr;
 use std::mem;
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,6 +73,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         cpus,
         resources: options.resources.into_iter().collect(),
         store_bytes: options.store_bytes,
+        program: program(py),
         head_patience: Some(HEAD_PATIENCE),
         driver: Some(Box::new(Postman { mailbox: Arc::clone(&mailbox), offers: Arc::clone(&offers) })),
         ..NodeOptions::new(heads.clone(), credentials.clone(), interpreter(py)?)
@@ -131,6 +133,17 @@ impl Driver for Postman {
             Stopped::Asked => AFTER_SHUTDOWN.to_owned(),
             why => format!("This driver's session has ended: {why}. Call tenure.init() to start another."),
         });
+    }
+}
+
+/// The script's name. Its arguments are left out, since they may be secret.
+fn program(py: Python<'_>) -> String {
+    let script = || py.import("sys")?.getattr("argv")?.get_item(0)?.extract::<PathBuf>();
+    let script = script().unwrap_or_default();
+    let named = if script.ends_with("__main__.py") { script.parent() } else { Some(&*script) };
+    match named.and_then(Path::file_name).map(OsStr::to_string_lossy) {
+        Some(name) if !name.starts_with('-') => name.into_owned(),
+        _ => "python".to_owned(),
     }
 }
 

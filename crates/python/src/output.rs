@@ -1,9 +1,6 @@
-//! What tasks print: gathered into lines in the worker, and labelled for the driver.
+//! What tasks print, gathered into lines in the worker.
 
 use parking_lot::Mutex;
-use tenure_core::Reply;
-
-use crate::resources;
 
 /// A line longer than this is sent in parts.
 const MAX_LINE_BYTES: usize = 64 * 1024;
@@ -29,24 +26,5 @@ impl Lines {
     pub fn finish(&self, to_stderr: bool) -> Option<String> {
         let is_unfinished = !self.0.lock()[usize::from(to_stderr)].is_empty();
         is_unfinished.then(|| self.write(b"\n", to_stderr)).flatten()
-    }
-}
-
-/// The text to show for a notice, and whether it belongs on standard error.
-pub fn render(notice: Reply) -> (String, bool) {
-    match notice {
-        Reply::Print { node, printed } => {
-            let label = format!("({} pid={}, node={:.8}) ", printed.task, printed.pid, node.to_string());
-            (printed.text.lines().flat_map(|line| [&label, line, "\n"]).collect(), printed.to_stderr)
-        }
-        Reply::Unplaceable { task, needs } => {
-            let needs = resources::to_amounts(&needs);
-            let warning = format!(
-                "tenure: warning: task {task} needs {needs:?}, and no live node can fit it. It waits for a node \
-                 that can: start one, or ask for less.\n"
-            );
-            (warning, true)
-        }
-        other => unreachable!("{other:?} is not a notice"),
     }
 }

@@ -13,6 +13,7 @@ use tenure_store::Arena;
 use crate::channel::Channel;
 use crate::errors::{self, ObjectStoreFullError};
 use crate::handle::ObjectRef;
+use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Digesting, Encoded, Source};
 
@@ -21,6 +22,7 @@ pub struct Session {
     pub owner: OwnerId,
     pub job: Arc<Job>,
     pub templates: Arc<Registry>,
+    pub sites: Sites,
     arena: Arena,
     next_seq: AtomicU64,
     /// The node has heard of every number before this one.
@@ -49,6 +51,7 @@ impl Session {
             owner,
             job,
             templates,
+            sites: Sites::default(),
             arena,
             next_seq: AtomicU64::new(0),
             known_seq: AtomicU64::new(0),
@@ -68,11 +71,17 @@ impl Session {
     /// Waits until the node has heard of a result, so that its name cannot get there first by another way.
     pub fn make_known(&self, py: Python<'_>, result: ResultId) -> PyResult<()> {
         if result.owner == self.owner && result.seq.0 >= self.known_seq.load(Ordering::Relaxed) {
-            let Seq(next) = self.number(0);
-            let nothing = |request| Request::Wait { request, results: Vec::new(), enough: 0, fetch: false };
-            self.channel.ask(py, None, nothing)?;
-            self.known_seq.fetch_max(next, Ordering::Relaxed);
+            self.catch_up(py)?;
         }
+        Ok(())
+    }
+
+    /// Waits until the node has heard all that has been posted.
+    pub fn catch_up(&self, py: Python<'_>) -> PyResult<()> {
+        let Seq(next) = self.number(0);
+        let nothing = |request| Request::Wait { request, results: Vec::new(), enough: 0, fetch: false };
+        self.channel.ask(py, None, nothing)?;
+        self.known_seq.fetch_max(next, Ordering::Relaxed);
         Ok(())
     }
 
@@ -91,13 +100,14 @@ impl Session {
 
     /// `what` names the value in an error.
     pub fn put(&self, py: Python<'_>, value: Encoded, what: &str) -> PyResult<ObjectRef> {
+        let site = self.sites.current(py, None, &self.channel)?;
         // It is never rebuilt, so there is nothing to compare a digest with.
         let unsent = self.seal(py, value, INLINE_BYTES - 1, Digesting::Bytes)?.map_err(|full| {
             errors::store_full(&format!("Could not store {what} on node {}", self.owner.node), &full)
         })?;
         let (value, _inner) = unsent.send();
         let seq = self.number(1);
-        self.channel.post_paced(py, Request::Put { seq, value });
+        self.channel.post_paced(py, Request::Put { seq, site, value });
         Ok(self.first_handle(seq))
     }
 

@@ -119,10 +119,11 @@ impl Template {
             carried.sort_unstable();
             carried.dedup();
         }
+        let site = session.sites.current(py, Some(&self.name), &session.channel)?;
         let seq = session.number(self.num_returns.max(1));
         session
             .channel
-            .post_paced(py, Request::Submit(Call { seq, template: self.id, args, inputs, carried }));
+            .post_paced(py, Request::Submit(Call { seq, template: self.id, site, args, inputs, carried }));
         drop(handles);
         match self.num_returns as usize {
             0 => {

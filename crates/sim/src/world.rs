@@ -231,6 +231,7 @@ impl<'plan> World<'plan> {
             Effect::Forget(incarnation) => self.network.close(node, Some(incarnation), env),
             Effect::ToHead(message) => self.head.send(node, message, env),
             Effect::RedialHead => self.head.redial(node, env),
+            Effect::Log(..) => {}
             Effect::Joined(incarnation) => {
                 env.announce(Site::Node(node), format_args!("joins as incarnation {}", incarnation.number));
                 oracle.history.joined(incarnation, env.now());

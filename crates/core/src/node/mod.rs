@@ -6,8 +6,10 @@
 //! | `messages` | what nodes say, this one included |
 //! | `signals` | what one part has to tell another |
 //! | `fates` | suspicions, verdicts, and deaths of processes |
+//! | `inquiries` | what people ask |
 
 mod fates;
+mod inquiries;
 mod messages;
 mod requests;
 mod signals;
@@ -173,7 +175,12 @@ impl Node {
             copies: self.services.store.copies() as u64,
             owned: self.owners.results() as u64,
         });
-        Usage { tasks_finished_total: tally.finished, tasks_rebuilt_total: tally.rebuilt, ..usage }
+        Usage {
+            tasks_finished_total: tally.finished,
+            tasks_rebuilt_total: tally.rebuilt,
+            tasks_failed_total: tally.failed,
+            ..usage
+        }
     }
 
     /// The tables that are not empty, with their sizes. At rest, with every handle dropped, there are none.

@@ -5,7 +5,7 @@ use crate::borrows::{Gate, Promise};
 use crate::context::Services;
 use crate::reads::{Mode, ReadId};
 use crate::{
-    Cover, Message, OwnerId, Payload, ProcessId, Refusal, Reply, Request, RequestId, ResultId, Wanter,
+    Cover, Effect, Message, OwnerId, Payload, ProcessId, Refusal, Reply, Request, RequestId, ResultId, Wanter,
 };
 
 impl Node {
@@ -17,6 +17,7 @@ impl Node {
         match request {
             Request::Define(template) => drop(account.templates.insert(template.id, template)),
             Request::Undefine(template) => drop(account.templates.remove(&template)),
+            Request::Site(site) => owner.add_site(site),
             Request::Submit(call) => {
                 let template =
                     account.templates.get(&call.template).expect("a template comes before its use");
@@ -31,11 +32,11 @@ impl Node {
                     services.store.unpin(extent);
                 }
             }
-            Request::Put { seq, value } => {
+            Request::Put { seq, site, value } => {
                 if let Payload::Written(extent) = value.payload {
                     assert!(account.drafts.remove(&extent), "{extent:?} was not {process:?}'s to write");
                 }
-                owner.put(seq, value, services);
+                owner.put(seq, site, value, services);
             }
             Request::Hold { request, results, cover } => self.on_hold(process, request, results, cover),
             Request::Release(results) => {
@@ -71,7 +72,10 @@ impl Node {
             Request::Done(ending) => self.runner.on_done(process, ending, services),
             Request::Print(printed) => {
                 if let Some(job) = self.runner.job_of(process) {
-                    services.cx.send(job, Message::Print(printed));
+                    services.cx.effects.push(Effect::Log(job, Box::new(printed.clone())));
+                    if printed.to_driver {
+                        services.cx.send(job, Message::Print(printed));
+                    }
                 }
             }
             Request::Stay => self.runner.on_stay(process, &services.cx),

@@ -8,6 +8,7 @@ use super::results::Results;
 use super::stand_ins::StandIns;
 use super::tasks::Tasks;
 use super::waiters::Waiters;
+use crate::memoirs::Sites;
 use crate::{NodeId, OwnerId, Seq, Time};
 
 #[derive(Clone, Debug)]
@@ -24,12 +25,14 @@ pub(super) struct Books {
     pub failed_rebuilds: VecDeque<(Time, Seq)>,
     pub attempts_outstanding: usize,
     pub tally: Tally,
+    pub sites: Sites,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Tally {
     pub finished: u64,
     pub rebuilt: u64,
+    pub failed: u64,
 }
 
 impl Books {
@@ -45,6 +48,7 @@ impl Books {
             failed_rebuilds: VecDeque::new(),
             attempts_outstanding: 0,
             tally: Tally::default(),
+            sites: Sites::default(),
         }
     }
 }
@@ -53,5 +57,6 @@ impl std::ops::AddAssign for Tally {
     fn add_assign(&mut self, other: Self) {
         self.finished += other.finished;
         self.rebuilt += other.rebuilt;
+        self.failed += other.failed;
     }
 }

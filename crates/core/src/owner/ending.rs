@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use smallvec::smallvec;
 
-use super::books::Books;
+use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::tasks::Phase;
 use super::{lineage, stand_ins, starting};
@@ -18,8 +18,8 @@ use crate::placement::Ended;
 use crate::store::{Keeping, Taker, Unavailable};
 use crate::timing::REBUILD_FAILURE_LASTS;
 use crate::{
-    AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, Reach, ResultId, Seq, Stop,
-    StoreFull,
+    AttemptId, Body, Cause, CopyId, Failure, Happening, Message, NodeId, Outcome, Output, Progress, Reach,
+    ResultId, Seq, Stop, StoreFull,
 };
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
@@ -293,7 +293,7 @@ fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut Services) 
         }
         books.results.release(result);
     }
-    end_run(books, seq, Stop::IfQueued, services);
+    end_run(books, seq, Ok(()), services);
 }
 
 /// Puts back as it was each result that was being secured.
@@ -361,7 +361,8 @@ fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services:
             _ => {}
         }
     }
-    end_run(books, seq, how, services);
+    services.cx.note(books.results.owner.result(seq), Happening::Failed);
+    end_run(books, seq, Err(how), services);
 }
 
 /// A copy on a suspect may yet come back. Failing that, readers get the error, and later ones try again.
@@ -376,12 +377,18 @@ fn fail_rebuild(books: &mut Books, result: Seq, failure: &Arc<Failure>, services
     books.waiters.wake(result);
 }
 
-fn end_run(books: &mut Books, seq: Seq, how: Stop, services: &mut Services) {
-    let run = books.tasks.task(seq).run.take().expect("it has a run");
+/// A run that has failed says how to stop its attempts.
+fn end_run(books: &mut Books, seq: Seq, end: Result<(), Stop>, services: &mut Services) {
+    let task = books.tasks.task(seq);
+    let (run, how) = (task.run.take().expect("it has a run"), end.err().unwrap_or(Stop::IfQueued));
     for (node, attempt) in run.attempts {
         services.cx.send(node, Message::Stop { attempt, how });
     }
-    books.tally.finished += u64::from(!run.is_rebuild);
+    if !run.is_rebuild {
+        let failed = u64::from(end.is_err());
+        books.tally += Tally { finished: 1, rebuilt: 0, failed };
+        *books.sites.progress(task.site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
+    }
     books.tasks.uncover(seq, &mut books.results, services);
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::{Blob, Checksum, Digest, Failure, NodeId, ResultId};
+use crate::{Blob, Checksum, Digest, Failure, NodeId, ResultId, SiteId};
 
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
@@ -24,6 +24,7 @@ pub(super) struct Entry {
     pub inner: Option<Box<Inner>>,
     /// About how many bytes of recipe would go if it were kept.
     pub lineage_bytes: u32,
+    pub site: SiteId,
 }
 
 /// Where a result's bytes are. A rebuild is an ordinary run, so it has no state of its own.
@@ -70,7 +71,7 @@ pub(super) struct Inner {
 
 impl Entry {
     /// It starts with the hold of the handle that was made with it.
-    pub fn new(output: Option<u32>) -> Self {
+    pub fn new(output: Option<u32>, site: SiteId) -> Self {
         Self {
             value: Value::Absent,
             stage: Stage::Pending,
@@ -81,6 +82,7 @@ impl Entry {
             is_seen: false,
             inner: None,
             lineage_bytes: 0,
+            site,
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use super::results::Results;
 use crate::context::Context;
 use crate::timing::{DORMANCY, SLACK};
-use crate::{Map, Message, NodeId, Seq, Set, Sizes, Time};
+use crate::{Holding, Map, Message, NodeId, Seq, Set, Sizes, Time};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Holders {
@@ -88,12 +88,15 @@ impl Holders {
         }
     }
 
-    pub fn explain(&self, seq: Seq) -> String {
-        let listed: Vec<_> =
-            self.listed.iter().filter(|(_, held)| held.contains(&seq)).map(|(node, _)| node).collect();
-        let lingering = self.lingering.iter().filter(|(_, held)| held.contains(&seq)).count();
-        let dormant = self.dormant.values().filter(|dormant| dormant.results.contains(&seq)).count();
-        format!("holders: {listed:?}, {lingering} that have died, {dormant} silent drivers")
+    pub fn of(&self, seq: Seq) -> Holding {
+        let listed = self.listed.iter().filter(|(_, held)| held.contains(&seq));
+        let dormant = self.dormant.iter().filter(|(_, dormant)| dormant.results.contains(&seq));
+        Holding {
+            listed: listed.map(|(&node, _)| node).collect(),
+            lingering: self.lingering.iter().filter(|(_, held)| held.contains(&seq)).count() as u32,
+            dormant: dormant.map(|(&node, _)| node).collect(),
+            ..Holding::default()
+        }
     }
 
     pub fn sizes(&self) -> Sizes {

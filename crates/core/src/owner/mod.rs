@@ -8,6 +8,7 @@
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
+//! | `views` | what inquirers are told |
 
 mod books;
 mod ending;
@@ -21,6 +22,7 @@ mod stand_ins;
 mod starting;
 mod table;
 mod tasks;
+mod views;
 mod waiters;
 
 use std::collections::{BTreeMap, BTreeSet};

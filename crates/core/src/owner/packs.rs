@@ -116,7 +116,7 @@ fn write(
     let (copy, copies) = (results.copy(seq, checksum), smallvec![results.owner.node]);
     services.store.insert(copy, extent, results.job);
     services.store.park(copy, &mut services.cx);
-    results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None) });
+    results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None, tasks.task(task).site) });
     let stored = Stored { checksum, size, copies, is_irreplaceable: true };
     results.set(seq, Value::Stored(stored), &mut services.cx);
     // Nothing retains the ancestors after this, so they go by themselves.
@@ -183,7 +183,7 @@ fn unpack(Books { results, tasks, .. }: &mut Books, pack: &Pack, history: Histor
             continue;
         }
         let template = pack.templates.iter().find(|each| each.id == call.template).expect("it was packed");
-        let (task, entry) = (call.seq, Entry::new(Some((result.0 - call.seq.0) as u32)));
+        let (task, entry) = (call.seq, Entry::new(Some((result.0 - call.seq.0) as u32), call.site));
         tasks.insert(call, template.clone(), depth, results);
         (1..template.returns).for_each(|_| tasks.lose_dependent(task, results));
         results.insert(result, Entry { stage: Stage::Finished(digest), is_seen, ..entry });

@@ -10,7 +10,7 @@ use super::books::Books;
 use super::entry::{Entry, Stage, Stored, Value};
 use crate::context::Services;
 use crate::store::Taker;
-use crate::{Answer, CopyId, Location, Map, ResultId, Seq};
+use crate::{Answer, CopyId, Location, Map, ResultId, Seq, SiteId};
 
 /// Stand-ins are numbered from here, far above any number that a process will choose.
 const FIRST: u64 = 1 << 63;
@@ -111,7 +111,7 @@ fn stand_in(books: &mut Books, answer: Answer, services: &mut Services) -> Seq {
         }
         other => unreachable!("{other:?} is not a value"),
     };
-    books.results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None) });
+    books.results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None, SiteId::default()) });
     books.results.set(seq, value, &mut services.cx);
     seq
 }

@@ -16,7 +16,9 @@ use super::{ending, packs};
 use crate::context::Services;
 use crate::locator::Asker;
 use crate::placement::Ticket;
-use crate::{Answer, Attempt, AttemptId, Cause, Failure, Input, Message, Need, NodeId, ResultId, Seq};
+use crate::{
+    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, ResultId, Seq,
+};
 
 /// Smaller inputs are as cheap to fetch as to go to.
 const WORTH_GOING_TO_BYTES: u64 = 32 << 10;
@@ -53,6 +55,8 @@ pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
         (Some(task), None | Some(false)) if books.tasks.phase(task).is_none() => {
             books.tasks.begin_run(task, true, &mut books.results, services);
             books.tally.rebuilt += 1;
+            books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
+            services.cx.note(books.results.owner.result(task), Happening::Rebuilding);
             books.stirred.push_back(task);
         }
         (None, None) => {
@@ -302,6 +306,7 @@ fn send(
         is_sole_reader,
         rank: task.rank(),
     };
+    services.cx.note(attempt.task, Happening::SentTo(node));
     services.placement.send(node, attempt, &task.template, &mut services.cx);
 }
 

@@ -14,8 +14,8 @@ use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::{Keeping, Unavailable};
 use crate::{
-    Answer, AttemptId, Blob, Call, CopyId, Extent, Message, Need, NodeId, Outcome, OwnerId, Payload, Refusal,
-    ResultId, Sealed, Seq, Set, Sizes, Stop, Template,
+    Answer, AttemptId, Blob, Call, CopyId, Extent, Happening, Message, Need, NodeId, Outcome, OwnerId,
+    Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes, Stop, Template,
 };
 
 const LINKS_COUNTED: usize = 256;
@@ -49,16 +49,23 @@ impl Owner {
 
     // The owning process
 
+    pub fn add_site(&mut self, site: Arc<Site>) {
+        self.books.sites.add(site);
+    }
+
     pub fn submit(&mut self, call: Call, template: Arc<Template>, depth: u16, services: &mut Services) {
-        let (seq, returns, books) = (call.seq, template.returns, &mut self.books);
+        let (seq, site, returns, books) = (call.seq, call.site, template.returns, &mut self.books);
+        books.sites.progress(site).submitted += 1;
+        services.cx.note(books.results.owner.result(seq), Happening::Submitted { site, returns });
         books.tasks.insert(call, template, depth, &mut books.results);
-        (0..returns).for_each(|index| books.results.insert(seq.nth(index as usize), Entry::new(Some(index))));
+        (0..returns)
+            .for_each(|index| books.results.insert(seq.nth(index as usize), Entry::new(Some(index), site)));
         books.tasks.begin_run(seq, false, &mut books.results, services);
         starting::advance(books, seq, services);
         self.next_seq = self.next_seq.max(seq.nth(returns as usize));
     }
 
-    pub fn put(&mut self, seq: Seq, sealed: Sealed, services: &mut Services) {
+    pub fn put(&mut self, seq: Seq, site: SiteId, sealed: Sealed, services: &mut Services) {
         let results = &mut self.books.results;
         let value = match sealed.payload {
             Payload::Bytes(bytes) => Value::Inline(bytes),
@@ -68,7 +75,8 @@ impl Owner {
                 Value::Stored(Stored { checksum, size: extent.len, copies, is_irreplaceable: true })
             }
         };
-        results.insert(seq, Entry { stage: Stage::Finished(Some(sealed.digest)), ..Entry::new(None) });
+        results.insert(seq, Entry { stage: Stage::Finished(Some(sealed.digest)), ..Entry::new(None, site) });
+        services.cx.note(results.owner.result(seq), Happening::Put(site));
         results.set(seq, value, &mut services.cx);
         results.contain(seq, &sealed.inner, services);
         self.next_seq = self.next_seq.max(seq.nth(1));
@@ -159,12 +167,19 @@ impl Owner {
         outcome: Outcome,
         services: &mut Services,
     ) {
+        let what = if services.cx.roster.is_dead(runner) {
+            Happening::Setback(runner, Setback::NodeDead)
+        } else {
+            Happening::ended(runner, &outcome)
+        };
+        services.cx.note(ended.task, what);
         ending::on_ended(&mut self.books, runner, ended, outcome, services);
     }
 
     /// Runs elsewhere a task whose attempt is on a suspect. Whichever ends first will count.
     pub fn abandon(&mut self, runner: NodeId, attempt: AttemptId, task: Seq, cx: &mut Context) {
         if self.books.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
+            cx.note(self.name(task), Happening::Setback(runner, Setback::NodeSilent));
             starting::restart(&mut self.books, task);
             cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
         }
@@ -213,6 +228,7 @@ impl Owner {
     // Copies and nodes
 
     pub fn on_copied(&mut self, node: NodeId, copy: CopyId, cx: &mut Context) {
+        cx.note(copy.result, Happening::CopiedTo(node));
         self.books.results.add_copy(copy, node, cx);
         self.books.waiters.wake(copy.result.seq);
     }
@@ -245,6 +261,7 @@ impl Owner {
 
     pub fn on_dropped(&mut self, node: NodeId, copy: CopyId, services: &mut Services) {
         if self.books.results.remove_copy(copy, node) {
+            services.cx.note(copy.result, Happening::Evicted(node));
             self.books.waiters.wake(copy.result.seq);
             self.keep_if_exposed(copy.result.seq, services);
         }
@@ -258,6 +275,7 @@ impl Owner {
     pub(super) fn on_lost(&mut self, node: NodeId, may_return: bool, services: &mut Services) {
         self.holders.strike(node, may_return, &mut self.books.results, services.cx.now);
         for seq in self.books.results.remove_node(node) {
+            services.cx.note(self.name(seq), Happening::LostWith(node));
             self.books.waiters.wake(seq);
             // Left until the task's turn came, the rebuild would run alone at the end of the job.
             if self.books.results.entry(seq).task_holds > 0 {
@@ -277,7 +295,9 @@ impl Owner {
 
     /// Tells all who need to know that the process has died.
     pub(super) fn die(mut self, services: &mut Services) -> Estate {
-        let Books { results, tasks, waiters, attempts_outstanding, .. } = &mut self.books;
+        let Books { results, tasks, waiters, attempts_outstanding, sites, .. } = &mut self.books;
+        let Context { memoirs, roster, .. } = &mut services.cx;
+        memoirs.retired.add(sites.rows(results.job), |job| roster.peer(job).is_some());
         waiters.refuse_all(results, Refusal::OwnerLost, &mut services.cx);
         for (_, task) in tasks.iter() {
             if let Some(Phase::Securing { runner, attempt, .. }) = task.phase() {
@@ -309,6 +329,8 @@ impl Owner {
         } else if let Some(swept) = books.results.sweep(services) {
             books.waiters.refuse(swept.seq, &books.results, Refusal::Freed, &mut services.cx);
             self.holders.pass_on_dormancy(swept.seq, &books.results, &mut services.cx);
+            let what = if swept.is_gone { Happening::Forgotten } else { Happening::Released };
+            services.cx.note(books.results.owner.result(swept.seq), what);
             if swept.is_gone {
                 books.stand_ins.forget(swept.seq);
                 books.packs.forget(swept.seq);
@@ -361,6 +383,10 @@ impl Owner {
         self.books.results.len()
     }
 
+    pub(super) fn parts(&self) -> (&Books, &Holders) {
+        (&self.books, &self.holders)
+    }
+
     pub(super) fn tally(&self) -> Tally {
         self.books.tally
     }
@@ -372,7 +398,7 @@ impl Owner {
             .map(|task| format!("made by {} from {:?}: {:?}", task.template.name, task.handles(), task.run));
         let lines = [
             Some(format!("owned: {entry:?}")),
-            Some(self.holders.explain(seq)),
+            Some(format!("{:?}", self.holders.of(seq))),
             task,
             self.books.waiters.explain(seq),
         ];
@@ -395,6 +421,10 @@ impl Owner {
             ("packs", packs.len()),
         ]);
         sizes
+    }
+
+    fn name(&self, seq: Seq) -> ResultId {
+        self.books.results.owner.result(seq)
     }
 
     fn refusal(&self, seq: Seq) -> Refusal {

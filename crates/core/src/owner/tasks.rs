@@ -14,7 +14,7 @@ use super::results::Results;
 use super::seq_map::SeqMap;
 use crate::context::Services;
 use crate::timing::SLACK;
-use crate::{Answer, AttemptId, Blob, Call, Map, NodeId, Rank, ResultId, Seq, Template, Time};
+use crate::{Answer, AttemptId, Blob, Call, Map, NodeId, Rank, ResultId, Seq, SiteId, Template, Time};
 
 /// A chain that never ends must not stay ahead of everything else for ever.
 const HEAD_START_LIMIT: u64 = 1 << 22;
@@ -44,6 +44,7 @@ pub(super) struct Task {
     pub depth: u16,
     /// How far ahead of its own number it stands in line.
     head_start: u32,
+    pub site: SiteId,
     pub run: Option<Box<Run>>,
 }
 
@@ -119,7 +120,7 @@ impl Task {
     pub fn call(&self, seq: Seq) -> Call {
         let (inputs, carried) = self.handles.split_at(self.inputs as usize);
         let (template, args) = (self.template.id, self.args.clone());
-        Call { seq, template, args, inputs: inputs.into(), carried: carried.into() }
+        Call { seq, site: self.site, template, args, inputs: inputs.into(), carried: carried.into() }
     }
 
     pub fn rank(&self) -> Rank {
@@ -150,6 +151,7 @@ impl Tasks {
                 dependents,
                 depth,
                 head_start,
+                site: call.site,
                 run: None,
             },
         );
@@ -308,6 +310,11 @@ impl Tasks {
     pub fn borrowed<'a>(&'a self, results: &'a Results) -> impl Iterator<Item = ResultId> {
         let holding = self.all.iter().filter(|(_, task)| task.is_covering());
         holding.flat_map(|(_, task)| &task.handles).copied().filter(|&handle| results.own(handle).is_none())
+    }
+
+    /// The first task from this number on.
+    pub fn next_from(&self, seq: Seq) -> Option<Seq> {
+        self.all.next_from(seq)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Seq, &Task)> {

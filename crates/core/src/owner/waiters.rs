@@ -45,6 +45,10 @@ impl Waiters {
         self.by_result.get(&seq).map_or(&[], |waiting| &waiting.tasks)
     }
 
+    pub fn nodes(&self, seq: Seq) -> impl Iterator<Item = NodeId> {
+        self.by_result.get(&seq).into_iter().flat_map(|waiting| &waiting.nodes).map(|(node, _)| *node)
+    }
+
     pub fn wake(&mut self, seq: Seq) {
         if self.by_result.contains_key(&seq) {
             self.changed.push_back(seq);

@@ -7,6 +7,7 @@
 //! | `pool`, `worker` | the processes, and what they have been given |
 //! | `demand` | what submitters are told of the load |
 //! | `service` | whether more are taken |
+//! | `views` | what inquirers are told |
 
 mod demand;
 mod dispatch;
@@ -15,6 +16,7 @@ mod pool;
 mod queue;
 mod service;
 mod slots;
+mod views;
 mod worker;
 
 use std::sync::Arc;
@@ -30,12 +32,13 @@ pub(crate) use worker::Doom;
 use worker::State;
 
 use crate::context::{Context, Services, Signal};
+use crate::memoirs::Stint;
 use crate::reads::ReadId;
 use crate::store::Unavailable;
 use crate::timing::ORPHAN_GRACE;
 use crate::{
     Attempt, Effect, Ending, Exit, Extent, Map, Message, NodeId, Outcome, OwnerId, ProcessId, Reach, Reply,
-    RequestId, Resources, ResultId, Seq, Sizes, Stop, Template, TemplateId, Time, Usage,
+    RequestId, Resources, ResultId, Seq, Sizes, SpanEnd, Stop, Template, TemplateId, Time, Usage,
 };
 
 /// After this many workers have died before starting an attempt, that counts as a death under it.
@@ -191,11 +194,14 @@ impl Runner {
 
     pub fn on_done(&mut self, process: ProcessId, ending: Ending, services: &mut Services) {
         let worker = self.pool.worker(process);
+        let began = worker.since;
         let (id, ran_us) = worker.finish(outputs::followable(&ending), services);
         let children = std::mem::take(&mut worker.children);
         worker.reads.clear();
         self.pool.set_running(process, true, &mut self.slots.queue, services.cx.now);
         let slot = self.slots.slot(id);
+        let stint = Stint::new(&slot.attempt, process, began, services.cx.now, (&ending).into());
+        services.cx.memoirs.spans.note(stint, &slot.template);
         if let Some(Halt::Cancelled { force, recursive: true }) = slot.halt {
             services.cx.signal(Signal::CancelChildren { process, children, force });
         }
@@ -235,6 +241,11 @@ impl Runner {
             first.into_iter().chain(worker.line.iter().map(|turn| (turn.slot, turn.number < claimed)))
         {
             let slot = self.slots.slot(id);
+            if has_begun {
+                let stint =
+                    Stint::new(&slot.attempt, process, worker.since, services.cx.now, SpanEnd::WorkerDied);
+                services.cx.memoirs.spans.note(stint, &slot.template);
+            }
             slot.false_starts += u8::from(!has_begun && claimed == 0 && blame.is_some());
             let blame = blame.take().filter(|_| has_begun || slot.false_starts >= FALSE_STARTS_LIMIT);
             match blame.or(has_begun.then_some(Outcome::HandedBack)) {

@@ -26,7 +26,7 @@ use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::{
     AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, Message, NodeId, OwnerId,
-    ProcessId, RequestId, ResultId, Seq, Sizes, StoreFull, TransferId, Usage, Wanted,
+    ProcessId, RequestId, ResultId, Seq, Shelved, Sizes, StoreFull, TransferId, Usage, Wanted,
 };
 
 /// Who wants a copy pinned on this node.
@@ -346,6 +346,14 @@ impl Store {
             repairs_total: self.audit.repairs,
             ..Usage::default()
         }
+    }
+
+    pub fn shelved(&self, copy: CopyId) -> Option<Shelved> {
+        self.shelf.copies.get(copy).map(|copy| Shelved {
+            is_on_disk: copy.extent.is_on_disk(),
+            is_cached: copy.kind == Kind::Cached,
+            readers: self.shelf.extents.pins(copy.extent) - 1,
+        })
     }
 
     pub fn explain(&self, result: ResultId) -> impl Iterator<Item = String> {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Extent, Failure, Job, NodeId, OwnerId, RequestId, Resources, ResultId, Sealed, Seq, StoreFull,
-    Template, TemplateId, View,
+    Blob, Extent, Failure, Job, NodeId, OwnerId, RequestId, Resources, ResultId, Sealed, Seq, Site, SiteId,
+    StoreFull, Template, TemplateId, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub enum Request {
     Define(Arc<Template>),
     /// The process will define it again if it needs it again.
     Undefine(TemplateId),
+    /// Gives a site the next [`SiteId`].
+    Site(Arc<Site>),
     Submit(Call),
     /// Asks for room to write a value in. Answered by `Created`.
     Create {
@@ -29,6 +31,7 @@ pub enum Request {
     Discard(Extent),
     Put {
         seq: Seq,
+        site: SiteId,
         value: Sealed,
     },
     /// Handles were unpickled. With a `request`, it is answered by `Held` once the node is listed.
@@ -62,7 +65,7 @@ pub enum Request {
     /// The worker has finished the oldest assignment that it claimed. It first releases the handles
     /// and views that the task no longer uses, except those inside the outputs.
     Done(Ending),
-    /// What a worker printed, for its driver.
+    /// What a worker printed.
     Print(Printed),
     /// Answers `Retire`: a thread of the user's is still running, or the worker has made results since it
     /// was last asked, which the node may not have heard of when it asked.
@@ -89,6 +92,7 @@ pub struct Call {
     /// The first of `template.returns` unused numbers. The process holds each of those results once.
     pub seq: Seq,
     pub template: TemplateId,
+    pub site: SiteId,
     /// Only Python reads it.
     pub args: Blob,
     /// The handles to be replaced by their values. One may appear more than once.
@@ -125,7 +129,11 @@ pub enum Ending {
 pub struct Printed {
     pub pid: u32,
     pub task: String,
+    /// That of the task, unless none was running.
+    pub id: Option<ResultId>,
     pub to_stderr: bool,
+    /// Whether the driver shows it. Its node logs it in any case.
+    pub to_driver: bool,
     pub text: String,
 }
 

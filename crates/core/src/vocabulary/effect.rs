@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Blob, Checksum, CopyId, Exit, Extent, FromHead, Incarnation, Job, Message, Peer, ProcessId, Reply,
-    Request, ToHead, TransferId,
+    Blob, Checksum, CopyId, Exit, Extent, FromHead, Incarnation, Job, Message, NodeId, Peer, Printed,
+    ProcessId, Reply, Request, ToHead, TransferId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -111,6 +111,8 @@ pub enum Effect {
     Reply(ProcessId, Reply),
     Spawn(ProcessId, Arc<Job>),
     Kill(ProcessId),
+    /// Keep what a worker of this job has printed.
+    Log(NodeId, Box<Printed>),
     /// Swap the worker's turnstile to `turn`, and answer with `Revoked` unless it has exited.
     Revoke {
         process: ProcessId,

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::{Add, Sub};
+use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,33 @@ impl fmt::Display for NodeId {
 impl fmt::Display for ResultId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}{:08x}{:016x}", self.owner.node, self.owner.process.0, self.seq.0)
+    }
+}
+
+/// The text is not forty hex digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NotAHandle;
+
+impl fmt::Display for NotAHandle {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("that is not a handle; give the 40 hex digits that its hex() or an error shows")
+    }
+}
+
+impl std::error::Error for NotAHandle {}
+
+impl FromStr for ResultId {
+    type Err = NotAHandle;
+
+    /// Takes `ObjectRef(…)` too, as a handle prints.
+    fn from_str(text: &str) -> Result<Self, NotAHandle> {
+        let digits = text.strip_prefix("ObjectRef(").and_then(|rest| rest.strip_suffix(')')).unwrap_or(text);
+        if digits.len() != 40 || !digits.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+            return Err(NotAHandle);
+        }
+        let number = |range| u64::from_str_radix(&digits[range], 16).map_err(|_| NotAHandle);
+        let owner = OwnerId { node: NodeId(number(0..16)?), process: ProcessId(number(16..24)? as u32) };
+        Ok(owner.result(Seq(number(24..40)?)))
     }
 }
 

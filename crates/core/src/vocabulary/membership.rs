@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, NodeId, Resources};
+use crate::{Incarnation, Moment, NodeId, Resources};
 
 /// An incarnation, and how to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct Peer {
 pub struct Profile {
     pub hostname: String,
     pub pid: u32,
+    /// The name of a driver's script.
+    pub program: String,
+    pub started: Moment,
     pub has_driver: bool,
     pub resources: Resources,
     pub store_bytes: u64,
@@ -97,6 +100,8 @@ pub struct Usage {
     /// Of this node's owners: tasks that have ended, and tasks that were started again for a lost value.
     pub tasks_finished_total: u64,
     pub tasks_rebuilt_total: u64,
+    /// Those of the finished that ended with no value.
+    pub tasks_failed_total: u64,
     pub draining: Option<Remains>,
     /// To and from other nodes. One that lists many results counts once.
     pub messages_total: u64,

@@ -1,18 +1,22 @@
 //! The words that the core shares with the shell, the simulator and clients. Data only.
 
 mod channel;
+mod dossier;
 mod effect;
 mod failure;
 mod ids;
+mod inquiry;
 mod membership;
 mod message;
 mod task;
 mod value;
 
 pub use channel::*;
+pub use dossier::*;
 pub use effect::*;
 pub use failure::*;
 pub use ids::*;
+pub use inquiry::*;
 pub use membership::*;
 pub use message::*;
 pub use task::*;

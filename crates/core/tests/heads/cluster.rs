@@ -46,7 +46,15 @@ impl Cluster {
     pub fn join(&mut self) -> Incarnation {
         let id = NodeId(self.numbers.next().unwrap());
         let (hostname, resources) = Default::default();
-        let profile = Profile { hostname, pid: 0, has_driver: false, resources, store_bytes: 1 << 20 };
+        let profile = Profile {
+            hostname,
+            pid: 0,
+            program: String::new(),
+            started: Moment::default(),
+            has_driver: false,
+            resources,
+            store_bytes: 1 << 20,
+        };
         let config = NodeConfig { id, address: ([127, 0, 0, 1], 1).into(), profile, recipe_budget_bytes: 1 };
         let (core, buried) = (Node::new(config, self.now), Vec::new());
         self.machines

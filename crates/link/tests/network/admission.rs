@@ -15,10 +15,15 @@ const ACK: FromHead = FromHead::Ack { vouches: true, quiet: Vec::new() };
 fn start_head() -> SocketAddr {
     let listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), 0).unwrap();
     let address = listener.address();
-    tokio::spawn(serve_as_head(listener, member(), |call| async move {
-        let (sender, outgoing) = mpsc::channel(1);
-        let _ = call.converse(outgoing, |_| async { sender.send(ACK).await.unwrap() }).await;
-    }));
+    tokio::spawn(serve_as_head(
+        listener,
+        member(),
+        |call| async move {
+            let (sender, outgoing) = mpsc::channel(1);
+            let _ = call.converse(outgoing, |_| async { sender.send(ACK).await.unwrap() }).await;
+        },
+        |_| async {},
+    ));
     address
 }
 

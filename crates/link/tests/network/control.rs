@@ -119,10 +119,15 @@ async fn a_link_goes_round_a_cut_and_comes_back_when_it_heals() {
 async fn the_head_is_the_relay_of_last_resort() {
     let listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), 0).unwrap();
     let to_head = Proxy::to(listener.address()).await;
-    tokio::spawn(serve_as_head(listener, member(), |call| async move {
-        let (_open, outgoing) = tokio::sync::mpsc::channel(1);
-        let _ = call.converse(outgoing, async |_| ()).await;
-    }));
+    tokio::spawn(serve_as_head(
+        listener,
+        member(),
+        |call| async move {
+            let (_open, outgoing) = tokio::sync::mpsc::channel(1);
+            let _ = call.converse(outgoing, async |_| ()).await;
+        },
+        |_| async {},
+    ));
     let (mut a, mut b) = (Node::start_with(to_head.address.into(), member()), Node::start());
     assert_eq!(a.event().await, Event::HeadConnected);
     send_across_a_cut(&mut a, &mut b, Vec::new()).await;

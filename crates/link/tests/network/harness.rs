@@ -106,6 +106,7 @@ impl Node {
                 Notice::Event(event) => return event,
                 Notice::RelaysWanted => {}
                 Notice::Fatal(error) => panic!("{error}"),
+                Notice::Inquiry(inquiry, _) => panic!("nobody asked {inquiry:?}"),
             }
         }
     }

@@ -104,6 +104,10 @@ impl Workers {
         }
     }
 
+    pub fn pids(&self) -> Vec<(ProcessId, u32)> {
+        self.live.iter().map(|(&process, worker)| (process, worker.pid())).collect()
+    }
+
     /// When [`gather`](Self::gather) has timed work to do.
     pub fn deadline(&self) -> Option<Instant> {
         let reading = (!self.live.is_empty()).then(|| self.pressure.deadline());

@@ -92,7 +92,14 @@ impl Drop for StandIn {
 }
 
 fn printed(len: usize) -> Printed {
-    Printed { pid: 0, task: String::new(), to_stderr: false, text: "x".repeat(len) }
+    Printed {
+        pid: 0,
+        task: String::new(),
+        id: None,
+        to_stderr: false,
+        to_driver: true,
+        text: "x".repeat(len),
+    }
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! What a worker is doing just now, as its other threads and its signal handler see it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tenure_core::{Printed, ResultId, Template};
@@ -12,6 +13,8 @@ use crate::output::Lines;
 pub struct Activity {
     running: Mutex<Option<Running>>,
     lines: Lines,
+    /// Whether the driver is to show what is printed.
+    pub is_shown: AtomicBool,
 }
 
 /// It exists from an assignment's claim until its ending is decided. Only then can it be interrupted.
@@ -59,15 +62,22 @@ impl Activity {
     }
 
     pub fn label(&self, text: String, to_stderr: bool) -> Printed {
-        let task = self.running().map_or_else(|| "worker".to_owned(), |(_, template)| template.name.clone());
-        Printed { pid: std::process::id(), task, to_stderr, text }
+        match self.running() {
+            Some((id, template)) => self.printed(&template.name, Some(id), text, to_stderr),
+            None => self.printed("worker", None, text, to_stderr),
+        }
     }
 
     /// What a task printed without ending the line.
-    pub fn unfinished_lines(&self, task: &str) -> impl Iterator<Item = Printed> {
+    pub fn unfinished_lines(&self, id: ResultId, task: &str) -> impl Iterator<Item = Printed> {
         [false, true].into_iter().filter_map(move |to_stderr| {
             let text = self.lines.finish(to_stderr)?;
-            Some(Printed { pid: std::process::id(), task: task.to_owned(), to_stderr, text })
+            Some(self.printed(task, Some(id), text, to_stderr))
         })
+    }
+
+    fn printed(&self, task: &str, id: Option<ResultId>, text: String, to_stderr: bool) -> Printed {
+        let to_driver = self.is_shown.load(Ordering::Relaxed);
+        Printed { pid: std::process::id(), task: task.to_owned(), id, to_stderr, to_driver, text }
     }
 }

@@ -34,7 +34,12 @@ fn pump(mut pipe: PipeReader, to_stderr: bool, channel: &Channel, activity: &Act
             Ok(count) => count,
         };
         if let Some(text) = lines.write(&data[..count], to_stderr) {
-            channel.send(Request::Print(activity.label(text, to_stderr)));
+            // How the pipe happened to group the lines must not hide that one is a repeat.
+            channel.cork();
+            for line in text.split_inclusive('\n') {
+                channel.post(Request::Print(activity.label(line.to_owned(), to_stderr)));
+            }
+            channel.flush();
         }
     }
 }

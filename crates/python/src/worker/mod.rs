@@ -7,6 +7,7 @@ mod function;
 mod process;
 mod runner;
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -39,9 +40,11 @@ pub struct Worker {
 
 #[pymethods]
 impl Worker {
-    /// Sends the driver whatever is written to descriptors 1 and 2 from now on.
-    fn forward_descriptors(&self) -> io::Result<()> {
+    /// Sends the node whatever is written to descriptors 1 and 2 from now on, and says whether the driver
+    /// is to show what this worker prints.
+    fn forward_descriptors(&self, to_driver: bool) -> io::Result<()> {
         let Client { session, activity, .. } = self.client.get();
+        activity.is_shown.store(to_driver, Ordering::Relaxed);
         descriptors::forward(&session.channel, activity)
     }
 

@@ -57,7 +57,7 @@ impl<'a> Runner<'a> {
 
         let mut inner: Vec<Py<ObjectRef>> = Vec::new();
         session.channel.cork();
-        for printed in activity.unfinished_lines(&function.template.name) {
+        for printed in activity.unfinished_lines(task, &function.template.name) {
             session.channel.post(Request::Print(printed));
         }
         let ending = match outcome {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tenure_core::{
     Blob, Call, Cover, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId, ResultId, Sealed,
-    Seq, Template, TemplateId, View,
+    Seq, SiteId, Template, TemplateId, View,
 };
 
 use super::Scene;
@@ -90,7 +90,14 @@ impl Client {
         let (inputs, carried) = (submission.inputs.clone(), submission.carried.clone());
         scene.oracle.submitted(first, submission, scene.env);
         self.send(
-            Request::Submit(Call { seq: first.seq, template, args: args(first), inputs, carried }),
+            Request::Submit(Call {
+                seq: first.seq,
+                template,
+                site: SiteId::default(),
+                args: args(first),
+                inputs,
+                carried,
+            }),
             scene.env,
         );
         if scene.env.chance(0.05) {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    CopyId, DiskOp, Effect, Event, Extent, Job, Node, NodeConfig, NodeId, OwnerId, ProcessId, Profile, Reply,
-    ResultId, Time,
+    CopyId, DiskOp, Effect, Event, Extent, Job, Moment, Node, NodeConfig, NodeId, OwnerId, ProcessId,
+    Profile, Reply, ResultId, Time,
 };
 
 use super::disk::Disk;
@@ -49,6 +49,8 @@ impl Machine {
         // One slot in four shares a machine with the one before it.
         let address = SocketAddr::from(([127, 0, 0, (slot - slot / 4) as u8], 7000 + slot as u16));
         let profile = Profile {
+            program: String::new(),
+            started: Moment::default(),
             hostname: format!("slot-{slot}"),
             pid: id.0 as u32,
             has_driver: plan.driver.is_some(),

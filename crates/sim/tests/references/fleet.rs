@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_core::{
-    Effect, Event, FromHead, Incarnation, Member, Node, NodeConfig, NodeId, OwnerId, Peer, ProcessId,
+    Effect, Event, FromHead, Incarnation, Member, Moment, Node, NodeConfig, NodeId, OwnerId, Peer, ProcessId,
     Profile, Reply, Request, Resources, Time, UNIT, Verdict,
 };
 
@@ -141,7 +141,15 @@ pub fn on(node: NodeId) -> Resources {
 fn member(node: NodeId) -> Member {
     let has_driver = node == OWNER;
     let resources = if has_driver { Resources::default() } else { on(node) };
-    let profile = Profile { hostname: String::new(), pid: 0, has_driver, resources, store_bytes: 1 << 30 };
+    let profile = Profile {
+        hostname: String::new(),
+        pid: 0,
+        program: String::new(),
+        started: Moment::default(),
+        has_driver,
+        resources,
+        store_bytes: 1 << 30,
+    };
     let address = SocketAddr::from(([127, 0, 0, 1], 7000 + node.0 as u16));
     let peer = Peer { incarnation: Incarnation { node, number: 0 }, address };
     Member { peer, profile: Some(Arc::new(profile)), verdict: None }

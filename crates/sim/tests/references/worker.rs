@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tenure_core::{
     Assignment, Blob, Call, Checksum, Cover, Digest, Ending, INLINE_BYTES, Job, NodeId, OwnerId, Payload,
-    ProcessId, Reply, Request, Resources, ResultId, Sealed, Seq, Template, TemplateId, UNIT,
+    ProcessId, Reply, Request, Resources, ResultId, Sealed, Seq, SiteId, Template, TemplateId, UNIT,
 };
 
 use crate::fleet::{NODES, OWNER, on};
@@ -41,7 +41,14 @@ impl Caller {
         self.next = self.next.nth(times as usize);
         let submit = |ResultId { seq, .. }| {
             let (args, carried) = (loan.encode(), loan.of(DRIVER));
-            Request::Submit(Call { seq, template: id, args, inputs: Vec::new(), carried })
+            Request::Submit(Call {
+                seq,
+                template: id,
+                site: SiteId::default(),
+                args,
+                inputs: Vec::new(),
+                carried,
+            })
         };
         let submits = made.of(self.id).into_iter().map(submit);
         (

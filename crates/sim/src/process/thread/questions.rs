@@ -3,7 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_core::{Cover, Extent, Got, INLINE_BYTES, Reply, Request, RequestId, ResultId, StoreFull, View};
+use tenure_core::{
+    Cover, Extent, Got, INLINE_BYTES, Reply, Request, RequestId, ResultId, SiteId, StoreFull, View,
+};
 
 use super::attempt::Abort;
 use super::{Alarm, Thread};
@@ -52,7 +54,8 @@ impl Thread {
 
     fn put(&mut self, value: &Value, extent: Option<Extent>, client: &mut Client, scene: &mut Scene) {
         let sealed = client.seal(value, extent, scene.store);
-        client.send(Request::Put { seq: value.result.seq, value: sealed }, scene.env);
+        client
+            .send(Request::Put { seq: value.result.seq, site: SiteId::default(), value: sealed }, scene.env);
         self.row.extend([client.adopt(value.result, false, scene)]);
     }
 

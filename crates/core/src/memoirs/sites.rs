@@ -1,0 +1,70 @@
+//! The lines of code at which an owner makes results, and how the tasks of each are getting on.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use crate::{NodeId, Progress, Site, SiteId};
+
+const RETIRED_LIMIT: usize = 4096;
+
+type Row = (NodeId, Option<Arc<Site>>, Progress);
+
+/// One owner's, by [`SiteId`].
+#[derive(Clone)]
+pub(crate) struct Sites(Vec<(Option<Arc<Site>>, Progress)>);
+
+impl Default for Sites {
+    fn default() -> Self {
+        Self(vec![Default::default()])
+    }
+}
+
+impl fmt::Debug for Sites {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Sites")
+    }
+}
+
+impl Sites {
+    pub fn add(&mut self, site: Arc<Site>) {
+        if self.0.len() <= u16::MAX.into() {
+            self.0.push((Some(site), Progress::default()));
+        }
+    }
+
+    pub fn get(&self, id: SiteId) -> Option<Arc<Site>> {
+        self.0.get(usize::from(id.0))?.0.clone()
+    }
+
+    pub fn progress(&mut self, id: SiteId) -> &mut Progress {
+        &mut self.0.get_mut(usize::from(id.0)).expect("a site is named before its use").1
+    }
+
+    pub fn rows(&self, job: NodeId) -> impl Iterator<Item = Row> {
+        let used = self.0.iter().filter(|(_, progress)| progress.submitted > 0);
+        used.map(move |(site, progress)| (job, site.clone(), *progress))
+    }
+}
+
+/// The progress of owners that have died, so that a job's counts do not fall when a worker retires.
+#[derive(Clone, Default)]
+pub(crate) struct Retired(BTreeMap<(NodeId, Option<Arc<Site>>), Progress>);
+
+impl Retired {
+    pub fn add(&mut self, rows: impl Iterator<Item = Row>, mut is_running: impl FnMut(NodeId) -> bool) {
+        if self.0.len() >= RETIRED_LIMIT {
+            self.0.retain(|(job, _), _| is_running(*job));
+        }
+        for (job, site, mut progress) in rows {
+            progress.failed += progress.pending();
+            let key = (job, site);
+            let has_room = self.0.len() < RETIRED_LIMIT || self.0.contains_key(&key);
+            *self.0.entry(if has_room { key } else { (job, None) }).or_default() += progress;
+        }
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row> {
+        self.0.iter().map(|((job, site), progress)| (*job, site.clone(), *progress))
+    }
+}

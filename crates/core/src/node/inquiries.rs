@@ -1,0 +1,43 @@
+//! What people ask of a node. It is not an event, since it changes nothing.
+
+use super::Node;
+use crate::context::Services;
+use crate::memoirs::Calendar;
+use crate::{CopyId, Effort, Handles, Moment, Presence, Question, Report, Time, Workload};
+
+impl Node {
+    /// `date` is what the machine's calendar says at `now`.
+    pub fn answer(&self, question: Question, now: Time, date: Moment) -> Report {
+        let Services { cx, processes, store, .. } = &self.services;
+        let (memoirs, calendar) = (&cx.memoirs, Calendar { now, date });
+        match question {
+            Question::Dossier(result) => {
+                Report::Dossier(Box::new(self.owners.dossier(result, &memoirs.history, calendar)))
+            }
+            Question::Presence { result, task, checksum } => {
+                let handles =
+                    |(process, count)| Handles { process, count, running: self.runner.running_name(process) };
+                Report::Presence(Presence {
+                    handles: processes.borrowers(result).map(handles).collect(),
+                    copy: checksum.and_then(|checksum| store.shelved(CopyId { result, checksum })),
+                    attempt: self.runner.stage_of(task, calendar),
+                })
+            }
+            Question::Uses(result, from) => Report::Uses(self.owners.uses(result, from)),
+            Question::Census(from) => Report::Census(self.owners.census(from)),
+            Question::Workload => {
+                let running = self.runner.running_spans(calendar);
+                let running = running
+                    .map(|span| (span.label.job, Effort { running: 1, runs: 0, busy_us: span.took_us }));
+                Report::Workload(Workload {
+                    submitted: self.owners.progress().chain(memoirs.retired.rows()).collect(),
+                    worked: memoirs.spans.efforts().chain(running).collect(),
+                })
+            }
+            Question::Spans(job) => {
+                let spans = memoirs.spans.ended(calendar).chain(self.runner.running_spans(calendar));
+                Report::Spans(spans.filter(|span| job.is_none_or(|job| span.label.job == job)).collect())
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The owners' tables as an inquirer sees them. Each view looks at a bounded number of entries.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use super::Owners;
+use super::books::Books;
+use super::entry::{Entry, Value};
+use super::packs::is_pack;
+use super::tasks::{Phase, Task};
+use crate::memoirs::{Calendar, History};
+use crate::{
+    Condition, Cursor, Dossier, Happening, Holding, NodeId, Page, Progress, Recipe, ResultId, Seq, Set, Site,
+    Sketch, Step, Stock, Use, UseKind, Volume,
+};
+
+/// How many entries and handles one page looks at.
+const PAGE_WORK: usize = 8192;
+const ANCESTORS: usize = 48;
+const INPUTS: usize = 8;
+
+impl Owners {
+    pub fn dossier(&self, result: ResultId, history: &History, calendar: Calendar) -> Dossier {
+        let owner = self.get(result.owner).map(|owner| owner.parts());
+        let books = owner.map(|(books, _)| books);
+        let history = history.of(result, books.and_then(|books| books.results.task_of(result.seq)), calendar);
+        let site = history.iter().find_map(|(_, what)| match *what {
+            Happening::Submitted { site, .. } | Happening::Put(site) => books?.sites.get(site),
+            _ => None,
+        });
+        let holding = owner.and_then(|(books, holders)| {
+            let mut holding = holders.of(result.seq);
+            let holds = books.results.get(result.seq)?.holds;
+            holding.own = holds - holding.listed.len() as u32 - holding.lingering;
+            Some(Holding { awaited_by: books.waiters.nodes(result.seq).collect(), ..holding })
+        });
+        Dossier {
+            job: books.map(|books| books.results.job),
+            lineage: books.map(|books| lineage(books, result)).unwrap_or_default(),
+            blocker: books.and_then(|books| blocker(books, result)),
+            holding: holding.unwrap_or_default(),
+            site,
+            history,
+        }
+    }
+
+    /// The tasks and values that have this result inside them.
+    pub fn uses(&self, result: ResultId, from: Cursor) -> Page<Use> {
+        let mut found = BTreeMap::new();
+        let next = self.walk(from, |books, seq| {
+            let mut count = |kind, site| {
+                let example = books.results.owner.result(seq);
+                let first = || Use { kind, site: books.sites.get(site), example, count: 0 };
+                found.entry((example.owner, kind, site)).or_insert_with(first).count += 1;
+            };
+            let mut work = 0;
+            if let Some(task) = books.tasks.get(seq) {
+                let kind = if task.is_covering() { UseKind::PendingTask } else { UseKind::Recipe };
+                task.handles().iter().filter(|&&each| each == result).for_each(|_| count(kind, task.site));
+                work += task.handles().len();
+            }
+            if let Some(Entry { inner: Some(inner), site, .. }) = books.results.get(seq) {
+                let own = inner.own.iter().map(|&own| books.results.owner.result(own));
+                let kind = if inner.is_holding { UseKind::HeldValue } else { UseKind::Recipe };
+                let inside = own.chain(inner.borrowed.iter().copied());
+                inside.filter(|&each| each == result).for_each(|_| count(kind, *site));
+                work += inner.own.len() + inner.borrowed.len();
+            }
+            work
+        });
+        Page { items: found.into_values().collect(), next }
+    }
+
+    pub fn census(&self, from: Cursor) -> Page<Stock> {
+        let mut stocks = BTreeMap::new();
+        let next = self.walk(from, |books, seq| {
+            let Some(entry) = books.results.get(seq) else { return 0 };
+            let (owner, volume) = (books.results.owner, volume(entry));
+            let stock = stocks.entry((owner, entry.site)).or_insert_with(|| Stock {
+                job: books.results.job,
+                owner,
+                site: books.sites.get(entry.site),
+                volume: Volume::default(),
+                largest: (0, seq),
+            });
+            stock.volume += volume;
+            stock.largest = stock.largest.max((volume.stored_bytes + volume.inline_bytes, seq));
+            0
+        });
+        Page { items: stocks.into_values().collect(), next }
+    }
+
+    pub fn progress(&self) -> impl Iterator<Item = (NodeId, Option<Arc<Site>>, Progress)> {
+        self.living
+            .values()
+            .map(|owner| owner.parts().0)
+            .flat_map(|books| books.sites.rows(books.results.job))
+    }
+
+    /// Visits each number that has a result or a task, until a page's work is done. A visit says how many
+    /// handles it looked at. Returns where to go on from.
+    fn walk(&self, from: Cursor, mut visit: impl FnMut(&Books, Seq) -> usize) -> Option<Cursor> {
+        let mut work = 0;
+        let walk = self.living.range(from.process..).try_for_each(|(&process, owner)| {
+            let (books, _) = owner.parts();
+            let start = if process == from.process { from.seq } else { Seq(0) };
+            let (mut result, mut task) = (books.results.next_from(start), books.tasks.next_from(start));
+            while let Some(seq) = result.into_iter().chain(task).min() {
+                if work >= PAGE_WORK {
+                    return ControlFlow::Break(Cursor { process, seq });
+                }
+                work += 1 + visit(books, seq);
+                if result == Some(seq) {
+                    result = books.results.next_from(seq.nth(1));
+                }
+                if task == Some(seq) {
+                    task = books.tasks.next_from(seq.nth(1));
+                }
+            }
+            ControlFlow::Continue(())
+        });
+        walk.break_value()
+    }
+}
+
+fn volume(entry: &Entry) -> Volume {
+    let is_held = entry.holds > 0;
+    let (copies, size) = entry.stored().map_or((0, 0), |stored| (stored.copies.len() as u64, stored.size));
+    Volume {
+        held_results: is_held.into(),
+        retained_results: (!is_held).into(),
+        copies,
+        stored_bytes: copies * size,
+        retained_bytes: if is_held { 0 } else { copies * size },
+        inline_bytes: if let Value::Inline(bytes) = &entry.value { bytes.len() as u64 } else { 0 },
+    }
+}
+
+/// The result and its ancestors, the nearest first.
+fn lineage(books: &Books, result: ResultId) -> Vec<Sketch> {
+    let (mut sketches, mut seen, mut frontier) = (Vec::new(), Set::default(), VecDeque::from([result]));
+    while let Some(result) = frontier.pop_front().filter(|_| sketches.len() < ANCESTORS) {
+        let Some(sketch) = sketch(books, result) else { continue };
+        let inputs = sketch.recipe.iter().flat_map(|recipe| &recipe.inputs);
+        frontier.extend(inputs.filter(|&&input| seen.insert(input)));
+        sketches.push(sketch);
+    }
+    sketches
+}
+
+fn blocker(books: &Books, result: ResultId) -> Option<Sketch> {
+    let awaited = |result: &ResultId| {
+        let task = books.tasks.get(books.results.task_of(result.seq)?)?;
+        let Some(Step::AwaitsInput(input)) = step(books, task) else { return None };
+        books.results.own(input).map(|_| input)
+    };
+    sketch(books, std::iter::successors(awaited(&result), awaited).take(PAGE_WORK).last()?)
+}
+
+fn sketch(books: &Books, result: ResultId) -> Option<Sketch> {
+    let entry = books.results.own(result)?;
+    let condition = match &entry.value {
+        _ if !entry.is_finished() => Condition::Pending,
+        Value::Absent => Condition::Absent,
+        Value::Inline(bytes) => Condition::Inline { size: bytes.len() as u64 },
+        Value::Stored(stored) => {
+            Condition::Stored { size: stored.size, checksum: stored.checksum, copies: stored.copies.to_vec() }
+        }
+        Value::Failed(failure) => Condition::Failed(failure.clone()),
+    };
+    let recipe = books.results.task_of(result.seq).and_then(|seq| {
+        let task = books.tasks.get(seq)?;
+        let is_packed = task.inputs().first().is_some_and(|input| is_pack(input.seq));
+        let inputs = if is_packed { &[] } else { task.inputs() };
+        Some(Recipe {
+            task: result.owner.result(seq),
+            name: task.template.name.clone(),
+            needs: task.template.needs.clone(),
+            inputs: inputs.iter().take(INPUTS).copied().collect(),
+            input_count: inputs.len() as u32,
+            is_packed,
+            step: step(books, task),
+        })
+    });
+    Some(Sketch { result, site: books.sites.get(entry.site), is_held: entry.holds > 0, condition, recipe })
+}
+
+fn step(books: &Books, task: &Task) -> Option<Step> {
+    // A task that has been sent ahead to follow another still waits for that one's output.
+    let is_being_made = |input: &&ResultId| {
+        books
+            .results
+            .own(**input)
+            .is_some_and(|entry| !entry.is_finished() || matches!(entry.value, Value::Absent))
+    };
+    Some(match task.phase()? {
+        Phase::Waiting { input } => {
+            task.inputs().get(input as usize).map_or(Step::AwaitsRoom, |&input| Step::AwaitsInput(input))
+        }
+        Phase::Ready => Step::AwaitsRoom,
+        Phase::Placed(node, _) => {
+            let followed = task.inputs().iter().take(INPUTS).find(is_being_made);
+            followed.map_or(Step::SentTo(node), |&input| Step::AwaitsInput(input))
+        }
+        Phase::Securing { runner, .. } => Step::Securing(runner),
+    })
+}

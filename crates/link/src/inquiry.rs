@@ -1,0 +1,65 @@
+//! Both ends of a connection on which somebody asks a node about itself, one inquiry at a time.
+//!
+//! The node's loop only answers. Reading, encoding and writing happen on the network's other threads.
+
+use std::io;
+use std::time::Duration;
+
+use tenure_core::{Inquiry, Peer, Report};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::dial::{self, DialError};
+use crate::greeting::Purpose;
+use crate::inbox::{Inbound, Post};
+use crate::transport::Transport;
+use crate::wire::{Gauge, Wire};
+use crate::{Credentials, Heads, frame, search, tunnel};
+
+const ASKING: Gauge = Gauge { frame_limit_bytes: 256 << 20, buffer_bytes: 64 << 10 };
+const ANSWERING: Gauge = Gauge { frame_limit_bytes: 64 << 10, ..ASKING };
+/// An inquirer that has said nothing for this long is hung up on.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The way back to one inquirer.
+#[derive(Debug)]
+pub struct Inquirer(oneshot::Sender<Report>);
+
+impl Inquirer {
+    pub fn tell(self, report: Report) {
+        // It may have given up.
+        let _ = self.0.send(report);
+    }
+}
+
+pub(crate) async fn serve(wire: Wire, post: Post) -> io::Result<()> {
+    let mut wire = wire.settle(ANSWERING)?;
+    loop {
+        let (inquiry, _) = frame::decode(&timeout(IDLE_TIMEOUT, wire.expect_frame()).await??)?;
+        let (inquirer, report) = oneshot::channel();
+        post.send(Inbound::Inquiry(inquiry, Inquirer(inquirer))).await;
+        wire.queue(&report.await.map_err(io::Error::other)?);
+    }
+}
+
+/// The inquirer's end.
+pub struct Interview(Wire);
+
+impl Interview {
+    /// Goes through the head if the node cannot be reached from here, as from outside its network.
+    pub async fn open(node: Peer, heads: &Heads, us: &Credentials) -> Result<Self, DialError> {
+        let transport = match dial::connect(node.address).await {
+            Err(DialError::Unreachable(_)) => {
+                tunnel::enter(search::dial_any(heads, Purpose::Tunnel(node.address), us).await?).await?
+            }
+            connected => Transport::direct(connected?),
+        };
+        let wire = dial::greet(transport, Purpose::Inquiry(node.incarnation.node), us).await?;
+        Ok(Self(wire.settle(ASKING)?))
+    }
+
+    pub async fn ask(&mut self, inquiry: &Inquiry) -> io::Result<Report> {
+        self.0.queue(inquiry);
+        Ok(frame::decode(&self.0.expect_frame().await?)?.0)
+    }
+}

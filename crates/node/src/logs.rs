@@ -1,0 +1,219 @@
+//! What this node's workers have printed, kept on its disk for `tenure logs`.
+//!
+//! Each job has two files, and when the newer is full the older goes, so one job's flood costs no other
+//! its lines. The files have no names, and so go with the node however it ends. A thread does all the
+//! reading and writing, and a line that it has no room for is counted and dropped: no task waits for a log.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::{io, mem, thread};
+
+use tenure_core::{LogQuery, Logged, Logs, Moment, NodeId, Printed, Report};
+use tenure_link::Inquirer;
+
+const FILE_BYTES: u64 = 4 << 20;
+/// The job that has been quiet for longest makes way for a new one.
+const JOBS: usize = 16;
+const QUEUE_BYTES: u64 = 4 << 20;
+/// Of one print that is longer than this, only the start is kept.
+const PRINT_BYTES: usize = 256 << 10;
+const ANSWER_LINES: usize = 200_000;
+
+pub struct LogKeeper {
+    orders: Sender<Order>,
+    queued_bytes: Arc<AtomicU64>,
+    /// Dropped for a full queue, and not yet owned up to.
+    dropped_bytes: u64,
+}
+
+enum Order {
+    /// With the bytes that were dropped before it.
+    Append(Logged, u64),
+    Answer(LogQuery, u64, Inquirer),
+}
+
+impl LogKeeper {
+    pub fn start(folder: &Path) -> io::Result<Self> {
+        let ((orders, taken), queued_bytes) = (mpsc::channel(), Arc::<AtomicU64>::default());
+        let (shelf, queued) = (Shelf { folder: folder.to_owned(), jobs: Vec::new() }, queued_bytes.clone());
+        thread::Builder::new().name("tenure-logs".into()).spawn(move || shelf.serve(taken, &queued))?;
+        Ok(Self { orders, queued_bytes, dropped_bytes: 0 })
+    }
+
+    pub fn append(&mut self, at: Moment, job: NodeId, mut printed: Printed) {
+        let has_room = self.queued_bytes.load(Ordering::Relaxed) < QUEUE_BYTES;
+        let mut kept = printed.text.len().min(if has_room { PRINT_BYTES } else { 0 });
+        while !printed.text.is_char_boundary(kept) {
+            kept -= 1;
+        }
+        self.dropped_bytes += (printed.text.len() - kept) as u64;
+        if has_room {
+            printed.text.truncate(kept);
+            printed.text.shrink_to_fit();
+            let logged = Logged { at, job, printed };
+            self.queued_bytes.fetch_add(weight(&logged), Ordering::Relaxed);
+            let _ = self.orders.send(Order::Append(logged, mem::take(&mut self.dropped_bytes)));
+        }
+    }
+
+    /// The answer has all that was appended before.
+    pub fn answer(&self, query: LogQuery, inquirer: Inquirer) {
+        let _ = self.orders.send(Order::Answer(query, self.dropped_bytes, inquirer));
+    }
+}
+
+fn weight(logged: &Logged) -> u64 {
+    (size_of::<Order>() + logged.printed.task.len() + logged.printed.text.len()) as u64
+}
+
+struct Shelf {
+    folder: PathBuf,
+    /// The one that printed last is last.
+    jobs: Vec<JobLog>,
+}
+
+struct JobLog {
+    job: NodeId,
+    /// The older, then the newer.
+    files: VecDeque<LogFile>,
+    lost_bytes: u64,
+}
+
+/// One record after another, up to `len`. A failed write may have left something beyond that.
+struct LogFile {
+    file: File,
+    len: u64,
+    text_bytes: u64,
+}
+
+impl Shelf {
+    fn serve(mut self, orders: Receiver<Order>, queued_bytes: &AtomicU64) {
+        for order in orders {
+            match order {
+                Order::Append(logged, dropped_bytes) => {
+                    queued_bytes.fetch_sub(weight(&logged), Ordering::Relaxed);
+                    self.append(&logged, dropped_bytes);
+                }
+                Order::Answer(query, dropped_bytes, inquirer) => {
+                    let logs = self.search(&query);
+                    inquirer.tell(Report::Logs(Logs { lost_bytes: logs.lost_bytes + dropped_bytes, ..logs }));
+                }
+            }
+        }
+    }
+
+    fn append(&mut self, logged: &Logged, dropped_bytes: u64) {
+        let mut log = match self.jobs.iter().rposition(|log| log.job == logged.job) {
+            Some(index) => self.jobs.remove(index),
+            None => JobLog { job: logged.job, files: VecDeque::new(), lost_bytes: 0 },
+        };
+        log.lost_bytes += dropped_bytes;
+        if log.append(logged, &self.folder).is_err() {
+            log.lost_bytes += logged.printed.text.len() as u64;
+        }
+        self.jobs.drain(..self.jobs.len().saturating_sub(JOBS - 1));
+        self.jobs.push(log);
+    }
+
+    fn search(&self, query: &LogQuery) -> Logs {
+        let (mut logs, wanted) = (Logs::default(), ANSWER_LINES.min(query.lines as usize));
+        for log in self.jobs.iter().filter(|log| query.job.is_none_or(|job| job == log.job)) {
+            let records = log.files.iter().flat_map(LogFile::records);
+            for record in records.filter(|record| is_of(&record.printed, query.task.as_deref())) {
+                logs.lines.extend(lines(record));
+            }
+            logs.lines.sort_by_key(|line| line.at);
+            logs.lines.drain(..logs.lines.len().saturating_sub(wanted));
+            logs.lost_bytes += log.lost_bytes;
+        }
+        logs
+    }
+}
+
+impl JobLog {
+    fn append(&mut self, logged: &Logged, folder: &Path) -> io::Result<()> {
+        let record = postcard::to_stdvec(logged).expect("a Vec takes any record");
+        if self.files.back().is_none_or(|newer| newer.len + record.len() as u64 > FILE_BYTES) {
+            let older = self.files.drain(..self.files.len().saturating_sub(1));
+            self.lost_bytes += older.map(|file| file.text_bytes).sum::<u64>();
+            self.files.push_back(LogFile { file: tempfile::tempfile_in(folder)?, len: 0, text_bytes: 0 });
+        }
+        let newer = self.files.back_mut().expect("it has just been made sure of");
+        newer.file.write_all_at(&record, newer.len)?;
+        newer.len += record.len() as u64;
+        newer.text_bytes += logged.printed.text.len() as u64;
+        Ok(())
+    }
+}
+
+impl LogFile {
+    /// As many as the disk gives back.
+    fn records(&self) -> impl Iterator<Item = Logged> + use<> {
+        let (mut bytes, mut start) = (vec![0; self.len as usize], 0);
+        if self.file.read_exact_at(&mut bytes, 0).is_err() {
+            bytes.clear();
+        }
+        std::iter::from_fn(move || {
+            let (record, rest) = postcard::take_from_bytes(&bytes[start..]).ok()?;
+            start = bytes.len() - rest.len();
+            Some(record)
+        })
+    }
+}
+
+fn is_of(printed: &Printed, task: Option<&str>) -> bool {
+    task.is_none_or(|task| printed.task == task || printed.id.is_some_and(|id| task.parse() == Ok(id)))
+}
+
+fn lines(mut record: Logged) -> Vec<Logged> {
+    let text = mem::take(&mut record.printed.text);
+    let line = |line: &str| Logged {
+        printed: Printed { text: line.to_owned(), ..record.printed.clone() },
+        ..record
+    };
+    text.lines().map(line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn print(shelf: &mut Shelf, job: u64, text: String) {
+        let printed = Printed { pid: 1, task: "f".into(), id: None, to_stderr: false, to_driver: true, text };
+        shelf.append(&Logged { at: Moment(0), job: NodeId(job), printed }, 0);
+    }
+
+    fn search(shelf: &Shelf, job: u64) -> Logs {
+        shelf.search(&LogQuery { job: Some(NodeId(job)), task: None, lines: u32::MAX })
+    }
+
+    #[test]
+    fn a_flood_is_bounded_counted_and_costs_another_job_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut shelf = Shelf { folder: folder.path().to_owned(), jobs: Vec::new() };
+        print(&mut shelf, 1, "first\nsecond\n".into());
+        (0..400).for_each(|number| print(&mut shelf, 2, format!("{number:50000}")));
+
+        let on_disk = shelf.jobs[1].files.iter().map(|file| file.file.metadata().unwrap().len());
+        assert!(on_disk.sum::<u64>() <= 2 * FILE_BYTES);
+        let flood = search(&shelf, 2);
+        assert_eq!(flood.lines.last().unwrap().printed.text.trim(), "399");
+        assert_eq!(flood.lost_bytes + 50_000 * flood.lines.len() as u64, 400 * 50_000);
+        assert_eq!(search(&shelf, 1).lines.len(), 2);
+    }
+
+    #[test]
+    fn the_job_that_has_been_quiet_longest_makes_way() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut shelf = Shelf { folder: folder.path().to_owned(), jobs: Vec::new() };
+        for job in (0..JOBS as u64).chain([0, 99]) {
+            print(&mut shelf, job, "line\n".into());
+        }
+        assert_eq!([0, 1, 99].map(|job| search(&shelf, job).lines.len()), [2, 0, 1]);
+    }
+}

@@ -1,0 +1,107 @@
+//! What a driver shows of its tasks' output, and the runtime's warnings.
+//!
+//! A line is shown when it first comes. Its repeats, from whichever task, are only counted, and the count is
+//! shown every few seconds, and when the session ends.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use tenure_core::{NodeId, Printed, Reply};
+
+use crate::channel::{Channel, Topic};
+use crate::resources;
+
+const WINDOW: Duration = Duration::from_secs(5);
+/// With more than this remembered, the oldest line's window ends early.
+const REMEMBERED_BYTES: usize = 4 << 20;
+const LINE_OVERHEAD_BYTES: usize = 256;
+
+/// The text to show, and whether it belongs on standard error.
+type Notice = (String, bool);
+/// What one print said, and on which stream.
+type Line = (String, bool);
+
+#[derive(Default)]
+pub struct Notices {
+    /// Each line that has been shown lately, with its task's name and its repeats since.
+    recent: FxHashMap<Line, (String, u64)>,
+    windows: VecDeque<(Instant, Line)>,
+    bytes: usize,
+}
+
+impl Notices {
+    /// Waits for something to show. `None` after the last. Call it without the GIL.
+    pub fn next(&mut self, channel: &Channel) -> Option<Notice> {
+        loop {
+            let now = Instant::now();
+            if let Some(count) = self.next_count(now) {
+                return Some(count);
+            }
+            match channel.receive(Topic::Notices, self.windows.front().map(|(end, _)| *end - now)) {
+                Ok(Some(notice)) => match self.render(notice) {
+                    (text, _) if text.is_empty() => {}
+                    notice => return Some(notice),
+                },
+                Ok(None) => {}
+                Err(_) => return self.next_count(now + WINDOW),
+            }
+        }
+    }
+
+    fn render(&mut self, notice: Reply) -> Notice {
+        match notice {
+            Reply::Print { node, printed } => (self.new_lines(node, &printed), printed.to_stderr),
+            Reply::Unplaceable { task, needs } => {
+                let needs = resources::to_amounts(&needs);
+                let warning = format!(
+                    "tenure: warning: task {task} needs {needs:?}, and no live node can fit it. It waits for a node \
+                     that can: start one, or ask for less.\n"
+                );
+                (warning, true)
+            }
+            other => unreachable!("{other:?} is not a notice"),
+        }
+    }
+
+    /// The lines of one print stay together: a traceback with its familiar lines taken out would mislead.
+    fn new_lines(&mut self, node: NodeId, printed: &Printed) -> String {
+        let line = (printed.text.clone(), printed.to_stderr);
+        if let Some((_, repeats)) = self.recent.get_mut(&line) {
+            *repeats += 1;
+            return String::new();
+        }
+        // Blank lines and rules only set other lines apart.
+        if printed.text.contains(char::is_alphanumeric) {
+            self.open_window(line, printed.task.clone());
+        }
+        let label = format!("({} pid={}, node={:.8}) ", printed.task, printed.pid, node.to_string());
+        printed.text.lines().flat_map(|line| [&label, line, "\n"]).collect()
+    }
+
+    fn open_window(&mut self, line: Line, task: String) {
+        self.bytes += weight(&line);
+        self.windows.push_back((Instant::now() + WINDOW, line.clone()));
+        self.recent.insert(line, (task, 0));
+    }
+
+    /// Ends windows that are over, up to the first that had repeats, which gets another.
+    fn next_count(&mut self, now: Instant) -> Option<Notice> {
+        while self.windows.front().is_some_and(|(end, _)| *end <= now) || self.bytes > REMEMBERED_BYTES {
+            let (_, line) = self.windows.pop_front()?;
+            self.bytes -= weight(&line);
+            if let Some((task, repeats @ 1..)) = self.recent.remove(&line) {
+                let last = line.0.trim_end().lines().next_back().unwrap_or_default();
+                let times = if repeats == 1 { "time" } else { "times" };
+                let count = (format!("({task}) {last} [repeated {repeats} more {times}]\n"), line.1);
+                self.open_window(line, task);
+                return Some(count);
+            }
+        }
+        None
+    }
+}
+
+fn weight((text, _): &Line) -> usize {
+    LINE_OVERHEAD_BYTES + 2 * text.len()
+}

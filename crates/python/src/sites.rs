@@ -1,0 +1,108 @@
+//! Which line of the user's code is making a result. Each is described to the node once, and numbered.
+//!
+//! A line is known by its code object and instruction, so a call costs a few look-ups and no text. The
+//! tables are bounded: beyond them a result is of no known site.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use rustc_hash::FxHashMap;
+use tenure_core::{Request, Site, SiteId};
+
+use crate::channel::Channel;
+
+const PLACES: usize = 4096;
+const SITES: usize = 4096;
+/// A line that gives every task a name of its own has only so many told apart.
+const NAMES_PER_PLACE: usize = 32;
+const OTHER_NAMES: &str = "(other tasks)";
+
+#[derive(Default)]
+pub struct Sites(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    places: FxHashMap<(usize, i32), Place>,
+    ids: FxHashMap<Arc<Site>, SiteId>,
+}
+
+/// An instruction that calls.
+struct Place {
+    /// Keeps its address from passing to other code.
+    _code: Py<PyAny>,
+    /// `None` within this package, whose callers are what the user wants to hear of.
+    line: Option<(String, u32)>,
+    named: Vec<(Option<String>, SiteId)>,
+}
+
+impl Sites {
+    /// The site of the call that is being made, for this task or for a `put`.
+    pub fn current(&self, py: Python<'_>, task: Option<&str>, channel: &Channel) -> PyResult<SiteId> {
+        static GET_FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        // The innermost frame is always this package's. With none beyond it, native code has called.
+        let Ok(mut frame) = GET_FRAME.import(py, "sys", "_getframe")?.call1((1,)) else {
+            return Ok(SiteId::default());
+        };
+        while !frame.is_none() {
+            let code = frame.getattr(intern!(py, "f_code"))?;
+            let key = (code.as_ptr() as usize, frame.getattr(intern!(py, "f_lasti"))?.extract()?);
+            let found = self.0.lock().look_up(key, task, channel);
+            match found {
+                Found::Site(id) => return Ok(id),
+                Found::OurOwn => frame = frame.getattr(intern!(py, "f_back"))?,
+                Found::Nothing => {
+                    let place = Place { line: line(&frame, &code)?, _code: code.unbind(), named: Vec::new() };
+                    // Whatever this displaces is dropped after the lock.
+                    let _displaced = self.0.lock().add(key, place);
+                }
+            }
+        }
+        Ok(SiteId::default())
+    }
+}
+
+enum Found {
+    Site(SiteId),
+    OurOwn,
+    Nothing,
+}
+
+impl Known {
+    fn look_up(&mut self, key: (usize, i32), task: Option<&str>, channel: &Channel) -> Found {
+        let Some(Place { line, named, .. }) = self.places.get_mut(&key) else { return Found::Nothing };
+        let Some((file, line)) = line else { return Found::OurOwn };
+        let known = |task| named.iter().find(|(name, _)| name.as_deref() == task).map(|(_, id)| *id);
+        if let Some(id) = known(task).or_else(|| known(Some(OTHER_NAMES))) {
+            return Found::Site(id);
+        }
+        let task = if named.len() < NAMES_PER_PLACE { task } else { Some(OTHER_NAMES) }.map(str::to_owned);
+        let site = Arc::new(Site { file: file.clone(), line: *line, task: task.clone() });
+        if self.ids.len() < SITES && !self.ids.contains_key(&site) {
+            self.ids.insert(site.clone(), SiteId(self.ids.len() as u16 + 1));
+            channel.post(Request::Site(site.clone()));
+        }
+        let id = self.ids.get(&site).copied().unwrap_or_default();
+        named.push((task, id));
+        Found::Site(id)
+    }
+
+    /// A full table starts again, since a worker may load the same function any number of times.
+    fn add(&mut self, key: (usize, i32), place: Place) -> Vec<Place> {
+        let is_full = self.places.len() >= PLACES;
+        let mut displaced: Vec<_> = self.places.extract_if(|_, _| is_full).map(|(_, place)| place).collect();
+        displaced.extend(self.places.insert(key, place));
+        displaced
+    }
+}
+
+fn line(frame: &Bound<'_, PyAny>, code: &Bound<'_, PyAny>) -> PyResult<Option<(String, u32)>> {
+    let module = frame.getattr("f_globals")?.call_method1("get", ("__name__",))?;
+    if module.extract::<&str>().is_ok_and(|name| name.starts_with("tenure.")) {
+        return Ok(None);
+    }
+    let file = code.getattr("co_filename")?.str()?.to_string_lossy().into_owned();
+    Ok(Some((file, frame.getattr("f_lineno")?.extract().unwrap_or(0))))
+}
