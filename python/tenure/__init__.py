@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING
 from tenure import _lacking, exceptions
 from tenure._cluster import RuntimeContext, available_resources, cluster_resources, get_runtime_context, nodes
 from tenure._completion import as_completed, progress
+from tenure._insight import Explanation, dashboard_url, explain, timeline
 from tenure._native import ObjectRef, __version__
 from tenure._remote import RemoteFunction, remote
 from tenure._results import cancel, get, put, wait
@@ -37,6 +38,7 @@ else:
 
 __all__ = [
     "Executor",
+    "Explanation",
     "ObjectRef",
     "RemoteFunction",
     "RuntimeContext",
@@ -45,7 +47,9 @@ __all__ = [
     "available_resources",
     "cancel",
     "cluster_resources",
+    "dashboard_url",
     "exceptions",
+    "explain",
     "get",
     "get_runtime_context",
     "init",
@@ -55,5 +59,6 @@ __all__ = [
     "put",
     "remote",
     "shutdown",
+    "timeline",
     "wait",
 ]

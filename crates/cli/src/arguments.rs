@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, value_parser};
+use tenure_core::ResultId;
 use tenure_head::{Endpoints, EtcdOptions};
 use tenure_link::Heads;
 
@@ -35,9 +36,59 @@ pub(crate) enum Command {
     /// Run one node, which runs tasks and stores their results
     Node(Node),
     /// Show a cluster's nodes
-    Status(Status),
+    Status(Asking),
     /// Have nodes finish their tasks, hand over their results and leave, and wait until they have
     Drain(Drain),
+    #[command(flatten)]
+    Look(Look),
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Look {
+    /// Show the jobs, and how their tasks are getting on
+    Jobs(Asking),
+    /// Show what fills the stores, by job and by the line of code that made it
+    Memory {
+        #[command(flatten)]
+        job: OfJob,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Say who owns and holds a result, where it is, what has happened to it, and what it waits for
+    Explain {
+        /// Its 40 hex digits, as in ref.hex(), an error, or `tenure memory`
+        handle: ResultId,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Show what tasks have printed
+    Logs {
+        #[command(flatten)]
+        job: OfJob,
+        /// Only the tasks of this name, or the one whose first result has this handle
+        #[arg(long)]
+        task: Option<String>,
+        /// Only the last so many lines
+        #[arg(long, short = 'n', default_value_t = 1000)]
+        lines: u32,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Print recent tasks as JSON, for Perfetto to open
+    Timeline {
+        #[command(flatten)]
+        job: OfJob,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Print the dashboard's address, which has in it the key that lets a browser look
+    Dashboard {
+        /// Serve it from this machine's loopback instead, so that nothing crosses the network unencrypted
+        #[arg(long, value_name = "PORT", num_args = 0..=1, default_missing_value = "0")]
+        serve: Option<u16>,
+        #[command(flatten)]
+        asking: Asking,
+    },
 }
 
 #[derive(Debug, Args)]
@@ -124,10 +175,23 @@ pub(crate) struct Node {
 }
 
 #[derive(Debug, Args)]
-pub(crate) struct Status {
+pub(crate) struct Target {
     /// The head's HOST:PORT, or several with commas between [default: the cluster of `up`]
     #[arg(long, env = "TENURE_ADDRESS")]
     pub(crate) address: Option<Heads>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct OfJob {
+    /// Only this job: the start of its id, or its script's name for the latest that has it
+    #[arg(long)]
+    pub(crate) job: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Asking {
+    #[command(flatten)]
+    pub(crate) target: Target,
     /// Print JSON
     #[arg(long)]
     pub(crate) json: bool,

@@ -5,6 +5,7 @@
 mod arguments;
 mod drain;
 mod local;
+mod look;
 mod serve;
 mod status;
 
@@ -50,7 +51,8 @@ fn dispatch(arguments: Arguments, interpreter: PathBuf, python: PythonVersion) -
     match arguments.command {
         Command::Head(options) => serve::head(options, credentials()?),
         Command::Node(options) => serve::node(options, credentials()?, interpreter),
-        Command::Status(options) => status::show(options, &credentials()?),
+        Command::Status(options) => status::show(options, credentials()?),
+        Command::Look(look) => look::run(look, credentials()?),
         Command::Drain(options) => drain::run(options, &credentials()?),
         Command::Up(options) => local::up(&options, &credentials()?, &interpreter),
         Command::Down => local::down(),

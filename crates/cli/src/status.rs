@@ -4,16 +4,17 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use tenure_insight::{Cluster, table};
 use tenure_link::{Amount, Credentials, NodeStatus};
 
-use crate::{arguments, local};
+use crate::arguments::Asking;
 
 const HEADINGS: [&str; 9] =
     ["NODE", "KIND", "ADDRESS", "CPUS", "QUEUED", "STORE", "RESULTS", "DISK", "RESOURCES"];
 
-pub(crate) fn show(arguments: arguments::Status, credentials: &Credentials) -> Result<()> {
-    let heads = local::or_this_machine(arguments.address)?;
-    let status = tenure_link::status(&heads, credentials)?;
+pub(crate) fn show(arguments: Asking, credentials: Credentials) -> Result<()> {
+    let Cluster { heads, credentials } = arguments.target.cluster(credentials)?;
+    let status = tenure_link::status(&heads, &credentials)?;
     let text = if arguments.json { serde_json::to_string(&status)? } else { describe(&status.nodes) };
     Ok(writeln!(io::stdout(), "{text}")?)
 }
@@ -34,8 +35,7 @@ fn describe(nodes: &[NodeStatus]) -> String {
     if alive.is_empty() {
         return summary;
     }
-    let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(alive.into_iter().map(row)).collect();
-    format!("{}\n\n{summary}", align(&rows))
+    format!("{}\n\n{summary}", table(HEADINGS, alive.into_iter().map(row)))
 }
 
 fn row(node: &NodeStatus) -> [String; HEADINGS.len()] {
@@ -59,14 +59,4 @@ fn kind(node: &NodeStatus) -> &'static str {
         NodeStatus { draining: Some(_), .. } => "draining",
         _ => "node",
     }
-}
-
-fn align<const COLUMNS: usize>(rows: &[[String; COLUMNS]]) -> String {
-    let widths: [_; COLUMNS] =
-        std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).max().unwrap_or(0));
-    let line = |row: &[String; COLUMNS]| {
-        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
-        cells.join("  ").trim_end().to_owned()
-    };
-    rows.iter().map(line).collect::<Vec<_>>().join("\n")
 }

@@ -20,6 +20,7 @@ use std::thread::{self, JoinHandle};
 
 pub use etcd::{Endpoints, EndpointsError, EtcdError, EtcdOptions, decode_answer};
 pub use records::decode_records;
+use tenure_insight::{Cluster, Dashboard};
 use tenure_link::{BindError, Credentials, Listener, serve_as_head};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
@@ -82,11 +83,13 @@ impl HeadServer {
         let office = Office::open(keeping, port, address)?;
         let lobby = Arc::<Lobby>::default();
         let calls = lobby.clone();
+        let dashboard = Dashboard::new(Cluster { heads: address.into(), credentials: credentials.clone() });
+        let browse = move |socket| dashboard.clone().serve(socket);
         runtime.spawn(serve_as_head(
             listener,
             credentials.clone(),
             move |call| calls.clone().serve(call),
-            |_| async {},
+            browse,
         ));
 
         let (stop, stopped) = oneshot::channel();

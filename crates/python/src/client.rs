@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use tenure_core::{Cover, Reply, Request, RequestId};
+use tenure_insight::{Cluster, Dashboard};
 
 use crate::channel::Topic;
 use crate::completions::Completions;
@@ -19,7 +21,7 @@ use crate::session::Session;
 use crate::template::{Code, Options, Template};
 use crate::value::Encoded;
 use crate::worker::Activity;
-use crate::{errors, reads};
+use crate::{errors, insight, reads};
 
 #[pyclass(frozen, module = "tenure._native")]
 pub struct Client {
@@ -34,6 +36,11 @@ pub struct Client {
 impl Client {
     pub fn for_worker(session: Session) -> Self {
         Self { session, activity: Arc::default(), embedded: None, notices: Mutex::default() }
+    }
+
+    fn cluster(&self, py: Python<'_>) -> PyResult<Cluster> {
+        self.open_session()?;
+        insight::cluster(py, self.embedded.as_ref())
     }
 
     fn open_session(&self) -> PyResult<&Session> {
@@ -94,8 +101,25 @@ impl Client {
     }
 
     fn nodes(&self, py: Python<'_>) -> PyResult<Vec<NodeInfo>> {
-        self.open_session()?;
-        roster::nodes(py, self.embedded.as_ref())
+        roster::nodes(py, self.cluster(py)?)
+    }
+
+    /// As JSON, and as text.
+    fn explain(&self, py: Python<'_>, handle: &str) -> PyResult<(String, String)> {
+        let result =
+            handle.parse().map_err(|error| PyValueError::new_err(format!("{handle:?}: {error}.")))?;
+        self.open_session()?.catch_up(py)?;
+        insight::explain(py, &self.cluster(py)?, result)
+    }
+
+    fn timeline(&self, py: Python<'_>) -> PyResult<String> {
+        insight::timeline(py, &self.cluster(py)?, self.session.job.driver)
+    }
+
+    /// That of the first head.
+    fn dashboard_url(&self, py: Python<'_>) -> PyResult<String> {
+        let Cluster { heads, credentials } = self.cluster(py)?;
+        Ok(Dashboard::url(heads.iter().next().expect("there is a head"), &credentials))
     }
 
     fn define(&self, code: Bound<'_, Code>, name: String, options: Options<'_>) -> PyResult<Template> {

@@ -15,6 +15,7 @@ mod files;
 mod fork;
 mod handle;
 mod holds;
+mod insight;
 mod notices;
 mod offers;
 mod output;

@@ -1,9 +1,10 @@
 //! The cluster's nodes, as the head knows them.
 
 use pyo3::prelude::*;
+use tenure_insight::Cluster;
 use tenure_link::{Amount, NodeStatus};
 
-use crate::driver::{self, Embedded};
+use crate::driver;
 use crate::resources::{self, Amounts};
 
 #[derive(IntoPyObject)]
@@ -17,15 +18,8 @@ pub struct NodeInfo {
     available: Amounts,
 }
 
-/// Leaves out the drivers that run no tasks. A worker, which embeds nothing, asks its node's head.
-pub fn nodes(py: Python<'_>, embedded: Option<&Embedded>) -> PyResult<Vec<NodeInfo>> {
-    let (heads, credentials) = match embedded {
-        Some(embedded) => (embedded.heads.clone(), embedded.credentials.clone()),
-        None => (
-            driver::parse_heads(&std::env::var("TENURE_ADDRESS").unwrap_or_default())?,
-            driver::credentials(py)?,
-        ),
-    };
+/// Leaves out the drivers that run no tasks.
+pub fn nodes(py: Python<'_>, Cluster { heads, credentials }: Cluster) -> PyResult<Vec<NodeInfo>> {
     let status =
         py.detach(|| tenure_link::status(&heads, &credentials)).map_err(driver::could_not_connect)?;
     Ok(status.nodes.into_iter().filter(|node| node.cpus.0 > 0 || !node.has_driver).map(describe).collect())

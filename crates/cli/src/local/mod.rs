@@ -47,6 +47,7 @@ pub(crate) fn up(options: &Up, credentials: &Credentials, interpreter: &Path) ->
     writeln!(io::stdout(), "{address}")?;
     eprintln!("The cluster is up, with its logs in {}.", record.folder().display());
     eprintln!("Use it with `export TENURE_ADDRESS={address}`, and stop it with `tenure down`.");
+    eprintln!("`tenure dashboard` says where to watch it.");
     Ok(())
 }
 

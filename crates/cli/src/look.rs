@@ -1,0 +1,93 @@
+//! The commands that look at a cluster, and change nothing.
+
+use std::fmt::Display;
+use std::io::{self, BufWriter, Write};
+use std::net::Ipv4Addr;
+
+use anyhow::{Result, anyhow};
+use serde::Serialize;
+use tenure_core::{LogQuery, NodeId};
+use tenure_insight::{Cluster, Dashboard, Survey};
+use tenure_link::Credentials;
+
+use crate::arguments::{Asking, Look, OfJob, Target};
+use crate::local;
+
+pub(crate) fn run(look: Look, credentials: Credentials) -> Result<()> {
+    match look {
+        Look::Jobs(Asking { target, json }) => show(&target.cluster(credentials)?.survey()?.jobs(), json),
+        Look::Memory { asking: Asking { target, json }, job } => {
+            let (mut survey, job) = survey_of(target, job, credentials)?;
+            show(&survey.memory(job), json)
+        }
+        Look::Explain { asking: Asking { target, json }, handle } => {
+            show(&target.cluster(credentials)?.survey()?.explain(handle), json)
+        }
+        Look::Logs { asking: Asking { target, json }, job, task, lines } => {
+            let (mut survey, job) = survey_of(target, job, credentials)?;
+            show(&survey.logs(&LogQuery { job, task, lines }), json)
+        }
+        Look::Timeline { target, job } => {
+            let (mut survey, job) = survey_of(target, job, credentials)?;
+            show_json(&survey.timeline(job))
+        }
+        Look::Dashboard { asking: Asking { target, json }, serve } => {
+            dashboard(target.cluster(credentials)?, serve, json)
+        }
+    }
+}
+
+impl Target {
+    pub(crate) fn cluster(self, credentials: Credentials) -> Result<Cluster> {
+        Ok(Cluster { heads: local::or_this_machine(self.address)?, credentials })
+    }
+}
+
+fn survey_of(
+    target: Target,
+    OfJob { job }: OfJob,
+    credentials: Credentials,
+) -> Result<(Survey, Option<NodeId>)> {
+    let survey = target.cluster(credentials)?.survey()?;
+    let job = job.map(|job| survey.find_job(&job)).transpose()?;
+    Ok((survey, job))
+}
+
+#[derive(Serialize)]
+struct Addresses {
+    urls: Vec<String>,
+    key: String,
+}
+
+impl Display for Addresses {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.urls.join("\n"))
+    }
+}
+
+fn dashboard(cluster: Cluster, port: Option<u16>, json: bool) -> Result<()> {
+    let Cluster { heads, credentials } = &cluster;
+    // A wrong address or secret is better found out here than in a browser.
+    cluster.survey()?;
+    let announce = |urls| show(&Addresses { urls, key: credentials.viewing_key().reveal().to_owned() }, json);
+    let Some(port) = port else {
+        return announce(heads.iter().map(|head| Dashboard::url(head, credentials)).collect());
+    };
+    let Err(error) =
+        Dashboard::new(cluster.clone()).serve_at((Ipv4Addr::LOCALHOST, port).into(), |address| {
+            // It is still of use when nobody reads its output.
+            let _ = announce(vec![Dashboard::url(address, credentials)]);
+        });
+    Err(anyhow!("cannot serve on port {port}: {error}; choose another"))
+}
+
+fn show(answer: &(impl Serialize + Display), json: bool) -> Result<()> {
+    if json { show_json(answer) } else { Ok(writeln!(io::stdout(), "{answer}")?) }
+}
+
+fn show_json(answer: &impl Serialize) -> Result<()> {
+    let mut out = BufWriter::new(io::stdout());
+    serde_json::to_writer(&mut out, answer).map_err(io::Error::from)?;
+    writeln!(out)?;
+    Ok(out.flush()?)
+}

@@ -1,0 +1,147 @@
+//! The dashboard and the metrics, over plain HTTP. It is a client of the cluster like any command.
+//!
+//! Nothing is shown without the viewing key, which is the first part of the path, or a bearer token. It is in
+//! no cookie, so no other page can make a browser use it. No request changes anything.
+
+mod http;
+
+use std::convert::Infallible;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use serde::Serialize;
+use tenure_core::LogQuery;
+use tenure_link::Credentials;
+use tokio::net::TcpStream;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
+
+use self::http::Response;
+pub use self::http::Visit;
+use crate::metrics::Metrics;
+use crate::{Cluster, Error};
+
+/// How many answers are worked out at once, each on a thread that the head's own work does not share.
+const AT_ONCE: usize = 4;
+const VISIT_TIMEOUT: Duration = Duration::from_secs(60);
+const LOG_LINES: u32 = 500;
+
+macro_rules! assets {
+    ($($file:literal: $kind:literal,)*) => { &[$(($file, $kind, include_str!(concat!("../../assets/", $file))),)*] };
+}
+
+const ASSETS: &[(&str, &str, &str)] = assets! {
+    "index.html": "text/html",
+    "style.css": "text/css",
+    "main.js": "text/javascript",
+    "parts.js": "text/javascript",
+    "overview.js": "text/javascript",
+    "plot.js": "text/javascript",
+    "map.js": "text/javascript",
+    "lists.js": "text/javascript",
+    "result.js": "text/javascript",
+};
+
+#[derive(Clone)]
+pub struct Dashboard {
+    cluster: Cluster,
+    turns: Arc<Semaphore>,
+}
+
+impl Dashboard {
+    pub fn new(cluster: Cluster) -> Self {
+        Self { cluster, turns: Arc::new(Semaphore::new(AT_ONCE)) }
+    }
+
+    /// What to open in a browser, for a dashboard that is served at `host:port`.
+    pub fn url(address: impl std::fmt::Display, credentials: &Credentials) -> String {
+        format!("http://{address}/{}/", credentials.viewing_key().reveal())
+    }
+
+    /// Answers one request. The caller bounds how long that may take.
+    pub async fn serve(self, mut socket: TcpStream) {
+        if let Ok(visit) = Visit::read(&mut socket).await {
+            // Whoever has hung up needs no telling.
+            let _ = self.respond(visit).await.write(&mut socket).await;
+        }
+    }
+
+    /// Serves on a port of its own until that fails. `listening` is told where.
+    pub fn serve_at(self, address: SocketAddr, listening: impl FnOnce(SocketAddr)) -> io::Result<Infallible> {
+        let listener = TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        listening(listener.local_addr()?);
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let listener = tokio::net::TcpListener::from_std(listener)?;
+            loop {
+                tokio::spawn(timeout(VISIT_TIMEOUT, self.clone().serve(listener.accept().await?.0)));
+            }
+        })
+    }
+
+    async fn respond(self, visit: Visit) -> Response {
+        let Some(page) = self.admit(&visit).map(str::to_owned) else {
+            return Response::refusal("403 Forbidden", "Open the address that `tenure dashboard` prints.\n");
+        };
+        let file = if page.is_empty() { "index.html" } else { &page };
+        if let Some((_, kind, text)) = ASSETS.iter().find(|(name, ..)| *name == file) {
+            return Response::ok(kind, *text);
+        }
+        let turn = self.turns.acquire_owned().await.expect("it is never closed");
+        let (done, response) = oneshot::channel();
+        // If there is no thread to be had, `done` is dropped.
+        let _ = thread::Builder::new().name("tenure-dashboard".into()).spawn(move || {
+            let _turn = turn;
+            let _ = done.send(answer(&self.cluster, &page, &visit).unwrap_or_else(Response::from));
+        });
+        response
+            .await
+            .unwrap_or_else(|_| Response::refusal("500 Internal Server Error", "It could not be worked out."))
+    }
+
+    /// The rest of the path, for a caller that has the key.
+    fn admit<'a>(&self, visit: &'a Visit) -> Option<&'a str> {
+        let (key, path) = (self.cluster.credentials.viewing_key(), visit.path.strip_prefix('/')?);
+        match path.split_once('/') {
+            Some((first, page)) if key.is(first) => Some(page),
+            _ => visit.bearer.as_ref().is_some_and(|bearer| key.is(bearer)).then_some(path),
+        }
+    }
+}
+
+fn answer(cluster: &Cluster, page: &str, visit: &Visit) -> Result<Response, Error> {
+    let mut survey = cluster.survey()?;
+    let job = visit.parameter("job").map(|job| survey.find_job(job)).transpose()?;
+    Ok(match page {
+        "metrics" => Response::ok("text/plain; version=0.0.4", Metrics(survey.status()).to_string()),
+        "api/status" => json(&survey.status()),
+        "api/jobs" => json(&survey.jobs()),
+        "api/memory" => json(&survey.memory(job)),
+        "api/timeline" => json(&survey.timeline(job)),
+        "api/logs" => json(&survey.logs(&LogQuery {
+            job,
+            task: visit.parameter("task").map(String::from),
+            lines: LOG_LINES,
+        })),
+        "api/explain" => match visit.parameter("handle").unwrap_or_default().parse() {
+            Ok(result) => json(&survey.explain(result)),
+            Err(error) => Response::refusal("400 Bad Request", error),
+        },
+        _ => Response::refusal("404 Not Found", "There is no such page."),
+    })
+}
+
+fn json(answer: &impl Serialize) -> Response {
+    Response::ok("application/json", serde_json::to_vec(answer).expect("every key is text"))
+}
+
+impl From<Error> for Response {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::NoSuchJob(_) | Error::SeveralJobs(_) => Self::refusal("404 Not Found", error),
+            Error::Head(_) | Error::System(_) => Self::refusal("503 Service Unavailable", error),
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Who is responsible for each result, and how the cluster is getting on.
+//!
+//! Nothing is collected ahead of time. Each answer starts from the head's roster, puts its questions to the
+//! nodes that know, and names those that did not reply. It serialises as `--json` prints it, and displays as
+//! people read it.
+//!
+//! | Module | Answers |
+//! |---|---|
+//! | `survey` | nothing: it carries the questions |
+//! | `jobs`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
+//! | `dashboard`, `metrics` | browsers and Prometheus, over HTTP |
+
+mod dashboard;
+mod explain;
+mod jobs;
+mod logs;
+mod memory;
+mod metrics;
+mod survey;
+mod timeline;
+mod words;
+
+pub use dashboard::{Dashboard, Visit};
+pub use explain::Explanation;
+pub use jobs::Jobs;
+pub use logs::Log;
+pub use memory::Memory;
+pub use survey::{Cluster, Error, Survey};
+pub use timeline::Timeline;
+pub use words::table;

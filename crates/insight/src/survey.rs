@@ -1,0 +1,183 @@
+//! One look at a cluster: its roster, and the inquiries that follow from it.
+//!
+//! A node that does not answer costs a few seconds once, and is then left out and named. People look hardest
+//! when something is wrong, so no answer waits for every node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use std::{fmt, io};
+
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+use tenure_core::{Cursor, Inquiry, Member, NodeId, Page, Profile, Question, Report, Usage};
+use tenure_link::{Credentials, DialError, HeadError, Heads, Interview, Status};
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::timeout;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+const AT_ONCE: usize = 128;
+
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub heads: Heads,
+    pub credentials: Credentials,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Head(#[from] HeadError),
+    #[error("cannot start to ask: {0}; check the limit on files (`ulimit -n`)")]
+    System(#[from] io::Error),
+    #[error("no job has the name {0:?}, or an id that starts so; `tenure jobs` lists them")]
+    NoSuchJob(String),
+    #[error("several jobs have an id that starts with {0:?}; give more of it")]
+    SeveralJobs(String),
+}
+
+/// Its methods block, and are not to be called from within a runtime.
+pub struct Survey {
+    cluster: Cluster,
+    runtime: Runtime,
+    roster: BTreeMap<NodeId, (Member, Usage)>,
+    silent: BTreeMap<NodeId, DialError>,
+}
+
+/// The nodes whose part of an answer is missing.
+#[derive(Debug, Serialize)]
+pub(crate) struct Unanswered(Vec<Silence>);
+
+#[derive(Debug, Serialize)]
+struct Silence {
+    node: String,
+    why: String,
+}
+
+/// A node that is being asked.
+pub(crate) struct Witness(Interview);
+
+impl Cluster {
+    pub fn survey(&self) -> Result<Survey, Error> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let roster = runtime.block_on(tenure_link::roster(&self.heads, &self.credentials))?;
+        let roster = roster.into_iter().map(|line| (line.0.peer.incarnation.node, line)).collect();
+        Ok(Survey { cluster: self.clone(), runtime, roster, silent: BTreeMap::new() })
+    }
+}
+
+impl Survey {
+    /// The latest job of this name, or the one whose id starts so. A whole id need not be in the roster.
+    pub fn find_job(&self, text: &str) -> Result<NodeId, Error> {
+        let named = self.drivers().filter(|(_, profile)| profile.program == text);
+        if let Some((job, _)) = named.max_by_key(|(_, profile)| profile.started) {
+            return Ok(job);
+        }
+        let mut jobs = self.drivers().map(|(job, _)| job).filter(|job| job.to_string().starts_with(text));
+        match (jobs.next(), jobs.next(), u64::from_str_radix(text, 16)) {
+            (Some(job), None, _) => Ok(job),
+            (Some(_), Some(_), _) => Err(Error::SeveralJobs(text.to_owned())),
+            (None, _, Ok(id)) if text.len() == 16 => Ok(NodeId(id)),
+            (None, ..) => Err(Error::NoSuchJob(text.to_owned())),
+        }
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        self.roster.values().cloned().collect::<Vec<_>>().into()
+    }
+
+    pub(crate) fn member(&self, node: NodeId) -> Option<&Member> {
+        self.roster.get(&node).map(|(member, _)| member)
+    }
+
+    pub(crate) fn profile(&self, node: NodeId) -> Option<&Profile> {
+        self.member(node)?.profile.as_deref()
+    }
+
+    pub(crate) fn is_alive(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| member.verdict.is_none())
+    }
+
+    pub(crate) fn living(&self) -> impl Iterator<Item = NodeId> {
+        self.roster.keys().copied().filter(|&node| self.is_alive(node))
+    }
+
+    /// Those that have lately ended too.
+    pub(crate) fn drivers(&self) -> impl Iterator<Item = (NodeId, &Profile)> {
+        let profiles = self.roster.keys().filter_map(|&node| Some((node, self.profile(node)?)));
+        profiles.filter(|(_, profile)| profile.has_driver)
+    }
+
+    pub(crate) fn program(&self, job: NodeId) -> Option<String> {
+        Some(self.profile(job)?.program.clone())
+    }
+
+    pub(crate) fn interview_all<T>(
+        &mut self,
+        questions: impl AsyncFn(&mut Witness) -> Result<T, DialError>,
+    ) -> BTreeMap<NodeId, T> {
+        self.interview(self.living().collect(), questions)
+    }
+
+    /// Puts the same questions to each of these nodes that lives, and returns what those that answered said.
+    pub(crate) fn interview<T>(
+        &mut self,
+        nodes: BTreeSet<NodeId>,
+        questions: impl AsyncFn(&mut Witness) -> Result<T, DialError>,
+    ) -> BTreeMap<NodeId, T> {
+        let Cluster { heads, credentials } = &self.cluster;
+        let hear = async |peer| {
+            let opening = timeout(PATIENCE, Interview::open(peer, heads, credentials));
+            questions(&mut Witness(opening.await.map_err(|_| DialError::Silent)??)).await
+        };
+        let nodes = nodes.into_iter().filter(|node| self.is_alive(*node) && !self.silent.contains_key(node));
+        let hearings = stream::iter(nodes).map(async |node| (node, hear(self.roster[&node].0.peer).await));
+        let heard: Vec<_> = self.runtime.block_on(hearings.buffer_unordered(AT_ONCE).collect());
+        let answered = heard.into_iter().filter_map(|(node, answer)| {
+            answer.map(|answer| (node, answer)).map_err(|error| self.silent.insert(node, error)).ok()
+        });
+        answered.collect()
+    }
+
+    pub(crate) fn unanswered(&self) -> Unanswered {
+        let silence = |(node, error): (&NodeId, &DialError)| Silence {
+            node: node.to_string(),
+            why: if let DialError::Refused = error {
+                "it has just stopped".into()
+            } else {
+                error.to_string()
+            },
+        };
+        Unanswered(self.silent.iter().map(silence).collect())
+    }
+}
+
+impl Witness {
+    pub async fn inquire<T: TryFrom<Report>>(&mut self, inquiry: Inquiry) -> Result<T, DialError> {
+        let report = timeout(PATIENCE, self.0.ask(&inquiry)).await.map_err(|_| DialError::Silent)??;
+        report.try_into().map_err(|_| io::Error::other("it answered another question").into())
+    }
+
+    pub async fn ask<T: TryFrom<Report>>(&mut self, question: Question) -> Result<T, DialError> {
+        self.inquire(Inquiry::Tables(question)).await
+    }
+
+    pub async fn ask_pages<T>(&mut self, question: impl Fn(Cursor) -> Question) -> Result<Vec<T>, DialError>
+    where
+        Page<T>: TryFrom<Report>,
+    {
+        let (mut items, mut next) = (Vec::new(), Some(Cursor::default()));
+        while let Some(from) = next {
+            let page: Page<T> = self.ask(question(from)).await?;
+            items.extend(page.items);
+            next = page.next;
+        }
+        Ok(items)
+    }
+}
+
+/// Each warning starts a new line.
+impl fmt::Display for Unanswered {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|Silence { node, why }| write!(f, "\nNode {node} is left out: {why}."))
+    }
+}

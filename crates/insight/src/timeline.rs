@@ -1,0 +1,64 @@
+//! Recent attempts in the Trace Event format, which Perfetto opens. A node is a process, and a worker a thread.
+
+use std::collections::BTreeSet;
+
+use serde::Serialize;
+use serde_json::{Value, json};
+use tenure_core::{NodeId, Question, Span, SpanEnd};
+
+use crate::Survey;
+use crate::survey::Unanswered;
+use crate::words::short;
+
+#[derive(Debug, Serialize)]
+pub struct Timeline {
+    #[serde(rename = "traceEvents")]
+    events: Vec<Event>,
+    unanswered: Unanswered,
+}
+
+#[derive(Debug, Serialize)]
+#[serde(tag = "ph")]
+enum Event {
+    #[serde(rename = "M")]
+    Naming { name: &'static str, pid: u32, tid: u32, args: Value },
+    #[serde(rename = "X")]
+    Run { name: String, cat: &'static str, pid: u32, tid: u32, ts: u64, dur: u64, args: Details },
+}
+
+#[derive(Debug, Serialize)]
+struct Details {
+    task: String,
+    job: String,
+    end: SpanEnd,
+}
+
+impl Survey {
+    pub fn timeline(&mut self, job: Option<NodeId>) -> Timeline {
+        let answers = self.interview_all(async |node| node.ask::<Vec<Span>>(Question::Spans(job)).await);
+        let mut events = Vec::new();
+        for (pid, (node, spans)) in (1..).zip(answers.into_iter().filter(|(_, spans)| !spans.is_empty())) {
+            let naming =
+                |name, tid, text: String| Event::Naming { name, pid, tid, args: json!({ "name": text }) };
+            let host = self.profile(node).map_or("?", |profile| &profile.hostname);
+            events.push(naming("process_name", 0, format!("node {} ({host})", short(node))));
+            // Perfetto takes a thread's number to be unique among all processes.
+            let workers: Vec<_> =
+                spans.iter().map(|span| span.process).collect::<BTreeSet<_>>().into_iter().collect();
+            let first_tid = 1_000_000 + events.len() as u32;
+            let tid = |process| first_tid + workers.partition_point(|&worker| worker < process) as u32;
+            events
+                .extend(workers.iter().map(|&it| naming("thread_name", tid(it), format!("worker {}", it.0))));
+            events.extend(spans.iter().map(|span| Event::Run {
+                name: span.label.name.clone(),
+                cat: if span.is_rebuild { "rebuild" } else { "task" },
+                pid,
+                tid: tid(span.process),
+                ts: span.began.0,
+                dur: span.took_us,
+                args: Details { task: span.task.to_string(), job: span.label.job.to_string(), end: span.end },
+            }));
+        }
+        Timeline { events, unanswered: self.unanswered() }
+    }
+}

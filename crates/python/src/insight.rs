@@ -1,0 +1,42 @@
+//! What a process can ask about its own cluster. Each answer goes to Python as JSON.
+
+use pyo3::prelude::*;
+use tenure_core::{NodeId, ResultId};
+use tenure_insight::{Cluster, Survey};
+
+use crate::driver::{self, Embedded};
+
+/// A worker, which embeds nothing, has its node's.
+pub fn cluster(py: Python<'_>, embedded: Option<&Embedded>) -> PyResult<Cluster> {
+    Ok(match embedded {
+        Some(embedded) => {
+            Cluster { heads: embedded.heads.clone(), credentials: embedded.credentials.clone() }
+        }
+        None => Cluster {
+            heads: driver::parse_heads(&std::env::var("TENURE_ADDRESS").unwrap_or_default())?,
+            credentials: driver::credentials(py)?,
+        },
+    })
+}
+
+/// With the text for people.
+pub fn explain(py: Python<'_>, cluster: &Cluster, result: ResultId) -> PyResult<(String, String)> {
+    survey(py, cluster, |survey| {
+        let explanation = survey.explain(result);
+        (serde_json::to_string(&explanation).expect("every key is text"), explanation.to_string())
+    })
+}
+
+pub fn timeline(py: Python<'_>, cluster: &Cluster, job: NodeId) -> PyResult<String> {
+    survey(py, cluster, |survey| {
+        serde_json::to_string(&survey.timeline(Some(job))).expect("every key is text")
+    })
+}
+
+fn survey<T: Send>(
+    py: Python<'_>,
+    cluster: &Cluster,
+    ask: impl FnOnce(&mut Survey) -> T + Send,
+) -> PyResult<T> {
+    py.detach(|| cluster.survey().map(|mut survey| ask(&mut survey))).map_err(driver::could_not_connect)
+}
