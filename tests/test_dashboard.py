@@ -1,0 +1,194 @@
+"""The dashboard in a real browser, the metrics in a real Prometheus, and the key that guards both.
+
+Set SCREENSHOTS to a folder to keep a picture of each page.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster import program
+
+import tenure
+from support import privileges
+from support.clusters import free_port, own_loopback
+from support.looking import ask, chromium, fetch
+from support.processes import Program, command
+from support.tasks import add, echo, fail, finish, gated, get, make
+from support.trace import eventually
+
+PAGES = ["", "main.js", "metrics", "api/status", "api/jobs", "api/memory", "api/logs", "api/timeline"]
+
+# Multiplies the real nodes of each status on its way into the page.
+A_THOUSAND_NODES = """
+    const realFetch = fetch;
+    fetch = async (url) => {
+        if (!url.startsWith("api/status")) return realFetch(url);
+        const node = (await (await realFetch(url)).json()).nodes.find((each) => each.cpus);
+        const copy = (_, n) => ({
+            ...node, id: n.toString(16).padStart(16, "0"), hostname: `rack${Math.floor(n / 40)}-${n % 40}`,
+            alive: n % 97 != 0, cpus: 32, cpus_in_use: Math.floor(n / 40) == 7 ? 1 : 20 + (n * 7) % 13,
+        });
+        return Response.json({ nodes: Array.from({ length: 1000 }, copy) });
+    };
+"""
+
+
+class Page:
+    def __init__(self, browser):
+        self.browser = browser
+
+    def evaluate(self, selector: str, expression: str = "each.textContent") -> list:
+        script = f"return [...document.querySelectorAll(arguments[0])].map((each) => {expression})"
+        return self.browser.execute_script(script, selector)
+
+    def wait_for(self, selector: str, text: str = "") -> None:
+        eventually(lambda: any(text in each for each in self.evaluate(selector)), f"{text!r} in {selector}")
+
+    def click(self, selector: str) -> None:
+        self.wait_for(selector)
+        script = "document.querySelector(arguments[0]).dispatchEvent(new MouseEvent('click'))"
+        self.browser.execute_script(script, selector)
+
+    def photograph(self, name: str) -> None:
+        if folder := os.environ.get("SCREENSHOTS"):
+            self.browser.save_screenshot(str(Path(folder, f"{name}.png")))
+
+
+@pytest.fixture
+def page():
+    """The test fails if the page logs an error, as it would for a broken script or an outside asset."""
+    with chromium() as browser:
+        yield Page(browser)
+        assert [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"] == []
+
+
+def test_nothing_is_shown_without_the_key(cluster):
+    cluster.start()
+    key, root = ask(cluster, "dashboard")["key"], f"http://{cluster.address}"
+    for path in PAGES:
+        assert fetch(f"{root}/{key}/{path}")[0] == 200
+        assert fetch(f"{root}/{path}", Authorization=f"Bearer {key}")[0] == 200
+        refusals = {fetch(f"{root}/{path}")}
+        for guess in ["", key[:-1], key + "0", "0" * len(key), os.environ["TENURE_TOKEN"]]:
+            refusals |= {
+                fetch(f"{root}/{guess}/{path}"),
+                fetch(f"{root}/{path}", Authorization=f"Bearer {guess}"),
+            }
+        assert refusals == {(403, "Open the address that `tenure dashboard` prints.\n")}
+
+
+def test_the_key_is_not_the_secret_and_nothing_shows_either(cluster):
+    cluster.start()
+    key, secret = ask(cluster, "dashboard")["key"], os.environ["TENURE_TOKEN"]
+    assert key not in secret
+    assert "different secret" in command("status", f"--address={cluster.address}", TENURE_TOKEN=key).stderr
+    shown = "".join(fetch(tenure.dashboard_url() + path)[1] for path in PAGES) + cluster.head.log.read_text()
+    assert secret not in shown
+    assert key not in shown
+
+
+def test_it_can_be_served_from_the_viewers_own_machine(cluster, tmp_path):
+    cluster.start()
+    argv = [program("tenure"), "dashboard", "--serve", f"--address={cluster.address}"]
+    server = Program(argv, tmp_path / "dashboard")
+    server.wait_for_output("/\n")
+    url = server.stdout.strip()
+    assert url.startswith("http://127.0.0.1:")
+    assert len(json.loads(fetch(url + "api/jobs")[1])["jobs"]) == 1
+    assert fetch(url.rsplit("/", 2)[0] + "/api/jobs")[0] == 403
+
+
+def test_the_overview_follows_a_job_and_a_nodes_death(cluster, page, trace):
+    nodes = cluster.start(3)
+    page.browser.get(tenure.dashboard_url())
+    page.wait_for("h2", "3 alive, 0 dead")
+    refs = [gated.remote(trace, "gate") for _ in range(50)]
+    page.wait_for("tr.line", "0 / 50")
+    trace.open("gate")
+    page.wait_for("tr.line", "50 / 50")
+
+    def heights():
+        return page.evaluate(".throughput .curve", "each.getBBox().height")
+
+    eventually(lambda: get(echo.remote(True)) and heights()[0] > 0, "the plot of throughput to move")
+    nodes[0].kill()
+    page.wait_for(".cell.dead", "dead")
+    page.photograph("overview")
+    del refs
+
+
+def test_a_thousand_nodes_fit_on_a_screen_and_one_can_be_found(cluster, page):
+    cluster.start()
+    page.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": A_THOUSAND_NODES})
+    page.browser.get(tenure.dashboard_url())
+    page.wait_for("h2", "989 alive, 11 dead")
+    boxes = page.evaluate(".cell", "each.getBoundingClientRect().toJSON()")
+    assert len(boxes) == 1000
+    assert min(min(box["width"], box["height"]) for box in boxes) >= 16
+    assert boxes[-1]["bottom"] <= page.browser.execute_script("return innerHeight")
+    page.photograph("thousand")
+    page.browser.find_element("css selector", "input[placeholder^=Find]").send_keys("rack7-13")
+    page.browser.find_element("css selector", ".cell:not(.dimmed)").click()
+    page.wait_for(".details", "rack7-13")
+
+
+def test_memory_leads_to_a_result_and_its_lineage(cluster, page, trace):
+    cluster.start(2)
+    left, right = make.remote(trace, 1), make.remote(trace, 2)
+    total = add.options(name="total").remote(add.options(name="subtotal").remote(left, right), right)
+    finish(total)
+    del left, right
+    page.browser.get(tenure.dashboard_url() + "#memory")
+    page.wait_for("tr.item", "total")
+    page.photograph("memory")
+    page.click(f"a[href$='{total.hex()}']")
+    page.wait_for("dd", "1 handle in its owner")
+    assert sorted(page.evaluate(".lineage .name")) == ["make", "make", "subtotal", "total"]
+    assert len(page.evaluate(".lineage path")) == 4
+    page.photograph("result")
+    page.click(".lineage a.released")
+    page.wait_for("h2 .badge", "released")
+
+
+def test_what_a_task_prints_is_shown_as_text_and_never_run(cluster, page):
+    cluster.start()
+    markup = "<img src=x onerror=alert(1)>"
+    get(tenure.remote(lambda: print(markup)).options(name=markup).remote())
+    for tab, selector in [("logs", "pre"), ("overview", "tr.line")]:
+        page.browser.get(f"{tenure.dashboard_url()}#{tab}")
+        page.wait_for(selector, markup)
+        assert page.evaluate("img") == []
+        page.photograph(f"markup-{tab}")
+
+
+def test_prometheus_scrapes_the_metrics(cluster, tmp_path):
+    privileges.require(shutil.which("prometheus") and shutil.which("promtool"), "prometheus")
+    cluster.start(2)
+    finish(*[echo.remote() for _ in range(7)], fail.remote(ValueError()))
+    lint = ["promtool", "check", "metrics"]
+    subprocess.run(lint, input=fetch(tenure.dashboard_url() + "metrics")[1], text=True, check=True)
+
+    scrape = {
+        "job_name": "tenure",
+        "scrape_interval": "1s",
+        "authorization": {"credentials": ask(cluster, "dashboard")["key"]},
+        "static_configs": [{"targets": [cluster.address]}],
+    }
+    (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [scrape]}))
+    address = f"{own_loopback()}:{free_port()}"
+    flags = [f"--config.file={tmp_path}/prometheus.yml", f"--storage.tsdb.path={tmp_path}/series"]
+    prometheus = Program(["prometheus", *flags, f"--web.listen-address={address}"], tmp_path / "prometheus")
+    prometheus.wait_for_output("Server is ready")
+
+    def query(expression: str) -> list[str]:
+        answer = json.loads(fetch(f"http://{address}/api/v1/query?query={expression}")[1])
+        return [series["value"][1] for series in answer["data"]["result"]]
+
+    eventually(lambda: query("sum(tenure_tasks_finished_total)") == ["8"], "a scrape with every task counted")
+    assert query("sum(tenure_tasks_failed_total)") == ["1"]
+    assert query("sum(tenure_cpus)") == ["4"]
+    assert query("tenure_jobs") == query("up") == ["1"]
