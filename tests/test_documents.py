@@ -13,7 +13,7 @@ from support.processes import Program
 from tenure._options import Options
 
 ROOT = Path(__file__).parent.parent
-PAGES = ["README.md", "docs/guide.md", "docs/api.md", "docs/coming-from-ray.md"]
+PAGES = ["README.md", "docs/guide.md", "docs/api.md", "docs/coming-from-ray.md", "docs/observing.md"]
 
 
 def examples():
