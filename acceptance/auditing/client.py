@@ -119,12 +119,12 @@ class Client:
     def chain(self):
         """Its recipes are bulky enough for the owner to have to cut them or set them aside."""
         for first in self.some(1):
-            (salt, _), handle, tag = self.draw(), first.handle, first.tag
+            (salt, size), handle, tag = self.draw(), first.handle, first.tag
             step = tenure.remote(tasks.blend).options(max_retries=-1)
             for _ in range(self.random.choice([30, 300, 1200])):
                 handle = step.remote(salt, 2 * KIB, handle, ballast=self.random.randbytes(40 * KIB))
                 tag = tag_from(salt, tag)
-            self.hold(self.made(handle, tag, 2 * KIB, [first]))
+            self.hold(self.made(step.remote(salt, size, handle), tag_from(salt, tag), size, [first]))
 
     def delegate(self):
         depth = self.random.randrange(4)
@@ -283,7 +283,7 @@ def _describe(array):
 
 
 def main(name: str, address: str, seed: str, *without: str) -> None:
-    tenure.init(address=address, object_store_memory=48 << 20)
+    tenure.init(address=address, object_store_memory=32 << 20)
     note("joined", job=name)
     client = Client(name, int(seed), list(without))
     with ThreadPoolExecutor(THREADS) as threads:

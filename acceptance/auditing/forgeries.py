@@ -51,6 +51,7 @@ FORGERIES = [
     ("P5", Event(kind="forgotten", at=5, job="d0", salt=1)),
     ("views", Event(kind="viewed", at=5, is_right=False)),
     ("secret", Event(kind="door", at=5, door="a port", leaked="the roster")),
+    ("carries on", Event(kind="drained", at=5, code=1)),
     ("carries on", _status(52, members=1)),
     ("carries on", Event(kind="refused", at=5, error="RuntimeError")),
 ]

@@ -34,7 +34,10 @@ def summary(events: list[Event]) -> str:
 
     reads = (_error(it) or "values" for it in events if it.kind == "read")
     faults = (it.fault for it in events if it.kind == "fault")
-    return f"events: {tally(it.kind for it in events)}\nreads: {tally(reads)}\nfaults: {tally(faults)}"
+    lines = [f"events: {tally(it.kind for it in events)}", f"reads: {tally(reads)}", f"faults: {tally(faults)}"]
+    for last in [it for it in events if it.kind == "status"][-1:]:
+        lines.append(f"survivors: {last.spilled_bytes_total >> 20} MiB spilled, {last.tasks_rebuilt_total} rebuilds")
+    return "\n".join(lines)
 
 
 def _error(read: Event) -> str | None:
@@ -72,6 +75,7 @@ class Judge:
         yield from (Finding("P5", f"{id} had {len(it)} values") for id, it in self.values.items() if len(it) > 1)
         yield from (Finding("views", str(it)) for it in self.of["viewed"] if not it.is_right)
         yield from (Finding("secret", f"{it.door}: {it.leaked}") for it in self.of["door"] if it.leaked)
+        yield from (Finding("carries on", str(it)) for it in self.of["drained"] if it.code != 0)
         for it in self.of["refused"]:
             if not (it.error == "ObjectStoreFullError" and self.a_disk_was_full(it.at - 30, it.at)):
                 yield Finding("carries on", f"at {it.at - self.origin:.1f} s: {it}")

@@ -9,12 +9,14 @@ import threading
 import time
 
 from auditing.record import folder, note
+from cluster import wait_until
 
 # On both sides of suspicion, of the verdict, and of the slack after it.
 OUTAGES_S = [1, 2, 5, 5.8, 6.3, 7, 9, 14, 18, 24]
 LANES = {
-    "drivers": (4, ["pause", "unplug", "deafen", "mute", "fill_disk"]),
-    "nodes": (3, ["restart", "restart_empty", "pause", "unplug", "deafen", "mute", "fill_disk"]),
+    "drivers": (4, ["pause", "unplug", "deafen", "mute"]),
+    "nodes": (3, ["restart", "restart_empty", "restart_all", "drain", "pause", "unplug", "deafen", "mute"]),
+    "disks": (5, ["fill_disk"]),
     "heads": (12, ["restart", "restart_empty", "pause"]),
     "links": (8, ["cut_one_way"]),
     "workers": (5, ["kill_lender"]),
@@ -46,8 +48,8 @@ class Nemesis:
     def run_lane(self, lane: str) -> None:
         choices, (gap_s, faults) = random.Random(f"{self.seed} {lane}"), LANES[lane]
         site = self.site
-        victims = {"drivers": site.drivers, "heads": [site.cluster.head], "links": site.drivers + site.nodes}
-        victims = victims.get(lane, site.nodes)
+        victims = {"drivers": site.drivers, "heads": [site.cluster.head], "nodes": site.nodes}
+        victims = victims.get(lane, site.drivers + site.nodes)
         while not self.calm.wait(gap_s * choices.uniform(0.3, 1.7)):
             fault, victim, seconds = choices.choice(faults), choices.choice(victims), choices.choice(OUTAGES_S)
             other = choices.choice([it for it in site.drivers + site.nodes if it is not victim])
@@ -56,10 +58,17 @@ class Nemesis:
             if fault == "kill_lender":
                 self.kill_lender()
                 continue
-            note("fault", fault=fault, victim=victim.name, other=other.name)
-            with getattr(self, fault)(victim, other):
+            if lane in ("nodes", "heads") and victim.process.poll() is not None:
+                note("refused", job=victim.name, error="exited by itself", text=victim.log.read_text()[-400:])
+            with self.strike(fault, victim, other):
                 self.calm.wait(seconds / 3 if fault.startswith("restart") else seconds)
-            note("healed", fault=fault, victim=victim.name)
+
+    @contextlib.contextmanager
+    def strike(self, fault: str, victim, other):
+        note("fault", fault=fault, victim=victim.name, other=other.name)
+        with getattr(self, fault)(victim, other):
+            yield
+        note("healed", fault=fault, victim=victim.name)
 
     def kill_lender(self) -> None:
         for path in sorted((folder() / "lenders").iterdir(), key=os.path.getmtime)[-1:]:
@@ -77,7 +86,6 @@ class Nemesis:
 
     @contextlib.contextmanager
     def restart(self, victim, _):
-        victim.check_running()
         victim.kill()
         note("killed", victim=victim.name)
         yield
@@ -88,6 +96,26 @@ class Nemesis:
         with self.restart(victim, other):
             shutil.rmtree(victim.folder, ignore_errors=True)
             yield
+
+    @contextlib.contextmanager
+    def restart_all(self, _, other):
+        with contextlib.ExitStack() as restarts:
+            for node in self.site.nodes:
+                restarts.enter_context(self.strike("restart", node, other))
+            yield
+
+    @contextlib.contextmanager
+    def drain(self, victim, other):
+        """Only a drain that is cut short may lose its workers' results."""
+        with contextlib.suppress(TimeoutError):  # Until it has joined, it may not yet handle the signal.
+            wait_until(lambda: victim.process.num_threads() > 1, 2, "the node to start")
+        victim.process.terminate()
+        yield
+        if (code := victim.process.poll()) is None:
+            with self.strike("restart", victim, other):
+                return
+        note("drained", victim=victim.name, code=code)
+        victim.start()
 
     @contextlib.contextmanager
     def fill_disk(self, victim, _):

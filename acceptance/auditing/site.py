@@ -14,21 +14,21 @@ from auditing.record import folder, load, note, now
 from cluster import MIB, Cluster, Machine, wait_until
 from network import Network
 
-NODES = 4
 DRIVERS = 3
-STORE_BYTES = 40 * MIB
+STORES_MIB = [8, 12, 24, 64]  # The largest result has 3.
 DISK_BYTES = 2048 * MIB
 WATCH_S = 60
+TOTALS = ["store_objects", "repairs_total", "spilled_bytes_total", "tasks_rebuilt_total"]
 
 
 class Site:
     def __init__(self, network: Network, cluster: Cluster):
         self.network, self.cluster, self.nodes = network, cluster, cluster.nodes
         self.hosts, self.drivers = {}, []
-        for index in range(NODES):
+        for index, store_mib in enumerate(STORES_MIB):
             host = network.add_host()
             self.mount_disk(f"n{index}")
-            self.hosts[cluster.add_node(2, STORE_BYTES, host=host.address, prefix=host.prefix)] = host
+            self.hosts[cluster.add_node(2, store_mib * MIB, host=host.address, prefix=host.prefix)] = host
         cluster.wait_for_nodes()
 
     def mount_disk(self, name: str):
@@ -54,8 +54,8 @@ class Site:
         deadline = now() + WATCH_S
         while now() < deadline:
             start, members = now(), self.cluster.runtime._alive(self.cluster.address)
-            totals = {key: sum(it[key] for it in members) for key in ("store_objects", "repairs_total")}
-            note("status", start=start, members=len(members), expected=NODES + len(self.drivers), **totals)
+            totals = {key: sum(it[key] for it in members) for key in TOTALS}
+            note("status", start=start, members=len(members), expected=len(self.nodes + self.drivers), **totals)
             if totals["store_objects"] == 0:
                 return
             time.sleep(0.5)
