@@ -89,6 +89,28 @@ def test_memory_goes_with_the_last_view(cluster, pair):
     cluster.wait_until_empty()
 
 
+def read_in_a_child_after_the_parent_lets_go() -> bool:
+    """`Process.start` drops its arguments, so this is what passing a view to a new process comes to."""
+    view, (reader, writer) = get(tenure.put(noise(1))), os.pipe()
+    if (child := os.fork()) == 0:
+        os.read(reader, 1)
+        os._exit(digest(view) != digest(noise(1)))
+    del view
+    for seed in range(2, 20):
+        get(tenure.put(noise(seed)))
+    os.write(writer, b"!")
+    for end in (reader, writer):
+        os.close(end)
+    return os.waitpid(child, 0)[1] == 0
+
+
+@pytest.mark.parametrize("parent", ["driver", "worker"])
+def test_a_view_stays_valid_in_a_forked_child_and_goes_with_it(cluster, pair, parent):
+    read = read_in_a_child_after_the_parent_lets_go
+    assert read() if parent == "driver" else get(tenure.remote(read).remote())
+    cluster.wait_until_empty()
+
+
 def overfill(cluster, trace):
     """A node that holds three times its store in results, and their handles."""
     [node] = cluster.start(store_bytes=STORE_BYTES)

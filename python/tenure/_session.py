@@ -28,6 +28,7 @@ current: Client | None = None
 
 _notices: threading.Thread | None = None  # Only a driver has it.
 _lock = threading.RLock()
+_forking = threading.local()
 
 
 def init(
@@ -160,10 +161,21 @@ def _positive(option: str, value: object) -> float:
     return amount
 
 
-def _after_fork() -> None:
+def _before_fork() -> None:
+    _forking.pipe = None if current is None else current.expect_heir()
+
+
+def _after_fork_in_parent() -> None:
+    if (pipe := vars(_forking).pop("pipe", None)) is not None:
+        os.close(pipe)
+
+
+def _after_fork_in_child() -> None:
     global _lock
     _lock = threading.RLock()  # Whichever thread held it did not come along.
 
 
-os.register_at_fork(after_in_child=_after_fork)
+os.register_at_fork(
+    before=_before_fork, after_in_parent=_after_fork_in_parent, after_in_child=_after_fork_in_child
+)
 atexit.register(shutdown)

@@ -1,5 +1,6 @@
 //! The one object through which the Python package talks to its node, in a driver or a worker.
 
+use std::os::fd::{IntoRawFd, RawFd};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -66,6 +67,11 @@ impl Client {
         let options = driver::Options { address, port, cpus, resources, store_bytes, weight, setup };
         let (session, embedded) = driver::start(py, options)?;
         Ok(Self { session, activity: Arc::default(), embedded: Some(embedded), notices: Mutex::default() })
+    }
+
+    /// A descriptor that the next forked child must keep open, for the views that it inherits to stay valid.
+    fn expect_heir(&self) -> PyResult<Option<RawFd>> {
+        Ok(self.session.channel.expect_heir()?.map(IntoRawFd::into_raw_fd))
     }
 
     fn close(&self, py: Python<'_>) {

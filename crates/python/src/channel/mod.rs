@@ -3,6 +3,7 @@
 //! [`Channel::post`] never blocks and never needs the GIL, so anything may call it while being dropped.
 //! After shutdown, and in a forked child, it does nothing.
 
+mod heirs;
 mod mailbox;
 mod socket;
 
@@ -15,6 +16,8 @@ use pyo3::prelude::*;
 use tenure_core::{Got, Reply, Request, RequestId, View};
 use tenure_node::{Backlog, Requests};
 
+use self::heirs::Heirs;
+pub use self::heirs::Pin;
 pub use self::mailbox::{Closed, Mailbox, StreamId, Topic};
 use self::socket::Socket;
 use crate::errors::TenureError;
@@ -29,6 +32,7 @@ pub struct Channel {
     generation: Generation,
     next_request: AtomicU64,
     leases: AtomicUsize,
+    heirs: Heirs,
 }
 
 enum Transport {
@@ -48,8 +52,8 @@ impl Channel {
     }
 
     fn new(transport: Transport, mailbox: Arc<Mailbox>) -> Arc<Self> {
-        let (next_request, leases) = Default::default();
-        Arc::new(Self { transport, mailbox, generation: Generation::current(), next_request, leases })
+        let (next_request, leases, heirs) = Default::default();
+        Arc::new(Self { transport, mailbox, generation: Generation::current(), next_request, leases, heirs })
     }
 
     pub fn mailbox(&self) -> &Mailbox {

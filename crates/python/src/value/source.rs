@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use pyo3::ffi;
 use pyo3::prelude::*;
-use tenure_core::{ALIGNMENT_BYTES, Blob, Extent, Request};
+use tenure_core::{ALIGNMENT_BYTES, Blob, Extent};
 use tenure_store::Arena;
 
-use crate::channel::{Channel, Lease};
+use crate::channel::{Channel, Pin};
 
 pub struct Source(Bytes);
 
@@ -20,19 +20,11 @@ enum Bytes {
     Inline(Blob),
     /// A copy of an inline value that starts on the same boundary as an extent.
     Aligned(Box<[u8]>, Range<usize>),
-    Pinned(Pin),
-}
-
-struct Pin {
-    extent: Extent,
-    arena: Arena,
-    lease: Lease,
-}
-
-impl Drop for Pin {
-    fn drop(&mut self) {
-        self.lease.channel().post(Request::Unpin(vec![self.extent]));
-    }
+    Pinned {
+        extent: Extent,
+        arena: Arena,
+        _pin: Pin,
+    },
 }
 
 impl Source {
@@ -41,14 +33,14 @@ impl Source {
     }
 
     pub fn pinned(extent: Extent, arena: &Arena, channel: &Arc<Channel>) -> Self {
-        Self(Bytes::Pinned(Pin { extent, arena: arena.clone(), lease: Lease::new(channel) }))
+        Self(Bytes::Pinned { extent, arena: arena.clone(), _pin: Pin::new(extent, channel) })
     }
 
     pub(super) fn bytes(&self) -> &[u8] {
         match &self.0 {
             Bytes::Inline(blob) => blob,
             Bytes::Aligned(storage, range) => &storage[range.clone()],
-            Bytes::Pinned(pin) => pin.arena.view(pin.extent),
+            Bytes::Pinned { extent, arena, .. } => arena.view(*extent),
         }
     }
 
