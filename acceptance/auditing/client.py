@@ -271,11 +271,15 @@ class Client:
         note("viewed", job=self.name, is_right=tasks.tag_of(array) == tag and not array.flags.writeable)
 
     def fork(self):
-        """The child drops the handles that it inherits, which must not release its parent's."""
+        """The child drops the handles that it inherits, and reads a view that its parent has dropped."""
+        salt, _ = self.draw()
+        array = tenure.get(submit(tasks.blend, salt, 512 * KIB), timeout=PATIENCE_S)
         if (pid := os.fork()) == 0:
             self.pool.clear()
-            os._exit(0)
-        os.waitpid(pid, 0)
+            time.sleep(1)
+            os._exit(tasks.tag_of(array) != tag_from(salt))
+        del array
+        note("viewed", job=self.name, is_right=os.waitpid(pid, 0)[1] == 0)
 
 
 def _describe(array):

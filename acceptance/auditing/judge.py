@@ -7,8 +7,9 @@ from typing import NamedTuple
 
 from auditing.record import Event
 
-OWNER_LOST_S, RECLAIM_S = 10, 30
+VERDICT_S, OWNER_LOST_S, RECLAIM_S = 6, 10, 30
 LEAST_SILENCE_S = 4.5  # The verdict takes "about 6 seconds".
+HEARSAY_S = 2  # A new head takes this much of a silence on the word of a node, which may be the deaf one.
 REJOIN_S = 5  # After a cut has healed, until the victim is heard again.
 SILENCES = {"pause", "unplug", "deafen", "mute"}
 
@@ -187,7 +188,9 @@ class Judge:
     def looked_dead(self, victim, since: float, until: float) -> bool:
         for it in self.outages[victim]:
             is_kill = it.fault.startswith(("kill", "restart"))
-            is_long = it.fault in SILENCES and min(it.end, until) - it.start > LEAST_SILENCE_S
+            has_new_head = any(abs(head.end - it.start) < HEARSAY_S for head in self.outages["head"])
+            least_s = VERDICT_S - HEARSAY_S - 0.1 if has_new_head else LEAST_SILENCE_S
+            is_long = it.fault in SILENCES and min(it.end, until) - it.start > least_s
             if (is_kill or is_long) and it.start < until and it.end + REJOIN_S > since:
                 return True
         return False
