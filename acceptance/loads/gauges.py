@@ -93,6 +93,7 @@ class Recorder:
         self._process.wait()
 
     def samples(self) -> list[list[Reading]]:
+        assert not self._process.poll(), "the sampling failed, so peaks may have been missed"
         whole_lines = self._log.read_text().split("\n")[:-1]
         return [[Reading(*fields) for fields in json.loads(line)] for line in whole_lines]
 
