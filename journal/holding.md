@@ -24,7 +24,9 @@ invalidation for both.
 Top-level arguments do not pay it, since their locations come with the task. The cost is load on the owner
 when every task calls `get` on the same nested handle. One consequence was missed at first: polling a
 borrowed handle with `timeout=0` could never succeed. So a read that has just asked outlasts its timeout by
-up to 20 ms.
+up to 20 ms. Another was that a loop of `wait`s over borrowed handles asked about all of them on every turn.
+An answer that arrives after its `wait` has ended is now kept for the next, though never for a `get`.
+That took a loop over 3,000 handles from 5.5 s to 0.7 s, in one run each on a busy machine.
 
 ## Outputs with handles inside are kept, never rebuilt
 

@@ -50,7 +50,7 @@ The cost is that a store's memory grows in steps of 2 MiB, after its first.
 The driver spent 55 µs a task, nearly half of it in the kernel, being woken for outcomes that nobody was waiting
 for. The owner now tells a follower when it is the only holder of its leader's output. Such outcomes, and frees
 of small copies, gather for up to 20 ms or 16 messages. On `nightly --task-ms 0.2` the driver's system time fell
-from 1.3, 1.6 and 1.6 s to 1.1, 0.9 and 0.8 s.
+from 1.3, 1.6 and 1.6 s to 1.1, 0.9 and 0.8 s, in a comparison that turned on the changes of sections 1 to 3 together.
 
 ## 3. Breadth first, and siblings apart
 

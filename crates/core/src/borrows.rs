@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::context::{Context, Signal};
 use crate::runner::{Doom, SlotId};
-use crate::{AttemptId, Map, Message, NodeId, OwnerId, ProcessId, Refusal, RequestId, ResultId, Seq, Sizes};
+use crate::{
+    Answer, AttemptId, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, RequestId, ResultId, Seq,
+    Sizes,
+};
 
 /// Something that must not happen until this node is listed for some results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +49,8 @@ struct Loan {
     holds: u32,
     state: State,
     claims: Vec<Claim>,
+    /// What the owner said when nobody was waiting any more.
+    unclaimed: Option<Box<Answer>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,7 +95,7 @@ impl Borrows {
             self.due.insert(node);
             let state =
                 if cx.roster.is_dead(node) { State::Refused(Refusal::OwnerLost) } else { State::Unlisted };
-            Loan { holds: 0, state, claims: Vec::new() }
+            Loan { holds: 0, state, claims: Vec::new(), unclaimed: None }
         });
         loan.holds += 1;
     }
@@ -158,6 +163,22 @@ impl Borrows {
                 self.lenders.get_mut(&node).expect("it has a loan").ask(node, vec![result], cx);
                 Ok(())
             }
+        }
+    }
+
+    /// Keeps an answer for the next `wait`. A loop of those would otherwise ask about every handle each time.
+    pub fn remember(&mut self, result: ResultId, answer: Answer) {
+        if let Some(loan) = self.loan_mut(result).filter(|_| !matches!(answer, Answer::Refused(_))) {
+            loan.unclaimed = Some(Box::new(answer));
+        }
+    }
+
+    /// Good enough for a `wait`, since a result never stops being ready. A `get` must ask afresh.
+    pub fn remembered(&self, result: ResultId, need: Need) -> Option<Answer> {
+        let answer = self.lenders.get(&result.owner.node)?.loans.get(&result)?.unclaimed.as_deref()?;
+        match need {
+            Need::Finished => Some(Answer::Finished),
+            Need::Value => (*answer != Answer::Finished).then(|| answer.clone()),
         }
     }
 

@@ -1,7 +1,7 @@
 //! The questions that this node has put to owners: where is this result, or has it finished?
 //!
-//! However many ask, one question is outstanding. No answer is remembered, so nobody reads a result
-//! without fresh word from its owner.
+//! However many ask, one question is outstanding. No `get` is given an old answer, so nobody reads a
+//! result without fresh word from its owner.
 
 use std::collections::BTreeMap;
 
@@ -77,6 +77,9 @@ impl Locator {
         }
         if questions.is_empty() {
             self.by_node.remove(&node);
+        }
+        if askers.is_empty() {
+            return borrows.remember(result, answer);
         }
         for asker in askers {
             cx.signal(Signal::Located { asker, result, answer: answer.clone() });

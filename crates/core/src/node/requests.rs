@@ -149,8 +149,11 @@ impl Node {
     }
 
     fn on_read(&mut self, id: ReadId, mode: Mode, enough: usize, results: Vec<ResultId>) {
-        let known = |result: ResultId, need, services: &mut Services| {
-            self.owners.get_mut(result.owner)?.answer(result.seq, need, &mut services.cx)
+        let known = |result: ResultId, need, services: &mut Services| match self.owners.get_mut(result.owner)
+        {
+            Some(owner) => owner.answer(result.seq, need, &mut services.cx),
+            None if mode == Mode::Get => None,
+            None => services.borrows.remembered(result, need),
         };
         self.reads.open(id, mode, results, enough, known, &mut self.services);
         if self.reads.is_open(id) {
