@@ -17,6 +17,9 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_interval(Duration::from_secs(10))
     .with_retries(3);
 
+/// The last band of the kernel's queues for an interface, in those disciplines that have bands.
+const TC_PRIO_BULK: u32 = 2;
+
 pub(crate) enum Transport {
     Direct(BufReader<TcpStream>),
     Tunnel(Box<TlsStream<Transport>>),
@@ -48,6 +51,13 @@ impl Transport {
                 Ok(())
             }
             Self::Tunnel(outer) => outer.get_mut().0.settle(read_ahead_bytes),
+        }
+    }
+
+    pub(crate) fn give_way(&self) -> io::Result<()> {
+        match self {
+            Self::Direct(socket) => SockRef::from(socket.get_ref()).set_priority(TC_PRIO_BULK),
+            Self::Tunnel(outer) => outer.get_ref().0.give_way(),
         }
     }
 

@@ -75,6 +75,11 @@ impl Wire {
         Ok(Self { gauge, ..self })
     }
 
+    /// Lets this machine's other packets, heartbeats among them, leave ahead of this wire's.
+    pub(crate) fn give_way(&self) -> io::Result<()> {
+        self.stream.get_ref().0.give_way()
+    }
+
     pub(crate) fn is_tunnelled(&self) -> bool {
         matches!(self.stream.get_ref().0, Transport::Tunnel(_))
     }

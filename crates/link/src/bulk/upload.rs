@@ -76,6 +76,7 @@ struct Upload {
 impl Session {
     async fn run(&mut self, wire: Wire) -> io::Result<()> {
         let mut wire = wire.settle(GAUGE)?;
+        wire.give_way()?;
         let mut alarm = Alarm::new();
         // When the downloader last had reason to think that all is well.
         let mut reassured = Instant::now();
