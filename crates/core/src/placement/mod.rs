@@ -72,9 +72,9 @@ impl Placement {
         self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.cpus(), links);
     }
 
-    /// The kinds of task that are waiting, the most urgent first.
+    /// The kinds of task that are waiting and that some node has room for, the most urgent first.
     pub fn kinds(&self) -> Vec<Resources> {
-        self.ready.kinds()
+        self.ready.kinds(|template| self.fleet.best(self.request(template)).is_some())
     }
 
     /// The next task with these needs and a node with room for it, if there are both.
