@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::{CopyId, Location, Map, NodeId, Sizes, Time};
 
 /// A smaller value is not worth waiting for a node that may be slow to start.
-const WORTH_A_TREE_BYTES: u64 = 512 << 10;
+pub(crate) const WORTH_A_TREE_BYTES: u64 = 512 << 10;
 
 /// How many other machines one machine sends to. They share its link.
 const FAN_OUT: u8 = 2;

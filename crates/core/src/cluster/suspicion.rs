@@ -44,6 +44,13 @@ impl Suspicion {
         self.watches.remove(&node).is_some_and(|watch| watch.stage == Stage::Suspected)
     }
 
+    /// Stops watching a node that has shown life in some other way, unless a ping is already on its way.
+    pub fn reassure(&mut self, node: NodeId) {
+        if self.watches.get(&node).is_some_and(|watch| watch.stage == Stage::Waiting) {
+            self.watches.remove(&node);
+        }
+    }
+
     /// Suspects it without waiting. Returns whether that is new.
     pub fn suspect(&mut self, node: NodeId, now: Time) -> bool {
         let watch = self.watches.entry(node).or_insert(Watch { since: now, stage: Stage::Waiting });

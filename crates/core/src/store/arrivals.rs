@@ -12,8 +12,10 @@ use smallvec::SmallVec;
 use super::copies::Kind;
 use super::room::{Applicant, Purpose, Room};
 use super::shelf::{Lookup, Shelf};
+use super::sources::Sources;
 use super::{Taker, Unavailable};
 use crate::context::{Context, Signal};
+use crate::trees::WORTH_A_TREE_BYTES;
 use crate::{
     CopyId, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Sizes, Time, TransferId,
 };
@@ -26,6 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(super) struct Arrivals {
     pending: Map<CopyId, Arrival>,
     downloads: Map<TransferId, Running>,
+    /// Of small copies only, since others may be waiting for a large one to be forwarded.
+    turns: Sources,
     next_transfer: u64,
     /// These are told at the next tick, so that asking again does not spin.
     disappointed: Vec<Taker>,
@@ -114,7 +118,8 @@ impl Arrivals {
 
     /// Downloads the rest from the next source that seems alive.
     fn download(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
-        let Arrival { sources, hops, filled, .. } = self.arrival(copy);
+        let Arrival { sources, hops, filled, size, .. } =
+            self.pending.get_mut(&copy).expect("an arrival outlasts its download");
         let from = loop {
             let Some(node) = sources.pop() else {
                 shelf.extents.unpin(into);
@@ -125,6 +130,9 @@ impl Arrivals {
                 None => *hops = 0,
             }
         };
+        if *size < WORTH_A_TREE_BYTES && !self.turns.enter(from.incarnation.node, copy) {
+            return sources.push(from.incarnation.node);
+        }
         let (filled, hops, transfer) = (*filled, *hops, TransferId(self.next_transfer));
         self.next_transfer += 1;
         self.downloads.insert(transfer, Running { copy, from: from.incarnation.node, progressed: cx.now });
@@ -151,15 +159,32 @@ impl Arrivals {
         let arrival = self.arrival(copy);
         let into = arrival.into.expect("a download has room");
         arrival.hops = 0;
+        if arrival.size < WORTH_A_TREE_BYTES {
+            self.end_turn(from, shelf, cx);
+        }
+        if result.is_ok() {
+            // Otherwise every source would be pinged, over a link opened only for that.
+            cx.suspicion.reassure(from);
+        }
         match result {
             Ok(()) => self.on_arrived(copy, into, shelf, cx),
             Err(DownloadError::Missing | DownloadError::Broken) => self.download(copy, into, shelf, cx),
             Err(DownloadError::Corrupt) => {
                 // Uploads may still be reading the extent, so the next try gets another.
-                arrival.into = None;
+                self.arrival(copy).into = None;
                 shelf.extents.unpin(into);
                 cx.send(from, Message::Doubt(copy));
                 self.advance(copy, shelf, room, cx);
+            }
+        }
+    }
+
+    fn end_turn(&mut self, source: NodeId, shelf: &mut Shelf, cx: &mut Context) {
+        self.turns.leave(source);
+        while let Some(copies) = self.turns.next() {
+            for copy in copies {
+                let into = self.arrival(copy).into.expect("it has waited with its room");
+                self.download(copy, into, shelf, cx);
             }
         }
     }

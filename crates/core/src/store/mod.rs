@@ -11,6 +11,7 @@ mod forwarding;
 mod handover;
 mod room;
 mod shelf;
+mod sources;
 mod space;
 
 use arrivals::Arrivals;
