@@ -60,7 +60,7 @@ def gather(fleet: Fleet, seconds: float, parts: list) -> tuple[list, dict]:
     def drive(index, part, weight, argument):
         tenure.init(address=fleet.address, weight=weight)
         ready.wait(300)
-        begin = time.monotonic() + WARM_UP_S
+        begin = time.time() + WARM_UP_S
         reports.put((index, part(argument, begin, begin + seconds)))
         tenure.shutdown()
 
@@ -87,16 +87,16 @@ def gather(fleet: Fleet, seconds: float, parts: list) -> tuple[list, dict]:
 def offer(rate: float, begin: float, end: float) -> tuple[int, list[float]]:
     """Submits what has fallen due and reads it, over and over. Returns how many, and each batch's wait."""
     echo = tenure.remote(lambda value: value)
-    start, sent, done, waits = time.monotonic(), 0, 0, []
-    while (now := time.monotonic()) < end:
+    start, sent, done, waits = time.time(), 0, 0, []
+    while (now := time.time()) < end:
         due = int((now - start) * rate)
         # What a slow start left undone must not be counted later.
         batch, sent = list(range(max(sent, due - int(rate)), due)), due
         assert tenure.get([echo.remote(number) for number in batch]) == batch, "wrong answer"
         if batch and now >= begin:
             done += len(batch)
-            waits.append(time.monotonic() - now)
-        time.sleep(max(0, now + BEAT_S - time.monotonic()))
+            waits.append(time.time() - now)
+        time.sleep(max(0, now + BEAT_S - time.time()))
     return done, waits
 
 
@@ -106,12 +106,12 @@ def flood(load: tuple[int, float], begin: float, end: float) -> float:
 
     @tenure.remote
     def occupy():
-        start = time.monotonic()
+        start = time.time()
         time.sleep(task_s)
-        return start, time.monotonic()
+        return start, time.time()
 
     pending, spans = [occupy.remote() for _ in range(backlog)], []
-    while time.monotonic() < end + 1:
+    while time.time() < end + 1:
         time.sleep(BEAT_S)
         ready, rest = tenure.wait(pending, num_returns=len(pending), timeout=0)
         spans += tenure.get(ready)
