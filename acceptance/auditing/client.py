@@ -287,7 +287,7 @@ def _describe(array):
 
 
 def main(name: str, address: str, seed: str, *without: str) -> None:
-    tenure.init(address=address, object_store_memory=32 << 20)
+    tenure.init(address=address, object_store_memory=32 << 20, log_to_driver=False)
     note("joined", job=name)
     client = Client(name, int(seed), list(without))
     with ThreadPoolExecutor(THREADS) as threads:

@@ -75,8 +75,9 @@ def run(seed: int, seconds: float, without: list[str]) -> str:
 
 
 def _run(site: Site, seed: int, seconds: float, without: list[str]) -> str:
+    key = stranger.viewing_key(site.cluster)
     site.start_drivers(seed, without)
-    knocking = threading.Thread(target=stranger.try_every_door, args=[site])
+    knocking = threading.Thread(target=stranger.try_every_door, args=[site, key])
     knocking.start()
     Nemesis(site, seed, without).rage(seconds)
     note("calm")
@@ -92,4 +93,5 @@ def _run(site: Site, seed: int, seconds: float, without: list[str]) -> str:
     wait_until(have_let_go, 2 * PATIENCE_S, "the drivers to finish")
     site.watch_reclaiming()
     knocking.join()
+    stranger.try_every_door(site, key)
     return "ran to its end"

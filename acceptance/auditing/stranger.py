@@ -1,6 +1,7 @@
 """Somebody on the network, and another user on the machine, neither of whom has the secret."""
 
 import contextlib
+import json
 import os
 import socket
 import ssl
@@ -8,26 +9,45 @@ import subprocess
 from pathlib import Path
 
 from auditing.record import note
+from cluster import program
 
-PATHS = ["/", "/metrics", "/api/status", "/api/tasks", "/api/overview", "/?token=", "/../../../etc/passwd"]
+PAGES = ["", "main.js", "metrics", "api/status", "api/jobs", "api/logs", "api/memory", "../../../etc/passwd"]
+TLS_ALERT = b"\x15"
 AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 
 
-def try_every_door(site) -> None:
-    head = site.cluster.head
-    for machine, host in [*site.hosts.items(), (head, site.network.hub)]:
+def viewing_key(cluster) -> str:
+    """Also shows that `_ask` gets in when it has the key, and that the key is no use as the secret."""
+    options = [f"--address={cluster.address}", "--json"]
+    key = json.loads(subprocess.check_output([program("tenure"), "dashboard", *options]))["key"]
+    assert _is_let_in(_ask((cluster.host, cluster.port), "/metrics", key, secure=False))
+    environment = os.environ | {"TENURE_TOKEN": key}
+    status = subprocess.run([program("tenure"), "status", *options], env=environment, capture_output=True)
+    note("door", door="the viewing key as the secret", leaked=status.stdout.decode() or None)
+    return key
+
+
+def try_every_door(site, key: str) -> None:
+    guesses = ["", key[:-1], key + "0", "0" * len(key)]
+    requests = [(f"/{page}", guess) for page in PAGES for guess in guesses]
+    requests += [(f"/{guess}/{page}", "") for page in PAGES for guess in guesses]
+    machines = [(site.cluster.head, site.network.hub), *site.hosts.items()]
+    for machine, host in machines:
         for kind, address in _listening(host):
             if kind != "tcp":
                 note("door", door=f"{machine.name} {kind} {address}", leaked="it should not exist")
                 continue
             name, _, port = address.rpartition(":")
-            for path in PATHS:
-                for secure in (False, True):
-                    answer = _ask((name, int(port)), path, secure)
-                    leaked = answer[:200] if b"10.213." in answer or b"root:" in answer else None
-                    note("door", door=f"{machine.name} {address}{path}", leaked=leaked and repr(leaked))
-        with contextlib.suppress(OSError):
+            for path, bearer, secure in [(*requests[0], True), *((*it, False) for it in requests)]:
+                answer = _ask((name, int(port)), path, bearer, secure)
+                note("door", door=f"{machine.name} {path}", leaked=_is_let_in(answer) and repr(answer[:300]))
+    for machine, _ in machines:
+        with contextlib.suppress(OSError):  # It has just been killed.
             _look_around(machine)
+
+
+def _is_let_in(answer: bytes) -> bool:
+    return bool(answer) and not answer.startswith((b"HTTP/1.1 403", TLS_ALERT))
 
 
 def _listening(host) -> list[tuple[str, str]]:
@@ -35,13 +55,13 @@ def _listening(host) -> list[tuple[str, str]]:
     return [(line.split()[0], line.split()[4]) for line in lines]
 
 
-def _ask(address: tuple[str, int], path: str, secure: bool) -> bytes:
+def _ask(address: tuple[str, int], path: str, bearer: str, secure: bool) -> bytes:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     answer = b""
     with contextlib.suppress(OSError), socket.create_connection(address, timeout=0.5) as plain:
         with context.wrap_socket(plain) if secure else plain as stream:
-            stream.sendall(f"GET {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer \r\n\r\n".encode())
+            stream.sendall(f"GET {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {bearer}\r\n\r\n".encode())
             while more := stream.recv(65536):
                 answer += more
     return answer

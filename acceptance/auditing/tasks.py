@@ -92,6 +92,7 @@ def gamble(size):
 
 
 def mark(salt, *_inputs):
+    print("for the logs")
     note("ran", salt=salt)
 
 
