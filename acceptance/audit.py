@@ -34,8 +34,12 @@ def report(folder: Path) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--seconds", type=float, default=75, help="of faults; the ending takes up to a minute")
-    parser.add_argument("--without", nargs="+", default=[], choices=[*client.MOVES, *nemesis.FAULTS], metavar="NAME")
+    parser.add_argument(
+        "--seconds", type=float, default=75, help="of faults; the ending takes up to a minute"
+    )
+    parser.add_argument(
+        "--without", nargs="+", default=[], choices=[*client.MOVES, *nemesis.FAULTS], metavar="NAME"
+    )
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="judge a record that was kept")
     options = parser.parse_args()
     print(f"the judge caught all {forgeries.try_all()} forgeries")

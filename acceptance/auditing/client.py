@@ -106,7 +106,9 @@ class Client:
     def blend(self):
         options = self.random.choice([{}, {"scheduling_strategy": "SPREAD"}, {"num_cpus": 0.5}])
         seconds = self.random.choice([0, 0, 0, 0.2])
-        self.derive(lambda salt, size, ins: submit(tasks.blend, salt, size, *ins, seconds=seconds, options=options))
+        self.derive(
+            lambda salt, size, ins: submit(tasks.blend, salt, size, *ins, seconds=seconds, options=options)
+        )
 
     def split(self):
         """Its results go separate ways, and one is dropped at once."""
@@ -162,7 +164,9 @@ class Client:
             self.boxes.append((box, inside))
         if oldest:
             found = []
-            self.check(oldest[0], lambda it: found.extend(tenure.get(it, timeout=PATIENCE_S)) or tasks.value(0, 8))
+            self.check(
+                oldest[0], lambda it: found.extend(tenure.get(it, timeout=PATIENCE_S)) or tasks.value(0, 8)
+            )
             for handle in found:
                 self.hold(item := replace(oldest[1], handle=handle))
                 self.check(item)
@@ -176,7 +180,9 @@ class Client:
         with self.lock:
             self.offers.append((now(), item))
         note("offered", job=self.name, id=item.handle.hex())
-        draft.write_bytes(pickle.dumps((item.handle.hex(), pickle.dumps(item.handle), item.tag, item.size, inside)))
+        draft.write_bytes(
+            pickle.dumps((item.handle.hex(), pickle.dumps(item.handle), item.tag, item.size, inside))
+        )
         draft.rename(folder() / "offers" / f"{now():.6f}-{self.name}")
 
     def withdraw(self, before: float) -> None:
@@ -208,7 +214,9 @@ class Client:
     def cancel(self):
         (salt, size), force = self.draw(), self.random.random() < 0.1
         item = self.made(submit(tasks.blend, salt, size, seconds=0.1), tag_from(salt), size)
-        child = self.made(submit(tasks.blend, salt, size, item.handle), tag_from(salt, item.tag), size, [item])
+        child = self.made(
+            submit(tasks.blend, salt, size, item.handle), tag_from(salt, item.tag), size, [item]
+        )
         time.sleep(self.random.choice([0, 0.05, 0.1, 0.3]))
         if self.random.random() < 0.3:
             self.check(item)

@@ -14,11 +14,22 @@ def _read(id, start, error=None, seconds=1, tag=7, reader="d0"):
 
 
 def _outage(fault, victim, start, end):
-    return [Event(kind=kind, at=at, fault=fault, victim=victim) for kind, at in [("fault", start), ("healed", end)]]
+    return [
+        Event(kind=kind, at=at, fault=fault, victim=victim)
+        for kind, at in [("fault", start), ("healed", end)]
+    ]
 
 
 def _status(at, objects=0, repairs=0, members=2):
-    return Event(kind="status", at=at, start=at, store_objects=objects, repairs_total=repairs, members=members, expected=2)
+    return Event(
+        kind="status",
+        at=at,
+        start=at,
+        store_objects=objects,
+        repairs_total=repairs,
+        members=members,
+        expected=2,
+    )
 
 
 SOUND = [

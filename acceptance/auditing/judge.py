@@ -35,9 +35,15 @@ def summary(events: list[Event]) -> str:
 
     reads = (_error(it) or "values" for it in events if it.kind == "read")
     faults = (it.fault for it in events if it.kind == "fault")
-    lines = [f"events: {tally(it.kind for it in events)}", f"reads: {tally(reads)}", f"faults: {tally(faults)}"]
+    lines = [
+        f"events: {tally(it.kind for it in events)}",
+        f"reads: {tally(reads)}",
+        f"faults: {tally(faults)}",
+    ]
     for last in [it for it in events if it.kind == "status"][-1:]:
-        lines.append(f"survivors: {last.spilled_bytes_total >> 20} MiB spilled, {last.tasks_rebuilt_total} rebuilds")
+        lines.append(
+            f"survivors: {last.spilled_bytes_total >> 20} MiB spilled, {last.tasks_rebuilt_total} rebuilds"
+        )
     return "\n".join(lines)
 
 
@@ -57,7 +63,9 @@ class Judge:
         self.cancelled = {it.id: it.at for it in self.of["cancelled"]}
         self.outages = defaultdict(list)
         for fault in self.of["fault"]:
-            healings = (it for it in self.of["healed"] if (it.victim, it.fault) == (fault.victim, fault.fault))
+            healings = (
+                it for it in self.of["healed"] if (it.victim, it.fault) == (fault.victim, fault.fault)
+            )
             end = next((it.at for it in healings if it.at > fault.at), math.inf)
             self.outages[fault.victim].append(Outage(fault.fault, fault.at, end))
         self.ready = {it.id: it.at for it in self.of["made"] if hasattr(it, "ready")}
@@ -73,7 +81,9 @@ class Judge:
                 when = f"{read.start - self.origin:.1f}-{read.at - self.origin:.1f} s"
                 what = f"{read.reader} of {read.job} read {self.made[read.id].job}'s {read.id} at {when}"
                 yield Finding(promise, f"{what}: {why} {getattr(read, 'text', '')[-250:]!r}")
-        yield from (Finding("P5", f"{id} had {len(it)} values") for id, it in self.values.items() if len(it) > 1)
+        yield from (
+            Finding("P5", f"{id} had {len(it)} values") for id, it in self.values.items() if len(it) > 1
+        )
         yield from (Finding("views", str(it)) for it in self.of["viewed"] if not it.is_right)
         yield from (Finding("secret", f"{it.door}: {it.leaked}") for it in self.of["door"] if it.leaked)
         yield from (Finding("carries on", str(it)) for it in self.of["drained"] if it.code != 0)
@@ -93,7 +103,9 @@ class Judge:
         last_reference = max(it.at for it in self.of["let_go"] + self.of["read"])
         full = [it for it in self.of["status"] if it.store_objects]
         if full and full[-1].start > last_reference + RECLAIM_S:
-            yield Finding("P3", f"{full[-1].store_objects} objects {full[-1].start - last_reference:.0f} s after")
+            yield Finding(
+                "P3", f"{full[-1].store_objects} objects {full[-1].start - last_reference:.0f} s after"
+            )
         last = self.of["status"][-1]
         if last.repairs_total:
             yield Finding("P3", f"the backstop repaired {last.repairs_total} copies")
@@ -109,7 +121,11 @@ class Judge:
             if read.start > limit and not error:
                 yield "P4", f"a value, though its owner died at {died - self.origin:.1f} s"
         if not error:
-            if hasattr(made, "raises") or made.tag is not None and (read.tag, read.size) != (made.tag, made.size):
+            if (
+                hasattr(made, "raises")
+                or made.tag is not None
+                and (read.tag, read.size) != (made.tag, made.size)
+            ):
                 yield "P1", "a wrong value"
         elif not self.is_allowed(read, made, error):
             yield {"ObjectFreedError": "P2"}.get(error, "P1"), f"{error} without a cause"
@@ -132,12 +148,16 @@ class Judge:
                 kills = [it.at for it in self.of["fault"] if it.fault == "kill_lender"]
                 return hasattr(made, "fragile") and any(made.at - 1 < at < read.at for at in kills)
             case "TaskCancelledError":
-                return any(self.was_cancelled(it.id) for it in [made, *(it for _, it in self.unsecured(made))])
+                return any(
+                    self.was_cancelled(it.id) for it in [made, *(it for _, it in self.unsecured(made))]
+                )
             case "ObjectStoreFullError":
                 tasks = [made, *(it for _, it in self.unsecured(made))]
                 return any(self.a_disk_was_full(it.at, read.at) for it in tasks)
             case "OwnerLostError":
-                return any(self.may_seem_lost(it, task.job, True, read.at) for task, it in self.unsecured(made))
+                return any(
+                    self.may_seem_lost(it, task.job, True, read.at) for task, it in self.unsecured(made)
+                )
             case "ObjectFreedError":
                 return any(self.was_stale(it.id, read) for _, it in self.unsecured(made))
         return False
@@ -173,7 +193,9 @@ class Judge:
             since = worker["since"] - REJOIN_S
             forced = (it for it in self.of["cancelled"] if it.force and it.job == made.job)
             hosts = [worker["pid"], worker["node"], made.job]
-            if any(self.looked_dead(it, since, until) for it in hosts) or any(since < it.at < until for it in forced):
+            if any(self.looked_dead(it, since, until) for it in hosts) or any(
+                since < it.at < until for it in forced
+            ):
                 return True
         elif made.job == job:
             return False
@@ -186,11 +208,19 @@ class Judge:
         return not is_worker and any(it.start + LEAST_SILENCE_S < until < it.end + REJOIN_S for it in cuts)
 
     def looked_dead(self, victim, since: float, until: float) -> bool:
+        unheard_s, previous_end = 0.0, -math.inf
         for it in self.outages[victim]:
+            if it.fault in SILENCES:
+                # Two silences add up if there was no head between them to hear that the first had ended.
+                is_joined = any(
+                    head.start < previous_end and it.start < head.end for head in self.outages["head"]
+                )
+                unheard_s = min(it.end, until) - it.start + (unheard_s if is_joined else 0)
+                previous_end = it.end
             is_kill = it.fault.startswith(("kill", "restart"))
             has_new_head = any(abs(head.end - it.start) < HEARSAY_S for head in self.outages["head"])
             least_s = VERDICT_S - HEARSAY_S - 0.1 if has_new_head else LEAST_SILENCE_S
-            is_long = it.fault in SILENCES and min(it.end, until) - it.start > least_s
+            is_long = it.fault in SILENCES and unheard_s > least_s
             if (is_kill or is_long) and it.start < until and it.end + REJOIN_S > since:
                 return True
         return False
@@ -203,11 +233,16 @@ class Judge:
         """When its owner was certainly dead."""
         worker = getattr(made, "worker", {"pid": None, "node": None, "since": 0})
         hosts = (made.job, worker["pid"], worker["node"])
-        return min((it.at for it in self.of["killed"] if it.victim in hosts and it.at > worker["since"]), default=math.inf)
+        return min(
+            (it.at for it in self.of["killed"] if it.victim in hosts and it.at > worker["since"]),
+            default=math.inf,
+        )
 
     def deadline(self, read: Event, since: float) -> float:
         """The clock stops for a paused driver. A worker waits for a head, and its own node may be in trouble."""
-        victims = [read.reader] if read.reader != "worker" else [it for it in self.outages if str(it)[0] in "hn"]
+        victims = (
+            [read.reader] if read.reader != "worker" else [it for it in self.outages if str(it)[0] in "hn"]
+        )
         stops = SILENCES | {"restart", "restart_empty"} if read.reader == "worker" else {"pause"}
         for it in sorted((it for victim in victims for it in self.outages[victim]), key=lambda it: it.start):
             if it.fault in stops and it.start < since + OWNER_LOST_S:

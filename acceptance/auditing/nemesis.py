@@ -51,7 +51,11 @@ class Nemesis:
         victims = {"drivers": site.drivers, "heads": [site.cluster.head], "nodes": site.nodes}
         victims = victims.get(lane, site.drivers + site.nodes)
         while not self.calm.wait(gap_s * choices.uniform(0.3, 1.7)):
-            fault, victim, seconds = choices.choice(faults), choices.choice(victims), choices.choice(OUTAGES_S)
+            fault, victim, seconds = (
+                choices.choice(faults),
+                choices.choice(victims),
+                choices.choice(OUTAGES_S),
+            )
             other = choices.choice([it for it in site.drivers + site.nodes if it is not victim])
             if fault in self.without:
                 continue

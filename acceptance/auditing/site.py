@@ -44,7 +44,15 @@ class Site:
     def start_drivers(self, seed: int, without: list[str]) -> None:
         for name in (f"d{index}" for index in range(DRIVERS + 1)):
             host, disk = self.network.add_host(), self.mount_disk(name)
-            client = [sys.executable, "-m", "auditing.client", name, self.cluster.address, str(seed), *without]
+            client = [
+                sys.executable,
+                "-m",
+                "auditing.client",
+                name,
+                self.cluster.address,
+                str(seed),
+                *without,
+            ]
             self.drivers.append(Machine(name, [*host.prefix, "env", f"TMPDIR={disk}", *client], disk))
             self.hosts[self.drivers[-1]] = host
         self.doomed = self.drivers.pop()
@@ -55,7 +63,9 @@ class Site:
         while now() < deadline:
             start, members = now(), self.cluster.runtime._alive(self.cluster.address)
             totals = {key: sum(it[key] for it in members) for key in TOTALS}
-            note("status", start=start, members=len(members), expected=len(self.nodes + self.drivers), **totals)
+            note(
+                "status", start=start, members=len(members), expected=len(self.nodes + self.drivers), **totals
+            )
             if totals["store_objects"] == 0:
                 return
             time.sleep(0.5)

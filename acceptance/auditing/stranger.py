@@ -61,7 +61,9 @@ def _ask(address: tuple[str, int], path: str, bearer: str, secure: bool) -> byte
     answer = b""
     with contextlib.suppress(OSError), socket.create_connection(address, timeout=0.5) as plain:
         with context.wrap_socket(plain) if secure else plain as stream:
-            stream.sendall(f"GET {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {bearer}\r\n\r\n".encode())
+            stream.sendall(
+                f"GET {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {bearer}\r\n\r\n".encode()
+            )
             while more := stream.recv(65536):
                 answer += more
     return answer
@@ -73,7 +75,19 @@ def _look_around(machine) -> None:
     shown = Path(f"/proc/{pid}/cmdline").read_bytes() + machine.log.read_bytes()
     note("door", door=f"{machine.name}'s command and log", leaked="the secret" if secret in shown else None)
     # From inside its folder, since the sandbox's own folders above it are closed to others.
-    search = [*AS_NOBODY, "find", ".", f"/proc/{pid}/fd", "-type", "f", "(", "-readable", "-o", "-writable", ")"]
+    search = [
+        *AS_NOBODY,
+        "find",
+        ".",
+        f"/proc/{pid}/fd",
+        "-type",
+        "f",
+        "(",
+        "-readable",
+        "-o",
+        "-writable",
+        ")",
+    ]
     found = subprocess.run(search, cwd=machine.folder, capture_output=True, text=True).stdout.split()
     found = [path for path in found if machine.name != "head" and (machine.folder / path).stat().st_size]
     note("door", door=f"{machine.name}'s files", leaked=", ".join(found) or None)
