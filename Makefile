@@ -18,7 +18,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 # Fault tests measure promised time limits, so nothing may run beside them.
 .NOTPARALLEL:
 .PHONY: help install demo test lint test-rust test-sim test-python test-acceptance \
-	test-saturation test-chaos test-sim-long model-check fuzz format lock clean
+	test-saturation test-chaos test-audit test-sim-long model-check fuzz format lock clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s%s\n", $$1, $$2 }' Makefile
@@ -61,6 +61,11 @@ test-saturation: install $(VENV)/.tools ## Long: five minutes of full cores and 
 test-chaos: install $(VENV)/.tools ## Long: 20 chaos runs of 120 s, from CHAOS_SEED on (needs root)
 	@for seed in $$(seq $(CHAOS_SEED) $$(( $(CHAOS_SEED) + 19 ))); do \
 		$(PRIVILEGED) $(BIN)/python acceptance/chaos.py --seconds 120 --seed $$seed || exit; \
+	done
+
+test-audit: install $(VENV)/.tools ## Long: 10 runs of the audit, from CHAOS_SEED on (needs root)
+	@for seed in $$(seq $(CHAOS_SEED) $$(( $(CHAOS_SEED) + 9 ))); do \
+		$(PRIVILEGED) $(BIN)/python acceptance/audit.py --seed $$seed || exit; \
 	done
 
 test-sim-long: ## Long: a million simulator seeds

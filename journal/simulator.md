@@ -64,7 +64,6 @@ Each of these was first reported as a violation. The check was then narrowed, so
 - A result that was made before its driver was declared dead may have lapsed for its borrowers.
 - A name that is loaded while its owner seems dead may turn out to have been freed. Tasks that only carry it
   then fail too.
-- What a silent driver borrowed is retained, but not third parties' handles inside those values.
 - Workers that die before they start anything count against a task in the end, and so does a kill for memory
   that crosses its `Done`.
 

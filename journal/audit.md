@@ -1,0 +1,102 @@
+# The audit
+
+It was made by somebody who wrote none of the runtime. `python acceptance/audit.py --seed N` repeats it, as root,
+in under two minutes.
+
+## How it attacks
+
+Four drivers of five threads, and four nodes with stores of 8 to 64 MiB, each have a host and a disk of their own.
+The drivers lend to each other by name, and inside values. Six schedules of faults run at once, for drivers, nodes,
+disks, the head, single links and workers. Outages last 1 to 24 s, on both sides of the verdict and of the slack.
+Every submission, read, loan and fault is recorded. `auditing/judge.py` then checks every value, and wants a cause in
+the record for every error. Each run first shows that it catches 22 forged records.
+
+| Promise | Attack |
+|---|---|
+| 1. Exact bytes, after every copy has died | Every node is killed at once. Chains of up to 1,200 bulky recipes are cut. One of several returns is dropped. Stores spill and disks fill. |
+| 1. A ready result outlives its inputs' owners | Large outputs of borrowed inputs, of nested handles four tasks deep and of closures. Their lenders are then killed. |
+| 2. Never freed while held | Lenders let go 3 s after they offer. Borrowers are paused, unplugged, deafened or muted. Workers' threads keep handles. Forked children drop theirs. |
+| 3. Reclaimed in 30 s | At the end the drivers let go and live on. Every store must empty, and the backstop must have repaired nothing. |
+| 4. `OwnerLostError` in 10 s, even with a copy | Every read of a dead driver's or worker's handle is timed, with the head killed or paused as well. |
+| 5. Runs at least once, with one value | Tasks whose handles are dropped at once. Tasks that return random values, and are read before and after a rebuild. |
+| A silent driver carries on, and its own handles read right | No error is allowed on them, in it or in its workers. |
+| A task that only carries a lost handle succeeds | Tasks carry handles drawn from all owners. |
+| A lost node uses up no retry | Tasks with `max_retries=0`. |
+| A name holds nothing, and loads as borrowed or freed | `ObjectFreedError` is allowed only if no offer stood while the name was loaded. |
+| Errors pass down. `cancel` spares what has finished | Failing and cancelled parents, with and without `force`. |
+| Views are read-only, and valid without their handle | They are kept through churn and faults, and read in forked children. |
+| Any thread, and `await` | All of the above. |
+| Heads and nodes restart on old or empty folders, and rejoin | During the other faults. All must be members at the end. |
+| A one-way cut costs only time | It excuses no error. |
+| A drain loses nothing, and exits with 0 | SIGTERM during the other faults. Only one that is cut short excuses an error. |
+| Nobody gets in without the secret | No socket listens but TCP ports. Each gets TLS with no key, and the dashboard's pages with near-miss keys. The viewing key is tried as the secret. Another user searches the folders. |
+
+The handshake and the dashboard were also read, and no way in was found.
+
+These promises are **not attacked here**, and rest on their authors' tests: standby heads and etcd, damaged spill
+files, kills for memory, recursive `cancel`, that a drain rebuilds nothing, fair shares, resources and their warning,
+the bound on workers, `runtime_env` and frozen modules, `Executor`, joblib and Dask, the refusal of other versions,
+and what the commands print.
+
+## Findings
+
+Each is fixed, and has a test.
+
+| Found by | What happened | Fix |
+|---|---|---|
+| Seeds 2, 5, 6 | A driver that was cut off presumed an owner lost, and `pickle.loads` gave it a handle that was never listed. The result was then freed under it. | Loading waits. It is not a read, so promise 4 does not hurry it. |
+| The simulator's excuses | A driver that was silent past the slack found a third owner's handle freed, inside a value that it had borrowed. | The lender passes `Retain` on. |
+| A probe of `fork` | A child read **other results' bytes** through a view that its parent had dropped. `multiprocessing.Process.start` drops its arguments. | The parent keeps those pins until the child has gone. |
+| Seed 1 | Any user could read shipped code in an open `--dir`, or make its folder first. | The folder is private, and one that is another user's is not used. |
+| 927b207 | A cycle had the digest of a copy of its start. | The digest marks cycles. |
+| 0bb2fa6 | An exception lost its fields in a worker that had imported Dask. | Errors are pickled without Dask's reducer. |
+
+The judge was wrong four times, and was changed after it had failed a run. Seed 1: it misnamed a task's own
+exception. Seed 7: a driver came back from its verdict to a paused head, and so could reach nobody and gave up, as
+promise 4 requires. Seed 2: a new head gave a verdict after 4.4 s, on a deaf node's word. The judge had required
+4.5 s, and the contract names no least time. Seed 17: a head that was paused between two cuts of one driver added
+them up, having heard nothing between them. The last three are now listed in `docs/guarantees.md`.
+
+## Tests that were changed after they failed
+
+The files that `acceptance/` began with are unchanged, byte for byte.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 6cd59a1 | `down` may leave `up.lock`; dataclasses are compared by their fields; another way to forge a version | As strict. The first allows that one name and no other. |
+| cbd99ca | Ctrl-C is restored in a background job | As strict. |
+| f4eeb3c, cf3cc35 | The soak's thread ends when it keeps nothing | As strict. The limits are the same, and a worker with a thread may not be retired. The first had a race, which the second mends. |
+| 927b207 | A self-containing list was taken out | **Weaker.** Restored, and the system fixed. |
+| 0bb2fa6 | Dask's reducer is set aside | As strict, but it hid a real bug, which now has a test of its own. |
+| 22b45ed | Shipped code is not counted as spill files | As strict. |
+| ffa3194 | A test of clean-up gives its drain 1 s | As strict. SIGTERM had come to mean a drain. |
+| b9e1ae5, 92075b5 | More is asserted | Stricter. |
+| 2103f05, 73feb06, ca9b923, 584a5c2, 91d680e, f0e5c0a, 6d408c5, a0ae5aa | Code was moved, measures changed, or interfaces followed | No limit changed. |
+
+No limit in `tests/test_heads.py` or `tests/test_bounds.py` was changed.
+
+### What the simulator excuses
+
+| Excuse | Verdict |
+|---|---|
+| A kept value stays in memory while the disk is full | Allowed: it must not be lost. |
+| A `get` of several, and an answer that was on its way | Allowed: the owner answered while it lived. |
+| A driver with no head gives up | The design says so. |
+| A worker that was too late to be listed (b606355) | The design says so, and the worker must still not see the gap. |
+| What a driver made before its verdict may have lapsed | Allowed. But the check excused all that it ever made afterwards too, and is **narrowed**. |
+| Third owners' handles inside a silent driver's loans | **Not allowed.** The system is fixed, and the excuse is gone. |
+| A name loaded while its owner seems dead | **Not allowed**, and only half fixed. It is **narrowed** to an owner that the loader still has a verdict on, and to reads that can reach the handle. Without it, 9 seeds in 100,000 fail. The reader gets an error, and never a wrong value. |
+| Workers that die as they start use up retries | Not what the contract says, but otherwise a broken interpreter would hang its tasks. It is listed as a limit. |
+
+## Runs
+
+Each has 75 s of faults (seed 1 had 30) and 3,000 to 12,000 reads, on a machine that was shared with other work.
+The attack grew between the rows, so a seed's faults differ from row to row.
+
+| Seeds | Outcome |
+|---|---|
+| 1 to 4 | The open folder in all four, and the unlisted name in one. |
+| 5 to 7 | The unlisted name in two, and the judge's error in one. |
+| 2, 8 to 11 | After those fixes. The judge's error in one. |
+| 2, 12 to 16 | With forks and the dashboard. No findings. |
+| 17 to 22 | The judge's error in one. |
