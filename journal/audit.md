@@ -100,3 +100,6 @@ The attack grew between the rows, so a seed's faults differ from row to row.
 | 2, 8 to 11 | After those fixes. The judge's error in one. |
 | 2, 12 to 16 | With forks and the dashboard. No findings. |
 | 17 to 22 | The judge's error in one. |
+| 23 to 28 | On d83c7e7. No findings. |
+
+The judge as it now stands still finds the unlisted names in the records of seeds 2, 5 and 6.
