@@ -10,13 +10,14 @@ from __future__ import annotations
 
 import argparse
 import json
+import subprocess
 import threading
 import time
 import zlib
 
 import numpy as np
 from cluster import RUNTIMES, Cluster, Machine, isolate, kill_all, pause_all
-from network import Network
+from network import Host, Network
 
 MB = 1_000_000
 FAULTS = {"none": None, "kill": kill_all, "pause": pause_all}
@@ -35,12 +36,20 @@ def spread(rt, maker: Machine, readers: list[Machine], size: int, meanwhile=lamb
     return time.perf_counter() - start
 
 
+def throttle(host: Host, bytes_per_s: float) -> None:
+    """Caps what a host sends, and what it receives. Its port on the hub is named for its namespace's process."""
+    port = "port" + host.prefix[-1].split("/")[2]
+    shaper = f"root tbf rate {int(8 * bytes_per_s)}bit burst {max(1 << 17, int(bytes_per_s / 200))} latency 50ms"
+    for prefix, device in [(host.prefix, "eth0"), ((), port)]:
+        subprocess.run([*prefix, "tc", "qdisc", "replace", "dev", device, *shaper.split()], check=True)
+
+
 def measure(options) -> dict:
     size = options.size_mb * MB
     with Network() as network, Cluster(options.runtime, host=network.hub.address) as cluster:
         for _ in range(options.machines):
             host = network.add_host()
-            network.throttle(host, options.link_mb_s * MB)
+            throttle(host, options.link_mb_s * MB)
             cluster.add_nodes(options.nodes_each, host=host.address, prefix=host.prefix)
         rt = cluster.connect()
         maker, others = cluster.nodes[0], cluster.nodes[options.nodes_each :]

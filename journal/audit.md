@@ -59,7 +59,8 @@ them up, having heard nothing between them. The last three are now listed in `do
 
 ## Tests that were changed after they failed
 
-The files that `acceptance/` began with are unchanged, byte for byte.
+The files that `acceptance/` began with are unchanged, byte for byte. 332efa8 had added a way to cap links to
+`network.py`, which weakened nothing. It has moved to `spreading.py`.
 
 | Commit | Change | Verdict |
 |---|---|---|
