@@ -240,6 +240,11 @@ impl Fleet {
         self.cpu.div_ceil(UNIT) as usize
     }
 
+    /// What could be recalled from the node.
+    pub fn excess(&self, node: NodeId) -> u64 {
+        self.nodes.get(&node).filter(|seat| !seat.is_suspect).map_or(0, Seat::excess)
+    }
+
     pub fn seat(&self, node: NodeId) -> Option<&Seat> {
         self.nodes.get(&node)
     }

@@ -273,15 +273,16 @@ impl Placement {
         }
         self.next_recalls = cx.now + FIRST_RECALL_AFTER;
         let (mut spoken_for, mut wake) = (0, None::<Time>);
+        let all_free =
+            self.fleet.free_cpu(self.outstanding.keys().map(|&node| self.fleet.excess(node)).sum());
         for (&node, lanes) in &mut self.outstanding {
-            let excess =
-                self.fleet.seat(node).filter(|seat| !seat.is_suspect).map_or(0, |seat| seat.excess());
+            let excess = self.fleet.excess(node);
             if excess == 0 {
                 lanes.recall = None;
                 continue;
             }
             let recall = lanes.recall.get_or_insert(Recall::new(cx.now));
-            let free = self.fleet.free_cpu(spoken_for + excess).saturating_sub(spoken_for);
+            let free = all_free.saturating_sub(spoken_for);
             if cx.now >= recall.due && free > 0 {
                 // A node that is getting on keeps half of its backlog.
                 let is_stuck = !recall.has_progressed;
