@@ -30,6 +30,9 @@ use crate::{Driver, NodeOptions, Requests, StartError, Stopped, calendar};
 /// The most notices that one turn takes from the network. Each may be a batch of messages.
 const NETWORK_BITE: usize = 64;
 
+/// Notices that have been left over for this long are enough to make a peer seem silent.
+const LONG_BACKLOG: Duration = Duration::from_millis(600);
+
 /// About 400,000 recipes. Beyond this an owner keeps values or recipes on its disk.
 const RECIPE_BUDGET_BYTES: u64 = 128 << 20;
 
@@ -58,6 +61,8 @@ pub struct Shell {
     patience: Option<(Heads, Duration)>,
     /// The notice that ended the last rest.
     notice: Option<Notice>,
+    /// When there were last no notices left over.
+    caught_up: Instant,
     /// At most one for each inquirer.
     inquiries: VecDeque<(Inquiry, Inquirer)>,
     // These three are kept from turn to turn for their capacity.
@@ -109,6 +114,7 @@ impl Shell {
             lulls: LullWatch::new(Instant::now()),
             patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
             notice: None,
+            caught_up: Instant::now(),
             events: Vec::new(),
             inquiries: VecDeque::new(),
             effects: Vec::new(),
@@ -148,6 +154,15 @@ impl Shell {
             order.ok_or(Stopped::Asked)?;
             self.core.drain(self.time(Instant::now()));
         }
+        self.gather_notices()?;
+        self.workers.gather(cx, &mut self.events);
+        self.disk.gather(cx, &mut self.events);
+        self.tether.requests.take(&mut self.events);
+        self.check_patience()
+    }
+
+    fn gather_notices(&mut self) -> Result<(), Stopped> {
+        let now = Instant::now();
         for _ in 0..NETWORK_BITE {
             match self.notice.take().or_else(|| self.network.try_recv()) {
                 Some(Notice::Event(event)) => self.events.push(event),
@@ -156,13 +171,16 @@ impl Shell {
                     self.inquiries.push_back((inquiry, inquirer));
                 }
                 Some(Notice::Fatal(error)) => return Err(Stopped::Refused(Arc::new(error))),
-                None => break,
+                None => {
+                    self.caught_up = now;
+                    break;
+                }
             }
         }
-        self.workers.gather(cx, &mut self.events);
-        self.disk.gather(cx, &mut self.events);
-        self.tether.requests.take(&mut self.events);
-        self.check_patience()
+        if now - self.caught_up >= LONG_BACKLOG {
+            self.core.note_backlog(self.time(now));
+        }
+        Ok(())
     }
 
     fn check_patience(&mut self) -> Result<(), Stopped> {

@@ -6,12 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::timing::{PING_AFTER, SUSPECT_AFTER};
+use crate::timing::{PING_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
 use crate::{NodeId, Time};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
     watches: BTreeMap<NodeId, Watch>,
+    /// Until then, an answer may be waiting unread, so a peer has as long as the head would give it.
+    lenient_until: Time,
 }
 
 #[derive(Clone, Debug)]
@@ -81,7 +83,12 @@ impl Suspicion {
         }
     }
 
+    pub fn on_backlog(&mut self, now: Time) {
+        self.lenient_until = now + SUSPECT_AFTER;
+    }
+
     pub fn tick(&mut self, now: Time) -> Overdue {
+        let patience = if now < self.lenient_until { VERDICT_AFTER } else { SUSPECT_AFTER };
         let mut overdue = Overdue::default();
         for (&node, watch) in &mut self.watches {
             match watch.stage {
@@ -91,7 +98,7 @@ impl Suspicion {
                     watch.stage = Stage::Pinged;
                     overdue.to_ping.push(node);
                 }
-                Stage::Pinged if now - watch.since >= SUSPECT_AFTER => {
+                Stage::Pinged if now - watch.since >= patience => {
                     watch.stage = Stage::Suspected;
                     overdue.suspected.push(node);
                 }

@@ -135,6 +135,11 @@ impl Node {
         next_batch.map_or(wake, |due| due.min(wake))
     }
 
+    /// Messages have long been coming faster than they are read, so peers are not as silent as they seem.
+    pub fn note_backlog(&mut self, now: Time) {
+        self.services.cx.suspicion.on_backlog(now);
+    }
+
     /// Says goodbye to the head and to peers, and ends the driver's tasks. Poll once more, then stop.
     pub fn leave(&mut self, now: Time) {
         self.services.cx.now = now;
