@@ -31,6 +31,8 @@ const ACK_DELAY: Duration = Duration::from_millis(200);
 const ACK_BYTES: usize = 1 << 20;
 /// With no acknowledgement for this long, a new connection beats TCP's back-off on the old.
 const STALL: Duration = Duration::from_secs(1);
+/// A peer that has been slow to acknowledge is given longer, since a whole fleet's handshakes would slow it more.
+const LONGEST_STALL: Duration = Duration::from_secs(4);
 /// Each dial that brings no acknowledgement doubles the pause before the next.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -79,6 +81,9 @@ pub(super) struct Link {
     last_dial_ended: Instant,
     /// The last acknowledgement or new connection, or when there began to be something to acknowledge.
     last_progress: Instant,
+    /// The same, leaving out new connections.
+    waiting_since: Instant,
+    stall: Duration,
     last_used: Instant,
     ack_due: Option<Instant>,
     /// The connection broke. The peer may only have moved to another, so a dial asks whether it lives.
@@ -99,6 +104,8 @@ impl Link {
             pause: Duration::ZERO,
             last_dial_ended: now,
             last_progress: now,
+            waiting_since: now,
+            stall: STALL,
             last_used: now,
             ack_due: None,
             broke: false,
@@ -135,7 +142,7 @@ impl Link {
             Command::Send(batch) => {
                 self.last_used = Instant::now();
                 if !self.ledger.awaits_ack() {
-                    self.last_progress = self.last_used;
+                    (self.last_progress, self.waiting_since) = (self.last_used, self.last_used);
                 }
                 self.ledger.push(batch);
                 if self.connection.is_none() {
@@ -193,7 +200,8 @@ impl Link {
         )?;
         self.last_used = Instant::now();
         if self.ledger.acked() > acked {
-            self.last_progress = self.last_used;
+            self.stall = (3 * (self.last_used - self.waiting_since)).clamp(STALL, LONGEST_STALL);
+            (self.last_progress, self.waiting_since) = (self.last_used, self.last_used);
             self.pause = Duration::ZERO;
         }
         if let Some(messages) = batch {
@@ -258,7 +266,8 @@ impl Link {
         let Some(connection) = &self.connection else {
             return (self.broke || self.ledger.awaits_ack()).then_some((rested, Path::Any));
         };
-        let stalled = self.ledger.awaits_ack().then(|| (rested.max(self.last_progress + STALL), Path::Any));
+        let stalled =
+            self.ledger.awaits_ack().then(|| (rested.max(self.last_progress + self.stall), Path::Any));
         let healed =
             connection.wire.is_tunnelled().then(|| (self.last_dial_ended + DIRECT_RETRY, Path::Direct));
         stalled.into_iter().chain(healed).min_by_key(|&(at, _)| at)
