@@ -16,7 +16,11 @@ function jobMemory(job, most) {
   ];
   const headings = ["Made by", "At", "", "#Stored", "#For rebuilds", "#Inline", "#Held", "#Copies", "#"];
   const title = [job.program ?? "?", " ", html("span", { class: "faint mono" }, job.id.slice(0, 8))];
-  return card(title, html("span", { class: "figure" }, bytes(job.stored_bytes)), table(headings, job.lines.slice(0, LINES_SHOWN).map(row)));
+  return card(
+    title,
+    html("span", { class: "figure" }, bytes(job.stored_bytes)),
+    table(headings, job.lines.slice(0, LINES_SHOWN).map(row)),
+  );
 }
 
 export function memory({ job = "" }, signal) {
@@ -33,7 +37,14 @@ export function memory({ job = "" }, signal) {
 
 function logLine({ at, task, task_id, pid, node, stream, text }) {
   const name = task_id ? link("result", { handle: task_id }, task) : task;
-  return html("pre", {}, faint(`${clock(at)} ${node.slice(0, 8)} pid ${pid} `), name, " ", html("span", { class: stream }, text));
+  return html(
+    "pre",
+    {},
+    faint(`${clock(at)} ${node.slice(0, 8)} pid ${pid} `),
+    name,
+    " ",
+    html("span", { class: stream }, text),
+  );
 }
 
 export function logs({ job = "", task = "" }, signal) {
@@ -49,7 +60,9 @@ export function logs({ job = "", task = "" }, signal) {
     const answer = await ask("logs", { job, task });
     // Drawing the same lines again would undo a selection.
     if (shown === (shown = JSON.stringify(answer))) return;
-    const lost = answer.lost_bytes ? [faint(`Logs are bounded, and ${bytes(answer.lost_bytes)} has not been kept.`)] : [];
+    const lost = answer.lost_bytes
+      ? [faint(`Logs are bounded, and ${bytes(answer.lost_bytes)} has not been kept.`)]
+      : [];
     const body = answer.lines.length ? answer.lines.map(logLine) : [faint("No such lines have been kept.")];
     lines.replaceChildren(...warnings(answer), ...lost, ...body);
   });

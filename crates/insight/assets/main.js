@@ -13,7 +13,9 @@ function show() {
   showing = new AbortController();
   for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab.hash === `#${name}`;
   const page = pages.get(name) ?? overview;
-  document.querySelector("main").replaceChildren(...page(Object.fromEntries(new URLSearchParams(query)), showing.signal));
+  document
+    .querySelector("main")
+    .replaceChildren(...page(Object.fromEntries(new URLSearchParams(query)), showing.signal));
 }
 
 document.getElementById("explain").addEventListener("submit", (event) => {

@@ -9,7 +9,12 @@ const MEASURES = {
   "Tasks queued, for each CPU": (node) => node.attempts_queued / (node.cpus || 1),
 };
 // Up to so many nodes, a cell has so many pixels. Only the largest have room for words.
-const SIZES = [[24, 150], [200, 36], [1500, 19], [Infinity, 10]];
+const SIZES = [
+  [24, 150],
+  [200, 36],
+  [1500, 19],
+  [Infinity, 10],
+];
 const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 function describe(node) {
@@ -22,10 +27,24 @@ function describe(node) {
 export function nodeMap() {
   let [nodes, chosen] = [[], null];
   const [grid, totals, details] = [html("div", { class: "map" }), faint(), html("p", { class: "details faint" })];
-  const measure = html("select", { change: draw, "aria-label": "Shade by" }, Object.keys(MEASURES).map((name) => html("option", {}, name)));
-  const filter = html("input", { input: draw, placeholder: "Find a host or node", "aria-label": "Find a host or node" });
+  const measure = html(
+    "select",
+    { change: draw, "aria-label": "Shade by" },
+    Object.keys(MEASURES).map((name) => html("option", {}, name)),
+  );
+  const filter = html("input", {
+    input: draw,
+    placeholder: "Find a host or node",
+    "aria-label": "Find a host or node",
+  });
   const swatch = (level) => html("span", { class: "swatch", style: { "--level": level } });
-  const legend = faint("0 ", [0, 0.25, 0.5, 0.75, 1].map(swatch), " 100%\u2003", html("span", { class: "swatch dead" }), " dead");
+  const legend = faint(
+    "0 ",
+    [0, 0.25, 0.5, 0.75, 1].map(swatch),
+    " 100%\u2003",
+    html("span", { class: "swatch dead" }),
+    " dead",
+  );
 
   function choose(node) {
     chosen = node?.id;
@@ -39,7 +58,9 @@ export function nodeMap() {
     const level = MEASURES[measure.value](node);
     const isFound = `${node.hostname} ${node.address} ${node.id}`.includes(filter.value.trim());
     const marks = { cell: true, dead: !node.alive, full: level > 0.6, dimmed: !isFound, chosen: node.id === chosen };
-    cell.className = Object.keys(marks).filter((mark) => marks[mark]).join(" ");
+    cell.className = Object.keys(marks)
+      .filter((mark) => marks[mark])
+      .join(" ");
     cell.style.setProperty("--level", Math.min(level, 1));
     cell.ariaLabel = describe(node);
     const words = `${node.hostname}\n${node.id.slice(0, 8)} · ${node.alive ? percent(level) : "dead"}`;

@@ -2,7 +2,24 @@
 // The head keeps no history, so the plots are of what has been seen since the dashboard was opened.
 
 import { nodeMap } from "./map.js";
-import { ask, attempt, badge, bar, bytes, card, faint, html, keepFresh, link, number, place, span, sum, table, warnings } from "./parts.js";
+import {
+  ask,
+  attempt,
+  badge,
+  bar,
+  bytes,
+  card,
+  faint,
+  html,
+  keepFresh,
+  link,
+  number,
+  place,
+  span,
+  sum,
+  table,
+  warnings,
+} from "./parts.js";
 import { plot } from "./plot.js";
 
 const SAMPLES = 600;
@@ -44,16 +61,32 @@ function rates(field) {
 }
 
 function plots() {
-  const total = (field) => sum(members.filter((node) => node.alive), (node) => node[field]);
+  const total = (field) =>
+    sum(
+      members.filter((node) => node.alive),
+      (node) => node[field],
+    );
   const panel = (title, points, note, style) => {
-    const figure = html("span", {}, html("span", { class: "figure" }, style.format(points.at(-1)?.[1] ?? 0)), faint(note));
+    const figure = html(
+      "span",
+      {},
+      html("span", { class: "figure" }, style.format(points.at(-1)?.[1] ?? 0)),
+      faint(note),
+    );
     return card(title, figure, plot(points, style));
   };
   const stored = samples.map(({ at, stored }) => [at, stored]);
   return [
     panel("Throughput", rates("finished"), " tasks a second", { tone: "throughput", format: number }),
-    panel("Memory", stored, ` of ${bytes(total("store_capacity_bytes"))}`, { tone: "memory", format: bytes, isBinary: true }),
-    panel("Rebuilds", rates("rebuilt"), ` a second, ${number(total("tasks_rebuilt_total"))} in all`, { tone: "rebuilds", format: number }),
+    panel("Memory", stored, ` of ${bytes(total("store_capacity_bytes"))}`, {
+      tone: "memory",
+      format: bytes,
+      isBinary: true,
+    }),
+    panel("Rebuilds", rates("rebuilt"), ` a second, ${number(total("tasks_rebuilt_total"))} in all`, {
+      tone: "rebuilds",
+      format: number,
+    }),
   ];
 }
 
@@ -67,7 +100,13 @@ function jobRows(job) {
   const name = [job.program ?? "?", " ", html("span", { class: "faint mono" }, job.id.slice(0, 8))];
   const age = job.state === "running" ? faint(` for ${span(Math.max(0, Date.now() / 1000 - job.started))}`) : null;
   const timeline = html("a", { href: `api/timeline?job=${job.id}`, download: `timeline-${job.id}.json` }, "timeline");
-  const links = [link("memory", { job: job.id }, "memory"), " · ", link("logs", { job: job.id }, "logs"), " · ", timeline];
+  const links = [
+    link("memory", { job: job.id }, "memory"),
+    " · ",
+    link("logs", { job: job.id }, "logs"),
+    " · ",
+    timeline,
+  ];
   const counts = job.tasks ? progress(job.tasks) : [faint(`${number(job.runs)} runs`), "", "", "", ""];
   const largest = job.lines.toSorted((a, b) => b.tasks.submitted - a.tasks.submitted).slice(0, LINES_SHOWN);
   const lines = job.lines.filter((line) => largest.includes(line));

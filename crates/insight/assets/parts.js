@@ -1,15 +1,17 @@
 // What every page is made of. Text from the cluster only ever becomes text nodes, never markup.
 
-const maker = (create) => (tag, attributes, ...children) => {
-  const element = create(tag);
-  for (const [name, value] of Object.entries(attributes)) {
-    if (typeof value === "function") element.addEventListener(name, value);
-    else if (name === "style") Object.entries(value).forEach((pair) => element.style.setProperty(...pair));
-    else element.setAttribute(name, value);
-  }
-  element.append(...children.flat(Infinity).filter((child) => child !== null && child !== undefined));
-  return element;
-};
+const maker =
+  (create) =>
+  (tag, attributes, ...children) => {
+    const element = create(tag);
+    for (const [name, value] of Object.entries(attributes)) {
+      if (typeof value === "function") element.addEventListener(name, value);
+      else if (name === "style") Object.entries(value).forEach((pair) => element.style.setProperty(...pair));
+      else element.setAttribute(name, value);
+    }
+    element.append(...children.flat(Infinity).filter((child) => child !== null && child !== undefined));
+    return element;
+  };
 
 export const html = maker((tag) => document.createElement(tag));
 export const svg = maker((tag) => document.createElementNS("http://www.w3.org/2000/svg", tag));
@@ -72,13 +74,26 @@ export const card = (title, aside, ...body) =>
 
 // Each part is a tone and a share of the whole.
 export const bar = (...parts) =>
-  html("div", { class: "bar" }, parts.map(([tone, share]) => html("span", { class: tone, style: { width: `${100 * share}%` } })));
+  html(
+    "div",
+    { class: "bar" },
+    parts.map(([tone, share]) => html("span", { class: tone, style: { width: `${100 * share}%` } })),
+  );
 
 // A heading that starts with "#" is of numbers. Each row is its class, and then its cells.
 export function table(headings, rows) {
   const align = (column) => ({ class: headings[column].startsWith("#") ? "number" : "" });
-  const row = ([kind, ...cells]) => html("tr", { class: kind }, cells.map((cell, at) => html("td", align(at), cell)));
-  const top = html("tr", {}, headings.map((heading, at) => html("th", align(at), heading.replace("#", ""))));
+  const row = ([kind, ...cells]) =>
+    html(
+      "tr",
+      { class: kind },
+      cells.map((cell, at) => html("td", align(at), cell)),
+    );
+  const top = html(
+    "tr",
+    {},
+    headings.map((heading, at) => html("th", align(at), heading.replace("#", ""))),
+  );
   return html("table", {}, top, rows.map(row));
 }
 

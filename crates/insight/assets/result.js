@@ -25,9 +25,15 @@ function columns(lineage) {
 
 function box(result, { x, y }, isSubject) {
   const text = (line, words, kind = "") =>
-    svg("text", { class: kind, x: x + 10, y: y + 19 + 16 * line }, words.length > 24 ? `${words.slice(0, 23)}…` : words);
+    svg(
+      "text",
+      { class: kind, x: x + 10, y: y + 19 + 16 * line },
+      words.length > 24 ? `${words.slice(0, 23)}…` : words,
+    );
   const more = result.input_count - result.inputs.length;
-  const facts = [result.state, result.size_bytes && bytes(result.size_bytes), more > 0 && `+${more} in`].filter(Boolean);
+  const facts = [result.state, result.size_bytes && bytes(result.size_bytes), more > 0 && `+${more} in`].filter(
+    Boolean,
+  );
   return svg(
     "a",
     { href: `#result?handle=${result.handle}`, class: `${result.state} ${isSubject ? "subject" : ""}` },
@@ -67,7 +73,9 @@ function drawing(lineage) {
 
 // Any handle in a sentence leads to its own page.
 const linked = (text) =>
-  text.split(/\b([0-9a-f]{40})\b/).map((part, at) => (at % 2 ? link("result", { handle: part }, `…${part.slice(-8)}`) : part));
+  text
+    .split(/\b([0-9a-f]{40})\b/)
+    .map((part, at) => (at % 2 ? link("result", { handle: part }, `…${part.slice(-8)}`) : part));
 
 function facts(answer) {
   const texts = (items) => items.map(({ text }) => linked(text));
@@ -83,8 +91,21 @@ function facts(answer) {
       ...answer.history.map(({ at, text }) => [html("span", { class: "faint mono" }, `${clock(at)}\u2003`), text]),
     ],
   };
-  const entry = ([name, lines]) => [html("dt", {}, name), html("dd", {}, lines.map((line) => html("div", {}, line)))];
-  return html("dl", {}, Object.entries(sections).filter(([, lines]) => lines.length).map(entry));
+  const entry = ([name, lines]) => [
+    html("dt", {}, name),
+    html(
+      "dd",
+      {},
+      lines.map((line) => html("div", {}, line)),
+    ),
+  ];
+  return html(
+    "dl",
+    {},
+    Object.entries(sections)
+      .filter(([, lines]) => lines.length)
+      .map(entry),
+  );
 }
 
 export function result({ handle = "" }, signal) {
@@ -95,7 +116,13 @@ export function result({ handle = "" }, signal) {
     // Drawing the same again would undo a selection, and the scrolling. Times waver from answer to answer.
     if (shown === (shown = JSON.stringify(answer, (key, value) => (key === "at" ? 0 : value)))) return;
     const title = ["Result ", html("code", {}, answer.handle), " ", badge(answer.state)];
-    const summary = card(title, link("logs", { task: answer.handle }, "its task's output"), "It ", linked(answer.summary), facts(answer));
+    const summary = card(
+      title,
+      link("logs", { task: answer.handle }, "its task's output"),
+      "It ",
+      linked(answer.summary),
+      facts(answer),
+    );
     page.replaceChildren(...warnings(answer), summary);
     if (answer.lineage.length) {
       const frame = html("div", { style: { overflow: "auto" } }, drawing(answer.lineage));
