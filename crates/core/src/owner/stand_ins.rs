@@ -53,8 +53,11 @@ pub(super) fn substitute(books: &mut Books, task: Seq, output_bytes: u64, servic
     if !is_possible {
         return false;
     }
-    let stand_ins: Map<_, _> =
-        borrowed.into_iter().map(|(input, answer)| (input, stand_in(books, answer, services))).collect();
+    let site = books.tasks.task(task).site;
+    let stand_ins: Map<_, _> = borrowed
+        .into_iter()
+        .map(|(input, answer)| (input, stand_in(books, answer, site, services)))
+        .collect();
     books.tasks.substitute(task, &stand_ins, &mut books.results);
     stand_ins.into_values().for_each(|seq| books.results.release(seq));
     true
@@ -90,7 +93,7 @@ fn is_at_hand(books: &mut Books, location: &Location, charge: u64, services: &mu
 }
 
 /// The stand-in for an input that is at hand, with one more hold.
-fn stand_in(books: &mut Books, answer: Answer, services: &mut Services) -> Seq {
+fn stand_in(books: &mut Books, answer: Answer, site: SiteId, services: &mut Services) -> Seq {
     if let Answer::Stored(location) = &answer
         && let Some(&seq) = books.stand_ins.by_copy.get(&location.copy)
     {
@@ -111,7 +114,7 @@ fn stand_in(books: &mut Books, answer: Answer, services: &mut Services) -> Seq {
         }
         other => unreachable!("{other:?} is not a value"),
     };
-    books.results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None, SiteId::default()) });
+    books.results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None, site) });
     books.results.set(seq, value, &mut services.cx);
     seq
 }
