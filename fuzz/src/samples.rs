@@ -34,10 +34,14 @@ pub fn versions() -> Versions {
 
 /// Each target's name, and its samples.
 pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
-    let request = bulk::Request { number: 1, copy: COPY, at: 0, len: 9 };
+    let request = bulk::Request { number: 1, copy: COPY, at: 0, len: 9, hops: 1 };
     let ended = Report::Ended { process: ProcessId(1), exit: Exit::Signal(9) };
     let quiet = vec![(peer().incarnation, timing::HEAD_SILENCE)];
-    let unheard = Unheard { by_head: quiet, by_node: vec![(peer().incarnation, timing::TICK)], outage: timing::CATCH_UP };
+    let unheard = Unheard {
+        by_head: quiet,
+        by_node: vec![(peer().incarnation, timing::TICK)],
+        outage: timing::CATCH_UP,
+    };
     let hello = ToHead::Hello(Hello { me: member(), known: vec![member()], horizon: Horizon(100), unheard });
     let line = encode(&RosterRecord::Line(member()));
     assert_eq!(
