@@ -13,6 +13,9 @@ use crate::{
     Sizes,
 };
 
+/// So many releases go at once, since a whole tick's worth would hold up the owner's other work.
+const RELEASE_BATCH: usize = 512;
+
 /// Something that must not happen until this node is listed for some results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Gate {
@@ -38,8 +41,10 @@ pub(crate) struct Borrows {
 #[derive(Clone, Debug, Default)]
 struct Lender {
     loans: Map<ResultId, Loan>,
-    /// Those that may need a `Hold` or a `Release`.
-    changed: Vec<ResultId>,
+    /// Those that may need a `Hold`.
+    taken: Vec<ResultId>,
+    /// Those that may need a `Release`.
+    dropped: Vec<ResultId>,
     /// Each `Hold` that has not been answered, oldest first.
     asked: VecDeque<Vec<ResultId>>,
 }
@@ -91,7 +96,7 @@ impl Borrows {
         let node = result.owner.node;
         let lender = self.lenders.entry(node).or_default();
         let loan = lender.loans.entry(result).or_insert_with(|| {
-            lender.changed.push(result);
+            lender.taken.push(result);
             self.due.insert(node);
             let state =
                 if cx.roster.is_dead(node) { State::Refused(Refusal::OwnerLost) } else { State::Unlisted };
@@ -108,7 +113,7 @@ impl Borrows {
         let loan = lender.loans.get_mut(&result).expect("it is held");
         if matches!(loan.state, State::Refused(Refusal::Freed | Refusal::Lapsed)) {
             loan.state = State::Unlisted;
-            lender.changed.push(result);
+            lender.taken.push(result);
             self.due.insert(result.owner.node);
         }
         if loan.is_pending() {
@@ -123,7 +128,12 @@ impl Borrows {
         loan.holds -= 1;
         match (loan.holds, loan.state) {
             (1.., _) | (0, State::Asked { .. }) => return,
-            (0, State::Listed) => lender.changed.push(result),
+            (0, State::Listed) => {
+                lender.dropped.push(result);
+                if lender.dropped.len() >= RELEASE_BATCH {
+                    lender.send_releases(node, cx);
+                }
+            }
             (0, State::Unlisted | State::Refused(_)) => {
                 let claims = lender.loans.remove(&result).expect("it was just found").claims;
                 self.gates.settle(claims, result, None, cx);
@@ -197,7 +207,7 @@ impl Borrows {
                 loan.state = State::Unlisted;
                 again.push(result);
             } else if loan.holds == 0 {
-                lender.changed.push(result);
+                lender.dropped.push(result);
             }
         }
         lender.ask(node, again, cx);
@@ -208,13 +218,9 @@ impl Borrows {
     pub fn flush(&mut self, cx: &mut Context) {
         for node in std::mem::take(&mut self.due) {
             let Some(lender) = self.lenders.get_mut(&node) else { continue };
-            let changed = std::mem::take(&mut lender.changed);
-            let released: Vec<_> =
-                changed.iter().copied().filter(|&result| lender.end_if_unheld(result)).collect();
-            lender.ask(node, changed, cx);
-            if !released.is_empty() {
-                cx.send(node, Message::Release(released));
-            }
+            let taken = std::mem::take(&mut lender.taken);
+            lender.ask(node, taken, cx);
+            lender.send_releases(node, cx);
             if lender.loans.is_empty() {
                 self.lenders.remove(&node);
             }
@@ -296,6 +302,14 @@ impl Lender {
         if !results.is_empty() {
             cx.send(node, Message::Hold(results.clone()));
             self.asked.push_back(results);
+        }
+    }
+
+    fn send_releases(&mut self, node: NodeId, cx: &mut Context) {
+        let mut released = std::mem::take(&mut self.dropped);
+        released.retain(|&result| self.end_if_unheld(result));
+        if !released.is_empty() {
+            cx.send(node, Message::Release(released));
         }
     }
 
