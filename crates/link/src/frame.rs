@@ -32,9 +32,21 @@ pub fn encode<T>(out: &mut Vec<u8>, header: &impl Serialize, payload: impl FnOnc
     out.extend_from_slice(&[0; PREFIX_BYTES]);
     postcard::to_io(header, &mut *out).expect("headers are plain data");
     let outcome = payload(out);
-    let len = u32::try_from(out.len() - start - PREFIX_BYTES).expect("every limit is far below 4 GiB");
-    out[start..][..PREFIX_BYTES].copy_from_slice(&len.to_le_bytes());
+    set_length(&mut out[start..], 0);
     outcome
+}
+
+/// Appends all of a frame but its payload, which must come next.
+pub fn encode_head(out: &mut Vec<u8>, header: &impl Serialize, payload_bytes: usize) {
+    let start = out.len();
+    encode(out, header, |_| ());
+    set_length(&mut out[start..], payload_bytes);
+}
+
+fn set_length(frame: &mut [u8], bytes_to_come: usize) {
+    let len =
+        u32::try_from(frame.len() - PREFIX_BYTES + bytes_to_come).expect("every limit is far below 4 GiB");
+    frame[..PREFIX_BYTES].copy_from_slice(&len.to_le_bytes());
 }
 
 /// The body of the frame that `bytes` starts with, once all of it is there.

@@ -4,7 +4,7 @@
 //! never waits for reading or the reverse, so two ends that both send a lot cannot deadlock.
 
 use std::future::poll_fn;
-use std::io;
+use std::io::{self, IoSlice, Write};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -45,6 +45,8 @@ pub(crate) struct Wire {
     outgoing: Vec<u8>,
     /// How much of `outgoing` TLS has taken.
     written: usize,
+    /// How many more bytes are queued, that went to TLS without passing through `outgoing`.
+    bypassed: usize,
     writes_first: bool,
     last_read: Instant,
     last_written: Instant,
@@ -59,6 +61,7 @@ impl Wire {
             incoming: BytesMut::new(),
             outgoing: Vec::new(),
             written: 0,
+            bypassed: 0,
             writes_first: false,
             last_read: now,
             last_written: now,
@@ -95,7 +98,7 @@ impl Wire {
 
     /// Callers queue only while there is room, which is what bounds the queue.
     pub(crate) fn has_room(&self) -> bool {
-        self.outgoing.len() < self.gauge.buffer_bytes
+        self.outgoing.len() + self.bypassed < self.gauge.buffer_bytes
     }
 
     pub(crate) fn queue(&mut self, header: &impl Serialize) {
@@ -111,6 +114,25 @@ impl Wire {
             self.last_written = Instant::now();
         }
         frame::encode(&mut self.outgoing, header, payload)
+    }
+
+    /// Queues a frame with a large payload, which is encrypted from where it lies if TLS can take it now.
+    pub(crate) fn queue_bytes(&mut self, header: &impl Serialize, payload: &[u8]) {
+        if self.outgoing.is_empty() {
+            self.last_written = Instant::now();
+        }
+        frame::encode_head(&mut self.outgoing, header, payload.len());
+        let head = &self.outgoing[self.written..];
+        let parts = [IoSlice::new(head), IoSlice::new(payload)];
+        let taken = match &mut *self.stream {
+            TlsStream::Client(stream) => stream.get_mut().1.writer().write_vectored(&parts),
+            TlsStream::Server(stream) => stream.get_mut().1.writer().write_vectored(&parts),
+        };
+        let taken = taken.expect("it only buffers");
+        let of_payload = taken.saturating_sub(head.len());
+        self.written += taken - of_payload;
+        self.bypassed += of_payload;
+        self.outgoing.extend_from_slice(&payload[of_payload..]);
     }
 
     /// Writes and reads until there is something to tell.
@@ -201,7 +223,7 @@ impl Wire {
             self.last_written = Instant::now();
         }
         ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
-        self.written = 0;
+        (self.written, self.bypassed) = (0, 0);
         self.outgoing.clear();
         self.outgoing.shrink_to(4 * self.gauge.buffer_bytes);
         Poll::Ready(Ok(()))

@@ -45,7 +45,7 @@ impl Arena {
         [self.0.memory.file.as_fd(), self.0.disk.file.as_fd()]
     }
 
-    /// A sealed extent in place, mapped read-only. The caller must keep it pinned while it looks.
+    /// Filled bytes in place, mapped read-only. The caller must keep their extent pinned while it looks.
     pub fn view(&self, extent: Extent) -> &[u8] {
         let (tier, offset) = self.locate(extent);
         tier.bytes(offset, extent.len as usize)

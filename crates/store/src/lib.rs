@@ -2,7 +2,7 @@
 //! [`Turnstile`].
 //!
 //! Nothing here allocates. The core hands out extents, and its rule is what makes sharing them sound:
-//! **an extent has one writer and no readers until it is sealed, and is not reused while it is pinned.**
+//! **no byte has a reader until its one writer is done with it, or is reused while its extent is pinned.**
 
 mod arena;
 mod disk;

@@ -31,7 +31,7 @@ impl Tier {
 
     pub(crate) fn bytes(&self, offset: u64, len: usize) -> &[u8] {
         // SAFETY: the range is within a mapping that lives as long as `self`, and the core lets nobody
-        // write to an extent while it is being read.
+        // write to bytes while they are being read.
         unsafe { slice::from_raw_parts(self.mapping.at(offset, len), len) }
     }
 

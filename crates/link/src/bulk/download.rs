@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
 use tenure_core::{BLOCK_BYTES, Checksum, CopyId, Download, DownloadError, Event, Extent};
 use tenure_store::Arena;
@@ -30,6 +30,21 @@ struct Target {
     hops: u8,
     /// `None` once the download has ended. A lane holds the read lock while it writes.
     extent: RwLock<Option<Extent>>,
+    checked: Mutex<Checked>,
+}
+
+/// The hash of the first `len` bytes.
+#[derive(Default)]
+struct Checked {
+    hasher: Xxh3Default,
+    len: u64,
+}
+
+impl Checked {
+    fn extend(&mut self, bytes: &[u8]) {
+        self.hasher.update(bytes);
+        self.len += bytes.len() as u64;
+    }
 }
 
 /// What is still to come of one range. Dropping it breaks the download.
@@ -63,6 +78,12 @@ impl Piece {
             self.outcome =
                 self.outcome.and_then(|()| self.target.arena.write(rest, bytes).map_err(disk_failed));
         }
+        // A chunk that is next in order is hashed here, from the cache, which is three times as fast.
+        if let Some(mut checked) =
+            self.target.checked.try_lock().ok().filter(|checked| checked.len == self.at)
+        {
+            checked.extend(bytes);
+        }
         self.at += bytes.len() as u64;
         self.len -= bytes.len() as u64;
     }
@@ -82,7 +103,13 @@ pub(super) struct Fetch {
 impl Fetch {
     pub(super) fn new(download: Download, road: Arc<Road>, arena: Arena, post: Post) -> Self {
         let Download { copy, hops, into, .. } = download;
-        let target = Arc::new(Target { arena, copy, hops, extent: RwLock::new(Some(into)) });
+        let target = Arc::new(Target {
+            arena,
+            copy,
+            hops,
+            extent: RwLock::new(Some(into)),
+            checked: Mutex::default(),
+        });
         Self { download, road, target, post }
     }
 
@@ -100,9 +127,8 @@ impl Fetch {
         let Download { transfer, copy, into, filled, .. } = self.download;
         let mut unasked = self.pieces(filled..into.len).enumerate();
         let mut asked: VecDeque<_> = unasked.by_ref().take(PIECES_AT_ONCE).map(|it| self.ask(it)).collect();
-        let mut hasher = Xxh3Default::new();
         for piece in self.pieces(0..filled) {
-            self.hash(piece, &mut hasher).await?;
+            self.check_to(piece.end).await?;
         }
         while let Some((piece, done)) = asked.pop_front() {
             done.await.unwrap_or(Err(DownloadError::Broken))?;
@@ -110,9 +136,13 @@ impl Fetch {
             if piece.end < into.len {
                 self.post.event(Event::Progressed(transfer, piece.end)).await;
             }
-            self.hash(piece, &mut hasher).await?;
+            self.check_to(piece.end).await?;
         }
-        if Checksum(hasher.digest()) == copy.checksum { Ok(()) } else { Err(DownloadError::Corrupt) }
+        if Checksum(self.checked().hasher.digest()) == copy.checksum {
+            Ok(())
+        } else {
+            Err(DownloadError::Corrupt)
+        }
     }
 
     /// Pieces end where the store's blocks do, so that each block is filled from its start by one lane.
@@ -137,13 +167,20 @@ impl Fetch {
         (piece, outcome)
     }
 
-    async fn hash(&self, piece: Range<u64>, hasher: &mut Xxh3Default) -> Outcome {
-        let extent = Extent { offset: self.download.into.offset + piece.start, len: piece.end - piece.start };
-        if extent.len > SMALL_BYTES {
+    /// Hashes what has landed up to `end`, as far as no lane has.
+    async fn check_to(&self, end: u64) -> Outcome {
+        if self.checked().len + SMALL_BYTES < end {
             // The lane that was just woken would otherwise wait on this thread for the hashing.
             tokio::task::yield_now().await;
         }
-        super::read(&self.target.arena, extent, |bytes| hasher.update(bytes)).map_err(disk_failed)
+        let mut checked = self.checked();
+        let len = end.saturating_sub(checked.len);
+        let rest = Extent { offset: self.download.into.offset + checked.len, len };
+        super::read(&self.target.arena, rest, |bytes| checked.extend(bytes)).map_err(disk_failed)
+    }
+
+    fn checked(&self) -> MutexGuard<'_, Checked> {
+        self.target.checked.lock().expect("no hasher panics")
     }
 }
 

@@ -146,7 +146,7 @@ impl Session {
             let chunk = Extent { len: upload.rest.len.min(CHUNK_BYTES as u64), ..upload.rest };
             upload.rest = Extent { offset: chunk.offset + chunk.len, len: upload.rest.len - chunk.len };
             let header = Response::Chunk(upload.number);
-            let queue = |bytes: &[u8]| wire.queue_with(&header, |out| out.extend_from_slice(bytes));
+            let queue = |bytes: &[u8]| wire.queue_bytes(&header, bytes);
             match super::read(&self.uploader.arena, chunk, queue) {
                 Ok(()) if upload.rest.len > 0 => self.sending.push_front(upload),
                 Ok(()) => self.release(upload.transfer).await,
