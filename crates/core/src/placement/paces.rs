@@ -14,9 +14,15 @@ const ESTIMATES_LIMIT: usize = 4096;
 const LATE_FACTOR: u64 = 3;
 const NOISE_US: u64 = 10_000;
 
-/// A late attempt adds one to its node's score, and any other takes one off.
-const SLOW_SCORE: u8 = 4;
-const SCORE_LIMIT: u8 = 12;
+/// An attempt is very late if it takes this many times the mean, and this much besides.
+const VERY_LATE_FACTOR: u64 = 10;
+const VERY_LATE_US: u64 = 1_000_000;
+
+/// What a late attempt adds to its node's score. One that is on time takes one off.
+const LATE_SCORE: u8 = 2;
+const VERY_LATE_SCORE: u8 = 4;
+const SLOW_SCORE: u8 = 8;
+const SCORE_LIMIT: u8 = 16;
 
 /// A slow node gets little work with which to clear its name, so its score lapses.
 const SCORE_LASTS: Duration = Duration::from_secs(20);
@@ -34,6 +40,8 @@ pub(super) struct Paces {
 struct Usual {
     mean_us: u64,
     last_on_time: (NodeId, Time),
+    /// The node of the last attempt that was not on time.
+    last_over: Option<NodeId>,
 }
 
 impl Paces {
@@ -49,16 +57,10 @@ impl Paces {
 
     /// Returns whether the node is slow.
     pub fn on_attempt(&mut self, node: NodeId, template: TemplateId, took_us: u64, now: Time) -> bool {
-        let usual = self.attempts.of(template, Usual { mean_us: took_us, last_on_time: (node, now) });
-        let limit_us = LATE_FACTOR * usual.mean_us + NOISE_US;
-        usual.mean_us = (31 * usual.mean_us + took_us.min(limit_us)) / 32;
-        if took_us <= limit_us {
-            usual.last_on_time = (node, now);
-        }
-        let (other, when) = usual.last_on_time;
-        let is_late = other != node && now - when <= Duration::from_micros(took_us);
+        let at_first = Usual { mean_us: took_us, last_on_time: (node, now), last_over: None };
+        let penalty = self.attempts.of(template, at_first).judge(node, took_us, now);
         let score = self.scores.get(&node).map_or(0, |(score, _)| *score);
-        match if is_late { SCORE_LIMIT.min(score + 1) } else { score.saturating_sub(1) } {
+        match penalty.map_or(score.saturating_sub(1), |penalty| SCORE_LIMIT.min(score + penalty)) {
             0 if score == 0 => false,
             0 => self.scores.remove(&node).is_none(),
             score => {
@@ -82,6 +84,24 @@ impl Paces {
 
     pub fn forget(&mut self, node: NodeId) {
         self.scores.remove(&node);
+    }
+}
+
+impl Usual {
+    /// What the attempt adds to its node's score, if it is late.
+    fn judge(&mut self, node: NodeId, took_us: u64, now: Time) -> Option<u8> {
+        let limit_us = LATE_FACTOR * self.mean_us + NOISE_US;
+        let is_very_late = took_us > VERY_LATE_FACTOR * self.mean_us + VERY_LATE_US;
+        self.mean_us = (31 * self.mean_us + took_us.min(limit_us)) / 32;
+        if took_us <= limit_us {
+            self.last_on_time = (node, now);
+            return None;
+        }
+        let (other, when) = self.last_on_time;
+        // At the end of a job the others have nothing left to be on time with.
+        let is_alone = self.last_over.replace(node).is_none_or(|last| last == node) && is_very_late;
+        let is_late = other != node && (is_alone || now - when <= Duration::from_micros(took_us));
+        is_late.then_some(if is_very_late { VERY_LATE_SCORE } else { LATE_SCORE })
     }
 }
 
