@@ -16,6 +16,7 @@ import time
 import zlib
 
 import numpy as np
+import psutil
 from cluster import RUNTIMES, Cluster, Machine, isolate, kill_all, pause_all
 from network import Host, Network
 
@@ -36,12 +37,23 @@ def spread(rt, maker: Machine, readers: list[Machine], size: int, meanwhile=lamb
     return time.perf_counter() - start
 
 
+def port_of(host: Host) -> str:
+    """Its device in the hub, which is named for its namespace's process."""
+    return "port" + host.prefix[-1].split("/")[2]
+
+
 def throttle(host: Host, bytes_per_s: float) -> None:
-    """Caps what a host sends, and what it receives. Its port on the hub is named for its namespace's process."""
-    port = "port" + host.prefix[-1].split("/")[2]
+    """Caps what a host sends, and what it receives."""
     shaper = f"root tbf rate {int(8 * bytes_per_s)}bit burst {max(1 << 17, int(bytes_per_s / 200))} latency 50ms"
-    for prefix, device in [(host.prefix, "eth0"), ((), port)]:
+    for prefix, device in [(host.prefix, "eth0"), ((), port_of(host))]:
         subprocess.run([*prefix, "tc", "qdisc", "replace", "dev", device, *shaper.split()], check=True)
+
+
+def traffic(network: Network) -> np.ndarray:
+    """The bytes that each machine has sent and received, which its port in the hub has received and sent."""
+    counters = psutil.net_io_counters(pernic=True)
+    ports = [counters[port_of(host)] for host in network.hosts[1:]]
+    return np.array([(port.bytes_recv, port.bytes_sent) for port in ports])
 
 
 def measure(options) -> dict:
@@ -58,9 +70,12 @@ def measure(options) -> dict:
         strike = FAULTS[options.fault]
         victims = others[: options.nodes_each] if strike else []
         fault = threading.Timer(one_s, lambda: strike and strike(victims))
+        before = traffic(network)
         all_s = spread(rt, maker, others, size, fault.start, len(victims))
         fault.join()
-        return {"one_s": one_s, "all_s": all_s, "transfers": all_s / one_s}
+        sent, received = (traffic(network) - before).max(axis=0) / size
+        times = {"one_s": one_s, "all_s": all_s, "transfers": all_s / one_s}
+        return times | {"most_copies_sent": sent, "most_copies_received": received}
 
 
 def main() -> None:
