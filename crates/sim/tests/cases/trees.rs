@@ -47,21 +47,33 @@ fn nor_an_input_that_was_borrowed() {
 
 #[test]
 fn submitters_whose_trees_cross_do_not_wait_for_each_other() {
-    let parent = |slot| {
-        let mut steps = read_everywhere(0);
-        steps[..NODES].rotate_left(slot * 7);
-        submit(task_on(slot, steps, value(SMALL, &[])), &[], &[0])
+    let parent = |slot, readers: [usize; 3]| {
+        let reads = readers.map(|reader| submit(task_on(reader, [], value(SMALL, &[])), &[0], &[]));
+        submit(task_on(slot, [&reads[..], &[get(3)]].concat(), value(SMALL, &[])), &[], &[0])
     };
-    broadcast((1..=4).map(parent).collect()).check(|report| saw(report, "download: broken", 0..=0));
+    // Each submitter puts its third reader under its first, who hears from the other submitter sooner.
+    let delay = |from, to| Fault::Cut {
+        from: Some(Place::Node(from)),
+        to: Some(Place::Node(to)),
+        span: Duration::from_millis(700),
+    };
+    let script = broadcast(vec![parent(1, [5, 6, 9]), parent(2, [9, 6, 5])]);
+    script.at(1.9, delay(1, 5)).at(1.9, delay(2, 9)).check(|report| {
+        saw(report, "download: missing", 1..);
+        saw(report, "download: broken", 0..=0);
+    });
 }
 
 #[test]
 fn only_those_next_to_a_node_that_fails_change_their_source() {
     let pause = Fault::Pause(Place::Node(1), Duration::from_secs(4));
     for fault in [crash(1, Manner::Plain), crash(1, Manner::Silent), pause] {
-        for at in [2.9, 3.0, 3.1, 3.2, 3.3, 3.4] {
+        for at in [2.05, 2.1, 2.15, 2.2, 2.25, 2.3] {
             let script = broadcast(read_everywhere(0)).at(at, fault);
-            script.check(|report| assert!(report.widest_fan_out <= 2 * FAN_OUT, "{}", report.widest_fan_out));
+            script.check(|report| {
+                assert!(report.widest_fan_out <= 2 * FAN_OUT, "{}", report.widest_fan_out);
+                saw(report, "download: broken", 1..);
+            });
         }
     }
 }
