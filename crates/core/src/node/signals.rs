@@ -70,6 +70,12 @@ impl Node {
                     .into_iter()
                     .for_each(|extent| services.store.on_inherited(copy, job, extent, &mut services.cx));
             }
+            Taker::StandIn { task, attempt } => {
+                if let Some(owner) = self.owners.get_mut(task.owner) {
+                    owner.on_input_fetched(task.seq, attempt, extent.is_ok(), services);
+                }
+                extent.into_iter().for_each(|extent| services.store.unpin(extent));
+            }
             Taker::Unpacker(copy) => match extent {
                 Ok(extent) => services.cx.effects.push(Effect::Read(copy, extent)),
                 Err(_) => self.on_pack_read(copy, None),

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use smallvec::smallvec;
 
 use super::books::{Books, Tally};
-use super::entry::{Stage, Stored, Value};
+use super::entry::{Entry, Stage, Stored, Value};
+use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{lineage, stand_ins, starting};
+use super::{lineage, starting};
 use crate::borrows::Gate;
 use crate::context::{Context, Services};
 use crate::placement::Ended;
@@ -129,8 +130,12 @@ fn accept(
     let task = books.tasks.get(seq).expect("it has a run");
     assert_eq!(outputs.len(), task.template.returns as usize, "{:?} returned the wrong number", ended.task);
     let is_rebuild = task.rank().rebuild;
-    let must_keep = outputs.iter().any(|output| !output.inner.is_empty())
-        || !(is_rebuild || can_be_recipe(books, seq, outputs, reach, services));
+    let prospect = match outputs.iter().all(|output| output.inner.is_empty()) {
+        true if is_rebuild => Prospect::Recipe,
+        true => prospect(books, seq, outputs, reach, services),
+        false => Prospect::Keep,
+    };
+    let must_keep = prospect == Prospect::Keep;
     let mut pending = 0;
     for (index, output) in outputs.iter().enumerate() {
         let result = seq.nth(index);
@@ -143,6 +148,12 @@ fn accept(
             books.results.add_copy(books.results.copy(result, checksum), runner, &mut services.cx);
         }
     }
+    if let Prospect::Awaiting(input) = prospect {
+        let extent =
+            services.store.acquire(&input, Taker::StandIn { task: ended.task, attempt }, &mut services.cx);
+        assert!(extent.is_none(), "{input:?} was on its way a moment ago");
+        pending += 1;
+    }
     if pending > 0 {
         books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
     } else {
@@ -152,23 +163,58 @@ fn accept(
 }
 
 /// Whether the task could run again with nothing but its owner's results, once it has stand-ins.
-fn can_be_recipe(
+fn prospect(
     books: &mut Books,
     seq: Seq,
     outputs: &[Output],
     reach: Reach,
     services: &mut Services,
-) -> bool {
+) -> Prospect {
     let task = books.tasks.get(seq).expect("it has a run");
+    let bytes = outputs.iter().map(Output::stored_bytes).sum();
     match reach {
-        Reach::Names => false,
-        Reach::Handles => task.handles().iter().all(|&handle| books.results.is_self_contained(handle)),
-        Reach::Inputs if task.inputs().iter().all(|&input| books.results.own(input).is_some()) => true,
-        Reach::Inputs => {
-            let bytes = outputs.iter().map(Output::stored_bytes).sum();
-            bytes > 0 && stand_ins::substitute(books, seq, bytes, services)
+        Reach::Handles if task.handles().iter().all(|&each| books.results.is_self_contained(each)) => {
+            Prospect::Recipe
+        }
+        Reach::Inputs if task.inputs().iter().all(|&input| books.results.own(input).is_some()) => {
+            Prospect::Recipe
+        }
+        Reach::Inputs if bytes > 0 => stand_ins::substitute(books, seq, bytes, services),
+        Reach::Inputs | Reach::Handles | Reach::Names => Prospect::Keep,
+    }
+}
+
+/// The input that an attempt's outputs waited for has arrived, or will not. Without it, they are kept.
+pub(super) fn on_input_fetched(
+    books: &mut Books,
+    seq: Seq,
+    attempt: AttemptId,
+    has_arrived: bool,
+    services: &mut Services,
+) {
+    let Some(Phase::Securing { runner, attempt: securing, .. }) = books.tasks.phase(seq) else { return };
+    if securing != attempt {
+        return;
+    }
+    if !has_arrived {
+        books.stand_ins.forget_spent();
+    } else if stand_ins::substitute(books, seq, 0, services) == Prospect::Recipe {
+        return commit(books, seq, false, services);
+    }
+    let (mut pending, mut step) = (1, Ok(()));
+    for result in books.tasks.task(seq).outputs(seq) {
+        match books.results.get(result).filter(|entry| matches!(entry.stage, Stage::Securing(_))) {
+            Some(Entry { value: Value::Absent, .. }) => {
+                step = Err(Insecure::Unavailable(Unavailable::NoSource))
+            }
+            Some(_) => {
+                pending += u32::from(keep(books, result, Keeping::Output { task: seq, attempt }, services))
+            }
+            None => {}
         }
     }
+    books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
+    on_secured(books, seq, attempt, step, services);
 }
 
 /// Whether an output should become a result's value. If it contradicts one that was seen, that is recorded.

@@ -2,7 +2,8 @@
 //!
 //! A recipe must not depend on another owner's life. Either the task's outputs are kept instead, or its
 //! borrowed inputs are. Outputs are kept until they have cost as many bytes as the input would, and from
-//! then on the input is. So it never costs more than twice the better of the two, plus one output.
+//! then on the input is. While it is on its way, outputs wait for it rather than be kept as well. So it
+//! never costs more than twice the better of the two.
 
 use smallvec::smallvec;
 
@@ -18,16 +19,33 @@ const FIRST: u64 = 1 << 63;
 /// Forgetting what outputs have cost only delays the switch.
 const SPENT_LIMIT: usize = 4096;
 
+/// The input has had a stand-in. Recipes come and go, and another is free while the copy is still here.
+const PAID: u64 = u64::MAX;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct StandIns {
     by_copy: Map<CopyId, Seq>,
     by_seq: Map<Seq, CopyId>,
-    /// For each input that has no stand-in yet, the bytes of output that have been kept for want of one.
+    /// For each input, the bytes of output that have been kept for want of a stand-in, or [`PAID`].
     spent: Map<CopyId, u64>,
     made: u64,
 }
 
+/// Whether a task can be a recipe. If not, its outputs must be kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Prospect {
+    Recipe,
+    /// Once this input, which has been paid for, is on the owner's node.
+    Awaiting(Location),
+    Keep,
+}
+
 impl StandIns {
+    /// An input could not be fetched, so it must be paid for again before anything waits for it.
+    pub fn forget_spent(&mut self) {
+        self.spent.clear();
+    }
+
     /// An entry has gone.
     pub fn forget(&mut self, seq: Seq) {
         if let Some(copy) = (seq.0 >= FIRST).then(|| self.by_seq.remove(&seq)).flatten() {
@@ -42,16 +60,23 @@ impl StandIns {
 
 /// Puts stand-ins in place of all a task's borrowed inputs, if that is the cheaper way and can be done now.
 /// The task must have read nothing but its inputs.
-pub(super) fn substitute(books: &mut Books, task: Seq, output_bytes: u64, services: &mut Services) -> bool {
-    let Some(borrowed) = answers(books, task) else { return false };
-    let (share, mut is_possible) = (output_bytes / borrowed.len().max(1) as u64, true);
+pub(super) fn substitute(
+    books: &mut Books,
+    task: Seq,
+    output_bytes: u64,
+    services: &mut Services,
+) -> Prospect {
+    let Some(borrowed) = answers(books, task) else { return Prospect::Keep };
+    let (share, mut prospect) = (output_bytes / borrowed.len().max(1) as u64, Prospect::Recipe);
     for answer in borrowed.values() {
-        if let Answer::Stored(location) = answer {
-            is_possible &= is_at_hand(books, location, share, services);
-        }
+        let Answer::Stored(location) = answer else { continue };
+        prospect = match (prospect, pay_for(books, location, share, services)) {
+            (Prospect::Keep, _) | (_, Prospect::Keep) => Prospect::Keep,
+            (Prospect::Recipe, other) | (other, _) => other,
+        };
     }
-    if !is_possible {
-        return false;
+    if prospect != Prospect::Recipe {
+        return prospect;
     }
     let site = books.tasks.task(task).site;
     let stand_ins: Map<_, _> = borrowed
@@ -60,7 +85,7 @@ pub(super) fn substitute(books: &mut Books, task: Seq, output_bytes: u64, servic
         .collect();
     books.tasks.substitute(task, &stand_ins, &mut books.results);
     stand_ins.into_values().for_each(|seq| books.results.release(seq));
-    true
+    Prospect::Recipe
 }
 
 /// What each borrowed input was. `None` if the task has since been sent back to ask again.
@@ -75,21 +100,26 @@ fn answers(books: &Books, task: Seq) -> Option<Map<ResultId, Answer>> {
 }
 
 /// Charges an input for an output, and fetches it once it has been paid for.
-fn is_at_hand(books: &mut Books, location: &Location, charge: u64, services: &mut Services) -> bool {
+fn pay_for(books: &mut Books, location: &Location, charge: u64, services: &mut Services) -> Prospect {
     let StandIns { by_copy, spent, .. } = &mut books.stand_ins;
     if let Some(&seq) = by_copy.get(&location.copy) {
-        return books.results.get(seq).is_some_and(|entry| entry.stored().is_some());
+        return books.results.get(seq).and_then(Entry::stored).map_or(Prospect::Keep, |_| Prospect::Recipe);
     }
     if spent.len() >= SPENT_LIMIT {
         spent.clear();
     }
     let spent = spent.entry(location.copy).or_default();
-    *spent += charge;
+    if *spent == PAID && !services.store.has(location.copy) {
+        *spent = 0;
+    }
+    *spent = spent.saturating_add(charge);
     if *spent < location.size {
-        return false;
+        return Prospect::Keep;
     }
     let extent = services.store.acquire(location, Taker::Nobody, &mut services.cx);
-    extent.inspect(|&extent| services.store.unpin(extent)).is_some()
+    let Some(extent) = extent else { return Prospect::Awaiting(location.clone()) };
+    services.store.unpin(extent);
+    Prospect::Recipe
 }
 
 /// The stand-in for an input that is at hand, with one more hold.
@@ -106,7 +136,7 @@ fn stand_in(books: &mut Books, answer: Answer, site: SiteId, services: &mut Serv
         Answer::Inline(bytes) => Value::Inline(bytes),
         Answer::Stored(Location { copy, size, .. }) => {
             services.store.duplicate(copy, books.results.copy(seq, copy.checksum), books.results.job);
-            books.stand_ins.spent.remove(&copy);
+            books.stand_ins.spent.insert(copy, PAID);
             books.stand_ins.by_copy.insert(copy, seq);
             books.stand_ins.by_seq.insert(seq, copy);
             let copies = smallvec![services.cx.me.node];

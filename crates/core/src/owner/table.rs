@@ -220,6 +220,17 @@ impl Owner {
         }
     }
 
+    /// A borrowed input that is to have a stand-in has arrived, or will not. The caller ends the pin.
+    pub fn on_input_fetched(
+        &mut self,
+        task: Seq,
+        attempt: AttemptId,
+        has_arrived: bool,
+        services: &mut Services,
+    ) {
+        ending::on_input_fetched(&mut self.books, task, attempt, has_arrived, services);
+    }
+
     /// A pack of recipes has been read, or could not be.
     pub fn on_pack_read(&mut self, copy: CopyId, bytes: Option<Blob>, services: &mut Services) {
         packs::on_read(&mut self.books, copy, bytes, services);

@@ -48,6 +48,11 @@ pub(crate) enum Taker {
         copy: CopyId,
         job: NodeId,
     },
+    /// A local owner, whose task has an output that waits for this input.
+    StandIn {
+        task: ResultId,
+        attempt: AttemptId,
+    },
     /// A local owner, which will read the recipes in it.
     Unpacker(CopyId),
     /// It is only wanted at hand for later.
