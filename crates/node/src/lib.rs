@@ -19,6 +19,7 @@ mod lull;
 mod memory;
 mod options;
 mod phase;
+mod rivals;
 mod running;
 mod shell;
 pub mod wire;
