@@ -28,7 +28,6 @@ mod owner;
 mod placement;
 mod processes;
 mod reads;
-mod rivals;
 mod runner;
 mod store;
 pub mod timing;
@@ -37,7 +36,6 @@ mod vocabulary;
 
 pub use cluster::{Head, HeadConfig, HeadEffect, HeadEvent, Origin};
 pub use node::{Node, NodeConfig};
-pub use rivals::{RecipeFile, Rivals};
 pub use vocabulary::*;
 
 // These hash without a random key, so a seed always replays the same way.

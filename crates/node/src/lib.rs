@@ -19,7 +19,6 @@ mod lull;
 mod memory;
 mod options;
 mod phase;
-mod rivals;
 mod running;
 mod shell;
 pub mod wire;

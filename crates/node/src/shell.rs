@@ -74,7 +74,6 @@ pub struct Shell {
 impl Shell {
     /// Call it inside the runtime that will run it.
     pub fn new(options: &NodeOptions, folder: &Folder, tether: Tether) -> Result<Self, StartError> {
-        crate::rivals::choose();
         let memory = Memory::discover();
         let profile = options.profile(&memory)?;
         tenure_link::raise_descriptor_limit();
@@ -101,7 +100,7 @@ impl Shell {
                     id: tether.id,
                     address: network.address(),
                     profile,
-                    recipe_budget_bytes: crate::rivals::recipe_budget_bytes().unwrap_or(RECIPE_BUDGET_BYTES),
+                    recipe_budget_bytes: RECIPE_BUDGET_BYTES,
                 },
                 Time::default(),
             ),
@@ -260,10 +259,7 @@ impl Shell {
             }
             Effect::Disk(op) => self.disk.start(op),
 
-            Effect::Download(download) => {
-                crate::rivals::count_download(download.into.len);
-                self.network.download(download)
-            }
+            Effect::Download(download) => self.network.download(download),
             Effect::Abort(transfer) => self.network.abort(transfer),
             Effect::Upload(transfer, extent) => self.network.upload(transfer, extent),
         }

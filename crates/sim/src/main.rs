@@ -33,8 +33,6 @@ enum Command {
 }
 
 fn main() -> io::Result<ExitCode> {
-    let words = std::env::var("TENURE_RIVALS").unwrap_or_default();
-    tenure_core::Rivals::choose(|| tenure_core::Rivals::parse(&words, || unimplemented!("it has no file")));
     let out = &mut io::BufWriter::new(io::stdout().lock());
     let has_passed = match Command::parse() {
         Command::Run { from, seeds, threads, failures } => {

@@ -84,8 +84,6 @@ impl Node {
             Message::Promote { attempt, depth } => {
                 self.runner.on_promote(slot(attempt), depth, services.cx.now)
             }
-            Message::Backlog(has_backlog) => self.runner.on_backlog(from, has_backlog),
-            Message::Ask { at_once, soon } => services.placement.on_ask(from, at_once, soon),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.on_load(from, load),
 

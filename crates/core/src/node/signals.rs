@@ -80,10 +80,7 @@ impl Node {
                 Ok(extent) => services.cx.effects.push(Effect::Read(copy, extent)),
                 Err(_) => self.on_pack_read(copy, None),
             },
-            Taker::Nobody => {
-                self.owners.on_input_fetched(extent.is_ok(), services);
-                extent.into_iter().for_each(|extent| services.store.unpin(extent));
-            }
+            Taker::Nobody => extent.into_iter().for_each(|extent| services.store.unpin(extent)),
         }
     }
 

@@ -4,7 +4,6 @@
 //! node's disk, after which the recipes that only it descended from go by themselves. If the value is
 //! larger than those recipes, they are *packed* onto that disk instead, and the value stays where it is.
 
-use super::archive::SEGMENT;
 use super::books::Books;
 use super::ending;
 use super::packs::{self, Packed};
@@ -45,12 +44,7 @@ pub(super) fn weigh(books: &Books, seq: Seq) -> u32 {
 /// Cuts a new result that has a long history. A running total is never held long enough for the scan to
 /// find it, and this also bounds how much one rebuild can replay.
 pub(super) fn on_ready(books: &mut Books, seq: Seq, services: &mut Services) {
-    if crate::rivals::chosen().recipe_file.is_some() && !crate::rivals::chosen().cut_long {
-        return;
-    }
-    let long = books.lineage.budget_bytes
-        / if excess(books) > 0 && !crate::rivals::chosen().cut_long { 1024 } else { 4 };
-    let long = long.max(crate::rivals::chosen().least_long_bytes);
+    let long = books.lineage.budget_bytes / if excess(books) > 0 { 1024 } else { 4 };
     let entry = books.results.entry(seq);
     let lineage_bytes = u64::from(entry.lineage_bytes);
     if lineage_bytes >= long && entry.stored().is_some_and(|stored| stored.size <= lineage_bytes) {
@@ -60,9 +54,6 @@ pub(super) fn on_ready(books: &mut Books, seq: Seq, services: &mut Services) {
 
 /// While the budget is exceeded, goes round the held results, and cuts or packs their histories.
 pub(super) fn scan(books: &mut Books, end: Seq, services: &mut Services) {
-    if crate::rivals::chosen().recipe_file.is_some() {
-        return archive(books, end);
-    }
     let excess = excess(books);
     let mut work = 0;
     while excess > 0 && work < SCAN_PER_TICK && !services.store.is_disk_full(&services.cx) {
@@ -88,10 +79,7 @@ fn relieve(books: &mut Books, seq: Seq, excess: u64, services: &mut Services) ->
     if size.is_some_and(|size| size <= lineage_bytes) {
         return cut(books, seq, services).then_some(0);
     }
-    let Packed { recipes, shared_bytes } = match crate::rivals::chosen().no_packs {
-        true => Packed { recipes: 0, shared_bytes: lineage_bytes },
-        false => packs::pack(books, task, services),
-    };
+    let Packed { recipes, shared_bytes } = packs::pack(books, task, services);
     if recipes > 0 {
         books.results.entry(seq).lineage_bytes = shared_bytes.try_into().unwrap_or(u32::MAX);
         return Some(recipes);
@@ -100,23 +88,6 @@ fn relieve(books: &mut Books, seq: Seq, excess: u64, services: &mut Services) ->
     let limit = shared_bytes.saturating_mul(1 << (2 * (excess - 1)).min(24));
     let is_cheap = shared_bytes >= least && size.is_some_and(|size| size <= limit);
     (!is_cheap || cut(books, seq, services)).then_some(0)
-}
-
-/// While the budget is exceeded, goes round the segments and moves their cold records to disk.
-fn archive(books: &mut Books, end: Seq) {
-    for _ in 0..4 * SCAN_PER_TICK as u64 / SEGMENT {
-        if excess(books) == 0 {
-            return;
-        }
-        let Some(seq) = books.results.next_from(books.lineage.hand).filter(|seq| *seq < end) else {
-            books.lineage.hand = Seq(0);
-            return;
-        };
-        let segment = seq.0 / SEGMENT;
-        books.results.freeze(segment);
-        books.tasks.freeze(segment);
-        books.lineage.hand = Seq((segment + 1) * SEGMENT);
-    }
 }
 
 /// The copy has arrived, or never will.

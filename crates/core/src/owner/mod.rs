@@ -10,7 +10,6 @@
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 //! | `views` | what inquirers are told |
 
-mod archive;
 mod books;
 mod ending;
 mod entry;
@@ -47,22 +46,12 @@ pub(crate) struct Owners {
     /// Each lasts until its attempts have ended, and at least until the time given.
     estates: BTreeMap<ProcessId, (Estate, Time)>,
     tally_of_dead: Tally,
-    /// When inputs are always kept: the outcomes that wait for theirs.
-    deferred: Vec<(crate::Peer, Ended, Outcome)>,
 }
 
 impl Owners {
     pub fn new(node: NodeId, recipe_budget_bytes: u64) -> Self {
         let (living, touched, estates) = Default::default();
-        Self {
-            node,
-            recipe_budget_bytes,
-            living,
-            touched,
-            estates,
-            tally_of_dead: Tally::default(),
-            deferred: Vec::new(),
-        }
+        Self { node, recipe_budget_bytes, living, touched, estates, tally_of_dead: Tally::default() }
     }
 
     pub fn open(&mut self, process: ProcessId, job: NodeId) {
@@ -96,34 +85,6 @@ impl Owners {
     }
 
     pub fn on_ended(&mut self, runner: NodeId, ended: Ended, outcome: Outcome, services: &mut Services) {
-        if crate::rivals::chosen().keep_input
-            && let Outcome::Returned { outputs, reach: crate::Reach::Inputs, .. } = &outcome
-            && outputs.iter().any(|output| matches!(output.body, crate::Body::Stored { .. }))
-            && let Some(peer) = services.cx.roster.peer(runner).filter(|_| runner != self.node)
-            && self
-                .get(ended.task.owner)
-                .is_some_and(|owner| owner.fetch_inputs(ended.task.seq, true, services))
-        {
-            return self.deferred.push((peer, ended, outcome));
-        }
-        self.conclude(runner, ended, outcome, services);
-    }
-
-    /// An input has arrived, or will not. If not, outputs are kept after all.
-    pub fn on_input_fetched(&mut self, has_arrived: bool, services: &mut Services) {
-        for (peer, ended, outcome) in std::mem::take(&mut self.deferred) {
-            let runner = peer.incarnation.node;
-            let owner = self.get(ended.task.owner).filter(|_| has_arrived);
-            let must_wait = owner.is_some_and(|owner| owner.fetch_inputs(ended.task.seq, false, services));
-            match services.cx.roster.peer(runner) == Some(peer) {
-                true if must_wait => self.deferred.push((peer, ended, outcome)),
-                true => self.conclude(runner, ended, outcome, services),
-                false => self.conclude(runner, ended, Outcome::HandedBack, services),
-            }
-        }
-    }
-
-    fn conclude(&mut self, runner: NodeId, ended: Ended, outcome: Outcome, services: &mut Services) {
         let process = ended.task.owner.process;
         if let Some(owner) = self.of(process) {
             return owner.on_ended(runner, ended, outcome, services);
@@ -168,10 +129,6 @@ impl Owners {
     }
 
     pub fn tick(&mut self, services: &mut Services) {
-        for (_, ended, _) in &self.deferred {
-            self.get(ended.task.owner).map(|owner| owner.fetch_inputs(ended.task.seq, true, services));
-        }
-        self.on_input_fetched(true, services);
         self.each().for_each(|owner| owner.tick(services));
         self.estates.retain(|_, (estate, until)| {
             let is_over = estate.attempts_outstanding == 0 && *until <= services.cx.now;

@@ -378,13 +378,8 @@ impl Results {
         self.entries.next_from(seq)
     }
 
-    pub fn freeze(&mut self, segment: u64) {
-        self.entries.freeze(segment);
-    }
-
-    /// Of those in memory.
     pub fn unheld(&self) -> usize {
-        self.unheld - self.entries.frozen_len
+        self.unheld
     }
 
     pub fn len(&self) -> usize {
@@ -392,7 +387,7 @@ impl Results {
     }
 
     pub fn validate(&self) {
-        assert_eq!(self.entries.iter().filter(|(_, entry)| entry.holds == 0).count(), self.unheld());
+        assert_eq!(self.entries.iter().filter(|(_, entry)| entry.holds == 0).count(), self.unheld);
         let mut copies = 0;
         for (seq, entry) in self.entries.iter() {
             let result = self.owner.result(seq);

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 
-use super::archive::{Freeze, SEGMENT, Segment};
 use crate::{Map, Seq};
 
 /// Small, since a result that outlives its neighbours keeps a whole page.
@@ -16,9 +15,6 @@ pub(super) struct SeqMap<T> {
     pages: Map<u64, Box<Page<T>>>,
     page_numbers: BTreeSet<u64>,
     len: usize,
-    /// `iter` and `next_from` leave these out.
-    frozen: Map<u64, Segment<T>>,
-    pub frozen_len: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -29,56 +25,16 @@ struct Page<T> {
 
 impl<T> Default for SeqMap<T> {
     fn default() -> Self {
-        Self {
-            pages: Map::default(),
-            page_numbers: BTreeSet::new(),
-            len: 0,
-            frozen: Map::default(),
-            frozen_len: 0,
-        }
+        Self { pages: Map::default(), page_numbers: BTreeSet::new(), len: 0 }
     }
 }
 
-impl<T: Freeze> SeqMap<T> {
+impl<T> SeqMap<T> {
     pub fn get(&self, seq: Seq) -> Option<&T> {
-        self.in_memory(seq).or_else(|| self.frozen.get(&(seq.0 / SEGMENT))?.get(seq))
-    }
-
-    /// Moves a segment's cold values to disk, unless they are too few to be worth it.
-    pub fn freeze(&mut self, number: u64) {
-        let seqs = (number * SEGMENT..(number + 1) * SEGMENT).map(Seq);
-        let cold = |map: &Self| -> Vec<_> {
-            seqs.clone().filter(|&seq| map.in_memory(seq).is_some_and(T::is_cold)).collect()
-        };
-        if cold(self).len() as u64 >= SEGMENT / 16 {
-            self.thaw(number);
-            let cold = cold(self);
-            self.frozen_len += cold.len();
-            let values = cold.into_iter().map(|seq| (seq, *self.remove(seq).expect("it was just found")));
-            let segment = Segment::write(values);
-            self.frozen.insert(number, segment);
-        }
-    }
-
-    fn thaw(&mut self, number: u64) {
-        for (seq, value) in self.frozen.remove(&number).into_iter().flat_map(|it| it.take(number)) {
-            self.frozen_len -= 1;
-            self.insert(seq, value);
-        }
-    }
-
-    fn touch(&mut self, seq: Seq) {
-        if self.frozen_len > 0 && self.in_memory(seq).is_none() {
-            self.thaw(seq.0 / SEGMENT);
-        }
-    }
-
-    fn in_memory(&self, seq: Seq) -> Option<&T> {
         self.pages.get(&(seq.0 / PAGE))?.slots[slot(seq)].as_deref()
     }
 
     pub fn get_mut(&mut self, seq: Seq) -> Option<&mut T> {
-        self.touch(seq);
         self.pages.get_mut(&(seq.0 / PAGE))?.slots[slot(seq)].as_deref_mut()
     }
 
@@ -93,7 +49,6 @@ impl<T: Freeze> SeqMap<T> {
     }
 
     pub fn remove(&mut self, seq: Seq) -> Option<Box<T>> {
-        self.touch(seq);
         let page = self.pages.get_mut(&(seq.0 / PAGE))?;
         let value = page.slots[slot(seq)].take()?;
         page.len -= 1;
@@ -123,7 +78,7 @@ impl<T: Freeze> SeqMap<T> {
     }
 
     pub fn len(&self) -> usize {
-        self.len + self.frozen_len
+        self.len
     }
 }
 

@@ -66,9 +66,7 @@ pub(super) fn substitute(
     output_bytes: u64,
     services: &mut Services,
 ) -> Prospect {
-    let Some(borrowed) = answers(books, task).filter(|_| !crate::rivals::chosen().keep_output) else {
-        return Prospect::Keep;
-    };
+    let Some(borrowed) = answers(books, task) else { return Prospect::Keep };
     let (share, mut prospect) = (output_bytes / borrowed.len().max(1) as u64, Prospect::Recipe);
     for answer in borrowed.values() {
         let Answer::Stored(location) = answer else { continue };
@@ -88,23 +86,6 @@ pub(super) fn substitute(
     books.tasks.substitute(task, &stand_ins, &mut books.results);
     stand_ins.into_values().for_each(|seq| books.results.release(seq));
     Prospect::Recipe
-}
-
-/// When inputs are always kept: fetches those of a task that are not at hand. Returns whether there are any.
-pub(super) fn fetch_inputs(books: &Books, task: Seq, is_new: bool, services: &mut Services) -> bool {
-    let mut is_fetching = false;
-    for answer in answers(books, task).unwrap_or_default().into_values() {
-        if let Answer::Stored(location) = answer
-            && !books.stand_ins.by_copy.contains_key(&location.copy)
-        {
-            let extent = match is_new {
-                true => services.store.acquire(&location, Taker::Nobody, &mut services.cx),
-                false => services.store.try_acquire(location.copy, &services.cx),
-            };
-            is_fetching |= extent.inspect(|&extent| services.store.unpin(extent)).is_none();
-        }
-    }
-    is_fetching
 }
 
 /// What each borrowed input was. `None` if the task has since been sent back to ask again.
@@ -132,7 +113,7 @@ fn pay_for(books: &mut Books, location: &Location, charge: u64, services: &mut S
         *spent = 0;
     }
     *spent = spent.saturating_add(charge);
-    if *spent < location.size && !crate::rivals::chosen().keep_input {
+    if *spent < location.size {
         return Prospect::Keep;
     }
     let extent = services.store.acquire(location, Taker::Nobody, &mut services.cx);

@@ -148,18 +148,11 @@ impl Owner {
         std::iter::successors(next(&task), next).take(LINKS_COUNTED).count()
     }
 
-    pub(super) fn fetch_inputs(&self, task: Seq, is_new: bool, services: &mut Services) -> bool {
-        super::stand_ins::fetch_inputs(&self.books, task, is_new, services)
-    }
-
     pub fn is_ready(&self, task: Seq) -> bool {
         self.books.tasks.phase(task) == Some(Phase::Ready)
     }
 
     pub fn place(&mut self, task: Seq, best: NodeId, services: &mut Services) {
-        if crate::rivals::chosen().keep_input {
-            self.fetch_inputs(task, true, services);
-        }
         starting::place(&mut self.books, task, best, services);
     }
 

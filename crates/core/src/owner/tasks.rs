@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::archive::{Freeze, Shared};
 use super::results::Results;
 use super::seq_map::SeqMap;
 use crate::context::Services;
@@ -129,49 +128,7 @@ impl Task {
     }
 }
 
-impl Freeze for Task {
-    /// Its template, arguments, how far back each handle is, inputs, dependents and depth.
-    type Record = (usize, Blob, Vec<u64>, u32, u32, u16);
-
-    fn is_cold(&self) -> bool {
-        self.covers == 0
-    }
-
-    fn freeze(self, seq: Seq, Shared { templates, owner }: &mut Shared) -> Self::Record {
-        let template = templates.iter().position(|each| each.id == self.template.id).unwrap_or_else(|| {
-            templates.push(self.template);
-            templates.len() - 1
-        });
-        *owner = owner.or(self.handles.first().map(|handle| handle.owner));
-        let back = self.handles.iter().map(|handle| seq.0.wrapping_sub(handle.seq.0)).collect();
-        (template, self.args, back, self.inputs, self.dependents, self.depth)
-    }
-
-    fn thaw(record: Self::Record, seq: Seq, shared: &Shared) -> Self {
-        let (template, args, back, inputs, dependents, depth) = record;
-        let handle = |back| shared.owner.expect("it had a handle").result(Seq(seq.0.wrapping_sub(back)));
-        let (template, handles) =
-            (shared.templates[template].clone(), back.into_iter().map(handle).collect());
-        Self {
-            template,
-            args,
-            handles,
-            inputs,
-            covers: 0,
-            dependents,
-            depth,
-            head_start: 0,
-            site: SiteId::default(),
-            run: None,
-        }
-    }
-}
-
 impl Tasks {
-    pub fn freeze(&mut self, segment: u64) {
-        self.all.freeze(segment);
-    }
-
     pub fn insert(&mut self, call: Call, template: Arc<Template>, depth: u16, results: &mut Results) {
         let inputs = call.inputs.len() as u32;
         let head_start = self.head_start(&call, results);

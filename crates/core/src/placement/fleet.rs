@@ -42,16 +42,6 @@ pub(super) struct Seat {
     pub is_stuck: bool,
     /// It gets work only while no other node has a free CPU.
     pub is_slow: bool,
-    pub asks: Asks,
-}
-
-/// What a node that pulls has asked for, and has been sent, as running totals of CPU.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Asks {
-    pub sent: u64,
-    pub at_once: u64,
-    pub soon: u64,
-    pub knows_of_backlog: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,20 +86,7 @@ impl Seat {
         self.cpus().saturating_sub(self.load.others).max(self.cpus().div_ceil(2))
     }
 
-    /// Idle CPUs first, then queues, and last a probe to a node that has nothing of this one's.
-    fn fill_by_asks(&self) -> u64 {
-        match self.asks {
-            Asks { sent, at_once, .. } if sent < at_once => 0,
-            Asks { sent, soon, .. } if sent < soon => 1 + self.mine.cpu * 8 / self.cpus(),
-            _ if self.mine.cpu == 0 => u64::MAX - 1,
-            _ => u64::MAX,
-        }
-    }
-
     fn fill(&self) -> u64 {
-        if crate::rivals::chosen().pull {
-            return self.fill_by_asks();
-        }
         match self.active() * 8 / self.share() {
             _ if self.free_cpu() >= UNIT.min(self.cpus()) && !self.is_slow => 0,
             8.. if self.has_no_backlog() => u64::MAX,
@@ -122,9 +99,6 @@ impl Seat {
     }
 
     fn has_window(&self, request: Request) -> bool {
-        if crate::rivals::chosen().pull {
-            return self.fill_by_asks() < u64::MAX;
-        }
         let backlog = if self.has_no_backlog() { 0 } else { self.share() * request.backlog_16ths / 16 };
         self.active() < self.share() + backlog
     }
@@ -166,7 +140,6 @@ impl Fleet {
             is_suspect,
             is_stuck: false,
             is_slow: false,
-            asks: Asks::default(),
         };
         self.by_room.extend(standing(self.me, node, &seat));
         self.cpu += seat.cpus();
@@ -270,10 +243,6 @@ impl Fleet {
     /// What could be recalled from the node.
     pub fn excess(&self, node: NodeId) -> u64 {
         self.nodes.get(&node).filter(|seat| !seat.is_suspect).map_or(0, Seat::excess)
-    }
-
-    pub fn nodes(&self) -> Vec<NodeId> {
-        self.nodes.keys().copied().collect()
     }
 
     pub fn seat(&self, node: NodeId) -> Option<&Seat> {

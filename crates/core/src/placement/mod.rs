@@ -45,9 +45,6 @@ pub(crate) struct Placement {
     paces: Paces,
     next_attempt: u64,
     next_recalls: Time,
-    /// When runners pull: whether they have all been told of a backlog, and when there last was one.
-    is_announced: bool,
-    last_backlog: Option<Time>,
 }
 
 impl Placement {
@@ -61,8 +58,6 @@ impl Placement {
             paces: Paces::default(),
             next_attempt: 0,
             next_recalls: Time::default(),
-            is_announced: false,
-            last_backlog: None,
         }
     }
 
@@ -118,7 +113,6 @@ impl Placement {
 
     pub fn can_follow(&self, node: NodeId, leader: AttemptId, template: &Template) -> bool {
         !template.spread
-            && !crate::rivals::chosen().no_followers
             && self.outstanding.get(&node).is_some_and(|lanes| lanes.can_follow(leader, template))
     }
 
@@ -138,7 +132,6 @@ impl Placement {
             self.fleet.update(node, |seat| {
                 seat.mine.cpu += template.needs.weight();
                 seat.mine.add_named(&template.needs);
-                seat.asks.sent += template.needs.weight();
             });
         }
         if let Some(must_forget) = self.defined.entry(node).or_default().add(template) {
@@ -192,7 +185,6 @@ impl Placement {
     // Nodes
 
     pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, cx: &Context) {
-        self.is_announced = false;
         if !self.is_draining(node) {
             self.fleet.add(node, profile, cx.suspicion.is_suspect(node));
         }
@@ -211,14 +203,6 @@ impl Placement {
     /// The nodes that are staying take turns to inherit copies.
     pub fn next_heir(&mut self) -> Option<NodeId> {
         self.fleet.next_heir()
-    }
-
-    pub fn on_ask(&mut self, node: NodeId, at_once: u64, soon: u64) {
-        self.fleet.update(node, |load| {
-            if load.asks.knows_of_backlog {
-                (load.asks.at_once, load.asks.soon) = (at_once, soon);
-            }
-        });
     }
 
     pub fn on_load(&mut self, node: NodeId, reported: Load) {
@@ -281,10 +265,6 @@ impl Placement {
 
     /// Recalls work that has waited while a CPU is free elsewhere. Says when to be called again.
     pub fn rebalance(&mut self, cx: &mut Context) -> Option<Time> {
-        if crate::rivals::chosen().pull {
-            self.advertise(cx);
-            return None;
-        }
         if self.outstanding.is_empty() || self.fleet.free_cpu(1) == 0 {
             return None;
         }
@@ -340,28 +320,6 @@ impl Placement {
 
     pub fn sizes(&self) -> Sizes {
         vec![("ready tasks", self.ready.len()), ("attempts", self.outstanding.values().map(Lanes::len).sum())]
-    }
-
-    /// Announces a backlog once one probe is not enough, and withdraws it once there has long been none.
-    fn advertise(&mut self, cx: &mut Context) {
-        let has_backlog = !self.ready.lines.is_empty() || self.outstanding.len() > 1;
-        if has_backlog {
-            self.last_backlog = Some(cx.now);
-            if self.is_announced {
-                return;
-            }
-        } else if self.last_backlog.take_if(|last| cx.now - *last >= crate::timing::TICK).is_none() {
-            return;
-        }
-        self.is_announced = has_backlog;
-        for node in self.fleet.nodes() {
-            self.fleet.update(node, |load| {
-                if std::mem::replace(&mut load.asks.knows_of_backlog, has_backlog) != has_backlog {
-                    (load.asks.at_once, load.asks.soon) = (0, 0);
-                    cx.send(node, Message::Backlog(has_backlog));
-                }
-            });
-        }
     }
 
     fn request<'a>(&self, template: &'a Template) -> Request<'a> {

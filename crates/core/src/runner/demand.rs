@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::pull::Pull;
 use crate::context::Context;
 use crate::{Load, Message, NodeId, UNIT};
 
@@ -34,7 +33,6 @@ pub(super) struct Demand {
     /// Those who were last told that others want something.
     warned: BTreeSet<NodeId>,
     last_invited: NodeId,
-    pub pull: Pull,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,7 +46,7 @@ struct Submitter {
 impl Demand {
     pub fn new(cpus: u64) -> Self {
         let (submitters, changed, warned, last_invited) = Default::default();
-        Self { cpus, submitters, active: 0, changed, warned, last_invited, pull: Pull::default() }
+        Self { cpus, submitters, active: 0, changed, warned, last_invited }
     }
 
     pub fn shift(&mut self, node: NodeId, cpu: u64, from: Activity, to: Activity) {
@@ -62,7 +60,6 @@ impl Demand {
 
     /// The node's next incarnation will know nothing of what this one was told.
     pub fn forget_told(&mut self, node: NodeId) {
-        self.pull.forget(node);
         if let Some(submitter) = self.submitters.get_mut(&node) {
             submitter.told = Load::default();
             self.changed.insert(node);
@@ -70,12 +67,6 @@ impl Demand {
     }
 
     pub fn report(&mut self, cx: &mut Context) {
-        if crate::rivals::chosen().pull {
-            self.changed.clear();
-            self.submitters.retain(|_, submitter| *submitter != Submitter::default());
-            let fetching = self.submitters.values().map(|submitter| submitter.fetching).sum();
-            return self.pull.ask(self.cpus, self.active, fetching, cx);
-        }
         if self.has_invitations() {
             let later = self.warned.iter().filter(|&&node| node > self.last_invited);
             let invited: Vec<_> = later.chain(&self.warned).copied().take(INVITATIONS).collect();

@@ -13,7 +13,6 @@ mod demand;
 mod dispatch;
 mod outputs;
 mod pool;
-mod pull;
 mod queue;
 mod service;
 mod slots;
@@ -93,10 +92,6 @@ impl Runner {
             template.expect("a template comes before its use").clone(),
             services,
         );
-    }
-
-    pub fn on_backlog(&mut self, submitter: NodeId, has_backlog: bool) {
-        self.slots.demand.pull.on_backlog(submitter, has_backlog);
     }
 
     pub fn on_stop(&mut self, id: SlotId, how: Stop, services: &mut Services) {
@@ -204,10 +199,6 @@ impl Runner {
         let children = std::mem::take(&mut worker.children);
         worker.reads.clear();
         self.pool.set_running(process, true, &mut self.slots.queue, services.cx.now);
-        if crate::rivals::chosen().pull {
-            let ends_lane = self.slots.slot(id).follower.is_none();
-            self.slots.demand.pull.on_ran(ran_us, ends_lane, services.cx.now);
-        }
         let slot = self.slots.slot(id);
         let stint = Stint::new(&slot.attempt, process, began, services.cx.now, (&ending).into());
         services.cx.memoirs.spans.note(stint, &slot.template);
@@ -378,12 +369,6 @@ impl Runner {
         }
         for id in self.dispatch.hopeless(&self.slots, &self.pool, now) {
             self.slots.end(id, Outcome::HandedBack, services);
-        }
-        if crate::rivals::chosen().pull && self.slots.demand.pull.give_up_if_stuck(now) {
-            let waited = self.slots.queue.backwards().filter(|&(.., since)| now - since >= pull::STUCK_AFTER);
-            for id in waited.map(|(_, id, _)| id).collect::<Vec<_>>() {
-                self.slots.end(id, Outcome::HandedBack, services);
-            }
         }
         self.slots.queue.prune(now);
         self.slots.age();

@@ -175,9 +175,6 @@ impl Slots {
         let id = SlotId { submitter, attempt: attempt.id };
         self.arrivals += 1;
         let leader = attempt.follows.map(|attempt| SlotId { submitter, attempt });
-        if leader.is_none() && crate::rivals::chosen().pull {
-            self.demand.pull.on_lane(submitter, template.needs.weight());
-        }
         let mut slot = Slot {
             views: attempt.inputs.iter().map(|_| None).collect(),
             attempt,

@@ -110,15 +110,6 @@ pub enum Message {
         task: String,
         needs: Resources,
     },
-
-    // An owner and a runner, when runners pull
-    /// Whether the sender wants to be asked for work.
-    Backlog(bool),
-    /// Send lanes until the CPU of all that were ever sent reaches these: for idle CPUs, and for the queue.
-    Ask {
-        at_once: u64,
-        soon: u64,
-    },
 }
 
 /// What a submitter cannot work out for itself about a runner's CPUs.
