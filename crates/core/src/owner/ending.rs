@@ -1,36 +1,31 @@
 //! From an attempt's outcome to results that are ready.
 //!
 //! The first outputs to arrive are accepted, from whichever attempt. Once a value may have been seen, no
-//! other replaces it. Outputs that could not be rebuilt from this owner's results alone are *secured*
-//! first: they are fetched to the owner's node, which is listed for the handles inside them.
+//! other replaces it. Outputs that could not be rebuilt from this owner's results alone go through
+//! `securing` first, and an attempt that has no outputs goes to `failing`.
 
 use std::sync::Arc;
 
 use smallvec::smallvec;
 
 use super::books::{Books, Tally};
-use super::entry::{Entry, Stage, Stored, Value};
+use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{lineage, starting};
-use crate::borrows::Gate;
+use super::{failing, lineage, securing, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
-use crate::store::{Keeping, Taker, Unavailable};
-use crate::timing::REBUILD_FAILURE_LASTS;
+use crate::store::Taker;
 use crate::{
-    AttemptId, Body, Cause, CopyId, Failure, Happening, Message, NodeId, Outcome, Output, Progress, Reach,
-    ResultId, Seq, Stop, StoreFull,
+    AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, Progress, Reach, ResultId,
+    Seq, Stop,
 };
 
-/// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
-const REBUILD_RETRIES: u32 = 8;
-
-/// A full store is not the task's fault, so it uses up none of `max_retries`.
-const NO_ROOM_RETRIES: u32 = 3;
-
-/// A handle that is refused this often was not lost in a gap: it is gone.
-const TOO_LATE_LIMIT: u8 = 3;
+pub(super) enum RunEnd {
+    Succeeded,
+    /// With how to stop its attempts.
+    Failed(Stop),
+}
 
 pub(super) fn on_ended(
     books: &mut Books,
@@ -55,7 +50,7 @@ pub(super) fn on_ended(
             }
             can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, &outputs);
         }
-        outcome if is_current && !ended.is_void => on_setback(books, seq, runner, outcome, services),
+        outcome if is_current && !ended.is_void => failing::on_setback(books, seq, runner, outcome, services),
         _ => {}
     }
     if books.tasks.phase(seq) == Some(Phase::Placed(runner, ended.id)) {
@@ -77,45 +72,11 @@ pub(super) fn on_ended(
 }
 
 /// Tells a runner that an owner has no use for an attempt's outputs.
-pub(crate) fn refuse_outputs(runner: NodeId, ended: Ended, outputs: &[Output], cx: &mut Context) {
+pub(super) fn refuse_outputs(runner: NodeId, ended: Ended, outputs: &[Output], cx: &mut Context) {
     for copy in copies(ended.task, outputs) {
         cx.send(runner, Message::Free(copy));
     }
     settle(runner, ended.id, outputs, cx);
-}
-
-/// Fails the task if this was its last chance. Otherwise it is left to run again.
-fn on_setback(books: &mut Books, seq: Seq, runner: NodeId, outcome: Outcome, services: &mut Services) {
-    let max_retries = books.tasks.task(seq).template.max_retries;
-    let run = books.tasks.run(seq);
-    let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
-    let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
-    let times = run.failures + 1;
-    let (cause, count, limit) = match outcome {
-        Outcome::Raised { exception, retry } => {
-            (Cause::Raised(exception), &mut run.failures, if retry { max_retries } else { least })
-        }
-        Outcome::WorkerDied(exit) => (Cause::WorkerDied { times, exit }, &mut run.failures, max_retries),
-        Outcome::NoRoom(full @ StoreFull { size, capacity, .. }) => {
-            let limit = if size <= capacity { NO_ROOM_RETRIES } else { 0 };
-            (Cause::StoreFull(full), &mut run.times_no_room, limit)
-        }
-        Outcome::TooLate(handle) => return on_too_late(books, seq, handle, services),
-        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return,
-    };
-    *count += 1;
-    if *count > limit {
-        let failure = failure(books, seq, runner, cause);
-        fail(books, seq, failure, services);
-    }
-}
-
-fn on_too_late(books: &mut Books, seq: Seq, handle: ResultId, services: &mut Services) {
-    let run = books.tasks.run(seq);
-    run.times_too_late += 1;
-    if run.times_too_late > TOO_LATE_LIMIT {
-        fail(books, seq, Arc::new(Failure::of(handle, Cause::Freed)), services);
-    }
 }
 
 fn accept(
@@ -143,7 +104,7 @@ fn accept(
             books.results.set(result, value(output, runner), &mut services.cx);
             books.results.entry(result).stage = Stage::Securing(output.digest);
             books.results.hold(result);
-            pending += if must_keep { secure(books, ended, result, output, services) } else { 0 };
+            pending += if must_keep { securing::secure(books, ended, result, output, services) } else { 0 };
         } else if let Body::Stored { checksum, .. } = output.body {
             books.results.add_copy(books.results.copy(result, checksum), runner, &mut services.cx);
         }
@@ -184,39 +145,6 @@ fn prospect(
     }
 }
 
-/// The input that an attempt's outputs waited for has arrived, or will not. Without it, they are kept.
-pub(super) fn on_input_fetched(
-    books: &mut Books,
-    seq: Seq,
-    attempt: AttemptId,
-    has_arrived: bool,
-    services: &mut Services,
-) {
-    let Some(Phase::Securing { runner, attempt: securing, .. }) = books.tasks.phase(seq) else { return };
-    if securing != attempt {
-        return;
-    }
-    if !has_arrived {
-        books.stand_ins.forget_spent();
-    } else if stand_ins::substitute(books, seq, 0, services) == Prospect::Recipe {
-        return commit(books, seq, false, services);
-    }
-    let (mut pending, mut step) = (1, Ok(()));
-    for result in books.tasks.task(seq).outputs(seq) {
-        match books.results.get(result).filter(|entry| matches!(entry.stage, Stage::Securing(_))) {
-            Some(Entry { value: Value::Absent, .. }) => {
-                step = Err(Insecure::Unavailable(Unavailable::NoSource))
-            }
-            Some(_) => {
-                pending += u32::from(keep(books, result, Keeping::Output { task: seq, attempt }, services))
-            }
-            None => {}
-        }
-    }
-    books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
-    on_secured(books, seq, attempt, step, services);
-}
-
 /// Whether an output should become a result's value. If it contradicts one that was seen, that is recorded.
 fn is_news(
     books: &mut Books,
@@ -241,89 +169,12 @@ fn is_news(
     }
     let (task, cause) = (Some(template.name.clone()), Cause::Nondeterministic);
     let failure = Failure { result: books.results.owner.result(result), task, node: runner, cause };
-    fail_rebuild(books, result, &Arc::new(failure), services);
+    failing::fail_rebuild(books, result, &Arc::new(failure), services);
     false
 }
 
-/// Starts to get what the owner's node needs to keep an output. Returns how many things it must wait for.
-fn secure(books: &mut Books, ended: Ended, result: Seq, output: &Output, services: &mut Services) -> u32 {
-    let (task, attempt) = (ended.task.seq, ended.id);
-    let borrowed = books.results.contain(result, &output.inner, services);
-    let gate = Gate::Output { owner: ended.task.owner.process, task, attempt };
-    let listing = services.borrows.wait(gate, &borrowed, &mut services.cx);
-    let fetching = keep(books, result, Keeping::Output { task, attempt }, services);
-    u32::from(listing) + u32::from(fetching)
-}
-
-/// Gets a stored value a copy on the owner's node that will not be dropped. Returns whether that takes time.
-pub(super) fn keep(books: &mut Books, seq: Seq, keeping: Keeping, services: &mut Services) -> bool {
-    let Some(location) = books.results.location(seq, &mut services.cx) else { return false };
-    let taker = Taker::Owner { copy: location.copy, keeping };
-    let extent = services.store.acquire(&location, taker, &mut services.cx);
-    if let Some(extent) = extent {
-        on_fetched(books, location.copy, extent, services);
-        services.store.unpin(extent);
-    }
-    extent.is_none()
-}
-
-/// Returns whether the copy is still wanted.
-pub(super) fn on_fetched(
-    books: &mut Books,
-    copy: CopyId,
-    extent: crate::Extent,
-    services: &mut Services,
-) -> bool {
-    let is_wanted = books.results.stored_as(copy).is_some();
-    if is_wanted {
-        services.store.keep(copy, extent, books.results.job);
-        books.results.add_copy(copy, copy.result.owner.node, &mut services.cx);
-        books.waiters.wake(copy.result.seq);
-    }
-    is_wanted
-}
-
-/// Why an attempt's outputs could not be secured.
-pub(super) enum Insecure {
-    Unavailable(Unavailable),
-    Freed(ResultId),
-}
-
-/// One of the things that an attempt's outputs waited for has come about, or never will.
-pub(super) fn on_secured(
-    books: &mut Books,
-    seq: Seq,
-    attempt: AttemptId,
-    step: Result<(), Insecure>,
-    services: &mut Services,
-) {
-    let Some(Phase::Securing { runner, attempt: securing, pending }) = books.tasks.phase(seq) else { return };
-    if securing != attempt {
-        return;
-    }
-    let Err(why) = step else {
-        if pending > 1 {
-            books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending: pending - 1 };
-        } else {
-            services.cx.send(runner, Message::Settled(attempt));
-            commit(books, seq, true, services);
-        }
-        return;
-    };
-    undo_securing(books, seq, services);
-    starting::restart(books, seq);
-    match why {
-        Insecure::Unavailable(Unavailable::NoSource) => {}
-        Insecure::Unavailable(Unavailable::NoRoom(full)) => {
-            let failure = failure(books, seq, services.cx.me.node, Cause::StoreFull(full));
-            fail(books, seq, failure, services);
-        }
-        Insecure::Freed(handle) => on_too_late(books, seq, handle, services),
-    }
-}
-
 /// Makes the accepted outputs ready, and ends the run.
-fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut Services) {
+pub(super) fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut Services) {
     let lineage_bytes = lineage::weigh(books, seq);
     for result in books.tasks.task(seq).outputs(seq) {
         books.waiters.wake(result);
@@ -339,99 +190,21 @@ fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut Services) 
         }
         books.results.release(result);
     }
-    end_run(books, seq, Ok(()), services);
+    end_run(books, seq, RunEnd::Succeeded, services);
 }
 
-/// Puts back as it was each result that was being secured.
-fn undo_securing(books: &mut Books, seq: Seq, services: &mut Services) {
-    let Some(Phase::Securing { runner, attempt, .. }) = books.tasks.phase(seq) else { return };
-    let is_rebuild = books.tasks.run(seq).is_rebuild;
-    for result in books.tasks.task(seq).outputs(seq) {
-        let Some(entry) = books.results.get_mut(result) else { continue };
-        let Stage::Securing(digest) = entry.stage else { continue };
-        entry.stage = if is_rebuild { Stage::Finished(Some(digest)) } else { Stage::Pending };
-        books.results.drop_inner(result, services);
-        books.results.set(result, Value::Absent, &mut services.cx);
-        books.results.release(result);
-    }
-    services.cx.send(runner, Message::Settled(attempt));
-}
-
-/// Ends a run with no value. The first run's failure is its results' for good.
-pub(super) fn fail(books: &mut Books, seq: Seq, failure: Arc<Failure>, services: &mut Services) {
-    stop(books, seq, failure, Stop::IfQueued, services);
-}
-
-/// Cancels the task that makes a result. Does nothing if it has finished, even if it is being rebuilt.
-pub(super) fn cancel(books: &mut Books, result: Seq, force: bool, recursive: bool, services: &mut Services) {
-    let how = Stop::Cancel { force, recursive };
-    let seq = match books.results.get(result).map(|entry| &entry.value) {
-        // It no longer depends on its task, but a cancellation says which that was.
-        Some(Value::Failed(failure)) if failure.result.owner == books.results.owner => failure.result.seq,
-        _ => books.results.task_of(result).unwrap_or(result),
-    };
-    let Some(task) =
-        books.tasks.get(seq).filter(|task| (seq..seq.nth(task.template.returns as usize)).contains(&result))
-    else {
-        return;
-    };
-    match &task.run {
-        Some(run) if run.is_rebuild => {}
-        Some(_) => {
-            let failure = failure(books, seq, services.cx.me.node, Cause::Cancelled);
-            stop(books, seq, failure, how, services);
-        }
-        // It may have been cancelled already, and have taken no notice.
-        None if force && task.is_covering() => {
-            for (node, attempt) in services.placement.attempts_of(books.results.owner.result(seq)) {
-                services.cx.send(node, Message::Stop { attempt, how });
-            }
-        }
-        None => {}
-    }
-}
-
-fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
-    undo_securing(books, seq, services);
-    for result in books.tasks.task(seq).outputs(seq) {
-        match books.results.get_mut(result) {
-            Some(entry) if entry.stage == Stage::Pending => {
-                (entry.stage, entry.value, entry.output) =
-                    (Stage::Finished(None), Value::Failed(failure.clone()), None);
-                books.tasks.lose_dependent(seq, &mut books.results);
-                books.waiters.wake(result);
-            }
-            Some(entry) if entry.output.is_some() && !entry.is_available(&services.cx) => {
-                fail_rebuild(books, result, &failure, services);
-            }
-            _ => {}
-        }
-    }
-    services.cx.note(books.results.owner.result(seq), Happening::Failed);
-    end_run(books, seq, Err(how), services);
-}
-
-/// A copy on a suspect may yet come back. Failing that, readers get the error, and later ones try again.
-fn fail_rebuild(books: &mut Books, result: Seq, failure: &Arc<Failure>, services: &Services) {
-    let entry = books.results.entry(result);
-    if let Some(stored) = entry.stored_mut() {
-        stored.is_irreplaceable = true;
-    } else {
-        entry.value = Value::Failed(failure.clone());
-        books.failed_rebuilds.push_back((services.cx.now + REBUILD_FAILURE_LASTS, result));
-    }
-    books.waiters.wake(result);
-}
-
-/// A run that has failed says how to stop its attempts.
-fn end_run(books: &mut Books, seq: Seq, end: Result<(), Stop>, services: &mut Services) {
+/// Stops the attempts that are still out, and counts the run.
+pub(super) fn end_run(books: &mut Books, seq: Seq, end: RunEnd, services: &mut Services) {
     let task = books.tasks.task(seq);
-    let (run, how) = (task.run.take().expect("it has a run"), end.err().unwrap_or(Stop::IfQueued));
+    let run = task.run.take().expect("it has a run");
+    let (how, failed) = match end {
+        RunEnd::Succeeded => (Stop::IfQueued, 0),
+        RunEnd::Failed(how) => (how, 1),
+    };
     for (node, attempt) in run.attempts {
         services.cx.send(node, Message::Stop { attempt, how });
     }
     if !run.is_rebuild {
-        let failed = u64::from(end.is_err());
         books.tally += Tally { finished: 1, rebuilt: 0, failed };
         *books.sites.progress(task.site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
     }
@@ -480,9 +253,4 @@ fn value(output: &Output, runner: NodeId) -> Value {
             Value::Stored(Stored { checksum, size, copies: smallvec![runner], is_irreplaceable: false })
         }
     }
-}
-
-fn failure(books: &mut Books, seq: Seq, node: NodeId, cause: Cause) -> Arc<Failure> {
-    let task = Some(books.tasks.task(seq).template.name.clone());
-    Arc::new(Failure { result: books.results.owner.result(seq), task, node, cause })
 }

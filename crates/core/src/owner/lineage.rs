@@ -5,8 +5,8 @@
 //! larger than those recipes, they are *packed* onto that disk instead, and the value stays where it is.
 
 use super::books::Books;
-use super::ending;
 use super::packs::{self, Packed};
+use super::securing;
 use crate::context::Services;
 use crate::store::Keeping;
 use crate::{CopyId, Seq};
@@ -130,7 +130,7 @@ fn cut(books: &mut Books, seq: Seq, services: &mut Services) -> bool {
     books.results.hold(seq);
     books.lineage.cuts += 1;
     books.lineage.cutting_bytes += size;
-    if !ending::keep(books, seq, Keeping::Cut { size }, services) {
+    if !securing::keep(books, seq, Keeping::Cut { size }, services) {
         on_fetched(books, books.results.copy(seq, checksum), size, true, services);
     }
     true

@@ -3,20 +3,25 @@
 //! | File | Subject |
 //! |---|---|
 //! | `table` | one owner, as the rest of the node sees it |
+//! | `books` | its tables, which the other files work on |
 //! | `entry`, `results` | its results: holds, values and copies |
 //! | `holders` | the nodes that are listed for them |
 //! | `tasks` | its pending tasks and recipes, and what they hold |
+//! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
+//! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 //! | `views` | what inquirers are told |
 
 mod books;
 mod ending;
 mod entry;
+mod failing;
 mod holders;
 mod lineage;
 mod packs;
 mod results;
+mod securing;
 mod seq_map;
 mod stand_ins;
 mod starting;

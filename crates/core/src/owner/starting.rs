@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::books::Books;
 use super::entry::Value;
 use super::tasks::{Phase, Task};
-use super::{ending, packs};
+use super::{failing, packs};
 use crate::context::Services;
 use crate::locator::Asker;
 use crate::placement::Ticket;
@@ -80,7 +80,7 @@ pub(super) fn restart(books: &mut Books, seq: Seq) {
 pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     match readiness(books, seq, from as usize, None, services) {
-        Readiness::Failed(failure) => ending::fail(books, seq, failure, services),
+        Readiness::Failed(failure) => failing::fail(books, seq, failure, services),
         Readiness::Ready => enqueue(books, seq, services),
         Readiness::Missing { input } => {
             books.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
@@ -149,7 +149,7 @@ pub(super) fn on_located(
     books.tasks.run(seq).borrowed.insert(input, Some(answer));
     let Phase::Waiting { input: awaited } = phase else { return };
     if let Some(failure) = failure {
-        ending::fail(books, seq, failure, services);
+        failing::fail(books, seq, failure, services);
     } else if books.tasks.task(seq).inputs()[awaited as usize] == input {
         books.stirred.push_back(seq);
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use smallvec::smallvec;
 
 use super::books::{Books, Tally};
-use super::ending::{self, Insecure};
 use super::entry::{Entry, Stage, Stored, Value};
 use super::holders::Holders;
+use super::securing::{self, Insecure};
 use super::tasks::Phase;
-use super::{lineage, packs, starting};
+use super::{ending, failing, lineage, packs, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::{Keeping, Unavailable};
@@ -97,7 +97,7 @@ impl Owner {
 
     /// Cancels the task that makes this result.
     pub fn cancel(&mut self, seq: Seq, force: bool, recursive: bool, services: &mut Services) {
-        ending::cancel(&mut self.books, seq, force, recursive, services);
+        failing::cancel(&mut self.books, seq, force, recursive, services);
     }
 
     // Borrowers and readers
@@ -194,7 +194,7 @@ impl Owner {
         services: &mut Services,
     ) {
         let step = freed.map_or(Ok(()), |handle| Err(Insecure::Freed(handle)));
-        ending::on_secured(&mut self.books, task, attempt, step, services);
+        securing::on_secured(&mut self.books, task, attempt, step, services);
     }
 
     /// A copy that the owner's node is to keep has arrived, or will not. The caller ends the pin.
@@ -205,12 +205,12 @@ impl Owner {
         extent: Result<Extent, Unavailable>,
         services: &mut Services,
     ) {
-        let is_kept = extent.map(|extent| ending::on_fetched(&mut self.books, copy, extent, services));
+        let is_kept = extent.map(|extent| securing::on_fetched(&mut self.books, copy, extent, services));
         let step = is_kept.and_then(|is_kept| if is_kept { Ok(()) } else { Err(Unavailable::NoSource) });
         let books = &mut self.books;
         match keeping {
             Keeping::Output { task, attempt } => {
-                ending::on_secured(books, task, attempt, step.map_err(Insecure::Unavailable), services);
+                securing::on_secured(books, task, attempt, step.map_err(Insecure::Unavailable), services);
             }
             Keeping::Cut { size } => lineage::on_fetched(books, copy, size, step.is_ok(), services),
             Keeping::Repair if step == Err(Unavailable::NoSource) => {
@@ -228,7 +228,7 @@ impl Owner {
         has_arrived: bool,
         services: &mut Services,
     ) {
-        ending::on_input_fetched(&mut self.books, task, attempt, has_arrived, services);
+        securing::on_input_fetched(&mut self.books, task, attempt, has_arrived, services);
     }
 
     /// A pack of recipes has been read, or could not be.
@@ -447,7 +447,7 @@ impl Owner {
         let me = services.cx.me.node;
         let kept = self.books.results.get(seq).filter(|entry| entry.output.is_none()).and_then(Entry::stored);
         if kept.is_some_and(|stored| !stored.copies.contains(&me)) {
-            ending::keep(&mut self.books, seq, Keeping::Repair, services);
+            securing::keep(&mut self.books, seq, Keeping::Repair, services);
         }
     }
 }

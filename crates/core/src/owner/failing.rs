@@ -1,0 +1,134 @@
+//! Runs that end with no value: when to stop trying, and what becomes of the results.
+//!
+//! A first run's failure is its results' for good. A rebuild's lasts only a while, so a later reader tries
+//! again.
+
+use std::sync::Arc;
+
+use super::books::Books;
+use super::ending::RunEnd;
+use super::entry::{Stage, Value};
+use super::{ending, securing};
+use crate::context::Services;
+use crate::timing::REBUILD_FAILURE_LASTS;
+use crate::{Cause, Failure, Happening, Message, NodeId, Outcome, ResultId, Seq, Stop, StoreFull};
+
+/// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
+const REBUILD_RETRIES: u32 = 8;
+
+/// A full store is not the task's fault, so it uses up none of `max_retries`.
+const NO_ROOM_RETRIES: u32 = 3;
+
+/// A handle that is refused this often was not lost in a gap: it is gone.
+const TOO_LATE_LIMIT: u8 = 3;
+
+/// Fails the task if this was its last chance. Otherwise it is left to run again.
+pub(super) fn on_setback(
+    books: &mut Books,
+    seq: Seq,
+    runner: NodeId,
+    outcome: Outcome,
+    services: &mut Services,
+) {
+    let max_retries = books.tasks.task(seq).template.max_retries;
+    let run = books.tasks.run(seq);
+    let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
+    let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
+    let times = run.failures + 1;
+    let (cause, count, limit) = match outcome {
+        Outcome::Raised { exception, retry } => {
+            (Cause::Raised(exception), &mut run.failures, if retry { max_retries } else { least })
+        }
+        Outcome::WorkerDied(exit) => (Cause::WorkerDied { times, exit }, &mut run.failures, max_retries),
+        Outcome::NoRoom(full @ StoreFull { size, capacity, .. }) => {
+            let limit = if size <= capacity { NO_ROOM_RETRIES } else { 0 };
+            (Cause::StoreFull(full), &mut run.times_no_room, limit)
+        }
+        Outcome::TooLate(handle) => return on_too_late(books, seq, handle, services),
+        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return,
+    };
+    *count += 1;
+    if *count > limit {
+        let failure = failure(books, seq, runner, cause);
+        fail(books, seq, failure, services);
+    }
+}
+
+pub(super) fn on_too_late(books: &mut Books, seq: Seq, handle: ResultId, services: &mut Services) {
+    let run = books.tasks.run(seq);
+    run.times_too_late += 1;
+    if run.times_too_late > TOO_LATE_LIMIT {
+        fail(books, seq, Arc::new(Failure::of(handle, Cause::Freed)), services);
+    }
+}
+
+/// Ends a run with no value. The first run's failure is its results' for good.
+pub(super) fn fail(books: &mut Books, seq: Seq, failure: Arc<Failure>, services: &mut Services) {
+    stop(books, seq, failure, Stop::IfQueued, services);
+}
+
+/// Cancels the task that makes a result. Does nothing if it has finished, even if it is being rebuilt.
+pub(super) fn cancel(books: &mut Books, result: Seq, force: bool, recursive: bool, services: &mut Services) {
+    let how = Stop::Cancel { force, recursive };
+    let seq = match books.results.get(result).map(|entry| &entry.value) {
+        // It no longer depends on its task, but a cancellation says which that was.
+        Some(Value::Failed(failure)) if failure.result.owner == books.results.owner => failure.result.seq,
+        _ => books.results.task_of(result).unwrap_or(result),
+    };
+    let Some(task) =
+        books.tasks.get(seq).filter(|task| (seq..seq.nth(task.template.returns as usize)).contains(&result))
+    else {
+        return;
+    };
+    match &task.run {
+        Some(run) if run.is_rebuild => {}
+        Some(_) => {
+            let failure = failure(books, seq, services.cx.me.node, Cause::Cancelled);
+            stop(books, seq, failure, how, services);
+        }
+        // It may have been cancelled already, and have taken no notice.
+        None if force && task.is_covering() => {
+            for (node, attempt) in services.placement.attempts_of(books.results.owner.result(seq)) {
+                services.cx.send(node, Message::Stop { attempt, how });
+            }
+        }
+        None => {}
+    }
+}
+
+fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
+    securing::undo(books, seq, services);
+    for result in books.tasks.task(seq).outputs(seq) {
+        match books.results.get_mut(result) {
+            Some(entry) if entry.stage == Stage::Pending => {
+                (entry.stage, entry.value, entry.output) =
+                    (Stage::Finished(None), Value::Failed(failure.clone()), None);
+                books.tasks.lose_dependent(seq, &mut books.results);
+                books.waiters.wake(result);
+            }
+            Some(entry) if entry.output.is_some() && !entry.is_available(&services.cx) => {
+                fail_rebuild(books, result, &failure, services);
+            }
+            _ => {}
+        }
+    }
+    services.cx.note(books.results.owner.result(seq), Happening::Failed);
+    ending::end_run(books, seq, RunEnd::Failed(how), services);
+}
+
+/// A copy on a suspect may yet come back. Failing that, readers get the error, and later ones try again.
+pub(super) fn fail_rebuild(books: &mut Books, result: Seq, failure: &Arc<Failure>, services: &Services) {
+    let entry = books.results.entry(result);
+    if let Some(stored) = entry.stored_mut() {
+        stored.is_irreplaceable = true;
+    } else {
+        entry.value = Value::Failed(failure.clone());
+        books.failed_rebuilds.push_back((services.cx.now + REBUILD_FAILURE_LASTS, result));
+    }
+    books.waiters.wake(result);
+}
+
+pub(super) fn failure(books: &mut Books, seq: Seq, node: NodeId, cause: Cause) -> Arc<Failure> {
+    let task = Some(books.tasks.task(seq).template.name.clone());
+    Arc::new(Failure { result: books.results.owner.result(seq), task, node, cause })
+}
