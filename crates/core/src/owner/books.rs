@@ -7,9 +7,10 @@ use super::packs::Packs;
 use super::results::Results;
 use super::stand_ins::StandIns;
 use super::tasks::Tasks;
+use super::timers::Timers;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
-use crate::{NodeId, OwnerId, Seq, Time};
+use crate::{NodeId, OwnerId, Seq};
 
 #[derive(Clone, Debug)]
 pub(super) struct Books {
@@ -22,7 +23,7 @@ pub(super) struct Books {
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<Seq>,
     /// Results whose rebuild has failed, and when each may be tried again.
-    pub failed_rebuilds: VecDeque<(Time, Seq)>,
+    pub failed_rebuilds: Timers<Seq>,
     pub attempts_outstanding: usize,
     pub tally: Tally,
     pub sites: Sites,
@@ -45,7 +46,7 @@ impl Books {
             tasks: Tasks::default(),
             waiters: Waiters::default(),
             stirred: VecDeque::new(),
-            failed_rebuilds: VecDeque::new(),
+            failed_rebuilds: Timers::default(),
             attempts_outstanding: 0,
             tally: Tally::default(),
             sites: Sites::default(),

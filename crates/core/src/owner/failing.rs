@@ -11,7 +11,7 @@ use super::entry::{Stage, Value};
 use super::{ending, securing};
 use crate::context::Services;
 use crate::timing::REBUILD_FAILURE_LASTS;
-use crate::{Cause, Failure, Happening, Message, NodeId, Outcome, ResultId, Seq, Stop, StoreFull};
+use crate::{Cause, Failure, Happening, Message, NodeId, Outcome, ResultId, Seq, Stop, StoreFull, Time};
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
 const REBUILD_RETRIES: u32 = 8;
@@ -123,9 +123,20 @@ pub(super) fn fail_rebuild(books: &mut Books, result: Seq, failure: &Arc<Failure
         stored.is_irreplaceable = true;
     } else {
         entry.value = Value::Failed(failure.clone());
-        books.failed_rebuilds.push_back((services.cx.now + REBUILD_FAILURE_LASTS, result));
+        books.failed_rebuilds.push(services.cx.now + REBUILD_FAILURE_LASTS, result);
     }
     books.waiters.wake(result);
+}
+
+/// Lets the results whose rebuilds failed long enough ago be tried again.
+pub(super) fn expire(books: &mut Books, now: Time) {
+    while let Some(seq) = books.failed_rebuilds.pop_due(now) {
+        if let Some(entry) = books.results.get_mut(seq)
+            && matches!(entry.value, Value::Failed(_))
+        {
+            entry.value = Value::Absent;
+        }
+    }
 }
 
 pub(super) fn failure(books: &mut Books, seq: Seq, node: NodeId, cause: Cause) -> Arc<Failure> {

@@ -3,9 +3,8 @@
 //! Each listing is one hold. A node is listed only for a result that is still held, so nothing that has
 //! been freed comes back. A dead node's holds outlast it by the slack, for the sake of those it covered.
 
-use std::collections::VecDeque;
-
 use super::results::Results;
+use super::timers::Timers;
 use crate::context::Context;
 use crate::timing::{DORMANCY, SLACK};
 use crate::{Holding, Map, Message, NodeId, Seq, Set, Sizes, Time};
@@ -14,7 +13,7 @@ use crate::{Holding, Map, Message, NodeId, Seq, Set, Sizes, Time};
 pub(super) struct Holders {
     listed: Map<NodeId, Set<Seq>>,
     /// The holds of dead nodes, and when each batch ends.
-    lingering: VecDeque<(Time, Set<Seq>)>,
+    lingering: Timers<Set<Seq>>,
     /// What silent drivers had borrowed. It is retained, and may be held again if they come back.
     dormant: Map<NodeId, Dormant>,
 }
@@ -56,7 +55,7 @@ impl Holders {
         if may_return {
             held.iter().for_each(|&seq| self.retain_for(node, seq, results, now));
         }
-        self.lingering.push_back((now + SLACK, held));
+        self.lingering.push(now + SLACK, held);
     }
 
     pub fn retain_for(&mut self, driver: NodeId, seq: Seq, results: &mut Results, now: Time) {
@@ -77,8 +76,7 @@ impl Holders {
     }
 
     pub fn tick(&mut self, results: &mut Results, now: Time) {
-        while self.lingering.front().is_some_and(|(until, _)| *until <= now) {
-            let (_, held) = self.lingering.pop_front().expect("it was just seen");
+        while let Some(held) = self.lingering.pop_due(now) {
             held.into_iter().for_each(|seq| results.release(seq));
         }
         for (_, dormant) in
@@ -93,7 +91,7 @@ impl Holders {
         let dormant = self.dormant.iter().filter(|(_, dormant)| dormant.results.contains(&seq));
         Holding {
             listed: listed.map(|(&node, _)| node).collect(),
-            lingering: self.lingering.iter().filter(|(_, held)| held.contains(&seq)).count() as u32,
+            lingering: self.lingering.iter().filter(|held| held.contains(&seq)).count() as u32,
             dormant: dormant.map(|(&node, _)| node).collect(),
             ..Holding::default()
         }

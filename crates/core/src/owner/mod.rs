@@ -12,6 +12,7 @@
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 //! | `views` | what inquirers are told |
+//! | `seq_map`, `timers` | containers, which decide nothing |
 
 mod books;
 mod ending;
@@ -27,6 +28,7 @@ mod stand_ins;
 mod starting;
 mod table;
 mod tasks;
+mod timers;
 mod views;
 mod waiters;
 

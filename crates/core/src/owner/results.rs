@@ -4,17 +4,14 @@
 //! rebuilt, and the entry goes when nothing retains it either. A copy is forgotten only by freeing it or
 //! on its store's word, so none can leak.
 
-use std::collections::VecDeque;
-
 use smallvec::SmallVec;
 
 use super::entry::{Entry, Inner, Stage, Stored, Value};
 use super::seq_map::SeqMap;
+use super::timers::Timers;
 use crate::context::{Context, Services};
 use crate::timing::PARK_AFTER;
-use crate::{
-    Answer, Checksum, CopyId, Location, Map, Message, Need, NodeId, OwnerId, ResultId, Seq, Set, Time,
-};
+use crate::{Answer, Checksum, CopyId, Location, Map, Message, Need, NodeId, OwnerId, ResultId, Seq, Set};
 
 /// A reader is told of this many sources.
 const SOURCES: usize = 2;
@@ -33,7 +30,7 @@ pub(super) struct Results {
     /// Other owners' handles inside values that are held again, which this node has yet to count.
     revived: Vec<ResultId>,
     /// Kept values that nothing holds, and when to move them to disk.
-    parking: VecDeque<(Time, Seq)>,
+    parking: Timers<Seq>,
     /// Spreads readers over the copies of a popular result.
     rotation: usize,
 }
@@ -57,7 +54,7 @@ impl Results {
             copies_on: Map::default(),
             loose: Vec::new(),
             revived: Vec::new(),
-            parking: VecDeque::new(),
+            parking: Timers::default(),
             rotation: 0,
         }
     }
@@ -161,19 +158,18 @@ impl Results {
             self.free_copies(seq, |_| true, &mut services.cx);
         } else if stored.is_some_and(|stored| stored.copies.contains(&me)) {
             self.free_copies(seq, |node| node != me, &mut services.cx);
-            self.parking.push_back((services.cx.now + PARK_AFTER, seq));
+            self.parking.push(services.cx.now + PARK_AFTER, seq);
         }
         Some(Swept { seq, task: None, is_gone: false })
     }
 
     /// Moves to disk the kept values that have gone unheld for long enough.
     pub fn park(&mut self, services: &mut Services) {
-        while let Some((_, seq)) = self.parking.front().copied().filter(|(due, _)| *due <= services.cx.now) {
-            self.parking.pop_front();
+        while let Some(seq) = self.parking.pop_due(services.cx.now) {
             let unheld = self.get(seq).filter(|entry| entry.holds == 0).and_then(Entry::stored);
             let Some(copy) = unheld.map(|stored| self.copy(seq, stored.checksum)) else { continue };
             if !services.store.park(copy, &mut services.cx) {
-                self.parking.push_back((services.cx.now + PARK_AFTER, seq));
+                self.parking.push(services.cx.now + PARK_AFTER, seq);
             }
         }
     }

@@ -363,16 +363,7 @@ impl Owner {
         books.tasks.tick(&mut books.results, services);
         books.results.park(services);
         lineage::scan(books, self.next_seq, services);
-        while let Some((_, seq)) =
-            books.failed_rebuilds.front().copied().filter(|(due, _)| *due <= services.cx.now)
-        {
-            books.failed_rebuilds.pop_front();
-            if let Some(entry) =
-                books.results.get_mut(seq).filter(|entry| matches!(entry.value, Value::Failed(_)))
-            {
-                entry.value = Value::Absent;
-            }
-        }
+        failing::expire(books, services.cx.now);
     }
 
     // Looking
