@@ -1,0 +1,87 @@
+//! The handles inside values.
+//!
+//! A value holds what is inside it for as long as it is held itself. It retains those of its own owner for
+//! as long as it has an entry, since it may be held again.
+
+use super::Results;
+use crate::context::Services;
+use crate::owner::entry::Inner;
+use crate::{ResultId, Seq, Set};
+
+impl Results {
+    /// Holds the handles inside a held result's value, and returns those that are borrowed.
+    pub fn contain(&mut self, seq: Seq, handles: &[ResultId], services: &mut Services) -> Vec<ResultId> {
+        if handles.is_empty() {
+            return Vec::new();
+        }
+        let (own, borrowed): (Vec<ResultId>, Vec<_>) =
+            handles.iter().partition(|&&each| self.own(each).is_some());
+        for handle in &own {
+            self.hold(handle.seq);
+            self.retain(handle.seq);
+        }
+        borrowed.iter().for_each(|&handle| services.borrows.hold_arrival(handle, None, &services.cx));
+        let own = own.iter().map(|handle| handle.seq).collect();
+        let inner = Inner { own, borrowed: borrowed.clone(), is_holding: true, is_self_contained: false };
+        self.entry(seq).inner = Some(Box::new(inner));
+        borrowed
+    }
+
+    pub fn drop_inner(&mut self, seq: Seq, services: &mut Services) {
+        self.release_inner(seq, services);
+        for own in self.entry(seq).inner.take().into_iter().flat_map(|inner| inner.own) {
+            self.unretain(own);
+        }
+    }
+
+    pub(super) fn release_inner(&mut self, seq: Seq, services: &mut Services) {
+        let Some(mut inner) = self.entry(seq).inner.take() else { return };
+        if std::mem::take(&mut inner.is_holding) {
+            self.count_revived(services);
+            inner.own.iter().for_each(|&own| self.release(own));
+            inner.borrowed.iter().for_each(|&handle| services.borrows.release(handle, &mut services.cx));
+        }
+        self.entry(seq).inner = Some(inner);
+    }
+
+    pub fn count_revived(&mut self, services: &mut Services) {
+        self.revived.drain(..).for_each(|handle| services.borrows.hold_arrival(handle, None, &services.cx));
+    }
+
+    /// Every hold that values have on other owners' results.
+    pub fn borrowed(&self) -> impl Iterator<Item = ResultId> {
+        let inners = self.entries.iter().flat_map(|(_, entry)| &entry.inner);
+        inners.filter(|inner| inner.is_holding).flat_map(|inner| &inner.borrowed).copied()
+    }
+
+    /// Other owners' handles inside a value, or inside the values of this owner's that it contains.
+    pub fn borrowed_within(&self, seq: Seq) -> Vec<ResultId> {
+        let (mut found, mut frontier, mut borrowed) = (Set::default(), vec![seq], Vec::new());
+        while let Some(seq) = frontier.pop() {
+            let Some(inner) = self.get(seq).and_then(|entry| entry.inner.as_ref()) else { continue };
+            borrowed.extend_from_slice(&inner.borrowed);
+            frontier.extend(inner.own.iter().filter(|&&own| found.insert(own)));
+        }
+        borrowed
+    }
+
+    /// Whether this handle leads to nothing but this owner's results. One that is unfinished may yet lead
+    /// anywhere, and a task need not wait for it to pass it on.
+    pub fn is_self_contained(&mut self, handle: ResultId) -> bool {
+        let Some(entry) = self.own(handle) else { return false };
+        if entry.inner.as_ref().is_none_or(|inner| inner.is_self_contained) {
+            return entry.is_finished();
+        }
+        let (mut found, mut frontier) = (Set::default(), vec![handle.seq]);
+        while let Some(seq) = frontier.pop() {
+            let entry = self.entry(seq);
+            let inner = entry.inner.as_ref().filter(|inner| !inner.is_self_contained);
+            if !entry.is_finished() || inner.is_some_and(|inner| !inner.borrowed.is_empty()) {
+                return false;
+            }
+            frontier.extend(inner.iter().flat_map(|inner| &inner.own).filter(|&&own| found.insert(own)));
+        }
+        self.entry(handle.seq).inner.as_mut().expect("it has handles inside").is_self_contained = true;
+        true
+    }
+}

@@ -1,0 +1,218 @@
+//! An owner's table of results: what holds each, and what goes when nothing does.
+//!
+//! A value and its recipe have separate lives. The value goes with its last hold, unless it cannot be
+//! rebuilt, and the entry goes when nothing retains it either.
+
+mod containers;
+mod values;
+
+use smallvec::SmallVec;
+
+use super::entry::{Entry, Stage};
+use super::seq_map::SeqMap;
+use super::timers::Timers;
+use crate::context::Services;
+use crate::timing::PARK_AFTER;
+use crate::{NodeId, OwnerId, ResultId, Seq};
+use values::CopyIndex;
+
+#[derive(Clone, Debug)]
+pub(super) struct Results {
+    pub owner: OwnerId,
+    pub job: NodeId,
+    entries: SeqMap<Entry>,
+    /// How many entries have no holds.
+    unheld: usize,
+    copies: CopyIndex,
+    /// Those that may have lost their last hold, or their last retainer.
+    loose: Vec<Seq>,
+    /// Other owners' handles inside values that are held again, which this node has yet to count.
+    revived: Vec<ResultId>,
+    /// Kept values that nothing holds, and when to move them to disk.
+    parking: Timers<Seq>,
+    /// Spreads readers over the copies of a popular result.
+    rotation: usize,
+}
+
+/// What became of a result that nothing holds.
+pub(super) struct Swept {
+    pub seq: Seq,
+    /// Whether its entry went too.
+    pub is_gone: bool,
+    /// The task on which it no longer depends.
+    pub task: Option<Seq>,
+}
+
+impl Results {
+    pub fn new(owner: OwnerId, job: NodeId) -> Self {
+        Self {
+            owner,
+            job,
+            entries: SeqMap::default(),
+            unheld: 0,
+            copies: CopyIndex::default(),
+            loose: Vec::new(),
+            revived: Vec::new(),
+            parking: Timers::default(),
+            rotation: 0,
+        }
+    }
+
+    pub fn insert(&mut self, seq: Seq, entry: Entry) {
+        self.entries.insert(seq, entry);
+    }
+
+    pub fn get(&self, seq: Seq) -> Option<&Entry> {
+        self.entries.get(seq)
+    }
+
+    pub fn get_mut(&mut self, seq: Seq) -> Option<&mut Entry> {
+        self.entries.get_mut(seq)
+    }
+
+    /// The entry of a result that is held or retained.
+    pub fn entry(&mut self, seq: Seq) -> &mut Entry {
+        let owner = self.owner;
+        self.entries.get_mut(seq).unwrap_or_else(|| panic!("{:?} has no entry", owner.result(seq)))
+    }
+
+    /// The entry, if the result is this owner's and has one. All others count as borrowed.
+    pub fn own(&self, result: ResultId) -> Option<&Entry> {
+        (result.owner == self.owner).then(|| self.get(result.seq))?
+    }
+
+    /// The task that can make this result.
+    pub fn task_of(&self, seq: Seq) -> Option<Seq> {
+        Some(Seq(seq.0 - u64::from(self.get(seq)?.output?)))
+    }
+
+    // Holding
+
+    pub fn is_held(&self, seq: Seq) -> bool {
+        self.get(seq).is_some_and(|entry| entry.holds > 0)
+    }
+
+    /// A rebuild, or a driver that was silent, may hold again what had been let go. The handles inside it are
+    /// then held again too.
+    pub fn hold(&mut self, seq: Seq) {
+        let mut revived = SmallVec::<[Seq; 1]>::from_elem(seq, 1);
+        while let Some(seq) = revived.pop() {
+            let entry = self.entries.get_mut(seq).expect("it is held or retained");
+            entry.holds += 1;
+            let is_revived = entry.holds == 1;
+            if let Some(inner) = entry.inner.as_mut().filter(|inner| !inner.is_holding) {
+                inner.is_holding = true;
+                revived.extend_from_slice(&inner.own);
+                self.revived.extend_from_slice(&inner.borrowed);
+            }
+            self.unheld -= usize::from(is_revived);
+        }
+    }
+
+    pub fn release(&mut self, seq: Seq) {
+        let entry = self.entry(seq);
+        entry.holds -= 1;
+        if entry.holds == 0 {
+            self.unheld += 1;
+            self.loose.push(seq);
+        }
+    }
+
+    pub fn hold_for_task(&mut self, seq: Seq) {
+        self.entry(seq).task_holds += 1;
+        self.hold(seq);
+    }
+
+    pub fn release_for_task(&mut self, seq: Seq) {
+        self.entry(seq).task_holds -= 1;
+        self.release(seq);
+    }
+
+    pub fn retain(&mut self, seq: Seq) {
+        self.entry(seq).retains += 1;
+    }
+
+    pub fn unretain(&mut self, seq: Seq) {
+        let entry = self.entry(seq);
+        entry.retains -= 1;
+        if entry.retains == 0 && entry.holds == 0 {
+            self.loose.push(seq);
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.loose.is_empty() && self.revived.is_empty()
+    }
+
+    /// Lets go of what the next unheld result no longer needs. `None` once there are no more.
+    pub fn sweep(&mut self, services: &mut Services) -> Option<Swept> {
+        self.count_revived(services);
+        let seq = loop {
+            let seq = self.loose.pop()?;
+            if self.get(seq).is_some_and(|entry| entry.holds == 0) {
+                break seq;
+            }
+        };
+        self.release_inner(seq, services);
+        let task = self.task_of(seq);
+        if self.entry(seq).retains == 0 {
+            self.drop_inner(seq, services);
+            self.free_copies(seq, |_| true, &mut services.cx);
+            self.entries.remove(seq);
+            self.unheld -= 1;
+            return Some(Swept { seq, task, is_gone: true });
+        }
+        let me = self.owner.node;
+        let stored = self.entry(seq).stored();
+        if task.is_some() {
+            self.free_copies(seq, |_| true, &mut services.cx);
+        } else if stored.is_some_and(|stored| stored.copies.contains(&me)) {
+            self.free_copies(seq, |node| node != me, &mut services.cx);
+            self.parking.push(services.cx.now + PARK_AFTER, seq);
+        }
+        Some(Swept { seq, task: None, is_gone: false })
+    }
+
+    /// Moves to disk the kept values that have gone unheld for long enough.
+    pub fn park(&mut self, services: &mut Services) {
+        while let Some(seq) = self.parking.pop_due(services.cx.now) {
+            let unheld = self.get(seq).filter(|entry| entry.holds == 0).and_then(Entry::stored);
+            let Some(copy) = unheld.map(|stored| self.copy(seq, stored.checksum)) else { continue };
+            if !services.store.park(copy, &mut services.cx) {
+                self.parking.push(services.cx.now + PARK_AFTER, seq);
+            }
+        }
+    }
+
+    // Looking
+
+    /// The first result from this number on.
+    pub fn next_from(&self, seq: Seq) -> Option<Seq> {
+        self.entries.next_from(seq)
+    }
+
+    pub fn unheld(&self) -> usize {
+        self.unheld
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn validate(&self) {
+        assert_eq!(self.entries.iter().filter(|(_, entry)| entry.holds == 0).count(), self.unheld);
+        let mut copies = 0;
+        for (seq, entry) in self.entries.iter() {
+            let result = self.owner.result(seq);
+            let is_wanted = entry.holds > 0 || entry.retains > 0 || self.loose.contains(&seq);
+            assert!(is_wanted, "{result:?} has leaked: {entry:?}");
+            let is_secured = entry.output.is_some() || entry.stage != Stage::Pending;
+            assert!(is_secured, "{result:?} has neither a value nor a task: {entry:?}");
+            for node in entry.stored().iter().flat_map(|stored| &stored.copies) {
+                assert!(self.copies.contains(*node, seq), "the copy of {result:?} on {node} is not indexed");
+                copies += 1;
+            }
+        }
+        assert_eq!(copies, self.copies.len(), "a copy is indexed in error");
+    }
+}

@@ -1,0 +1,154 @@
+//! Each result's value, and where its copies are.
+//!
+//! A copy is forgotten only by freeing it or on its store's word, so none can leak.
+
+use smallvec::SmallVec;
+
+use super::Results;
+use crate::context::Context;
+use crate::owner::entry::{Stored, Value};
+use crate::{Answer, Checksum, CopyId, Location, Map, Message, Need, NodeId, Seq, Set};
+
+/// A reader is told of this many sources.
+const SOURCES: usize = 2;
+
+/// The results of which each node has a copy, so that a node's death costs no more than what it had.
+#[derive(Clone, Debug, Default)]
+pub(super) struct CopyIndex(Map<NodeId, Set<Seq>>);
+
+impl CopyIndex {
+    fn insert(&mut self, node: NodeId, seq: Seq) {
+        self.0.entry(node).or_default().insert(seq);
+    }
+
+    fn remove(&mut self, node: NodeId, seq: Seq) {
+        let Some(seqs) = self.0.get_mut(&node) else { return };
+        seqs.remove(&seq);
+        if seqs.is_empty() {
+            self.0.remove(&node);
+        }
+    }
+
+    fn take(&mut self, node: NodeId) -> Set<Seq> {
+        self.0.remove(&node).unwrap_or_default()
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.0.keys().copied()
+    }
+
+    pub fn contains(&self, node: NodeId, seq: Seq) -> bool {
+        self.0.get(&node).is_some_and(|seqs| seqs.contains(&seq))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.values().map(Set::len).sum()
+    }
+}
+
+impl Results {
+    /// What a reader should be told, if the result has got as far as it needs.
+    pub fn answer(&mut self, seq: Seq, need: Need, cx: &mut Context) -> Option<Answer> {
+        let entry = self.entries.get_mut(seq)?;
+        if need == Need::Finished {
+            return entry.is_finished().then_some(Answer::Finished);
+        }
+        if !entry.is_available(cx) {
+            return None;
+        }
+        entry.is_seen = true;
+        Some(match &entry.value {
+            Value::Absent => unreachable!("it is available"),
+            Value::Inline(bytes) => Answer::Inline(bytes.clone()),
+            Value::Failed(failure) => Answer::Failed(failure.clone()),
+            Value::Stored(_) => Answer::Stored(self.location(seq, cx)?),
+        })
+    }
+
+    pub fn location(&mut self, seq: Seq, cx: &mut Context) -> Option<Location> {
+        self.rotation = self.rotation.wrapping_add(1);
+        let stored = self.get(seq)?.stored()?;
+        let (last, first) = stored.copies.split_at(self.rotation % stored.copies.len());
+        let alive = first.iter().chain(last).copied().filter(|&node| !cx.suspicion.is_suspect(node));
+        let sources: SmallVec<_> = alive.take(SOURCES).collect();
+        // If the reader finds a source silent, this node must come to suspect it too.
+        sources.iter().for_each(|&source| cx.expect(source));
+        Some(Location {
+            copy: self.copy(seq, stored.checksum),
+            size: stored.size,
+            job: self.job,
+            sources,
+            hops: 0,
+        })
+    }
+
+    /// Replaces the value, freeing any copies of the old one.
+    pub fn set(&mut self, seq: Seq, value: Value, cx: &mut Context) {
+        self.free_copies(seq, |_| true, cx);
+        if let Value::Stored(Stored { copies, .. }) = &value {
+            for &node in copies {
+                self.copies.insert(node, seq);
+            }
+        }
+        self.entry(seq).value = value;
+    }
+
+    /// Lists a copy if it is of the value that stands, and otherwise frees it.
+    pub fn add_copy(&mut self, copy: CopyId, node: NodeId, cx: &mut Context) {
+        let seq = copy.result.seq;
+        let Some(stored) = self.stored_as(copy) else { return cx.send(node, Message::Free(copy)) };
+        if !stored.copies.contains(&node) {
+            stored.copies.push(node);
+            self.copies.insert(node, seq);
+        }
+        if !self.is_held(seq) {
+            self.loose.push(seq);
+        }
+    }
+
+    /// Returns whether it was listed.
+    pub fn remove_copy(&mut self, copy: CopyId, node: NodeId) -> bool {
+        let is_listed = self.stored_as(copy).is_some_and(|stored| stored.copies.contains(&node));
+        if is_listed {
+            self.forget_copy(copy.result.seq, node);
+        }
+        is_listed
+    }
+
+    /// Forgets the copies on a dead node, and returns the results that they were of.
+    pub fn remove_node(&mut self, node: NodeId) -> Set<Seq> {
+        let lost = self.copies.take(node);
+        lost.iter().for_each(|&seq| self.forget_copy(seq, node));
+        lost
+    }
+
+    pub fn copy(&self, seq: Seq, checksum: Checksum) -> CopyId {
+        CopyId { result: self.owner.result(seq), checksum }
+    }
+
+    pub fn free_copies(&mut self, seq: Seq, mut is_freed: impl FnMut(NodeId) -> bool, cx: &mut Context) {
+        let Some(Stored { checksum, size, copies, .. }) = self.entry(seq).stored().cloned() else { return };
+        for node in copies.into_iter().filter(|&node| is_freed(node)) {
+            self.forget_copy(seq, node);
+            cx.send_unhurried(node, Message::Free(self.copy(seq, checksum)), size);
+        }
+    }
+
+    pub fn stored_as(&mut self, copy: CopyId) -> Option<&mut Stored> {
+        self.get_mut(copy.result.seq)?.stored_mut().filter(|stored| stored.checksum == copy.checksum)
+    }
+
+    pub fn nodes_with_copies(&self) -> impl Iterator<Item = NodeId> {
+        self.copies.nodes()
+    }
+
+    fn forget_copy(&mut self, seq: Seq, node: NodeId) {
+        let entry = self.entry(seq);
+        let stored = entry.stored_mut().expect("a listed copy is of a stored value");
+        stored.copies.retain(|each| *each != node);
+        if stored.copies.is_empty() {
+            entry.value = Value::Absent;
+        }
+        self.copies.remove(node, seq);
+    }
+}
