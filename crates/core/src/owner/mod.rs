@@ -5,18 +5,22 @@
 //! | `table` | one owner, as the rest of the node sees it |
 //! | `books` | its tables, which the other files work on |
 //! | `entry`, `results` | its results: holds, values and copies |
+//! | `copies` | what is done when a copy appears, must move, or is lost |
 //! | `holders` | the nodes that are listed for them |
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
+//! | `estates` | what outlasts a dead owner |
 //! | `views` | what inquirers are told |
 //! | `seq_map`, `timers` | containers, which decide nothing |
 
 mod books;
+mod copies;
 mod ending;
 mod entry;
+mod estates;
 mod failing;
 mod holders;
 mod lineage;
@@ -35,13 +39,12 @@ mod waiters;
 use std::collections::{BTreeMap, BTreeSet};
 
 use books::Tally;
-use table::Estate;
+use estates::Estates;
 pub(crate) use table::Owner;
 
 use crate::context::Services;
 use crate::placement::Ended;
-use crate::timing::SLACK;
-use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes, Time};
+use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -50,8 +53,7 @@ pub(crate) struct Owners {
     living: BTreeMap<ProcessId, Owner>,
     /// Those that may have work outstanding.
     touched: BTreeSet<ProcessId>,
-    /// Each lasts until its attempts have ended, and at least until the time given.
-    estates: BTreeMap<ProcessId, (Estate, Time)>,
+    estates: Estates,
     tally_of_dead: Tally,
 }
 
@@ -72,9 +74,10 @@ impl Owners {
     }
 
     pub fn get_mut(&mut self, id: OwnerId) -> Option<&mut Owner> {
-        (id.node == self.node).then(|| self.of(id.process))?
+        if id.node == self.node { self.of(id.process) } else { None }
     }
 
+    /// A living owner on this node, which is taken to have work to do from now on.
     pub fn of(&mut self, process: ProcessId) -> Option<&mut Owner> {
         let owner = self.living.get_mut(&process)?;
         self.touched.insert(process);
@@ -85,10 +88,7 @@ impl Owners {
     pub fn close(&mut self, process: ProcessId, services: &mut Services) {
         let Some(owner) = self.living.remove(&process) else { return };
         self.tally_of_dead += owner.tally();
-        let estate = owner.die(services);
-        if !estate.borrowed.is_empty() {
-            self.estates.insert(process, (estate, services.cx.now + SLACK));
-        }
+        self.estates.open(process, owner.die(services));
     }
 
     pub fn on_ended(&mut self, runner: NodeId, ended: Ended, outcome: Outcome, services: &mut Services) {
@@ -99,9 +99,7 @@ impl Owners {
         if let Outcome::Returned { outputs, .. } = outcome {
             ending::refuse_outputs(runner, ended, &outputs, &mut services.cx);
         }
-        if let Some((estate, _)) = self.estates.get_mut(&process) {
-            estate.attempts_outstanding -= 1;
-        }
+        self.estates.on_attempt_ended(process);
     }
 
     /// An attempt has died with its node, perhaps having handed on what that node was not yet listed for.
@@ -109,8 +107,8 @@ impl Owners {
     pub fn prolong_cover(&mut self, task: ResultId, services: &mut Services) {
         if let Some(owner) = self.of(task.owner.process) {
             owner.prolong_cover(task.seq, services);
-        } else if let Some((_, until)) = self.estates.get_mut(&task.owner.process) {
-            *until = services.cx.now + SLACK;
+        } else {
+            self.estates.prolong(task.owner.process, services.cx.now);
         }
     }
 
@@ -137,16 +135,7 @@ impl Owners {
 
     pub fn tick(&mut self, services: &mut Services) {
         self.each().for_each(|owner| owner.tick(services));
-        self.estates.retain(|_, (estate, until)| {
-            let is_over = estate.attempts_outstanding == 0 && *until <= services.cx.now;
-            if is_over {
-                estate
-                    .borrowed
-                    .drain(..)
-                    .for_each(|result| services.borrows.release(result, &mut services.cx));
-            }
-            !is_over
-        });
+        self.estates.tick(services);
     }
 
     /// Whether nothing would be lost with this node.

@@ -1,4 +1,7 @@
 //! One process's results, as the rest of the node sees them.
+//!
+//! It hands each event to the file that decides it. Whatever follows from an event is left to `step`, so
+//! that no event takes long, however many results it touches.
 
 use std::sync::Arc;
 
@@ -6,10 +9,11 @@ use smallvec::smallvec;
 
 use super::books::{Books, Tally};
 use super::entry::{Entry, Stage, Stored, Value};
+use super::estates::Estate;
 use super::holders::Holders;
 use super::securing::{self, Insecure};
 use super::tasks::Phase;
-use super::{ending, failing, lineage, packs, starting};
+use super::{copies, ending, failing, lineage, packs, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::{Keeping, Unavailable};
@@ -18,6 +22,7 @@ use crate::{
     Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes, Stop, Template,
 };
 
+/// A chain is measured no further than this.
 const LINKS_COUNTED: usize = 256;
 
 #[derive(Clone, Debug)]
@@ -28,13 +33,6 @@ pub(crate) struct Owner {
     next_seq: Seq,
     /// Results below this were made before the owner was last declared dead.
     lapsed_below: Seq,
-}
-
-/// What outlasts a dead owner: the covers that its tasks and values were giving.
-#[derive(Clone, Debug)]
-pub(super) struct Estate {
-    pub borrowed: Vec<ResultId>,
-    pub attempts_outstanding: usize,
 }
 
 impl Owner {
@@ -82,7 +80,7 @@ impl Owner {
         self.next_seq = self.next_seq.max(seq.nth(1));
     }
 
-    /// One more handle, to a result that is still held. Returns whether it is.
+    /// Counts one more handle, unless the result has been let go. Returns whether it was counted.
     pub fn hold(&mut self, seq: Seq) -> bool {
         let is_held = self.is_held(seq);
         if is_held {
@@ -119,13 +117,17 @@ impl Owner {
 
     /// The answer for a reader, if the result is held and it can be given now.
     pub fn answer(&mut self, seq: Seq, need: Need, cx: &mut Context) -> Option<Answer> {
-        self.is_held(seq).then(|| self.books.results.answer(seq, need, cx))?
+        if self.is_held(seq) { self.books.results.answer(seq, need, cx) } else { None }
     }
 
     pub fn locate(&mut self, node: NodeId, seq: Seq, need: Need, services: &mut Services) {
-        let refusal = (!self.is_held(seq)).then(|| Answer::Refused(self.refusal(seq)));
-        if let Some(answer) = refusal.or_else(|| self.books.results.answer(seq, need, &mut services.cx)) {
-            let result = self.books.results.owner.result(seq);
+        let answer = if self.is_held(seq) {
+            self.books.results.answer(seq, need, &mut services.cx)
+        } else {
+            Some(Answer::Refused(self.refusal(seq)))
+        };
+        if let Some(answer) = answer {
+            let result = self.name(seq);
             let answer = services.route(answer, node);
             return services.cx.send(node, Message::Located { result, need, answer });
         }
@@ -137,7 +139,7 @@ impl Owner {
 
     // Tasks
 
-    /// A task of this depth, less one, is blocked on the result.
+    /// A task is blocked on the result, so whatever makes it should run at this depth or more.
     pub fn hurry(&mut self, seq: Seq, depth: u16, services: &mut Services) {
         starting::hurry(&mut self.books, seq, depth, services);
     }
@@ -205,16 +207,18 @@ impl Owner {
         extent: Result<Extent, Unavailable>,
         services: &mut Services,
     ) {
-        let is_kept = extent.map(|extent| securing::on_fetched(&mut self.books, copy, extent, services));
-        let step = is_kept.and_then(|is_kept| if is_kept { Ok(()) } else { Err(Unavailable::NoSource) });
         let books = &mut self.books;
+        let step = extent.and_then(|extent| {
+            let is_kept = securing::on_fetched(books, copy, extent, services);
+            if is_kept { Ok(()) } else { Err(Unavailable::NoSource) }
+        });
         match keeping {
             Keeping::Output { task, attempt } => {
                 securing::on_secured(books, task, attempt, step.map_err(Insecure::Unavailable), services);
             }
             Keeping::Cut { size } => lineage::on_fetched(books, copy, size, step.is_ok(), services),
             Keeping::Repair if step == Err(Unavailable::NoSource) => {
-                self.keep_if_exposed(copy.result.seq, services)
+                copies::repair(books, copy.result.seq, services)
             }
             Keeping::Repair => {}
         }
@@ -239,43 +243,19 @@ impl Owner {
     // Copies and nodes
 
     pub fn on_copied(&mut self, node: NodeId, copy: CopyId, cx: &mut Context) {
-        cx.note(copy.result, Happening::CopiedTo(node));
-        self.books.results.add_copy(copy, node, cx);
-        self.books.waiters.wake(copy.result.seq);
+        copies::on_copied(&mut self.books, node, copy, cx);
     }
 
-    /// Asks a node that is staying to take over a value. One that has it already need fetch nothing.
     pub fn find_heir(&mut self, copy: CopyId, services: &mut Services) {
-        let Services { cx, placement, .. } = services;
-        let (results, me) = (&mut self.books.results, cx.me.node);
-        let mut holders =
-            results.stored_as(copy).into_iter().flat_map(|stored| stored.copies.iter().copied());
-        let holder = holders.find(|&node| !placement.is_draining(node) && !cx.suspicion.is_suspect(node));
-        let heir = holder.or_else(|| placement.next_heir()).or((!placement.is_draining(me)).then_some(me));
-        if let Some((heir, location)) = heir.zip(results.location(copy.result.seq, cx)) {
-            cx.send(heir, Message::Adopt(location));
-        }
+        copies::find_heir(&mut self.books, copy, services);
     }
 
     pub fn on_adopted(&mut self, heir: NodeId, copy: CopyId, services: &mut Services) {
-        let Services { cx, placement, .. } = services;
-        self.on_copied(heir, copy, cx);
-        if self.lists_copy(copy, heir) && !placement.is_draining(heir) {
-            let me = cx.me.node;
-            self.books.results.free_copies(
-                copy.result.seq,
-                |node| node != me && placement.is_draining(node),
-                cx,
-            );
-        }
+        copies::on_adopted(&mut self.books, heir, copy, services);
     }
 
     pub fn on_dropped(&mut self, node: NodeId, copy: CopyId, services: &mut Services) {
-        if self.books.results.remove_copy(copy, node) {
-            services.cx.note(copy.result, Happening::Evicted(node));
-            self.books.waiters.wake(copy.result.seq);
-            self.keep_if_exposed(copy.result.seq, services);
-        }
+        copies::on_dropped(&mut self.books, node, copy, services);
     }
 
     pub(super) fn on_cleared(&mut self) {
@@ -285,14 +265,7 @@ impl Owner {
     /// The node has nothing of this owner's any more, and holds nothing.
     pub(super) fn on_lost(&mut self, node: NodeId, may_return: bool, services: &mut Services) {
         self.holders.strike(node, may_return, &mut self.books.results, services.cx.now);
-        for seq in self.books.results.remove_node(node) {
-            services.cx.note(self.name(seq), Happening::LostWith(node));
-            self.books.waiters.wake(seq);
-            // Left until the task's turn came, the rebuild would run alone at the end of the job.
-            if self.books.results.entry(seq).task_holds > 0 {
-                starting::demand(&mut self.books, seq, services);
-            }
-        }
+        copies::on_node_lost(&mut self.books, node, services);
     }
 
     pub(super) fn prolong_cover(&mut self, task: Seq, services: &mut Services) {
@@ -322,7 +295,7 @@ impl Owner {
         nodes.into_iter().for_each(|node| services.cx.send(node, Message::OwnerGone(results.owner)));
         results.count_revived(services);
         let borrowed = results.borrowed().chain(tasks.borrowed(results)).collect();
-        Estate { borrowed, attempts_outstanding: *attempts_outstanding }
+        Estate::new(borrowed, *attempts_outstanding, services.cx.now)
     }
 
     // Work that is done a little at a time
@@ -373,8 +346,7 @@ impl Owner {
     }
 
     pub fn lists_copy(&self, copy: CopyId, node: NodeId) -> bool {
-        let stored = self.books.results.get(copy.result.seq).and_then(Entry::stored);
-        stored.is_some_and(|stored| stored.checksum == copy.checksum && stored.copies.contains(&node))
+        copies::is_listed(&self.books, copy, node)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -431,14 +403,5 @@ impl Owner {
 
     fn refusal(&self, seq: Seq) -> Refusal {
         if seq < self.lapsed_below { Refusal::Lapsed } else { Refusal::Freed }
-    }
-
-    /// A kept value whose copy here was damaged is fetched back, while some other node still has one.
-    fn keep_if_exposed(&mut self, seq: Seq, services: &mut Services) {
-        let me = services.cx.me.node;
-        let kept = self.books.results.get(seq).filter(|entry| entry.output.is_none()).and_then(Entry::stored);
-        if kept.is_some_and(|stored| !stored.copies.contains(&me)) {
-            securing::keep(&mut self.books, seq, Keeping::Repair, services);
-        }
     }
 }

@@ -1,0 +1,75 @@
+//! What an owner does when a copy of one of its values appears, has to move, or is lost.
+//!
+//! Every change wakes the result's waiters. A draining node's copy is freed only once a node that is
+//! staying has one.
+
+use super::books::Books;
+use super::entry::Entry;
+use super::{securing, starting};
+use crate::context::{Context, Services};
+use crate::store::Keeping;
+use crate::{CopyId, Happening, Message, NodeId, Seq};
+
+pub(super) fn is_listed(books: &Books, copy: CopyId, node: NodeId) -> bool {
+    let stored = books.results.get(copy.result.seq).and_then(Entry::stored);
+    stored.is_some_and(|stored| stored.checksum == copy.checksum && stored.copies.contains(&node))
+}
+
+pub(super) fn on_copied(books: &mut Books, node: NodeId, copy: CopyId, cx: &mut Context) {
+    cx.note(copy.result, Happening::CopiedTo(node));
+    books.results.add_copy(copy, node, cx);
+    books.waiters.wake(copy.result.seq);
+}
+
+/// Asks a node that is staying to take over a value. One that has it already need fetch nothing.
+pub(super) fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services) {
+    let Services { cx, placement, .. } = services;
+    let me = cx.me.node;
+    let is_fit = |node| !placement.is_draining(node) && !cx.suspicion.is_suspect(node);
+    let with_copy = books
+        .results
+        .stored_as(copy)
+        .and_then(|stored| stored.copies.iter().copied().find(|&node| is_fit(node)));
+    let last_resort = (!placement.is_draining(me)).then_some(me);
+    let heir = with_copy.or_else(|| placement.next_heir()).or(last_resort);
+    if let (Some(heir), Some(location)) = (heir, books.results.location(copy.result.seq, cx)) {
+        cx.send(heir, Message::Adopt(location));
+    }
+}
+
+pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) {
+    let Services { cx, placement, .. } = services;
+    on_copied(books, heir, copy, cx);
+    if is_listed(books, copy, heir) && !placement.is_draining(heir) {
+        let me = cx.me.node;
+        books.results.free_copies(copy.result.seq, |node| node != me && placement.is_draining(node), cx);
+    }
+}
+
+pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
+    if books.results.remove_copy(copy, node) {
+        services.cx.note(copy.result, Happening::Evicted(node));
+        books.waiters.wake(copy.result.seq);
+        repair(books, copy.result.seq, services);
+    }
+}
+
+pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Services) {
+    for seq in books.results.remove_node(node) {
+        services.cx.note(books.results.owner.result(seq), Happening::LostWith(node));
+        books.waiters.wake(seq);
+        // Left until the task's turn came, the rebuild would run alone at the end of the job.
+        if books.results.entry(seq).task_holds > 0 {
+            starting::demand(books, seq, services);
+        }
+    }
+}
+
+/// A kept value whose copy here was damaged is fetched back, while some other node still has one.
+pub(super) fn repair(books: &mut Books, seq: Seq, services: &mut Services) {
+    let me = services.cx.me.node;
+    let kept = books.results.get(seq).filter(|entry| entry.output.is_none()).and_then(Entry::stored);
+    if kept.is_some_and(|stored| !stored.copies.contains(&me)) {
+        securing::keep(books, seq, Keeping::Repair, services);
+    }
+}
