@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::Roster;
 use super::attendance::Attendance;
+use super::bulletin::Bulletin;
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
     ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, RosterRecord, Time,
@@ -16,9 +17,6 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(250);
-
-/// News gathers for this long for each listener, so that a thousand joins are not a million messages.
-const NEWS_PAUSE_PER_NODE: Duration = Duration::from_micros(250);
 
 /// So many nodes a tick are told who is quiet. One that reaches the next head is enough.
 const WITNESSES_PER_TICK: usize = 16;
@@ -71,15 +69,13 @@ pub struct Head {
     introductions: Vec<(ConnectionId, Vec<NodeId>)>,
     /// Those who wait for the status.
     asking: BTreeSet<ConnectionId>,
-    unsaved: Vec<Member>,
-    untold: BTreeSet<NodeId>,
-    saved_horizon: Horizon,
-    told_horizon: Horizon,
-    tell_at: Time,
+    bulletin: Bulletin,
     remembrance: Duration,
     forget_at: Time,
-    /// Who was quiet at the last tick, and how many more nodes are to be told.
-    quiet: (Vec<(Incarnation, Duration)>, usize),
+    /// Who was quiet at the last tick, and for how long.
+    quiet: Vec<(Incarnation, Duration)>,
+    /// How many more nodes are to be told of that.
+    witnesses_wanted: usize,
     /// Whether a connection has closed, or the clock has ticked, since the last probes.
     may_probe: bool,
     effects: Vec<HeadEffect>,
@@ -116,14 +112,11 @@ impl Head {
             unwelcomed: BTreeMap::new(),
             introductions: Vec::new(),
             asking: BTreeSet::new(),
-            unsaved: Vec::new(),
-            untold: BTreeSet::new(),
-            saved_horizon: roster.horizon(),
-            told_horizon: roster.horizon(),
-            tell_at: now,
+            bulletin: Bulletin::new(roster.horizon(), now),
             remembrance,
             forget_at: now + remembrance,
-            quiet: Default::default(),
+            quiet: Vec::new(),
+            witnesses_wanted: 0,
             may_probe: false,
             effects: Vec::new(),
             roster,
@@ -151,7 +144,7 @@ impl Head {
         if speaks {
             self.welcome();
             for (connection, nodes) in std::mem::take(&mut self.introductions) {
-                self.send(connection, FromHead::News(self.lines(nodes).collect()));
+                self.send(connection, FromHead::News(self.roster.lines(nodes).collect()));
             }
             self.tell(now);
             self.forget_the_dead(now);
@@ -160,14 +153,12 @@ impl Head {
                 self.effects.extend(self.attendance.take_probes(now).map(HeadEffect::Probe));
             }
         }
-        if !self.unsaved.is_empty() {
-            effects.push(HeadEffect::Save(std::mem::take(&mut self.unsaved)));
-        }
-        if std::mem::replace(&mut self.saved_horizon, self.roster.horizon()) < self.roster.horizon() {
-            effects.push(HeadEffect::Replace(self.roster.records()));
-        }
+        self.bulletin.save(&self.roster, effects);
         effects.append(&mut self.effects);
-        if speaks && self.has_news() { next_tick.min(self.tell_at) } else { next_tick }
+        match self.bulletin.due(&self.roster) {
+            Some(due) if speaks => due.min(next_tick),
+            _ => next_tick,
+        }
     }
 
     /// If not, it may be the one that is cut off, and should yield to a standby that nodes can reach.
@@ -179,7 +170,9 @@ impl Head {
         let sender = self.listeners.get(&connection).copied();
         match (message, sender) {
             (ToHead::Hello(hello), _) => self.on_hello(connection, hello),
-            (ToHead::Status, _) => drop(self.asking.insert(connection)),
+            (ToHead::Status, _) => {
+                self.asking.insert(connection);
+            }
             (ToHead::Drain(nodes), _) => {
                 let named = self.listeners.iter().filter(|(_, listener)| nodes.contains(&listener.node));
                 self.effects.extend(named.map(|(&to, _)| HeadEffect::Send(to, FromHead::Drain)));
@@ -197,9 +190,8 @@ impl Head {
                 if self.stage > Stage::Listening {
                     self.introduce(connection, strangers);
                 }
-                let (quiet, witnesses_wanted) = &mut self.quiet;
-                let quiet = if *witnesses_wanted > 0 { quiet.clone() } else { Vec::new() };
-                *witnesses_wanted = witnesses_wanted.saturating_sub(1);
+                let quiet = if self.witnesses_wanted > 0 { self.quiet.clone() } else { Vec::new() };
+                self.witnesses_wanted = self.witnesses_wanted.saturating_sub(1);
                 self.send(connection, FromHead::Ack { vouches: self.attendance.is_punctual(), quiet });
             }
             (_, None) => {}
@@ -208,7 +200,8 @@ impl Head {
 
     fn on_hello(&mut self, connection: ConnectionId, Hello { me, known, horizon, unheard }: Hello) {
         let sender = me.peer.incarnation;
-        let theirs: Map<_, _> = known.iter().map(|line| (line.peer.incarnation.node, line.rank())).collect();
+        let theirs: Map<_, _> =
+            known.iter().map(|line| (line.peer.incarnation.node, line.recency())).collect();
         // One that is older than its own horizon was admitted long ago. Any other waits for its welcome.
         let veteran = (horizon.covers(sender) && !self.roster.is_past(sender)).then(|| me.clone());
         for line in known.into_iter().chain(veteran) {
@@ -217,7 +210,8 @@ impl Head {
                 self.learn(line);
             }
         }
-        let is_theirs = |it: Incarnation| theirs.get(&it.node).is_some_and(|rank| rank.0 == it.number);
+        let is_theirs = |it: Incarnation| theirs.get(&it.node).is_some_and(|line| line.number == it.number);
+        // Whoever is below its horizon and not in its roster is dead, though it has forgotten the verdict.
         let living = self.roster.live_peers().map(|peer| peer.incarnation);
         let buried: Vec<_> =
             living.filter(|&it| horizon.covers(it) && it != sender && !is_theirs(it)).collect();
@@ -227,9 +221,14 @@ impl Head {
         self.attendance.hear(sender, connection);
         self.attendance.hear_of(unheard);
         self.listeners.insert(connection, sender);
-        let lines = self.roster.members().map(|line| (line.peer.incarnation.node, line.rank()));
-        let lacks = lines.filter(|&(node, rank)| node != sender.node && theirs.get(&node) < Some(&rank));
-        self.unwelcomed.insert(connection, Arrival { member: me, lacks: lacks.map(|line| line.0).collect() });
+        let mut lacks = Vec::new();
+        for line in self.roster.members() {
+            let node = line.peer.incarnation.node;
+            if node != sender.node && theirs.get(&node).is_none_or(|&known| known < line.recency()) {
+                lacks.push(node);
+            }
+        }
+        self.unwelcomed.insert(connection, Arrival { member: me, lacks });
     }
 
     fn welcome(&mut self) {
@@ -244,35 +243,24 @@ impl Head {
                 self.attendance.hear(sender, connection);
                 self.roster.get(sender.node).expect("it has just been merged").clone()
             };
-            let lines = self.lines(lacks).chain([own_line]).collect();
+            let lines = self.roster.lines(lacks).chain([own_line]).collect();
             self.send(connection, FromHead::Welcome(lines));
-            if self.told_horizon > Horizon::default() {
-                self.send(connection, FromHead::Horizon(self.told_horizon));
+            let horizon = self.bulletin.told_horizon();
+            if horizon > Horizon::default() {
+                self.send(connection, FromHead::Horizon(horizon));
             }
         }
     }
 
-    /// A horizon follows every line that it depends on.
     fn tell(&mut self, now: Time) {
-        if !self.has_news() || now < self.tell_at {
-            return;
+        for news in self.bulletin.take_news(&self.roster, self.listeners.len(), now) {
+            self.effects.extend(self.listeners.keys().map(|&to| HeadEffect::Send(to, news.clone())));
         }
-        let (untold, horizon) = (std::mem::take(&mut self.untold), self.roster.horizon());
-        let news = (!untold.is_empty()).then(|| FromHead::News(self.lines(untold).collect()));
-        let has_risen = std::mem::replace(&mut self.told_horizon, horizon) < horizon;
-        for word in news.into_iter().chain(has_risen.then_some(FromHead::Horizon(horizon))) {
-            self.effects.extend(self.listeners.keys().map(|&to| HeadEffect::Send(to, word.clone())));
-        }
-        self.tell_at = now + NEWS_PAUSE_PER_NODE * self.listeners.len().min(2000) as u32;
-    }
-
-    fn has_news(&self) -> bool {
-        !self.untold.is_empty() || self.told_horizon < self.roster.horizon()
     }
 
     /// A new horizon condemns whoever is not known, so every node must have had its time to call.
     fn forget_the_dead(&mut self, now: Time) {
-        if now >= self.forget_at && self.attendance.vouches() && !self.has_news() {
+        if now >= self.forget_at && self.attendance.vouches() && self.bulletin.due(&self.roster).is_none() {
             self.forget_at = now + self.remembrance;
             if let Some(horizon) = self.roster.horizon_beyond_the_dead() {
                 self.roster.raise(horizon);
@@ -315,7 +303,9 @@ impl Head {
                 let peer = Peer { incarnation: Incarnation { node, number: 0 }, address: nowhere };
                 self.learn(Member { peer, profile: None, verdict: Some(Verdict::Silent) });
             }
-            known.extend(self.roster.get(node).map(|_| node));
+            if self.roster.get(node).is_some() {
+                known.push(node);
+            }
         }
         if !known.is_empty() {
             self.introductions.push((connection, known));
@@ -334,7 +324,8 @@ impl Head {
         if self.stage > Stage::Listening {
             silent.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
         }
-        self.quiet = (self.attendance.quiet(), WITNESSES_PER_TICK);
+        self.quiet = self.attendance.quiet();
+        self.witnesses_wanted = WITNESSES_PER_TICK;
         self.may_probe = true;
     }
 
@@ -354,13 +345,7 @@ impl Head {
         if change.joined {
             self.attendance.enrol(peer);
         }
-        self.unsaved.extend(self.roster.get(node).cloned());
-        self.untold.insert(node);
-    }
-
-    /// As they are now, so that nobody is told of a life that has ended since.
-    fn lines(&self, nodes: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = Member> {
-        nodes.into_iter().map(|node| self.roster.get(node).expect("none is forgotten untold").clone())
+        self.bulletin.post(self.roster.get(node).expect("it has just been merged").clone());
     }
 
     fn send(&mut self, connection: ConnectionId, message: FromHead) {

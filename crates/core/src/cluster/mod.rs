@@ -1,6 +1,14 @@
 //! Who is in the cluster. Suspicion is one node's guess, and a verdict is the head's last word.
+//!
+//! | File | Subject |
+//! |---|---|
+//! | `roster` | the latest that is known of every node, which nodes and the head both keep |
+//! | `suspicion`, `membership` | a node's view of its peers, and its dealings with the head |
+//! | `head` | who is admitted, and who is declared dead |
+//! | `attendance`, `bulletin` | whom the head has heard, and what it has yet to save and tell |
 
 mod attendance;
+mod bulletin;
 mod head;
 mod membership;
 mod roster;

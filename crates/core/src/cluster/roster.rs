@@ -34,7 +34,9 @@ impl Roster {
         let (mut roster, mut horizon) = (Self::default(), Horizon::default());
         for record in records {
             match record {
-                RosterRecord::Line(line) => drop(roster.merge(line)),
+                RosterRecord::Line(line) => {
+                    roster.merge(line);
+                }
                 RosterRecord::Horizon(saved) => horizon = horizon.max(saved),
             }
         }
@@ -143,6 +145,11 @@ impl Roster {
         self.members.values()
     }
 
+    /// As they are now, so that nobody is told of a life that has ended since. Each must be known.
+    pub fn lines(&self, nodes: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = Member> {
+        nodes.into_iter().map(|node| self.get(node).expect("none is forgotten untold").clone())
+    }
+
     pub fn live_peers(&self) -> impl Iterator<Item = Peer> {
         self.members().filter(|member| member.verdict.is_none()).map(|member| member.peer)
     }
@@ -160,6 +167,7 @@ impl Roster {
     }
 }
 
-fn progress(member: &Member) -> ((u32, bool), bool) {
-    (member.rank(), member.profile.is_some())
+/// Of two lines that are as recent as each other, the one with a profile says more.
+fn progress(member: &Member) -> impl Ord {
+    (member.recency(), member.profile.is_some())
 }

@@ -38,10 +38,16 @@ pub struct Member {
 }
 
 impl Member {
-    /// Of two lines on one node, the later has the higher rank.
-    pub(crate) fn rank(&self) -> (u32, bool) {
-        (self.peer.incarnation.number, self.verdict.is_some())
+    pub(crate) fn recency(&self) -> Recency {
+        Recency { number: self.peer.incarnation.number, is_dead: self.verdict.is_some() }
     }
+}
+
+/// Of two lines on one node, the later has the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Recency {
+    pub number: u32,
+    pub is_dead: bool,
 }
 
 /// Every incarnation with a number below a roster's horizon is dead, unless that roster has it alive.
