@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use super::pool::Pool;
-use super::slots::{Leader, SlotId, Slots, Stage};
+use super::slot::{Leader, SlotId, Stage};
+use super::slots::Slots;
 use super::worker::State;
 use crate::context::Services;
 use crate::{ProcessId, Rank, Resources, Time, UNIT};

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::slots::Slot;
+use super::slot::Slot;
 use crate::context::Services;
 use crate::{Body, CopyId, Ending, Extent, INLINE_BYTES, Outcome, Output, Payload, ProcessId, Reach, Sealed};
 

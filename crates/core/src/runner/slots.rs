@@ -3,87 +3,24 @@
 //! An attempt gets a CPU only once its inputs are here and pinned. Its outcome ends the submitter's cover,
 //! so it is held back until this node is listed for every handle that the attempt has left held here.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-
 use super::demand::{Activity, Demand};
-use super::queue::{Place, Queue};
+use super::halting::Halt;
+use super::queue::Queue;
+use super::recent::{Outputs, Recent};
+use super::slot::{Leader, Slot, SlotId, Stage};
+use super::unsettled::Unsettled;
 use crate::borrows::Gate;
 use crate::context::Services;
 use crate::store::{Taker, Unavailable};
 use crate::{
-    Attempt, AttemptId, Body, CopyId, Extent, Input, Location, Map, Message, NodeId, Outcome, Output,
-    ProcessId, Reach, ResultId, Sizes, Template, Time, View,
+    Attempt, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Reach, Sizes, Template, Time,
+    View,
 };
-
-/// How many finished attempts' outputs are remembered, at the least, for followers that are on their way.
-const RECENT: usize = 1024;
 
 /// Inputs that come more slowly than this count against the node.
 const SLOW_LINK_BYTES_PER_US: u64 = 10;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct SlotId {
-    pub submitter: NodeId,
-    pub attempt: AttemptId,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Slot {
-    pub attempt: Attempt,
-    pub template: Arc<Template>,
-    pub stage: Stage,
-    pub leader: Leader,
-    pub follower: Option<SlotId>,
-    /// One for each input. The slot has a pin on each that is mapped.
-    pub views: SmallVec<[Option<View>; 2]>,
-    /// The handles that its worker took up under its cover.
-    pub covered: Vec<ResultId>,
-    pub reach: Reach,
-    /// How much longer its inputs took to come than they should. `None` once its time is no fair sample.
-    pub delay_us: Option<u32>,
-    pub halt: Option<Halt>,
-    /// How many workers died before they could start it.
-    pub false_starts: u8,
-    activity: Activity,
-    /// When its lane came. The submitter has put them in order already.
-    arrival: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Stage {
-    Following,
-    Fetching { missing: usize, since: Time },
-    Queued,
-    Assigned(ProcessId),
-    Listing(Box<Outcome>),
-}
-
-/// The attempt that a slot follows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Leader {
-    Awaited,
-    /// There is none, or its outputs are among the views.
-    Met,
-    Failed,
-}
-
-/// Why an attempt is no longer wanted, from the mildest reason to the strongest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Halt {
-    Superseded,
-    Cancelled {
-        force: bool,
-        recursive: bool,
-    },
-    OwnerGone,
-    /// Nobody is left to tell of the outcome.
-    SubmitterGone,
-}
-
-type Outputs = SmallVec<[Output; 1]>;
 
 #[derive(Clone, Debug)]
 pub(super) struct Slots {
@@ -93,61 +30,8 @@ pub(super) struct Slots {
     /// How many outcomes wait for this node to be listed.
     pub withheld: usize,
     arrivals: u64,
-    /// In two generations, the newer first.
-    recent: [Map<SlotId, (ResultId, Outputs)>; 2],
-    /// The handles inside outputs, held until the submitter says `Settled`.
-    unsettled: Map<SlotId, Vec<ResultId>>,
-}
-
-impl Slot {
-    fn place(&self, slot: SlotId) -> Place {
-        Place { rank: Reverse(self.attempt.rank), arrival: self.arrival, slot }
-    }
-
-    /// Pins the inputs that are at hand. Returns whether that is all of them, apart from the leader's.
-    pub fn gather(&mut self, services: &mut Services) -> bool {
-        let mut is_complete = true;
-        for (input, view) in
-            self.attempt.inputs.iter().zip(&mut self.views).filter(|(_, view)| view.is_none())
-        {
-            *view = match input {
-                Input::Inline(bytes) => Some(View::Inline(bytes.clone())),
-                Input::Stored(location) => {
-                    services.store.try_acquire(location.copy, &services.cx).map(View::Mapped)
-                }
-                Input::Followed(_) => continue,
-            };
-            is_complete &= view.is_some();
-        }
-        is_complete
-    }
-
-    /// Starts on the inputs that other nodes may be sent here for, though the attempt does not need them yet.
-    fn join_trees(&self, services: &mut Services) {
-        for input in &self.attempt.inputs {
-            if let Input::Stored(location @ Location { hops: 1.., .. }) = input
-                && let Some(extent) = services.store.acquire(location, Taker::Nobody, &mut services.cx)
-            {
-                services.store.unpin(extent);
-            }
-        }
-    }
-
-    /// Takes the leader's outputs as inputs. `None` if one of them has already left the store.
-    fn meet(&mut self, leader: ResultId, outputs: &[Output], services: &mut Services) -> Option<()> {
-        for (input, view) in self.attempt.inputs.iter().zip(&mut self.views) {
-            let &Input::Followed(index) = input else { continue };
-            *view = Some(match outputs.get(index as usize)?.body {
-                Body::Inline(ref bytes) => View::Inline(bytes.clone()),
-                Body::Stored { checksum, .. } => {
-                    let copy =
-                        CopyId { result: leader.owner.result(leader.seq.nth(index as usize)), checksum };
-                    View::Mapped(services.store.try_acquire(copy, &services.cx)?)
-                }
-            });
-        }
-        Some(())
-    }
+    pub recent: Recent,
+    pub unsettled: Unsettled,
 }
 
 impl Slots {
@@ -175,34 +59,19 @@ impl Slots {
         let id = SlotId { submitter, attempt: attempt.id };
         self.arrivals += 1;
         let leader = attempt.follows.map(|attempt| SlotId { submitter, attempt });
-        let mut slot = Slot {
-            views: attempt.inputs.iter().map(|_| None).collect(),
-            attempt,
-            template,
-            stage: Stage::Following,
-            leader: Leader::Met,
-            follower: None,
-            covered: Vec::new(),
-            reach: Reach::Inputs,
-            delay_us: Some(0),
-            halt: None,
-            false_starts: 0,
-            activity: Activity::None,
-            arrival: self.arrivals,
-        };
+        let mut slot = Slot::new(attempt, template, self.arrivals);
         if let Some(leader) = leader {
-            slot.leader =
-                match self.all.get_mut(&leader).filter(|leader| !matches!(leader.stage, Stage::Listing(_))) {
-                    Some(leader) => {
-                        (leader.follower, slot.arrival) = (Some(id), leader.arrival);
-                        Leader::Awaited
-                    }
-                    None => {
-                        let recent = self.recent.iter_mut().find_map(|recent| recent.remove(&leader));
-                        let met = recent.and_then(|(task, outputs)| slot.meet(task, &outputs, services));
-                        met.map_or(Leader::Failed, |()| Leader::Met)
-                    }
-                };
+            slot.leader = if let Some(leader) = self.all.get_mut(&leader)
+                && !leader.has_outcome()
+            {
+                leader.follower = Some(id);
+                slot.arrival = leader.arrival;
+                Leader::Awaited
+            } else if let Some((task, outputs)) = self.recent.take(leader) {
+                slot.meet(task, &outputs, services)
+            } else {
+                Leader::Failed
+            };
         }
         self.all.insert(id, Box::new(slot));
         self.resume(id, services);
@@ -303,23 +172,6 @@ impl Slots {
         }
     }
 
-    pub fn settle(&mut self, mut is_settled: impl FnMut(SlotId) -> bool, services: &mut Services) {
-        for handle in self.unsettled.extract_if(|&id, _| is_settled(id)).flat_map(|(_, handles)| handles) {
-            services.borrows.release(handle, &mut services.cx);
-        }
-    }
-
-    pub fn settle_one(&mut self, id: SlotId, services: &mut Services) {
-        for handle in self.unsettled.remove(&id).unwrap_or_default() {
-            services.borrows.release(handle, &mut services.cx);
-        }
-    }
-
-    pub fn age(&mut self) {
-        self.recent.swap(0, 1);
-        self.recent[0].clear();
-    }
-
     /// Oldest first, so that leaders come before their followers.
     pub fn find(&self, mut is_wanted: impl FnMut(SlotId, &Slot) -> bool) -> Vec<SlotId> {
         let mut found: Vec<_> =
@@ -333,7 +185,7 @@ impl Slots {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.all.is_empty() && self.unsettled.is_empty()
+        self.all.is_empty() && self.unsettled.len() == 0
     }
 
     pub fn sizes(&self) -> Sizes {
@@ -381,18 +233,18 @@ impl Slots {
             _ => (None, false),
         };
         let inner: Vec<_> = outputs.into_iter().flatten().flat_map(|output| &output.inner).copied().collect();
-        inner.iter().for_each(|&handle| services.borrows.hold(handle, &services.cx));
+        let has_handles_inside = !inner.is_empty();
         slot.covered.extend(&inner);
+        self.unsettled.hold(id, inner, services);
         let is_gated = services.borrows.wait(Gate::Outcome(id), &slot.covered, &mut services.cx);
-        let outputs = outputs.filter(|_| !is_gated && !loaded_names && inner.is_empty());
-        let follower = self.lead(id, &slot, outputs, services);
+        let followable = if is_gated || loaded_names || has_handles_inside { None } else { outputs };
+        let follower = self.lead(id, &slot, followable, services);
+        // If only the follower reads the outputs, nobody is waiting to hear of them.
         let is_unawaited = follower
             .is_some_and(|id| self.all[&id].leader == Leader::Met && self.all[&id].attempt.is_sole_reader);
         let unawaited_bytes =
-            outputs.filter(|_| is_unawaited).map(|outputs| outputs.iter().map(Output::stored_bytes).sum());
-        if !inner.is_empty() {
-            self.unsettled.insert(id, inner);
-        }
+            followable.filter(|_| is_unawaited).map(|outputs| outputs.iter().map(Output::stored_bytes).sum());
+
         if is_gated {
             self.withheld += 1;
             slot.stage = Stage::Listing(Box::new(outcome));
@@ -416,16 +268,14 @@ impl Slots {
         services: &mut Services,
     ) -> Option<SlotId> {
         let Some(follower_id) = slot.follower else {
-            if self.recent[0].len() >= RECENT {
-                self.age();
-            }
-            self.recent[0].extend(outputs.map(|outputs| (id, (slot.attempt.task, outputs.clone()))));
+            self.recent.note(id, slot.attempt.task, outputs);
             return None;
         };
-        let follower =
-            self.all.get_mut(&follower_id).filter(|follower| !matches!(follower.stage, Stage::Listing(_)))?;
-        let met = outputs.and_then(|outputs| follower.meet(slot.attempt.task, outputs, services));
-        follower.leader = met.map_or(Leader::Failed, |()| Leader::Met);
+        let follower = self.all.get_mut(&follower_id).filter(|follower| !follower.has_outcome())?;
+        follower.leader = match outputs {
+            Some(outputs) => follower.meet(slot.attempt.task, outputs, services),
+            None => Leader::Failed,
+        };
         Some(follower_id)
     }
 }

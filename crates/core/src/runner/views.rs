@@ -1,7 +1,7 @@
 //! The workers and their attempts, as an inquirer sees them.
 
 use super::Runner;
-use super::slots::{Slot, Stage};
+use super::slot::{Slot, Stage};
 use super::worker::{State, Worker};
 use crate::memoirs::{Calendar, Stint};
 use crate::{AttemptStage, Ending, Label, ProcessId, ResultId, Span, SpanEnd};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::slots::{Slot, SlotId};
+use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::{
     Argument, Assignment, Defined, Effect, Extent, Input, Job, Payload, ProcessId, Reply, RequestId,

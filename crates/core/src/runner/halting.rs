@@ -1,0 +1,85 @@
+//! Stopping attempts that are no longer wanted.
+//!
+//! One that no worker has is handed back at once. One that a worker has is first taken back through the
+//! turnstile, and is interrupted only if that shows that it has started.
+
+use super::Runner;
+use super::slot::{SlotId, Stage};
+use super::worker::{Doom, State};
+use crate::context::{Services, Signal};
+use crate::timing::ORPHAN_GRACE;
+use crate::{Outcome, OwnerId, ProcessId, Reply, Stop};
+
+/// Why an attempt is no longer wanted, from the mildest reason to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Halt {
+    Superseded,
+    Cancelled {
+        force: bool,
+        recursive: bool,
+    },
+    OwnerGone,
+    /// Nobody is left to tell of the outcome.
+    SubmitterGone,
+}
+
+impl Runner {
+    pub fn on_stop(&mut self, id: SlotId, how: Stop, services: &mut Services) {
+        let halt = match how {
+            Stop::IfQueued => Halt::Superseded,
+            Stop::Cancel { force, recursive } => Halt::Cancelled { force, recursive },
+        };
+        self.halt(id, halt, services);
+    }
+
+    pub fn on_owner_gone(&mut self, owner: OwnerId, services: &mut Services) {
+        for id in self.slots.find(|_, slot| slot.attempt.task.owner == owner) {
+            self.halt(id, Halt::OwnerGone, services);
+        }
+    }
+
+    pub(super) fn halt(&mut self, id: SlotId, halt: Halt, services: &mut Services) {
+        if self.slots.get(id).is_none() {
+            return;
+        }
+        let slot = self.slots.slot(id);
+        slot.halt = slot.halt.max(Some(halt));
+        match slot.stage {
+            Stage::Following | Stage::Fetching { .. } | Stage::Queued => {
+                self.slots.end(id, Outcome::HandedBack, services)
+            }
+            // Whether it has started is known only once the turnstile has been closed.
+            Stage::Assigned(process) => self.pool.worker(process).revoke(&mut services.cx),
+            Stage::Listing(_) => {}
+        }
+    }
+
+    /// Stops a task that has started and is not wanted.
+    pub(super) fn interrupt_if_halted(&mut self, process: ProcessId, services: &mut Services) {
+        let worker = self.pool.worker(process);
+        let Some(turn) = worker.line.front().filter(|_| worker.state == State::Busy && !worker.is_revoking)
+        else {
+            return;
+        };
+        let interrupt = Reply::Interrupt { turn: turn.number };
+        match self.slots.slot(turn.slot).halt {
+            None | Some(Halt::Superseded) => {}
+            Some(Halt::Cancelled { force, recursive }) => {
+                if recursive {
+                    let children = std::mem::take(&mut worker.children);
+                    services.cx.signal(Signal::CancelChildren { process, children, force });
+                }
+                if force {
+                    services.cx.signal(Signal::Kill(process, Doom::Unwanted));
+                } else {
+                    services.cx.reply(process, interrupt);
+                }
+            }
+            // Killing at once would take with it whatever the worker owns for others.
+            Some(Halt::OwnerGone | Halt::SubmitterGone) => {
+                worker.kill_at.get_or_insert(services.cx.now + ORPHAN_GRACE);
+                services.cx.reply(process, interrupt);
+            }
+        }
+    }
+}

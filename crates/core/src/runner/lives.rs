@@ -1,0 +1,140 @@
+//! A worker's life, from its birth to its exit, and what each step means for the attempts in its line.
+//!
+//! A death is blamed on one attempt at most: the first in line, and only if it had begun or has seen too many
+//! workers die before it could.
+
+use super::halting::Halt;
+use super::slot::Leader;
+use super::worker::{Doom, State};
+use super::{Runner, dispatch, outputs};
+use crate::context::{Context, Services, Signal};
+use crate::memoirs::Stint;
+use crate::{Effect, Ending, Exit, Outcome, OwnerId, ProcessId, Reply, SpanEnd};
+
+/// After this many workers have died before starting an attempt, that counts as a death under it.
+const FALSE_STARTS_LIMIT: u8 = 3;
+
+impl Runner {
+    pub fn on_spawned(&mut self, process: ProcessId, services: &mut Services) {
+        let worker = self.pool.worker(process);
+        let State::Starting(first) = worker.state else { return };
+        let owner = OwnerId { node: services.cx.me.node, process };
+        services.cx.reply(process, Reply::Welcome { owner, job: worker.job.clone() });
+        self.pool.set_state(process, State::Busy, services.cx.now);
+        if self.slots.slot(first).halt.is_none() {
+            dispatch::assign(first, process, &mut self.slots, &mut self.pool, services);
+        } else {
+            self.slots.resume(first, services);
+            self.rest_if_done(process, &services.cx);
+        }
+    }
+
+    pub fn on_done(&mut self, process: ProcessId, ending: Ending, services: &mut Services) {
+        let worker = self.pool.worker(process);
+        let began = worker.since;
+        let (id, ran_us) = worker.finish(outputs::followable(&ending), services);
+        let children = std::mem::take(&mut worker.children);
+        worker.reads.clear();
+        self.pool.set_running(process, true, &mut self.slots.queue, services.cx.now);
+        let slot = self.slots.slot(id);
+        let stint = Stint::new(&slot.attempt, process, began, services.cx.now, (&ending).into());
+        services.cx.memoirs.spans.note(stint, &slot.template);
+        if let Some(Halt::Cancelled { force, recursive: true }) = slot.halt {
+            services.cx.signal(Signal::CancelChildren { process, children, force });
+        }
+        let outcome = if slot.leader == Leader::Met && slot.halt < Some(Halt::OwnerGone) {
+            outputs::store(process, slot, ending, ran_us, services)
+        } else {
+            outputs::discard(process, ending, services);
+            Outcome::HandedBack
+        };
+        self.slots.end(id, outcome, services);
+        self.dispatch.progressed = services.cx.now;
+        self.rest_if_done(process, &services.cx);
+        self.interrupt_if_halted(process, services);
+    }
+
+    pub fn on_revoked(&mut self, process: ProcessId, claimed: u64, services: &mut Services) {
+        let worker = self.pool.worker(process);
+        worker.is_revoking = false;
+        for id in worker.take_back(claimed, services) {
+            self.slots.resume(id, services);
+        }
+        self.rest_if_done(process, &services.cx);
+        self.interrupt_if_halted(process, services);
+    }
+
+    /// The process's holds and pins have been ended already.
+    pub fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64, services: &mut Services) {
+        let worker = self.pool.remove(process, &mut self.slots.queue, services.cx.now);
+        let mut blame = Some(match worker.state {
+            State::Doomed(Doom::Unwanted) => Outcome::HandedBack,
+            State::Doomed(Doom::TooLate(handle)) => Outcome::TooLate(handle),
+            State::Doomed(Doom::OutOfMemory) => Outcome::WorkerDied(Exit::OutOfMemory),
+            _ => Outcome::WorkerDied(exit),
+        });
+        let first = if let State::Starting(first) = worker.state { Some((first, false)) } else { None };
+        for (id, has_begun) in
+            first.into_iter().chain(worker.line.iter().map(|turn| (turn.slot, turn.number < claimed)))
+        {
+            let slot = self.slots.slot(id);
+            if has_begun {
+                let stint =
+                    Stint::new(&slot.attempt, process, worker.since, services.cx.now, SpanEnd::WorkerDied);
+                services.cx.memoirs.spans.note(stint, &slot.template);
+            }
+            slot.false_starts += u8::from(!has_begun && claimed == 0 && blame.is_some());
+            let blame = blame.take().filter(|_| has_begun || slot.false_starts >= FALSE_STARTS_LIMIT);
+            match blame.or(has_begun.then_some(Outcome::HandedBack)) {
+                Some(outcome) => self.slots.end(id, outcome, services),
+                None => self.slots.resume(id, services),
+            }
+        }
+    }
+
+    /// Returns whether the worker was alive until now.
+    pub fn kill(&mut self, process: ProcessId, doom: Doom, services: &mut Services) -> bool {
+        let Some(state) = self.pool.get(process).map(|worker| worker.state) else { return false };
+        if matches!(state, State::Doomed(_)) {
+            return false;
+        }
+        self.pool.set_state(process, State::Doomed(doom), services.cx.now);
+        services.cx.effects.push(Effect::Kill(process));
+        if let State::Starting(first) = state {
+            self.slots.resume(first, services);
+        }
+        true
+    }
+
+    /// Kills the worker that is most likely to blame, one at a time.
+    pub fn on_memory_low(&self, usage: &[(ProcessId, u64)], cx: &mut Context) {
+        if self.pool.iter().any(|worker| matches!(worker.state, State::Doomed(_))) {
+            return;
+        }
+        let known = usage.iter().filter(|(process, _)| self.pool.get(*process).is_some());
+        if let Some(&(process, _)) = known.max_by_key(|(_, bytes)| *bytes) {
+            cx.signal(Signal::Kill(process, Doom::OutOfMemory));
+        }
+    }
+
+    pub fn retire(&mut self, process: ProcessId, cx: &mut Context) {
+        self.pool.set_state(process, State::Retiring, cx.now);
+        cx.reply(process, Reply::Retire);
+    }
+
+    pub fn on_stay(&mut self, process: ProcessId, cx: &Context) {
+        if self.pool.worker(process).state == State::Retiring {
+            self.pool.set_state(process, State::Idle, cx.now);
+        }
+    }
+
+    fn rest_if_done(&mut self, process: ProcessId, cx: &Context) {
+        let worker = self.pool.worker(process);
+        if worker.state == State::Busy && worker.line.is_empty() && !worker.is_revoking {
+            worker.reads.clear();
+            worker.children.clear();
+            self.pool.end_grant(process, &mut self.slots.queue, cx.now);
+            self.pool.set_state(process, State::Idle, cx.now);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The outputs of attempts that have just ended, for followers that are still on their way.
+//!
+//! Nothing here is pinned, and forgetting does no harm: a follower that comes too late is handed back.
+
+use smallvec::SmallVec;
+
+use super::SlotId;
+use crate::{Map, Output, ResultId};
+
+/// A generation ends at each tick, or when it has this many attempts.
+const GENERATION: usize = 1024;
+
+pub(super) type Outputs = SmallVec<[Output; 1]>;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Recent {
+    newer: Map<SlotId, (ResultId, Outputs)>,
+    older: Map<SlotId, (ResultId, Outputs)>,
+}
+
+impl Recent {
+    /// Notes the end of a task's attempt, with its outputs if they may be followed.
+    pub fn note(&mut self, id: SlotId, task: ResultId, outputs: Option<&Outputs>) {
+        if self.newer.len() >= GENERATION {
+            self.age();
+        }
+        if let Some(outputs) = outputs {
+            self.newer.insert(id, (task, outputs.clone()));
+        }
+    }
+
+    pub fn take(&mut self, id: SlotId) -> Option<(ResultId, Outputs)> {
+        self.newer.remove(&id).or_else(|| self.older.remove(&id))
+    }
+
+    pub fn age(&mut self) {
+        std::mem::swap(&mut self.newer, &mut self.older);
+        self.newer.clear();
+    }
+}

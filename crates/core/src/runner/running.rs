@@ -1,0 +1,73 @@
+//! What a task does while it runs: it submits others, takes up handles, and blocks on reads.
+//!
+//! A blocked task lends out its CPU until its last read is answered.
+
+use std::time::Duration;
+
+use super::Runner;
+use super::demand::Activity;
+use crate::context::Context;
+use crate::reads::ReadId;
+use crate::{ProcessId, Reach, RequestId, ResultId, Seq, Time};
+
+/// What a task has been blocked on for this long is hurried, and again after each longer pause.
+const HURRY_AFTER: Duration = Duration::from_millis(100);
+const HURRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+impl Runner {
+    /// Notes a call that a process makes, and returns the new task's depth.
+    pub fn on_submit(&mut self, process: ProcessId, task: Seq) -> u16 {
+        let Some(worker) = self.pool.get_mut(process) else { return 0 };
+        let Some(parent) = worker.running() else { return 1 };
+        worker.children.push(task);
+        self.slots.slot(parent).attempt.rank.depth.saturating_add(1)
+    }
+
+    /// The running task has taken up handles under its attempt's cover, and these are other processes'.
+    pub fn on_covered(&mut self, process: ProcessId, handles: &[ResultId]) {
+        if let Some(id) = self.pool.get(process).and_then(|worker| worker.running()) {
+            let slot = self.slots.slot(id);
+            slot.covered.extend(handles);
+            slot.reach = Reach::Handles;
+        }
+    }
+
+    pub fn on_blocked(&mut self, process: ProcessId, request: RequestId, cx: &mut Context) {
+        let Some(worker) = self.pool.get_mut(process) else { return };
+        let Some(id) = worker.running() else { return };
+        worker.reads.insert(request);
+        (worker.blocked_since, worker.hurry_at) = (cx.now, cx.now + HURRY_AFTER);
+        // What it waits for may be in line behind it.
+        if worker.line.len() > 1 {
+            worker.revoke(cx);
+        }
+        self.pool.set_running(process, false, &mut self.slots.queue, cx.now);
+        self.slots.slot(id).delay_us = None;
+        self.slots.set_activity(id, Activity::Blocked);
+    }
+
+    pub fn on_answered(&mut self, process: ProcessId, request: RequestId, cx: &Context) {
+        let Some(worker) = self.pool.get_mut(process).filter(|worker| worker.reads.contains(&request)) else {
+            return;
+        };
+        worker.reads.remove(&request);
+        if let Some(id) = worker.running().filter(|_| worker.reads.is_empty()) {
+            self.pool.set_running(process, true, &mut self.slots.queue, cx.now);
+            self.slots.set_activity(id, Activity::Active);
+        }
+    }
+
+    /// The reads that have blocked their tasks for long, each with the depth that its results deserve.
+    pub fn overdue_reads(&mut self, now: Time) -> Vec<(ReadId, u16)> {
+        let mut overdue = Vec::new();
+        for worker in self.pool.iter_mut().filter(|worker| !worker.reads.is_empty() && worker.hurry_at <= now)
+        {
+            let Some(id) = worker.running() else { continue };
+            let depth = self.slots.slot(id).attempt.rank.depth.saturating_add(1);
+            overdue
+                .extend(worker.reads.iter().map(|&request| (ReadId { process: worker.id, request }, depth)));
+            worker.hurry_at = now + HURRY_AGAIN_AFTER;
+        }
+        overdue
+    }
+}

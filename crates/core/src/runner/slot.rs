@@ -1,0 +1,140 @@
+//! One attempt on this node: how far it has got, and the inputs that it has pinned.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::demand::Activity;
+use super::halting::Halt;
+use super::queue::Place;
+use crate::context::Services;
+use crate::store::Taker;
+use crate::{
+    Attempt, AttemptId, Body, CopyId, Input, Location, NodeId, Outcome, Output, ProcessId, Reach, ResultId,
+    Template, Time, View,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct SlotId {
+    pub submitter: NodeId,
+    pub attempt: AttemptId,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Slot {
+    pub attempt: Attempt,
+    pub template: Arc<Template>,
+    pub stage: Stage,
+    pub leader: Leader,
+    pub follower: Option<SlotId>,
+    /// One for each input. The slot has a pin on each that is mapped.
+    pub views: SmallVec<[Option<View>; 2]>,
+    /// The handles that its worker took up under its cover.
+    pub covered: Vec<ResultId>,
+    pub reach: Reach,
+    /// How much longer its inputs took to come than they should. `None` once its time is no fair sample.
+    pub delay_us: Option<u32>,
+    pub halt: Option<Halt>,
+    /// How many workers died before they could start it.
+    pub false_starts: u8,
+    pub activity: Activity,
+    /// When its lane came. The submitter has put them in order already.
+    pub arrival: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Following,
+    Fetching { missing: usize, since: Time },
+    Queued,
+    Assigned(ProcessId),
+    Listing(Box<Outcome>),
+}
+
+/// The attempt that a slot follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Leader {
+    Awaited,
+    /// There is none, or its outputs are among the views.
+    Met,
+    Failed,
+}
+
+impl Slot {
+    pub fn new(attempt: Attempt, template: Arc<Template>, arrival: u64) -> Self {
+        Self {
+            views: attempt.inputs.iter().map(|_| None).collect(),
+            attempt,
+            template,
+            stage: Stage::Following,
+            leader: Leader::Met,
+            follower: None,
+            covered: Vec::new(),
+            reach: Reach::Inputs,
+            delay_us: Some(0),
+            halt: None,
+            false_starts: 0,
+            activity: Activity::None,
+            arrival,
+        }
+    }
+
+    /// Whether it has ended, and waits only to say so.
+    pub fn has_outcome(&self) -> bool {
+        matches!(self.stage, Stage::Listing(_))
+    }
+
+    pub fn place(&self, slot: SlotId) -> Place {
+        Place { rank: Reverse(self.attempt.rank), arrival: self.arrival, slot }
+    }
+
+    /// Pins the inputs that are at hand. Returns whether that is all of them, apart from the leader's.
+    pub fn gather(&mut self, services: &mut Services) -> bool {
+        let mut is_complete = true;
+        for (input, view) in
+            self.attempt.inputs.iter().zip(&mut self.views).filter(|(_, view)| view.is_none())
+        {
+            *view = match input {
+                Input::Inline(bytes) => Some(View::Inline(bytes.clone())),
+                Input::Stored(location) => {
+                    services.store.try_acquire(location.copy, &services.cx).map(View::Mapped)
+                }
+                Input::Followed(_) => continue,
+            };
+            is_complete &= view.is_some();
+        }
+        is_complete
+    }
+
+    /// Starts on the inputs that other nodes may be sent here for, though the attempt does not need them yet.
+    pub fn join_trees(&self, services: &mut Services) {
+        for input in &self.attempt.inputs {
+            if let Input::Stored(location @ Location { hops: 1.., .. }) = input
+                && let Some(extent) = services.store.acquire(location, Taker::Nobody, &mut services.cx)
+            {
+                services.store.unpin(extent);
+            }
+        }
+    }
+
+    /// Takes the leader's outputs as inputs. That fails if one of them has already left the store.
+    pub fn meet(&mut self, leader: ResultId, outputs: &[Output], services: &mut Services) -> Leader {
+        if self.pin_followed(leader, outputs, services).is_some() { Leader::Met } else { Leader::Failed }
+    }
+
+    fn pin_followed(&mut self, leader: ResultId, outputs: &[Output], services: &mut Services) -> Option<()> {
+        for (input, view) in self.attempt.inputs.iter().zip(&mut self.views) {
+            let &Input::Followed(index) = input else { continue };
+            *view = Some(match outputs.get(index as usize)?.body {
+                Body::Inline(ref bytes) => View::Inline(bytes.clone()),
+                Body::Stored { checksum, .. } => {
+                    let copy =
+                        CopyId { result: leader.owner.result(leader.seq.nth(index as usize)), checksum };
+                    View::Mapped(services.store.try_acquire(copy, &services.cx)?)
+                }
+            });
+        }
+        Some(())
+    }
+}
