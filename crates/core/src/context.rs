@@ -17,8 +17,8 @@ use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
 use crate::trees::Trees;
 use crate::{
-    Answer, Effect, Extent, Happening, Incarnation, Message, NodeId, ProcessId, Refusal, Reply, RequestId,
-    ResultId, Seq, StoreFull, Time,
+    Answer, Cancellation, Effect, Extent, Happening, Incarnation, Message, NodeId, ProcessId, Refusal, Reply,
+    RequestId, ResultId, Seq, StoreFull, Time,
 };
 
 #[derive(Clone, Debug)]
@@ -52,7 +52,7 @@ pub(crate) enum Signal {
     CancelChildren {
         process: ProcessId,
         children: Vec<Seq>,
-        force: bool,
+        how: Cancellation,
     },
 }
 

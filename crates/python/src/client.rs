@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
-use tenure_core::{Cover, Reply, Request, RequestId};
+use tenure_core::{Cancellation, Cover, Reply, Request, RequestId};
 use tenure_insight::{Cluster, Dashboard};
 
 use crate::channel::Topic;
@@ -167,7 +167,7 @@ impl Client {
 
     fn cancel(&self, handle: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
         if let Listed::Live(result) = handle.listed()? {
-            self.open_session()?.channel.post(Request::Cancel { result, force, recursive });
+            self.open_session()?.channel.post(Request::Cancel(result, Cancellation { force, recursive }));
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 
 use super::Node;
 use crate::context::Services;
+use crate::owner::Departure;
 use crate::runner::Doom;
 use crate::timing::PRESUME_LOST_AFTER;
 use crate::{Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, ProcessId, Verdict};
@@ -124,7 +125,7 @@ impl Node {
         self.kill_workers(|job| job == node);
         let may_return =
             dead.verdict == Some(Verdict::Silent) && dead.profile.as_ref().is_none_or(|it| it.has_driver);
-        self.part_from(node, may_return);
+        self.part_from(node, if may_return { Departure::MayReturn } else { Departure::Final });
         let Services { cx, borrows, locator, store, .. } = &mut self.services;
         cx.effects.push(Effect::Forget(dead.peer.incarnation));
         store.free_owners(|owner| owner.node == node);
@@ -141,7 +142,7 @@ impl Node {
         self.services.cx.effects.push(Effect::Forget(old));
         self.kill_workers(|_| true);
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
-        peers.iter().for_each(|&node| self.part_from(node, false));
+        peers.iter().for_each(|&node| self.part_from(node, Departure::Final));
         self.route_signals();
         self.owners.of(ProcessId::DRIVER).into_iter().for_each(|driver| driver.on_reborn());
 
@@ -166,13 +167,13 @@ impl Node {
     }
 
     /// One of the two nodes has died, so nothing that either was doing for the other stands.
-    fn part_from(&mut self, node: NodeId, may_return: bool) {
+    fn part_from(&mut self, node: NodeId, departure: Departure) {
         let services = &mut self.services;
         services.cx.suspicion.clear(node);
         services.cx.drop_unsent(node);
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
-        self.owners.on_lost(node, may_return, services);
+        self.owners.on_lost(node, departure, services);
         for ended in services.placement.on_lost(node) {
             self.owners.prolong_cover(ended.task, services);
             self.owners.on_ended(node, ended, Outcome::HandedBack, services);

@@ -56,9 +56,9 @@ impl Node {
             Message::Located { result, need, answer } => {
                 services.locator.on_located(result, need, answer, &mut services.borrows, &mut services.cx);
             }
-            Message::Cancel { result, force, recursive } => {
+            Message::Cancel(result, how) => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
-                    owner.cancel(result.seq, force, recursive, services);
+                    owner.cancel(result.seq, how, services);
                 }
             }
 

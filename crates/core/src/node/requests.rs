@@ -66,8 +66,8 @@ impl Node {
                 }
                 self.reads.expire(ReadId { process, request }, services);
             }
-            Request::Cancel { result, force, recursive } => {
-                services.cx.send(result.owner.node, Message::Cancel { result, force, recursive });
+            Request::Cancel(result, how) => {
+                services.cx.send(result.owner.node, Message::Cancel(result, how));
             }
             Request::Done(ending) => self.runner.on_done(process, ending, services),
             Request::Print(printed) => {

@@ -28,9 +28,11 @@ impl Node {
                     self.runner.on_answered(process, request, &services.cx)
                 }
                 Signal::Kill(process, doom) => self.kill(process, doom),
-                Signal::CancelChildren { process, children, force } => {
+                Signal::CancelChildren { process, children, how } => {
                     if let Some(owner) = self.owners.of(process) {
-                        children.into_iter().for_each(|child| owner.cancel(child, force, true, services));
+                        for child in children {
+                            owner.cancel(child, how, services);
+                        }
                     }
                 }
             }

@@ -11,7 +11,9 @@ use super::entry::{Stage, Value};
 use super::{ending, securing};
 use crate::context::Services;
 use crate::timing::REBUILD_FAILURE_LASTS;
-use crate::{Cause, Failure, Happening, Message, NodeId, Outcome, ResultId, Seq, Stop, StoreFull, Time};
+use crate::{
+    Cancellation, Cause, Failure, Happening, Message, NodeId, Outcome, ResultId, Seq, Stop, StoreFull, Time,
+};
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
 const REBUILD_RETRIES: u32 = 8;
@@ -68,8 +70,8 @@ pub(super) fn fail(books: &mut Books, seq: Seq, failure: Arc<Failure>, services:
 }
 
 /// Cancels the task that makes a result. Does nothing if it has finished, even if it is being rebuilt.
-pub(super) fn cancel(books: &mut Books, result: Seq, force: bool, recursive: bool, services: &mut Services) {
-    let how = Stop::Cancel { force, recursive };
+pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation, services: &mut Services) {
+    let how = Stop::Cancel(cancellation);
     let seq = match books.results.get(result).map(|entry| &entry.value) {
         // It no longer depends on its task, but a cancellation says which that was.
         Some(Value::Failed(failure)) if failure.result.owner == books.results.owner => failure.result.seq,
@@ -87,7 +89,7 @@ pub(super) fn cancel(books: &mut Books, result: Seq, force: bool, recursive: boo
             stop(books, seq, failure, how, services);
         }
         // It may have been cancelled already, and have taken no notice.
-        None if force && task.is_covering() => {
+        None if cancellation.force && task.is_covering() => {
             for (node, attempt) in services.placement.attempts_of(books.results.owner.result(seq)) {
                 services.cx.send(node, Message::Stop { attempt, how });
             }

@@ -18,6 +18,14 @@ pub(super) struct Holders {
     dormant: Map<NodeId, Dormant>,
 }
 
+/// Whether a dead node may yet want what it had borrowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Departure {
+    Final,
+    /// It has a driver, and was only silent.
+    MayReturn,
+}
+
 #[derive(Clone, Debug, Default)]
 struct Dormant {
     until: Time,
@@ -50,9 +58,9 @@ impl Holders {
     }
 
     /// Strikes a dead node from every list that it is on.
-    pub fn strike(&mut self, node: NodeId, may_return: bool, results: &mut Results, now: Time) {
+    pub fn strike(&mut self, node: NodeId, departure: Departure, results: &mut Results, now: Time) {
         let Some(held) = self.listed.remove(&node) else { return };
-        if may_return {
+        if departure == Departure::MayReturn {
             held.iter().for_each(|&seq| self.retain_for(node, seq, results, now));
         }
         self.lingering.push(now + SLACK, held);

@@ -40,6 +40,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use books::Tally;
 use estates::Estates;
+pub(crate) use holders::Departure;
 pub(crate) use table::Owner;
 
 use crate::context::Services;
@@ -117,8 +118,8 @@ impl Owners {
         self.each().for_each(Owner::on_cleared);
     }
 
-    pub fn on_lost(&mut self, node: NodeId, may_return: bool, services: &mut Services) {
-        self.each().for_each(|owner| owner.on_lost(node, may_return, services));
+    pub fn on_lost(&mut self, node: NodeId, departure: Departure, services: &mut Services) {
+        self.each().for_each(|owner| owner.on_lost(node, departure, services));
     }
 
     /// Does at most `budget` small pieces of work for each owner, so that no event takes long.

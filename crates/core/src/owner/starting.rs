@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::books::Books;
 use super::entry::Value;
-use super::tasks::{Phase, Task};
+use super::tasks::{Phase, RunKind, Task};
 use super::{failing, packs};
 use crate::context::Services;
 use crate::locator::Asker;
@@ -53,7 +53,7 @@ pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
     }
     match (books.results.task_of(seq), stranded) {
         (Some(task), None | Some(false)) if books.tasks.phase(task).is_none() => {
-            books.tasks.begin_run(task, true, &mut books.results, services);
+            books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
             books.tally.rebuilt += 1;
             books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
             services.cx.note(books.results.owner.result(task), Happening::Rebuilding);

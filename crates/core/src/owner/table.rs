@@ -10,16 +10,17 @@ use smallvec::smallvec;
 use super::books::{Books, Tally};
 use super::entry::{Entry, Stage, Stored, Value};
 use super::estates::Estate;
-use super::holders::Holders;
+use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
-use super::tasks::Phase;
+use super::tasks::{Phase, RunKind};
+use super::waiters::Changed;
 use super::{copies, ending, failing, lineage, packs, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::{Keeping, Unavailable};
 use crate::{
-    Answer, AttemptId, Blob, Call, CopyId, Extent, Happening, Message, Need, NodeId, Outcome, OwnerId,
-    Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes, Stop, Template,
+    Answer, AttemptId, Blob, Call, Cancellation, CopyId, Extent, Happening, Message, Need, NodeId, Outcome,
+    OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes, Stop, Template,
 };
 
 /// A chain is measured no further than this.
@@ -58,7 +59,7 @@ impl Owner {
         books.tasks.insert(call, template, depth, &mut books.results);
         (0..returns)
             .for_each(|index| books.results.insert(seq.nth(index as usize), Entry::new(Some(index), site)));
-        books.tasks.begin_run(seq, false, &mut books.results, services);
+        books.tasks.begin_run(seq, RunKind::First, &mut books.results, services);
         starting::advance(books, seq, services);
         self.next_seq = self.next_seq.max(seq.nth(returns as usize));
     }
@@ -94,8 +95,8 @@ impl Owner {
     }
 
     /// Cancels the task that makes this result.
-    pub fn cancel(&mut self, seq: Seq, force: bool, recursive: bool, services: &mut Services) {
-        failing::cancel(&mut self.books, seq, force, recursive, services);
+    pub fn cancel(&mut self, seq: Seq, how: Cancellation, services: &mut Services) {
+        failing::cancel(&mut self.books, seq, how, services);
     }
 
     // Borrowers and readers
@@ -263,8 +264,8 @@ impl Owner {
     }
 
     /// The node has nothing of this owner's any more, and holds nothing.
-    pub(super) fn on_lost(&mut self, node: NodeId, may_return: bool, services: &mut Services) {
-        self.holders.strike(node, may_return, &mut self.books.results, services.cx.now);
+    pub(super) fn on_lost(&mut self, node: NodeId, departure: Departure, services: &mut Services) {
+        self.holders.strike(node, departure, &mut self.books.results, services.cx.now);
         copies::on_node_lost(&mut self.books, node, services);
     }
 
@@ -303,7 +304,9 @@ impl Owner {
     /// Does one small piece of outstanding work. Returns whether there was any.
     pub(super) fn step(&mut self, services: &mut Services) -> bool {
         let books = &mut self.books;
-        if let Some((seq, tasks, is_wanted)) = books.waiters.next_changed(&mut books.results, services) {
+        if let Some(Changed { seq, tasks, is_wanted }) =
+            books.waiters.next_changed(&mut books.results, services)
+        {
             books.stirred.extend(tasks);
             if is_wanted {
                 starting::demand(books, seq, services);

@@ -79,6 +79,12 @@ pub(super) enum Phase {
     },
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RunKind {
+    First,
+    Rebuild,
+}
+
 impl Task {
     pub fn inputs(&self) -> &[ResultId] {
         &self.handles[..self.inputs as usize]
@@ -218,10 +224,10 @@ impl Tasks {
         self.get(seq)?.phase()
     }
 
-    pub fn begin_run(&mut self, seq: Seq, is_rebuild: bool, results: &mut Results, services: &mut Services) {
+    pub fn begin_run(&mut self, seq: Seq, kind: RunKind, results: &mut Results, services: &mut Services) {
         let run = Run {
             phase: Phase::Waiting { input: 0 },
-            is_rebuild,
+            is_rebuild: kind == RunKind::Rebuild,
             failures: 0,
             times_no_room: 0,
             times_too_late: 0,

@@ -25,6 +25,15 @@ struct Waiting {
     nodes: SmallVec<[(NodeId, Need); 1]>,
 }
 
+/// What is left to do about a result that has changed.
+pub(super) struct Changed {
+    pub seq: Seq,
+    /// The tasks that should look at their inputs again.
+    pub tasks: SmallVec<[Seq; 2]>,
+    /// Whether some node still waits for its value.
+    pub is_wanted: bool,
+}
+
 impl Waiters {
     pub fn add_task(&mut self, seq: Seq, task: Seq) {
         let tasks = &mut self.by_result.entry(seq).or_default().tasks;
@@ -59,13 +68,8 @@ impl Waiters {
         std::mem::take(&mut self.stranded).into_iter().for_each(|seq| self.wake(seq));
     }
 
-    /// Answers the nodes that wait for the next changed result, if it can. Returns that result, the tasks
-    /// that should look again, and whether any node still waits for its value.
-    pub fn next_changed(
-        &mut self,
-        results: &mut Results,
-        services: &mut Services,
-    ) -> Option<(Seq, SmallVec<[Seq; 2]>, bool)> {
+    /// Answers the nodes that wait for the next changed result, if it can.
+    pub fn next_changed(&mut self, results: &mut Results, services: &mut Services) -> Option<Changed> {
         let seq = self.changed.pop_front()?;
         let Waiting { tasks, mut nodes } = self.by_result.remove(&seq).unwrap_or_default();
         nodes.retain(|&mut (node, need)| {
@@ -78,7 +82,7 @@ impl Waiters {
         if !nodes.is_empty() {
             self.by_result.insert(seq, Waiting { tasks: SmallVec::new(), nodes });
         }
-        Some((seq, tasks, is_wanted))
+        Some(Changed { seq, tasks, is_wanted })
     }
 
     /// Nothing holds the result, so no task waits for it, and any node that does has lost interest.

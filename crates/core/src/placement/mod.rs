@@ -22,8 +22,8 @@ pub(crate) use ready::Ticket;
 use crate::context::Context;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{
-    Attempt, AttemptId, Defined, Load, Map, Message, NodeId, Outcome, OwnerId, Profile, Resources, ResultId,
-    Set, Sizes, Template, Time,
+    Attempt, AttemptId, Defined, Definition, Load, Map, Message, NodeId, Outcome, OwnerId, Profile,
+    Resources, ResultId, Set, Sizes, Template, Time,
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
@@ -134,8 +134,9 @@ impl Placement {
                 seat.mine.add_named(&template.needs);
             });
         }
-        if let Some(must_forget) = self.defined.entry(node).or_default().add(template) {
-            if must_forget {
+        let definition = self.defined.entry(node).or_default().add(template);
+        if definition != Definition::Known {
+            if definition == Definition::NewAfterForgetting {
                 cx.send(node, Message::UndefineAll);
             }
             cx.send(node, Message::Define(template.clone()));

@@ -8,16 +8,13 @@ use super::slot::{SlotId, Stage};
 use super::worker::{Doom, State};
 use crate::context::{Services, Signal};
 use crate::timing::ORPHAN_GRACE;
-use crate::{Outcome, OwnerId, ProcessId, Reply, Stop};
+use crate::{Cancellation, Outcome, OwnerId, ProcessId, Reply, Stop};
 
 /// Why an attempt is no longer wanted, from the mildest reason to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Halt {
     Superseded,
-    Cancelled {
-        force: bool,
-        recursive: bool,
-    },
+    Cancelled(Cancellation),
     OwnerGone,
     /// Nobody is left to tell of the outcome.
     SubmitterGone,
@@ -27,7 +24,7 @@ impl Runner {
     pub fn on_stop(&mut self, id: SlotId, how: Stop, services: &mut Services) {
         let halt = match how {
             Stop::IfQueued => Halt::Superseded,
-            Stop::Cancel { force, recursive } => Halt::Cancelled { force, recursive },
+            Stop::Cancel(how) => Halt::Cancelled(how),
         };
         self.halt(id, halt, services);
     }
@@ -64,12 +61,12 @@ impl Runner {
         let interrupt = Reply::Interrupt { turn: turn.number };
         match self.slots.slot(turn.slot).halt {
             None | Some(Halt::Superseded) => {}
-            Some(Halt::Cancelled { force, recursive }) => {
-                if recursive {
+            Some(Halt::Cancelled(how)) => {
+                if how.recursive {
                     let children = std::mem::take(&mut worker.children);
-                    services.cx.signal(Signal::CancelChildren { process, children, force });
+                    services.cx.signal(Signal::CancelChildren { process, children, how });
                 }
-                if force {
+                if how.force {
                     services.cx.signal(Signal::Kill(process, Doom::Unwanted));
                 } else {
                     services.cx.reply(process, interrupt);

@@ -35,12 +35,14 @@ impl Runner {
         let (id, ran_us) = worker.finish(outputs::followable(&ending), services);
         let children = std::mem::take(&mut worker.children);
         worker.reads.clear();
-        self.pool.set_running(process, true, &mut self.slots.queue, services.cx.now);
+        self.pool.take_cpu(process, &mut self.slots.queue, services.cx.now);
         let slot = self.slots.slot(id);
         let stint = Stint::new(&slot.attempt, process, began, services.cx.now, (&ending).into());
         services.cx.memoirs.spans.note(stint, &slot.template);
-        if let Some(Halt::Cancelled { force, recursive: true }) = slot.halt {
-            services.cx.signal(Signal::CancelChildren { process, children, force });
+        if let Some(Halt::Cancelled(how)) = slot.halt
+            && how.recursive
+        {
+            services.cx.signal(Signal::CancelChildren { process, children, how });
         }
         let outcome = if slot.leader == Leader::Met && slot.halt < Some(Halt::OwnerGone) {
             outputs::store(process, slot, ending, ran_us, services)

@@ -106,23 +106,31 @@ impl Pool {
     pub fn grant(&mut self, id: ProcessId, template: &Arc<Template>, queue: &mut Queue, now: Time) {
         self.worker(id).grant = Some(template.clone());
         self.in_use.add_named(&template.needs);
-        self.set_running(id, true, queue, now);
+        self.take_cpu(id, queue, now);
     }
 
     pub fn end_grant(&mut self, id: ProcessId, queue: &mut Queue, now: Time) {
-        self.set_running(id, false, queue, now);
+        self.yield_cpu(id, queue, now);
         if let Some(template) = self.worker(id).grant.take() {
             self.in_use.subtract_named(&template.needs);
         }
     }
 
-    /// Takes or lends out the CPU of a worker's grant.
-    pub fn set_running(&mut self, id: ProcessId, is_running: bool, queue: &mut Queue, now: Time) {
-        let Some(template) = &self.workers[&id].grant else { return };
-        if is_running && self.running.insert(id) {
+    /// Takes the CPU of a worker's grant, unless it has it already.
+    pub fn take_cpu(&mut self, id: ProcessId, queue: &mut Queue, now: Time) {
+        if let Some(template) = &self.workers[&id].grant
+            && self.running.insert(id)
+        {
             self.in_use.cpu += template.needs.cpu;
             queue.start_charging(&template.job, template.needs.weight(), now);
-        } else if !is_running && self.running.remove(&id) {
+        }
+    }
+
+    /// Lets others use the CPU of a worker's grant.
+    pub fn yield_cpu(&mut self, id: ProcessId, queue: &mut Queue, now: Time) {
+        if let Some(template) = &self.workers[&id].grant
+            && self.running.remove(&id)
+        {
             self.in_use.cpu -= template.needs.cpu;
             queue.stop_charging(&template.job, template.needs.weight(), now);
         }

@@ -41,7 +41,7 @@ impl Runner {
         if worker.line.len() > 1 {
             worker.revoke(cx);
         }
-        self.pool.set_running(process, false, &mut self.slots.queue, cx.now);
+        self.pool.yield_cpu(process, &mut self.slots.queue, cx.now);
         self.slots.slot(id).delay_us = None;
         self.slots.set_activity(id, Activity::Blocked);
     }
@@ -52,7 +52,7 @@ impl Runner {
         };
         worker.reads.remove(&request);
         if let Some(id) = worker.running().filter(|_| worker.reads.is_empty()) {
-            self.pool.set_running(process, true, &mut self.slots.queue, cx.now);
+            self.pool.take_cpu(process, &mut self.slots.queue, cx.now);
             self.slots.set_activity(id, Activity::Active);
         }
     }

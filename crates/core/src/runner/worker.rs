@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::{
-    Argument, Assignment, Defined, Effect, Extent, Input, Job, Payload, ProcessId, Reply, RequestId,
-    ResultId, Sealed, Seq, Template, Time, View,
+    Argument, Assignment, Defined, Definition, Effect, Extent, Input, Job, Payload, ProcessId, Reply,
+    RequestId, ResultId, Sealed, Seq, Template, Time, View,
 };
 
 /// A new worker's tasks are taken to be this long, and no longer task counts for more than ten times it.
@@ -121,9 +121,10 @@ impl Worker {
 
     /// Sends an attempt whose inputs have all been gathered, apart from those that the last will make.
     pub fn assign(&mut self, id: SlotId, slot: &mut Slot, services: &mut Services) {
-        if let Some(must_forget) = self.defined.add(&slot.template) {
+        let definition = self.defined.add(&slot.template);
+        if definition != Definition::Known {
             slot.delay_us = None;
-            if must_forget {
+            if definition == Definition::NewAfterForgetting {
                 services.cx.reply(self.id, Reply::UndefineAll);
             }
             services.cx.reply(self.id, Reply::Define(slot.template.clone()));

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Extent, Failure, Job, NodeId, OwnerId, RequestId, Resources, ResultId, Sealed, Seq, Site, SiteId,
-    StoreFull, Template, TemplateId, View,
+    Blob, Cancellation, Extent, Failure, Job, NodeId, OwnerId, RequestId, Resources, ResultId, Sealed, Seq,
+    Site, SiteId, StoreFull, Template, TemplateId, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,11 +57,7 @@ pub enum Request {
     },
     /// Makes the node answer this `Get`, `Wait` or `Create` now, unless it has already.
     Expire(RequestId),
-    Cancel {
-        result: ResultId,
-        force: bool,
-        recursive: bool,
-    },
+    Cancel(ResultId, Cancellation),
     /// The worker has finished the oldest assignment that it claimed. It first releases the handles
     /// and views that the task no longer uses, except those inside the outputs.
     Done(Ending),

@@ -34,11 +34,7 @@ pub enum Message {
         need: Need,
         answer: Answer,
     },
-    Cancel {
-        result: ResultId,
-        force: bool,
-        recursive: bool,
-    },
+    Cancel(ResultId, Cancellation),
     /// A task has been blocked on this result for a while. What it needs should have at least this depth.
     Hurry {
         result: ResultId,
@@ -242,8 +238,13 @@ pub enum Body {
 pub enum Stop {
     /// It has been superseded. If it has started, it may as well finish.
     IfQueued,
-    Cancel {
-        force: bool,
-        recursive: bool,
-    },
+    Cancel(Cancellation),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cancellation {
+    /// Whether to kill the worker, rather than interrupt it.
+    pub force: bool,
+    /// Whether to cancel the tasks that it has submitted too.
+    pub recursive: bool,
 }

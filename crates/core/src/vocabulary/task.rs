@@ -93,15 +93,23 @@ pub(crate) struct Defined {
     bytes: usize,
 }
 
+/// What the other end must be sent before a template is used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Definition {
+    Known,
+    New,
+    /// It has too many, and must first be told to forget them all.
+    NewAfterForgetting,
+}
+
 impl Defined {
     const LIMIT_BYTES: usize = 32 << 20;
     /// About what a template costs besides its code, once it has been loaded.
     const OVERHEAD_BYTES: usize = 8 << 10;
 
-    /// `None` if the other end has it. Otherwise, whether that must first be told to forget the rest.
-    pub fn add(&mut self, template: &Template) -> Option<bool> {
+    pub fn add(&mut self, template: &Template) -> Definition {
         if self.ids.contains(&template.id) {
-            return None;
+            return Definition::Known;
         }
         let is_full = self.bytes > Self::LIMIT_BYTES;
         if is_full {
@@ -109,6 +117,6 @@ impl Defined {
         }
         self.ids.insert(template.id);
         self.bytes += template.code.len() + Self::OVERHEAD_BYTES;
-        Some(is_full)
+        if is_full { Definition::NewAfterForgetting } else { Definition::New }
     }
 }

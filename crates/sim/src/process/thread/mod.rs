@@ -8,7 +8,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_core::{Cover, Ending, Extent, Payload, Request, RequestId, ResultId, Time};
+use tenure_core::{Cancellation, Cover, Ending, Extent, Payload, Request, RequestId, ResultId, Time};
 
 use self::attempt::{Abort, Attempt};
 use self::questions::{Keep, Question};
@@ -201,7 +201,7 @@ impl Thread {
             Step::Cancel { pick, force, recursive } => {
                 let result = self.row.result(pick)?;
                 scene.oracle.cancelled(result, recursive);
-                client.send(Request::Cancel { result, force, recursive }, scene.env);
+                client.send(Request::Cancel(result, Cancellation { force, recursive }), scene.env);
             }
             Step::Fork(ref picks, ref program) => {
                 let views = std::mem::take(&mut self.views);
