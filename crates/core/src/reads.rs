@@ -127,7 +127,7 @@ impl Reads {
 
     pub fn on_acquired(&mut self, item: Item, extent: Result<Extent, Unavailable>, services: &mut Services) {
         let Some(read) = self.open.get_mut(&item.read) else {
-            return extent.into_iter().for_each(|extent| services.store.unpin(extent));
+            return services.store.unpin_if_acquired(extent);
         };
         let failure = read.on_fetched(item, extent, services).err();
         self.answer_if_done(item.read, failure, services);

@@ -72,7 +72,9 @@ impl Spans {
         self.ended.push((stint, label.clone()));
         if self.efforts.len() > JOBS {
             let stalest = self.efforts.iter().map(|(&job, &(_, latest))| (latest, job)).min();
-            stalest.into_iter().for_each(|(_, job)| _ = self.efforts.remove(&job));
+            if let Some((_, job)) = stalest {
+                self.efforts.remove(&job);
+            }
         }
     }
 

@@ -78,7 +78,9 @@ impl Node {
             return self.runner.drain(&mut self.services);
         }
         let Services { cx, borrows, .. } = &mut self.services;
-        if matches!(message, FromHead::Horizon(horizon) if cx.roster.raise(horizon)) {
+        if let FromHead::Horizon(horizon) = message
+            && cx.roster.raise(horizon)
+        {
             // A lender may be a driver that comes back, and must then be asked again.
             cx.roster.forget(|node| borrows.has_loans_from(node));
         }
@@ -144,18 +146,21 @@ impl Node {
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
         peers.iter().for_each(|&node| self.part_from(node, Departure::Final));
         self.route_signals();
-        self.owners.of(ProcessId::DRIVER).into_iter().for_each(|driver| driver.on_reborn());
+        if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
+            driver.on_reborn();
+        }
 
         let Services { cx, borrows, locator, placement, store, .. } = &mut self.services;
         store.free_owners(|owner| owner.node != old.node);
         cx.me = self.membership.next_incarnation(number, cx);
         cx.brief_again();
-        cx.unsent().collect::<Vec<_>>().into_iter().for_each(|node| cx.drop_unsent(node));
+        for node in cx.unsent().collect::<Vec<_>>() {
+            cx.drop_unsent(node);
+        }
         for member in cx.roster.members().filter(|member| member.verdict.is_none()) {
-            member
-                .profile
-                .iter()
-                .for_each(|profile| placement.on_joined(member.peer.incarnation.node, profile, cx));
+            if let Some(profile) = &member.profile {
+                placement.on_joined(member.peer.incarnation.node, profile, cx);
+            }
         }
         for node in
             borrows.lenders().filter(|&node| node != old.node && !cx.roster.is_dead(node)).collect::<Vec<_>>()

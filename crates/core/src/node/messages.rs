@@ -3,7 +3,8 @@
 use super::Node;
 use crate::runner::SlotId;
 use crate::{
-    Answer, CopyId, Incarnation, Member, Message, NodeId, Peer, ProcessId, Refusal, Reply, ResultId, Wanter,
+    Answer, AttemptId, CopyId, Incarnation, Member, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
+    Reply, ResultId, Wanter,
 };
 
 impl Node {
@@ -31,28 +32,16 @@ impl Node {
         let services = &mut self.services;
         let slot = |attempt| SlotId { submitter: from, attempt };
         match message {
+            // Holding and locating
             Message::Hold(results) => self.on_holder(from, results),
             Message::Listed { refused } => services.borrows.on_listed(from, refused, &mut services.cx),
-            Message::Release(results) => {
-                for result in results {
-                    self.owners
-                        .get_mut(result.owner)
-                        .into_iter()
-                        .for_each(|owner| owner.unlist(from, result.seq));
-                }
-            }
+            Message::Release(results) => self.on_release(from, results),
             Message::Retain { result, driver } => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.retain_for(driver, result.seq, &services.cx);
                 }
             }
-            Message::Locate { result, need } => match self.owners.get_mut(result.owner) {
-                Some(owner) => owner.locate(from, result.seq, need, services),
-                None => {
-                    let answer = Answer::Refused(Refusal::OwnerLost);
-                    services.cx.send(from, Message::Located { result, need, answer });
-                }
-            },
+            Message::Locate { result, need } => self.on_locate(from, result, need),
             Message::Located { result, need, answer } => {
                 services.locator.on_located(result, need, answer, &mut services.borrows, &mut services.cx);
             }
@@ -61,24 +50,17 @@ impl Node {
                     owner.cancel(result.seq, how, services);
                 }
             }
-
             Message::Hurry { result, depth } => {
-                self.owners
-                    .get_mut(result.owner)
-                    .into_iter()
-                    .for_each(|owner| owner.hurry(result.seq, depth, services));
+                if let Some(owner) = self.owners.get_mut(result.owner) {
+                    owner.hurry(result.seq, depth, services);
+                }
             }
 
+            // Attempts
             Message::Define(template) => self.runner.define(from, template),
             Message::UndefineAll => self.runner.undefine_all(from),
             Message::Run(attempt) => self.runner.on_run(from, attempt, services),
-            Message::Ended { attempt, outcome } => {
-                let ended = services
-                    .placement
-                    .on_ended(from, attempt, &outcome, services.cx.now)
-                    .expect("an attempt ends once");
-                self.owners.on_ended(from, ended, outcome, services);
-            }
+            Message::Ended { attempt, outcome } => self.on_ended(from, attempt, outcome),
             Message::Settled(attempt) => self.runner.on_settled(slot(attempt), services),
             Message::Stop { attempt, how } => self.runner.on_stop(slot(attempt), how, services),
             Message::Promote { attempt, depth } => {
@@ -87,27 +69,19 @@ impl Node {
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.on_load(from, load),
 
-            Message::Copied(copy) => match self.owners.get_mut(copy.result.owner) {
-                Some(owner) => owner.on_copied(from, copy, &mut services.cx),
-                None => services.cx.send(from, Message::Free(copy)),
-            },
+            // Copies
+            Message::Copied(copy) => self.on_copied(from, copy),
             Message::Dropped(copy) => self.on_dropped(from, copy),
             Message::Free(copy) => self.on_free(from, copy),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
-            Message::Audit(mut copies) => {
-                copies.retain(|&copy| {
-                    !self.owners.get(copy.result.owner).is_some_and(|owner| owner.lists_copy(copy, from))
-                });
-                if !copies.is_empty() {
-                    services.cx.send(from, Message::Denied(copies));
-                }
-            }
+            Message::Audit(copies) => self.on_audit(from, copies),
             Message::Denied(copies) => services.store.on_denied(copies),
             Message::OwnerGone(gone) => {
                 services.store.free_owners(|owner| owner == gone);
                 self.runner.on_owner_gone(gone, services);
             }
 
+            // What workers ask of their driver
             Message::Want(wanter, key) => self.tell_driver(Reply::Wanted(wanter, key)),
             Message::Supply(Wanter { worker, request }, blob) => {
                 if self.owners.get(worker).is_some() {
@@ -115,24 +89,16 @@ impl Node {
                 }
             }
 
+            // Membership and draining
             Message::Rejoined(peers) => {
                 peers.into_iter().for_each(|peer| self.learn(Member { peer, profile: None, verdict: None }));
             }
             Message::Draining => services.placement.on_draining(from),
             Message::Parting => services.cx.send(from, Message::Farewell),
             Message::Farewell => self.runner.on_farewell(from),
-            Message::Offer(copy) => {
-                services.placement.on_draining(from);
-                match self.owners.get_mut(copy.result.owner).filter(|owner| owner.lists_copy(copy, from)) {
-                    Some(owner) => owner.find_heir(copy, services),
-                    None => services.cx.send(from, Message::Free(copy)),
-                }
-            }
+            Message::Offer(copy) => self.on_offer(from, copy),
             Message::Adopt(location) => services.store.adopt(&location, &mut services.cx),
-            Message::Adopted(copy) => match self.owners.get_mut(copy.result.owner) {
-                Some(owner) => owner.on_adopted(from, copy, services),
-                None => services.cx.send(from, Message::Free(copy)),
-            },
+            Message::Adopted(copy) => self.on_adopted(from, copy),
 
             Message::Ping => services.cx.send(from, Message::Pong),
             Message::Pong => {}
@@ -142,12 +108,75 @@ impl Node {
     }
 
     fn on_holder(&mut self, holder: NodeId, results: Vec<ResultId>) {
-        let refused = results.into_iter().filter_map(|result| {
-            let owner = self.owners.get_mut(result.owner).ok_or(Refusal::OwnerLost);
-            Some((result, owner.and_then(|owner| owner.list(holder, result.seq)).err()?))
-        });
-        let refused = refused.collect();
+        let mut refused = Vec::new();
+        for result in results {
+            let listing = match self.owners.get_mut(result.owner) {
+                Some(owner) => owner.list(holder, result.seq),
+                None => Err(Refusal::OwnerLost),
+            };
+            if let Err(refusal) = listing {
+                refused.push((result, refusal));
+            }
+        }
         self.services.cx.send(holder, Message::Listed { refused });
+    }
+
+    fn on_release(&mut self, from: NodeId, results: Vec<ResultId>) {
+        for result in results {
+            if let Some(owner) = self.owners.get_mut(result.owner) {
+                owner.unlist(from, result.seq);
+            }
+        }
+    }
+
+    fn on_locate(&mut self, from: NodeId, result: ResultId, need: Need) {
+        match self.owners.get_mut(result.owner) {
+            Some(owner) => owner.locate(from, result.seq, need, &mut self.services),
+            None => {
+                let answer = Answer::Refused(Refusal::OwnerLost);
+                self.services.cx.send(from, Message::Located { result, need, answer });
+            }
+        }
+    }
+
+    fn on_ended(&mut self, from: NodeId, attempt: AttemptId, outcome: Outcome) {
+        let ended = self
+            .services
+            .placement
+            .on_ended(from, attempt, &outcome, self.services.cx.now)
+            .expect("an attempt ends once");
+        self.owners.on_ended(from, ended, outcome, &mut self.services);
+    }
+
+    fn on_copied(&mut self, from: NodeId, copy: CopyId) {
+        match self.owners.get_mut(copy.result.owner) {
+            Some(owner) => owner.on_copied(from, copy, &mut self.services.cx),
+            None => self.services.cx.send(from, Message::Free(copy)),
+        }
+    }
+
+    fn on_audit(&mut self, from: NodeId, mut copies: Vec<CopyId>) {
+        copies.retain(|&copy| {
+            !self.owners.get(copy.result.owner).is_some_and(|owner| owner.lists_copy(copy, from))
+        });
+        if !copies.is_empty() {
+            self.services.cx.send(from, Message::Denied(copies));
+        }
+    }
+
+    fn on_offer(&mut self, from: NodeId, copy: CopyId) {
+        self.services.placement.on_draining(from);
+        match self.owners.get_mut(copy.result.owner).filter(|owner| owner.lists_copy(copy, from)) {
+            Some(owner) => owner.find_heir(copy, &mut self.services),
+            None => self.services.cx.send(from, Message::Free(copy)),
+        }
+    }
+
+    fn on_adopted(&mut self, from: NodeId, copy: CopyId) {
+        match self.owners.get_mut(copy.result.owner) {
+            Some(owner) => owner.on_adopted(from, copy, &mut self.services),
+            None => self.services.cx.send(from, Message::Free(copy)),
+        }
     }
 
     // Between two nodes, a report that crosses a `Free` costs a copy that can be made again. A copy on the

@@ -15,8 +15,12 @@ impl Node {
         let services = &mut self.services;
         let account = services.processes.account(process);
         match request {
-            Request::Define(template) => drop(account.templates.insert(template.id, template)),
-            Request::Undefine(template) => drop(account.templates.remove(&template)),
+            Request::Define(template) => {
+                account.templates.insert(template.id, template);
+            }
+            Request::Undefine(template) => {
+                account.templates.remove(&template);
+            }
             Request::Site(site) => owner.add_site(site),
             Request::Submit(call) => {
                 let template =
@@ -50,9 +54,9 @@ impl Node {
                 }
             }
             Request::Unpin(extents) => {
-                extents
-                    .into_iter()
-                    .for_each(|extent| services.processes.unpin(process, extent, &mut services.store));
+                for extent in extents {
+                    services.processes.unpin(process, extent, &mut services.store);
+                }
             }
             Request::Get { request, results } => {
                 self.on_read(ReadId { process, request }, Mode::Get, results.len(), results);
@@ -102,6 +106,7 @@ impl Node {
         let Services { cx, borrows, processes, .. } = &mut self.services;
         let (owner, account) = (self.owners.of(process).expect("it is alive"), processes.account(process));
         let me = OwnerId { node: cx.me.node, process };
+        // Its own results are counted in its table. What is left is borrowed, or has been freed.
         results.retain(|result| result.owner != me || !owner.hold(result.seq));
         let promised =
             self.runner.job_of(process).filter(|_| cover != Cover::Name).map(|job| Promise { process, job });
@@ -142,8 +147,10 @@ impl Node {
         let is_freed = |refusal| refusal == Refusal::Freed || (by_name && refusal == Refusal::Lapsed);
         let refused: Vec<_> =
             refused.into_iter().filter(|(_, why)| is_freed(*why)).map(|(result, _)| result).collect();
-        for &result in refused.iter().filter(|&&result| processes.account(process).holds.remove(result)) {
-            borrows.release(result, cx);
+        for &result in &refused {
+            if processes.account(process).holds.remove(result) {
+                borrows.release(result, cx);
+            }
         }
         cx.reply(process, Reply::Held { request, refused });
     }

@@ -65,24 +65,24 @@ impl Node {
                 if let Some(owner) = self.owners.get_mut(copy.result.owner) {
                     owner.on_fetched(copy, keeping, extent.clone(), services);
                 }
-                extent.into_iter().for_each(|extent| services.store.unpin(extent));
+                services.store.unpin_if_acquired(extent);
             }
             Taker::Heir { copy, job } => {
-                extent
-                    .into_iter()
-                    .for_each(|extent| services.store.on_inherited(copy, job, extent, &mut services.cx));
+                if let Ok(extent) = extent {
+                    services.store.on_inherited(copy, job, extent, &mut services.cx);
+                }
             }
             Taker::StandIn { task, attempt } => {
                 if let Some(owner) = self.owners.get_mut(task.owner) {
                     owner.on_input_fetched(task.seq, attempt, extent.is_ok(), services);
                 }
-                extent.into_iter().for_each(|extent| services.store.unpin(extent));
+                services.store.unpin_if_acquired(extent);
             }
             Taker::Unpacker(copy) => match extent {
                 Ok(extent) => services.cx.effects.push(Effect::Read(copy, extent)),
                 Err(_) => self.on_pack_read(copy, None),
             },
-            Taker::Nobody => extent.into_iter().for_each(|extent| services.store.unpin(extent)),
+            Taker::Nobody => services.store.unpin_if_acquired(extent),
         }
     }
 
@@ -95,7 +95,7 @@ impl Node {
     fn on_created(&mut self, process: ProcessId, request: RequestId, extent: Result<Extent, StoreFull>) {
         let services = &mut self.services;
         if self.owners.of(process).is_none() {
-            return extent.into_iter().for_each(|extent| services.store.unpin(extent));
+            return services.store.unpin_if_acquired(extent);
         }
         services.processes.account(process).drafts.extend(&extent);
         services.cx.reply(process, Reply::Created { request, extent: Some(extent) });

@@ -57,7 +57,8 @@ pub(super) fn on_ended(
         starting::restart(books, seq);
     }
     if let Some(follower) = ended.follower.filter(|_| !can_be_followed) {
-        // They look at their inputs now. By the time that they end, a rebuild's failure may have expired.
+        // The followers start again now, not when their attempts end: a failed rebuild that they should
+        // inherit may have expired by then.
         for (attempt, task) in services.placement.void(runner, follower) {
             if books.tasks.phase(task.seq) == Some(Phase::Placed(runner, attempt)) {
                 starting::restart(books, task.seq);

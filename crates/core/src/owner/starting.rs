@@ -47,25 +47,31 @@ pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
     if entry.is_available(&services.cx) {
         return;
     }
-    let stranded = entry.stored().map(|stored| stored.is_irreplaceable);
-    if stranded.is_some() {
+    // Any copies that it still has are on suspects, which may yet speak.
+    let is_stranded = entry.stored().is_some();
+    let is_irreplaceable = entry.stored().is_some_and(|stored| stored.is_irreplaceable);
+    if is_stranded {
         books.waiters.strand(seq);
     }
-    match (books.results.task_of(seq), stranded) {
-        (Some(task), None | Some(false)) if books.tasks.phase(task).is_none() => {
-            books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
-            books.tally.rebuilt += 1;
-            books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
-            services.cx.note(books.results.owner.result(task), Happening::Rebuilding);
-            books.stirred.push_back(task);
+    match books.results.task_of(seq) {
+        Some(task) if !is_irreplaceable && books.tasks.phase(task).is_none() => {
+            rebuild(books, task, services)
         }
-        (None, None) => {
+        None if !is_stranded => {
             let failure = Failure::of(books.results.owner.result(seq), Cause::Corrupt);
             books.results.set(seq, Value::Failed(Arc::new(failure)), &mut services.cx);
             books.waiters.wake(seq);
         }
         _ => {}
     }
+}
+
+fn rebuild(books: &mut Books, task: Seq, services: &mut Services) {
+    books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
+    books.tally.rebuilt += 1;
+    books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
+    services.cx.note(books.results.owner.result(task), Happening::Rebuilding);
+    books.stirred.push_back(task);
 }
 
 /// Sends a task back to look at all its inputs afresh.
@@ -103,7 +109,10 @@ pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
 
 /// Raises the rank of every task that a result waits for, so that they go before whoever is blocked on it.
 pub(super) fn hurry(books: &mut Books, result: Seq, depth: u16, services: &mut Services) {
-    let mut awaited = Vec::from_iter(books.results.get(result).map(|_| books.results.owner.result(result)));
+    if books.results.get(result).is_none() {
+        return;
+    }
+    let mut awaited = vec![books.results.owner.result(result)];
     while let Some(result) = awaited.pop() {
         if books.results.own(result).is_none() {
             services.cx.send(result.owner.node, Message::Hurry { result, depth });
@@ -323,8 +332,10 @@ fn companions(books: &Books, seq: Seq) -> SmallVec<[Seq; SMALL_FAN_IN]> {
     let Some(consumer) = books.waiters.tasks(seq).first().and_then(|&task| books.tasks.get(task)) else {
         return SmallVec::new();
     };
-    let inputs =
-        consumer.inputs().iter().filter(|_| consumer.inputs().len() <= SMALL_FAN_IN).take(SMALL_FAN_IN);
+    if consumer.inputs().len() > SMALL_FAN_IN {
+        return SmallVec::new();
+    }
+    let inputs = consumer.inputs().iter();
     let unshared = inputs.filter(|&&input| books.results.own(input).is_some_and(|entry| entry.retains == 1));
     let makers = unshared.filter_map(|input| books.results.task_of(input.seq));
     makers.filter(|&task| books.tasks.phase(task) == Some(Phase::Ready)).collect()

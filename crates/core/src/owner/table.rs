@@ -322,7 +322,9 @@ impl Owner {
                 books.stand_ins.forget(swept.seq);
                 books.packs.forget(swept.seq);
             }
-            swept.task.into_iter().for_each(|task| books.tasks.lose_dependent(task, &mut books.results));
+            if let Some(task) = swept.task {
+                books.tasks.lose_dependent(task, &mut books.results);
+            }
         } else {
             return false;
         }

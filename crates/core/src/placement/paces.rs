@@ -62,7 +62,10 @@ impl Paces {
         let score = self.scores.get(&node).map_or(0, |(score, _)| *score);
         match penalty.map_or(score.saturating_sub(1), |penalty| SCORE_LIMIT.min(score + penalty)) {
             0 if score == 0 => false,
-            0 => self.scores.remove(&node).is_none(),
+            0 => {
+                self.forget(node);
+                false
+            }
             score => {
                 self.scores.insert(node, (score, now));
                 score >= SLOW_SCORE

@@ -52,8 +52,12 @@ impl Demand {
     pub fn shift(&mut self, node: NodeId, cpu: u64, from: Activity, to: Activity) {
         let submitter = self.submitters.entry(node).or_default();
         self.active -= submitter.active;
-        submitter.account(from).into_iter().for_each(|total| *total -= cpu);
-        submitter.account(to).into_iter().for_each(|total| *total += cpu);
+        if let Some(total) = submitter.account(from) {
+            *total -= cpu;
+        }
+        if let Some(total) = submitter.account(to) {
+            *total += cpu;
+        }
         self.active += submitter.active;
         self.changed.insert(node);
     }

@@ -27,8 +27,10 @@ const LONG: Duration = Duration::from_millis(4);
 /// When nothing has started or finished for this long, the rules that make attempts wait are relaxed.
 const STALLED: Duration = Duration::from_millis(250);
 
+/// A task that has been blocked for less than this may be about to want its CPU back.
 const BRIEF_READ: Duration = Duration::from_millis(30);
 
+/// An attempt that has lacked a named resource for this long is handed back.
 const NAMED_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
@@ -155,7 +157,9 @@ fn next_in_line(
     };
     let is_outranked = head.is_some_and(|(_, place)| place.rank.0 > last.attempt.rank);
     let has_enough = worker.line.len() > 1 && worker.backlog() >= CHAIN_BACKLOG;
-    slots.get(id).filter(|_| worker.last().is_some() && !is_outranked && !has_enough)?;
+    if slots.get(id).is_none() || worker.last().is_none() || is_outranked || has_enough {
+        return None;
+    }
     let follower = slots.slot(id);
     (follower.stage == Stage::Following && follower.leader == Leader::Awaited && follower.gather(services))
         .then_some(id)

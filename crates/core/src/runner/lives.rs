@@ -44,7 +44,8 @@ impl Runner {
         {
             services.cx.signal(Signal::CancelChildren { process, children, how });
         }
-        let outcome = if slot.leader == Leader::Met && slot.halt < Some(Halt::OwnerGone) {
+        let is_orphan = matches!(slot.halt, Some(Halt::OwnerGone | Halt::SubmitterGone));
+        let outcome = if slot.leader == Leader::Met && !is_orphan {
             outputs::store(process, slot, ending, ran_us, services)
         } else {
             outputs::discard(process, ending, services);
@@ -69,27 +70,29 @@ impl Runner {
     /// The process's holds and pins have been ended already.
     pub fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64, services: &mut Services) {
         let worker = self.pool.remove(process, &mut self.slots.queue, services.cx.now);
-        let mut blame = Some(match worker.state {
+        let death = match worker.state {
             State::Doomed(Doom::Unwanted) => Outcome::HandedBack,
             State::Doomed(Doom::TooLate(handle)) => Outcome::TooLate(handle),
             State::Doomed(Doom::OutOfMemory) => Outcome::WorkerDied(Exit::OutOfMemory),
             _ => Outcome::WorkerDied(exit),
-        });
-        let first = if let State::Starting(first) = worker.state { Some((first, false)) } else { None };
-        for (id, has_begun) in
-            first.into_iter().chain(worker.line.iter().map(|turn| (turn.slot, turn.number < claimed)))
-        {
-            let slot = self.slots.slot(id);
+        };
+        let unborn = if let State::Starting(id) = worker.state { Some((id, false)) } else { None };
+        let in_line = worker.line.iter().map(|turn| (turn.slot, turn.number < claimed));
+        for (position, (id, has_begun)) in unborn.into_iter().chain(in_line).enumerate() {
+            let (slot, is_first) = (self.slots.slot(id), position == 0);
             if has_begun {
                 let stint =
                     Stint::new(&slot.attempt, process, worker.since, services.cx.now, SpanEnd::WorkerDied);
                 services.cx.memoirs.spans.note(stint, &slot.template);
+            } else if is_first && claimed == 0 {
+                slot.false_starts += 1;
             }
-            slot.false_starts += u8::from(!has_begun && claimed == 0 && blame.is_some());
-            let blame = blame.take().filter(|_| has_begun || slot.false_starts >= FALSE_STARTS_LIMIT);
-            match blame.or(has_begun.then_some(Outcome::HandedBack)) {
-                Some(outcome) => self.slots.end(id, outcome, services),
-                None => self.slots.resume(id, services),
+            if is_first && (has_begun || slot.false_starts >= FALSE_STARTS_LIMIT) {
+                self.slots.end(id, death.clone(), services);
+            } else if has_begun {
+                self.slots.end(id, Outcome::HandedBack, services);
+            } else {
+                self.slots.resume(id, services);
             }
         }
     }

@@ -104,17 +104,18 @@ impl Runner {
 
     /// Hands back what is furthest from starting, and first what could run on any node.
     pub fn on_recall(&mut self, submitter: NodeId, mut cpu: u64, services: &mut Services) {
-        let theirs = |is_named: bool| {
-            let queued = self.slots.queue.backwards();
-            queued
-                .filter(move |(needs, id, _)| id.submitter == submitter && needs.named.is_empty() != is_named)
-        };
-        let recalled = theirs(false).chain(theirs(true)).take_while(|(needs, ..)| {
-            let is_wanted = cpu > 0;
+        let theirs = || self.slots.queue.backwards().filter(|(_, id, _)| id.submitter == submitter);
+        let anywhere = theirs().filter(|(needs, ..)| needs.named.is_empty());
+        let particular = theirs().filter(|(needs, ..)| !needs.named.is_empty());
+        let mut recalled = Vec::new();
+        for (needs, id, _) in anywhere.chain(particular) {
+            if cpu == 0 {
+                break;
+            }
             cpu = cpu.saturating_sub(needs.weight());
-            is_wanted
-        });
-        for id in recalled.map(|(_, id, _)| id).collect::<Vec<_>>() {
+            recalled.push(id);
+        }
+        for id in recalled {
             self.slots.end(id, Outcome::HandedBack, services);
         }
     }

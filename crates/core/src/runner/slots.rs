@@ -108,7 +108,7 @@ impl Slots {
         services: &mut Services,
     ) {
         let Some(&Stage::Fetching { missing, since }) = self.get(id).map(|slot| &slot.stage) else {
-            return extent.into_iter().for_each(|extent| services.store.unpin(extent));
+            return services.store.unpin_if_acquired(extent);
         };
         match extent {
             Ok(extent) => {

@@ -173,6 +173,13 @@ impl Store {
         self.shelf.extents.pin(extent);
     }
 
+    /// For an answer whose taker has no more use for it.
+    pub fn unpin_if_acquired<E>(&mut self, answer: Result<Extent, E>) {
+        if let Ok(extent) = answer {
+            self.unpin(extent);
+        }
+    }
+
     pub fn unpin(&mut self, extent: Extent) {
         self.shelf.extents.unpin(extent);
     }

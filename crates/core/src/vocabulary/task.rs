@@ -70,7 +70,9 @@ impl Resources {
         for (name, amount) in &other.named {
             match self.named.get_mut(name) {
                 Some(total) => *total += amount,
-                None => drop(self.named.insert(name.clone(), *amount)),
+                None => {
+                    self.named.insert(name.clone(), *amount);
+                }
             }
         }
     }

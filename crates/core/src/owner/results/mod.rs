@@ -78,7 +78,7 @@ impl Results {
 
     /// The entry, if the result is this owner's and has one. All others count as borrowed.
     pub fn own(&self, result: ResultId) -> Option<&Entry> {
-        (result.owner == self.owner).then(|| self.get(result.seq))?
+        if result.owner == self.owner { self.get(result.seq) } else { None }
     }
 
     /// The task that can make this result.
