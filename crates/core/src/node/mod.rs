@@ -58,7 +58,7 @@ pub struct Node {
     membership: Membership,
     ticked: Time,
     /// Whether anything has happened since the last tick that the next may have to follow up.
-    is_stirred: bool,
+    has_had_events: bool,
     is_drained: bool,
     has_left: bool,
 }
@@ -87,7 +87,7 @@ impl Node {
             runner: Runner::new(profile.resources.clone()),
             membership: Membership::new(address, profile),
             ticked: now,
-            is_stirred: false,
+            has_had_events: false,
             is_drained: false,
             has_left: false,
         }
@@ -97,7 +97,7 @@ impl Node {
         if self.has_left {
             return;
         }
-        self.is_stirred |= !matches!(event, Event::FromHead(_));
+        self.has_had_events |= !matches!(event, Event::FromHead(_));
         let Services { cx, store, .. } = &mut self.services;
         cx.now = now;
         match event {
@@ -242,7 +242,7 @@ impl Node {
             && self.owners.is_empty();
         let has_signals = !self.services.cx.signals.is_empty();
         self.route_signals();
-        if has_signals || !self.owners.is_settled() {
+        if has_signals || !self.owners.is_idle() {
             return now;
         }
         let tick = self.ticked + if self.needs_ticks() { TICK } else { HEARTBEAT };
@@ -270,7 +270,7 @@ impl Node {
         if gap >= OWN_PAUSE {
             self.services.cx.suspicion.excuse(gap, now);
         }
-        self.is_stirred = false;
+        self.has_had_events = false;
         self.watch_peers();
         self.owners.tick(&mut self.services);
         let Services { cx, borrows, placement, store, trees, .. } = &mut self.services;
@@ -300,7 +300,7 @@ impl Node {
 
     fn needs_ticks(&self) -> bool {
         let Services { cx, borrows, store, .. } = &self.services;
-        self.is_stirred
+        self.has_had_events
             || cx.suspicion.is_watching()
             || borrows.has_news()
             || store.needs_ticks()

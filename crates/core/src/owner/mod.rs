@@ -130,8 +130,8 @@ impl Owners {
         });
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.touched.iter().all(|process| self.living.get(process).is_none_or(Owner::is_settled))
+    pub fn is_idle(&self) -> bool {
+        self.touched.iter().all(|process| self.living.get(process).is_none_or(Owner::is_idle))
     }
 
     pub fn tick(&mut self, services: &mut Services) {

@@ -331,8 +331,8 @@ impl Owner {
         true
     }
 
-    pub(super) fn is_settled(&self) -> bool {
-        self.books.waiters.is_settled() && self.books.stirred.is_empty() && self.books.results.is_settled()
+    pub(super) fn is_idle(&self) -> bool {
+        self.books.waiters.is_idle() && self.books.stirred.is_empty() && self.books.results.is_idle()
     }
 
     pub(super) fn tick(&mut self, services: &mut Services) {

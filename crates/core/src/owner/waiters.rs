@@ -103,7 +103,7 @@ impl Waiters {
         }
     }
 
-    pub fn is_settled(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         self.changed.is_empty()
     }
 

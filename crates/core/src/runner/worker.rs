@@ -42,7 +42,7 @@ pub(super) struct Worker {
     pace_us: u64,
     next_turn: u64,
     /// The turns before this were claimed or taken back when the turnstile was last closed.
-    settled_turns: u64,
+    revoked_below: u64,
     defined: Defined,
 }
 
@@ -95,7 +95,7 @@ impl Worker {
             kill_at: None,
             pace_us: FIRST_PACE_US,
             next_turn: 0,
-            settled_turns: 0,
+            revoked_below: 0,
             defined: Defined::default(),
         }
     }
@@ -111,7 +111,7 @@ impl Worker {
 
     /// Whether anything behind the running task might still be taken back.
     pub fn has_turns_to_spare(&self) -> bool {
-        self.line.len() > 1 && self.line.back().is_some_and(|turn| turn.number >= self.settled_turns)
+        self.line.len() > 1 && self.line.back().is_some_and(|turn| turn.number >= self.revoked_below)
     }
 
     /// About how long it will take to get through its line.
@@ -171,7 +171,7 @@ impl Worker {
     /// Asks for every assignment back that the worker has not claimed.
     pub fn revoke(&mut self, cx: &mut Context) {
         if self.state == State::Busy && !std::mem::replace(&mut self.is_revoking, true) {
-            self.settled_turns = self.next_turn;
+            self.revoked_below = self.next_turn;
             cx.effects.push(Effect::Revoke { process: self.id, turn: self.next_turn });
         }
     }

@@ -140,7 +140,7 @@ impl Results {
         }
     }
 
-    pub fn is_settled(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         self.loose.is_empty() && self.revived.is_empty()
     }
 
