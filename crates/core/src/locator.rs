@@ -69,7 +69,7 @@ impl Locator {
         // "Freed" may answer an earlier asker, and a rebuild may have revived the result since. Only a
         // refusal to list this node is to be believed, and that also stops a worker from seeing it.
         if matches!(answer, Answer::Refused(Refusal::Freed | Refusal::Lapsed)) && !askers.is_empty() {
-            let Err(refusal) = borrows.hurry(result, cx) else {
+            let Err(refusal) = borrows.list_now(result, cx) else {
                 questions.insert((result, need), askers);
                 return cx.send(node, Message::Locate { result, need });
             };

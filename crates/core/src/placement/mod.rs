@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
-const HORIZON_US: u64 = 4_000;
+const WINDOW_US: u64 = 4_000;
 const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 
 /// A line is running out when it has no more than this many tasks for each CPU.
@@ -173,7 +173,7 @@ impl Placement {
                 seat.mine.subtract_named(&lane.template.needs);
             });
             if ran_us > 0 {
-                self.paces.on_lane(lane.template.id, lane.ran_us, HORIZON_US);
+                self.paces.on_lane(lane.template.id, lane.ran_us, WINDOW_US);
             }
         }
         Some(ended)
@@ -324,7 +324,7 @@ impl Placement {
     }
 
     fn request<'a>(&self, template: &'a Template) -> Request<'a> {
-        let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * HORIZON_US / lane_us.max(1));
+        let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
         Request {
             needs: &template.needs,
             backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),

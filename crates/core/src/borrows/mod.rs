@@ -4,30 +4,18 @@
 //! tick, so a handle that is used and dropped sends nothing. That is safe because an unlisted hold is
 //! always covered, and whatever would end its cover first waits at a [`Gate`].
 
+mod gates;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::context::{Context, Signal};
-use crate::runner::{Doom, SlotId};
-use crate::{
-    Answer, AttemptId, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, RequestId, ResultId, Seq,
-    Sizes,
-};
+use gates::{Claim, Gates};
+pub(crate) use gates::{Gate, Promise};
+
+use crate::context::Context;
+use crate::{Answer, Map, Message, Need, NodeId, Refusal, ResultId, Sizes};
 
 /// So many releases go at once, since a whole tick's worth would hold up the owner's other work.
 const RELEASE_BATCH: usize = 512;
-
-/// Something that must not happen until this node is listed for some results.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Gate {
-    /// Releasing the value that the handles came out of.
-    Container(ResultId),
-    /// Sending an attempt's outcome, which ends the pending task's cover.
-    Outcome(SlotId),
-    /// Making ready a result that contains the handles.
-    Output { owner: ProcessId, task: Seq, attempt: AttemptId },
-    /// Letting a process see the handles.
-    Reply { process: ProcessId, request: RequestId, by_name: bool },
-}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Borrows {
@@ -67,28 +55,6 @@ enum State {
     },
     Listed,
     Refused(Refusal),
-}
-
-/// A worker that was promised a handle, and must not live to see it refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Promise {
-    pub process: ProcessId,
-    pub job: NodeId,
-}
-
-impl Promise {
-    /// Another job's driver may look lost. A worker that saw its own do so might turn that into a result.
-    fn is_broken(self, result: ResultId, refusal: Refusal) -> bool {
-        let is_drivers = result.owner == OwnerId { node: self.job, process: ProcessId::DRIVER };
-        refusal == Refusal::Freed || (refusal == Refusal::Lapsed && is_drivers)
-    }
-}
-
-/// Who cares how the listing turns out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Claim {
-    Gate(u64),
-    Worker(Promise),
 }
 
 impl Borrows {
@@ -136,36 +102,37 @@ impl Borrows {
             }
             (0, State::Unlisted | State::Refused(_)) => {
                 let claims = lender.loans.remove(&result).expect("it was just found").claims;
-                self.gates.settle(claims, result, None, cx);
+                self.gates.resolve(claims, result, None, cx);
             }
         }
         self.due.insert(node);
     }
 
     /// Makes `gate` wait for those of `results` that are held here and not yet listed. Returns whether it
-    /// has to wait. If it does, [`Signal::Opened`] follows.
+    /// has to wait. If it does, `Signal::Opened` follows.
     pub fn wait(&mut self, gate: Gate, results: &[ResultId], cx: &mut Context) -> bool {
-        let (id, mut pending, mut hurried) = (self.gates.next, 0, BTreeMap::<NodeId, Vec<ResultId>>::new());
+        let (claim, mut pending) = (self.gates.next_claim(), 0);
+        let mut to_ask = BTreeMap::<NodeId, Vec<ResultId>>::new();
         for &result in results {
             let node = result.owner.node;
             let Some(loan) = self.loan_mut(result).filter(|loan| loan.is_pending()) else { continue };
             // A `Hold` that is sent ahead of an outcome to the same node arrives ahead of it.
             if !matches!(gate, Gate::Outcome(slot) if slot.submitter == node) {
-                loan.claims.push(Claim::Gate(id));
+                loan.claims.push(claim);
                 pending += 1;
             }
             if loan.state == State::Unlisted && !matches!(gate, Gate::Container(_)) {
-                hurried.entry(node).or_default().push(result);
+                to_ask.entry(node).or_default().push(result);
             }
         }
-        for (node, results) in hurried {
+        for (node, results) in to_ask {
             self.lenders.get_mut(&node).expect("it has loans").ask(node, results, cx);
         }
         self.gates.close(gate, pending)
     }
 
     /// Asks to be listed now, and returns the refusal if there has been one already.
-    pub fn hurry(&mut self, result: ResultId, cx: &mut Context) -> Result<(), Refusal> {
+    pub fn list_now(&mut self, result: ResultId, cx: &mut Context) -> Result<(), Refusal> {
         match self.loan_mut(result).ok_or(Refusal::Freed)?.state {
             State::Refused(refusal) => Err(refusal),
             _ => {
@@ -201,7 +168,7 @@ impl Borrows {
             let State::Asked { claims } = loan.state else { unreachable!("{result:?} was asked for") };
             let refusal = refused.get(&result).copied();
             let later = if refusal.is_some() { loan.claims.split_off(claims) } else { Vec::new() };
-            self.gates.settle(std::mem::replace(&mut loan.claims, later), result, refusal, cx);
+            self.gates.resolve(std::mem::replace(&mut loan.claims, later), result, refusal, cx);
             loan.state = refusal.map_or(State::Listed, State::Refused);
             if !loan.claims.is_empty() {
                 loan.state = State::Unlisted;
@@ -232,7 +199,7 @@ impl Borrows {
         let Some(lender) = self.lenders.get_mut(&node) else { return };
         lender.asked.clear();
         lender.loans.retain(|&result, loan| {
-            self.gates.settle(std::mem::take(&mut loan.claims), result, Some(Refusal::OwnerLost), cx);
+            self.gates.resolve(std::mem::take(&mut loan.claims), result, Some(Refusal::OwnerLost), cx);
             loan.state = State::Refused(Refusal::OwnerLost);
             loan.holds > 0
         });
@@ -281,7 +248,7 @@ impl Borrows {
 
     pub fn sizes(&self) -> Sizes {
         let loans = self.lenders.values().map(|lender| lender.loans.len()).sum();
-        vec![("lenders", self.lenders.len()), ("loans", loans), ("gates", self.gates.closed.len())]
+        vec![("lenders", self.lenders.len()), ("loans", loans), ("gates", self.gates.len())]
     }
 
     fn loan_mut(&mut self, result: ResultId) -> Option<&mut Loan> {
@@ -323,62 +290,5 @@ impl Lender {
 impl Loan {
     fn is_pending(&self) -> bool {
         matches!(self.state, State::Unlisted | State::Asked { .. })
-    }
-}
-
-#[derive(Clone, Debug, Default)]
-struct Gates {
-    closed: Map<u64, Closed>,
-    next: u64,
-}
-
-#[derive(Clone, Debug)]
-struct Closed {
-    gate: Gate,
-    pending: usize,
-    refused: Vec<(ResultId, Refusal)>,
-}
-
-impl Gates {
-    fn close(&mut self, gate: Gate, pending: usize) -> bool {
-        if pending > 0 {
-            self.closed.insert(self.next, Closed { gate, pending, refused: Vec::new() });
-            self.next += 1;
-        }
-        pending > 0
-    }
-
-    fn settle(&mut self, claims: Vec<Claim>, result: ResultId, refusal: Option<Refusal>, cx: &mut Context) {
-        for claim in claims {
-            match claim {
-                Claim::Worker(promise)
-                    if refusal.is_some_and(|refusal| promise.is_broken(result, refusal)) =>
-                {
-                    cx.signal(Signal::Kill(promise.process, Doom::TooLate(result)));
-                }
-                Claim::Worker(_) => {}
-                Claim::Gate(id) => {
-                    let Some(closed) = self.closed.get_mut(&id) else { continue };
-                    closed.refused.extend(refusal.map(|refusal| (result, refusal)));
-                    closed.pending -= 1;
-                    if closed.pending == 0 {
-                        self.open(id, cx);
-                    }
-                }
-            }
-        }
-    }
-
-    fn open_if_drivers(&mut self, id: u64, cx: &mut Context) {
-        if let Some(Closed { gate: Gate::Reply { process: ProcessId::DRIVER, by_name: false, .. }, .. }) =
-            self.closed.get(&id)
-        {
-            self.open(id, cx);
-        }
-    }
-
-    fn open(&mut self, id: u64, cx: &mut Context) {
-        let Closed { gate, refused, .. } = self.closed.remove(&id).expect("it is closed");
-        cx.signal(Signal::Opened { gate, refused });
     }
 }
