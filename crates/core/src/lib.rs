@@ -13,8 +13,11 @@
 //! | `store` | what is in shared memory, and what on disk |
 //! | `trees` | who downloads a popular value from whom |
 //! | `cluster` | who is suspected, and who is dead |
+//! | `processes` | nothing: it records what each local process has, to take it back at its exit |
+//! | `context` | when messages are sent; the parts share it, and signal each other through it |
 //! | `memoirs` | nothing: it remembers what has happened, for people who ask |
 //! | `node` | nothing: it routes events between the others |
+//! | `vocabulary`, `timing` | nothing: they are the words and the time limits that all share |
 
 #![forbid(unsafe_code)]
 

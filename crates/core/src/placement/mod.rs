@@ -3,6 +3,13 @@
 //! Tasks are pushed straight to runners, within a window on each that is just deep enough to hide a round
 //! trip. When a CPU is free somewhere and nothing is left to send there, queued work is recalled. Every
 //! attempt is remembered until its runner has ended it, or has had its verdict.
+//!
+//! | File | Subject |
+//! |---|---|
+//! | `ready` | which task goes next |
+//! | `fleet` | which node has room for it |
+//! | `lanes` | the attempts that are outstanding on a node |
+//! | `paces` | how long tasks take, and which nodes are slow |
 
 mod fleet;
 mod lanes;

@@ -33,11 +33,12 @@ pub(super) struct Ready {
 #[derive(Clone, Debug)]
 pub(super) struct Line {
     pub tickets: BinaryHeap<Ticket>,
-    /// That of the task most lately added or placed, which stands for the line.
+    /// That of its first task, and then of the one most lately placed, which stands for the line.
     pub template: Arc<Template>,
     /// Since when no node could run these tasks. `None` once the driver has been warned.
     pub unplaceable_since: Option<Time>,
-    /// How many more have left than have joined, counting each that joined twice, since it was last reordered.
+    /// Since it was last reordered: one up for each task that has left, and two down for each that has joined.
+    /// So it grows only while the line is running out.
     outflow: usize,
 }
 

@@ -2,6 +2,15 @@
 //!
 //! Shared memory and the spill file are one address space, so a spilled copy is read where it lies and
 //! never needs room to come back. This module decides, and the `tenure-store` crate moves the bytes.
+//!
+//! | File | Subject |
+//! |---|---|
+//! | `space`, `extents` | ranges of addresses, and the pins that keep them |
+//! | `copies`, `shelf` | what is in those ranges, and the disk work that moves or checks it |
+//! | `room` | who gets shared memory, and at whose expense |
+//! | `arrivals`, `sources`, `forwarding` | downloads, and uploads of what is still arriving |
+//! | `handover` | emptying a node that is draining |
+//! | `audit` | the backstop against leaks |
 
 mod arrivals;
 mod audit;
