@@ -36,6 +36,7 @@ lint: install $(VENV)/.tools ## Formatters, linters and type checks
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cp Cargo.lock fuzz/
 	cd fuzz && cargo fmt --check && cargo clippy --no-default-features --all-targets --target-dir ../target -- -D warnings
+	$(BIN)/python crates/sim/planted/check.py crates/*/planted/bugs.toml
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
