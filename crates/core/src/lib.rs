@@ -24,6 +24,8 @@
 mod borrows;
 mod cluster;
 mod context;
+#[cfg(test)]
+mod fixtures;
 mod locator;
 mod memoirs;
 mod node;

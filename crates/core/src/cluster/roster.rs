@@ -171,3 +171,72 @@ impl Roster {
 fn progress(member: &Member) -> impl Ord {
     (member.recency(), member.profile.is_some())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: NodeId = NodeId(1);
+
+    fn life(number: u32) -> Incarnation {
+        Incarnation { node: NODE, number }
+    }
+
+    fn alive(number: u32) -> Member {
+        let peer = Peer { incarnation: life(number), address: ([127, 0, 0, 1], 1).into() };
+        Member { peer, profile: None, verdict: None }
+    }
+
+    fn dead(number: u32) -> Member {
+        Member { verdict: Some(Verdict::Silent), ..alive(number) }
+    }
+
+    fn roster_of(lines: impl IntoIterator<Item = Member>) -> Roster {
+        Roster::restore(lines.into_iter().map(RosterRecord::Line).collect())
+    }
+
+    #[test]
+    fn news_gives_the_same_roster_in_any_order() {
+        let news = [alive(0), dead(0), alive(1)];
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let roster = roster_of(order.map(|index| news[index].clone()));
+            assert_eq!(roster.get(NODE), Some(&alive(1)), "{order:?}");
+        }
+    }
+
+    #[test]
+    fn old_news_does_not_revive_the_dead() {
+        let mut roster = roster_of([dead(0)]);
+        assert!(roster.merge(alive(0)).is_none());
+        assert!(roster.is_dead(NODE));
+    }
+
+    #[test]
+    fn a_later_incarnation_proves_the_verdict_on_the_earlier() {
+        let change = roster_of([alive(0)]).merge(alive(1)).unwrap();
+        assert_eq!(change.died, Some(dead(0)));
+        assert!(change.joined);
+    }
+
+    #[test]
+    fn a_forgotten_incarnation_stays_dead() {
+        let mut roster = roster_of([dead(0)]);
+        roster.raise(roster.horizon_beyond_the_dead().unwrap());
+        roster.forget(|_| false);
+        assert!(!roster.has_forgotten(life(0)), "a verdict outlasts the first forgetting");
+        roster.forget(|_| false);
+        assert!(roster.has_forgotten(life(0)));
+
+        roster.merge(alive(0));
+        assert!(roster.is_dead(NODE));
+    }
+
+    #[test]
+    fn the_living_outlast_the_horizon_and_a_restart() {
+        let mut roster = roster_of([alive(0)]);
+        roster.raise(Horizon::beyond(0));
+        let restored = Roster::restore(roster.records().into_iter().rev().collect());
+        assert_eq!(restored.horizon(), roster.horizon());
+        assert!(!restored.is_past(life(0)));
+    }
+}

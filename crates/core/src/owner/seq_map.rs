@@ -85,3 +85,42 @@ impl<T> SeqMap<T> {
 fn slot(seq: Seq) -> usize {
     (seq.0 % PAGE) as usize
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_an_ordered_map() {
+        const KEYS: u64 = 5 * PAGE + 3;
+        let (mut map, mut oracle) = (SeqMap::default(), BTreeMap::new());
+        // Each key is inserted and later removed, in a scattered order.
+        for step in 0..2 * KEYS {
+            let seq = Seq(step * 7 % KEYS);
+            let removed = map.remove(seq).map(|value| *value);
+            assert_eq!(removed, oracle.remove(&seq));
+            if removed.is_none() {
+                map.insert(seq, step);
+                oracle.insert(seq, step);
+            }
+            assert_eq!(map.len(), oracle.len());
+            assert_eq!(map.iter().map(|(seq, &value)| (seq, value)).collect::<BTreeMap<_, _>>(), oracle);
+            for from in (0..=KEYS).map(Seq) {
+                assert_eq!(map.get(from), oracle.get(&from));
+                assert_eq!(map.next_from(from), oracle.range(from..).next().map(|(&seq, _)| seq));
+            }
+        }
+    }
+
+    #[test]
+    fn a_page_goes_with_its_last_entry() {
+        let mut map = SeqMap::default();
+        (0..=PAGE).for_each(|seq| map.insert(Seq(seq), ()));
+        for seq in 0..PAGE {
+            map.remove(Seq(seq));
+        }
+        assert_eq!((map.pages.len(), map.page_numbers.len()), (1, 1));
+    }
+}

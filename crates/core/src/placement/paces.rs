@@ -126,3 +126,47 @@ impl<T> Estimates<T> {
         self.0.entry(template).or_insert(at_first)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at_ms;
+
+    const KIND: TemplateId = TemplateId(0);
+    const NODES: [NodeId; 2] = [NodeId(1), NodeId(2)];
+
+    /// Once a second, each node ends an attempt that took it this long.
+    fn run(paces: &mut Paces, seconds: std::ops::Range<u64>, took_ms: [u64; 2]) {
+        for second in seconds {
+            for (node, took_ms) in NODES.into_iter().zip(took_ms) {
+                paces.on_attempt(node, KIND, took_ms * 1000, at_ms(second * 1000));
+            }
+        }
+    }
+
+    #[test]
+    fn one_long_attempt_says_nothing_against_a_node_but_a_run_of_them_does() {
+        let mut paces = Paces::default();
+        run(&mut paces, 0..1, [10, 500]);
+        assert_eq!(paces.slow().count(), 0);
+        run(&mut paces, 1..8, [10, 500]);
+        assert_eq!(paces.slow().collect::<Vec<_>>(), [NODES[1]]);
+    }
+
+    #[test]
+    fn no_node_is_slow_when_the_tasks_grow_longer_on_all() {
+        let mut paces = Paces::default();
+        run(&mut paces, 0..8, [10, 10]);
+        run(&mut paces, 8..16, [500, 500]);
+        assert_eq!(paces.slow().count(), 0);
+    }
+
+    #[test]
+    fn a_slow_node_clears_its_name_by_being_on_time_or_by_waiting() {
+        let mut paces = Paces::default();
+        run(&mut paces, 0..8, [10, 500]);
+        assert_eq!(paces.clone().lapse(at_ms(8000) + SCORE_LASTS), [NODES[1]]);
+        run(&mut paces, 8..24, [10, 10]);
+        assert_eq!(paces.slow().count(), 0);
+    }
+}

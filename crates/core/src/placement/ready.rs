@@ -101,3 +101,60 @@ impl Ready {
         self.lines.values().map(|line| line.tickets.len()).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::UNIT;
+    use crate::fixtures::{at_ms, template};
+
+    fn push(ready: &mut Ready, task: u64, depth: u16, cpus: u64) {
+        let ticket = Ticket {
+            rank: Rank { depth, rebuild: false },
+            length: 0,
+            seniority: Reverse(Seq(task)),
+            task: Reverse(Seq(task)),
+            owner: ProcessId::DRIVER,
+            is_measured: false,
+        };
+        ready.push(ticket, &template(1, UNIT, Resources::cpus(cpus)), at_ms(0));
+    }
+
+    fn drain(ready: &mut Ready) -> Vec<u64> {
+        std::iter::from_fn(|| ready.pop(&Resources::cpus(1))).map(|ticket| ticket.task.0.0).collect()
+    }
+
+    /// The order of tasks 1 to 3, if the last heads a chain this long and lines of `last` are reordered.
+    fn order_with_chain(links: usize, last: usize) -> Vec<u64> {
+        let mut ready = Ready::default();
+        (0..4).for_each(|task| push(&mut ready, task, 0, 1));
+        ready.pop(&Resources::cpus(1));
+        ready.put_long_chains_first(last, |ticket| if ticket.task.0 == Seq(3) { links } else { 0 });
+        drain(&mut ready)
+    }
+
+    #[test]
+    fn the_deepest_goes_first_and_then_the_most_senior() {
+        let mut ready = Ready::default();
+        for (task, depth) in [(2, 0), (3, 1), (1, 0)] {
+            push(&mut ready, task, depth, 1);
+        }
+        assert_eq!(drain(&mut ready), [3, 1, 2]);
+        assert!(ready.lines.is_empty());
+    }
+
+    #[test]
+    fn the_kind_with_the_most_urgent_task_comes_first() {
+        let mut ready = Ready::default();
+        push(&mut ready, 1, 0, 1);
+        push(&mut ready, 2, 1, 8);
+        assert_eq!(ready.kinds(|_| true), [Resources::cpus(8), Resources::cpus(1)]);
+    }
+
+    #[test]
+    fn only_a_long_chain_in_a_line_that_is_running_out_goes_ahead() {
+        assert_eq!(order_with_chain(LINKS_THAT_MATTER, 3), [3, 1, 2]);
+        assert_eq!(order_with_chain(LINKS_THAT_MATTER - 1, 3), [1, 2, 3]);
+        assert_eq!(order_with_chain(LINKS_THAT_MATTER, 2), [1, 2, 3]);
+    }
+}

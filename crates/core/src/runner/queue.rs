@@ -145,3 +145,77 @@ impl Queue {
         share
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::AttemptId;
+    use crate::fixtures::{at_ms, template};
+
+    fn job(driver: u64, weight: u64) -> Arc<Template> {
+        template(driver, weight * UNIT, Resources::cpus(1))
+    }
+
+    fn place(job: &Template, arrival: u64, depth: u16) -> Place {
+        let slot = SlotId { submitter: job.job.driver, attempt: AttemptId(arrival) };
+        Place { rank: Reverse(Rank { depth, rebuild: false }), arrival, slot }
+    }
+
+    /// Runs tasks of 100 ms on one CPU for jobs that always have one waiting, and counts each job's.
+    fn serve<const JOBS: usize>(
+        queue: &mut Queue,
+        jobs: [&Template; JOBS],
+        turns: std::ops::Range<u64>,
+    ) -> [u64; JOBS] {
+        let mut served = [0; JOBS];
+        for job in jobs {
+            queue.push(place(job, 0, 0), job, at_ms(100 * turns.start));
+        }
+        for turn in turns {
+            let next = queue.heads(at_ms(100 * turn), |_, _| true)[0];
+            let index = jobs.iter().position(|job| job.job.driver == next.slot.submitter).unwrap();
+            queue.start_charging(&jobs[index].job, UNIT, at_ms(100 * turn));
+            queue.stop_charging(&jobs[index].job, UNIT, at_ms(100 * (turn + 1)));
+            served[index] += 1;
+        }
+        for job in jobs {
+            queue.remove(place(job, 0, 0), job);
+        }
+        served
+    }
+
+    #[test]
+    fn jobs_share_by_weight() {
+        assert_eq!(serve(&mut Queue::default(), [&job(1, 1), &job(2, 4)], 0..100), [20, 80]);
+    }
+
+    #[test]
+    fn a_job_gets_no_credit_for_having_been_idle() {
+        let (mut queue, early, late) = (Queue::default(), job(1, 1), job(2, 1));
+        serve(&mut queue, [&early], 0..100);
+        assert_eq!(serve(&mut queue, [&early, &late], 100..120), [10, 10]);
+    }
+
+    #[test]
+    fn within_a_job_the_deepest_goes_first_and_then_the_earliest() {
+        let (mut queue, job) = (Queue::default(), job(1, 1));
+        let in_order = [place(&job, 3, 1), place(&job, 1, 0), place(&job, 2, 0)];
+        for place in in_order.into_iter().rev() {
+            queue.push(place, &job, at_ms(0));
+        }
+        for place in in_order {
+            assert_eq!(queue.heads(at_ms(0), |_, _| true), [place]);
+            queue.remove(place, &job);
+        }
+    }
+
+    #[test]
+    fn an_attempt_that_cannot_start_blocks_no_other_kind() {
+        let (mut queue, large, small) = (Queue::default(), template(1, UNIT, Resources::cpus(8)), job(1, 1));
+        queue.push(place(&large, 1, 0), &large, at_ms(0));
+        queue.push(place(&small, 2, 0), &small, at_ms(0));
+        assert_eq!(queue.heads(at_ms(0), |_, needs| needs.cpu == UNIT), [place(&small, 2, 0)]);
+    }
+}

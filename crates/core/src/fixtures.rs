@@ -1,0 +1,23 @@
+//! What the unit tests of several parts need.
+
+use std::sync::Arc;
+
+use crate::{Blob, Job, NodeId, Resources, Template, TemplateId, Time};
+
+pub(crate) fn at_ms(millis: u64) -> Time {
+    Time { micros: millis * 1000 }
+}
+
+pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Template> {
+    Arc::new(Template {
+        id: TemplateId(0),
+        job: Arc::new(Job { driver: NodeId(driver), weight, setup: Blob::from([]) }),
+        name: "f".into(),
+        code: Blob::from([]),
+        returns: 1,
+        needs,
+        max_retries: None,
+        spread: false,
+        verify: true,
+    })
+}
