@@ -35,7 +35,33 @@ impl Plan {
         }
         let faults = Storm { rng: &mut rng, drivers, nodes: nodes.len() }.faults(span);
         let ambush = if rng.bool() { span / 4 } else { Duration::ZERO };
-        Self { pace: pace(&mut rng), seed: rng.u64(..), nodes, faults, ambush }
+        let mut plan = Self { pace: pace(&mut rng), seed: rng.u64(..), nodes, faults, ambush };
+        if rng.u8(..4) == 0 {
+            plan.add_histories(&mut rng, &workload, drivers, span);
+        }
+        plan
+    }
+
+    /// Has long histories packed, and their values lost. By chance alone, hardly a pack would be read back.
+    fn add_histories(&mut self, rng: &mut Rng, workload: &Workload, drivers: usize, span: Duration) {
+        for node in &mut self.nodes {
+            node.recipe_budget_bytes = one_of(rng, &[1 << 8, 1 << 10]);
+            let Some(program) = &mut node.driver else { continue };
+            let mut steps = program.to_vec();
+            for _ in 0..rng.usize(1..=3) {
+                let place = rng.usize(..steps.len());
+                steps.splice(place..place, workload.history(rng));
+            }
+            *program = steps.into();
+        }
+        for _ in 0..rng.usize(1..=3) {
+            // A worker's history outlives only a loss that spares its own node.
+            let spared = rng.bool().then(|| rng.usize(drivers..self.nodes.len()));
+            let slots = (drivers..self.nodes.len()).filter(|&slot| Some(slot) != spared);
+            let at = up_to(rng, span * 2 + Duration::from_secs(3));
+            let crash = |slot| Fault::CrashNode { slot, manner: Manner::Plain, restart_after: span / 10 };
+            self.faults.extend(slots.map(|slot| (at, crash(slot))));
+        }
     }
 }
 

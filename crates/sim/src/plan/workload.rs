@@ -91,6 +91,42 @@ impl Workload {
         steps.into()
     }
 
+    /// A history that the driver owns, or else a worker, to whom the latest handle is a borrowed input.
+    pub fn history(&self, rng: &mut Rng) -> Vec<Step> {
+        let mut steps = self.chain(rng);
+        if rng.bool() {
+            return steps;
+        }
+        steps.extend([Step::DropViews, Step::Sleep(up_to(rng, self.span * 2)), Step::Get(vec![LATEST])]);
+        let task = Arc::new(Task::new(steps, vec![Contents { size: 8, inner: vec![LATEST] }]));
+        let lend = Step::Submit { task, inputs: Vec::new(), carried: vec![LATEST] };
+        vec![Step::Put(self.contents(rng)), lend, Step::Drop(Pick::Recent(1))]
+    }
+
+    /// Most of its links are dropped, and its values are larger than their recipes, so that those are packed.
+    fn chain(&self, rng: &mut Rng) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for link in 0..rng.usize(4..20) {
+            let output = Contents { size: one_of(rng, &[10_000, 40_000, 200_000]), inner: Vec::new() };
+            let returns = one_of(rng, &[1, 1, 1, 1, 2]);
+            let task = Arc::new(Task { outputs: vec![output; returns], ..self.task(rng, MAX_DEPTH) });
+            let inputs = match rng.u8(..6) {
+                _ if link == 0 => self.picks(rng, 1),
+                0 | 1 => vec![LATEST, Pick::At(0)],
+                2 => vec![LATEST, self.pick(rng)],
+                _ => vec![LATEST],
+            };
+            let carried = if rng.u8(..6) == 0 { self.nested(rng) } else { Vec::new() };
+            steps.push(Step::Submit { task, inputs, carried });
+            let drops = returns - usize::from(link == 0 || rng.u8(..12) == 0);
+            steps.extend(vec![Step::Drop(Pick::Recent(1)); drops]);
+            if rng.u8(..8) == 0 {
+                steps.extend([self.read(rng), Step::DropViews, Step::Sleep(up_to(rng, self.span / 10))]);
+            }
+        }
+        steps
+    }
+
     fn step(&self, rng: &mut Rng, depth: u32) -> Step {
         if chance(rng, self.names) {
             if rng.bool() { Step::Publish(self.pick(rng)) } else { Step::Load(rng.usize(..1000)) }
