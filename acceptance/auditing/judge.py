@@ -204,7 +204,7 @@ class Judge:
         # A driver that hears neither from the owner nor from a head gives up.
         cuts = [it for it in self.outages[job] if it.fault in SILENCES - {"pause"}]
         # Nobody answers one that has been declared dead, until a head has admitted it again.
-        cuts += [it for it in self.outages["head"] if self.looked_dead(job, it.start, it.end)]
+        cuts += [it for it in self.outages["head"] if self.looked_dead(job, it.start, it.start)]
         return not is_worker and any(it.start + LEAST_SILENCE_S < until < it.end + REJOIN_S for it in cuts)
 
     def looked_dead(self, victim, since: float, until: float) -> bool:
@@ -218,7 +218,8 @@ class Judge:
                 unheard_s = min(it.end, until) - it.start + (unheard_s if is_joined else 0)
                 previous_end = it.end
             is_kill = it.fault.startswith(("kill", "restart"))
-            has_new_head = any(abs(head.end - it.start) < HEARSAY_S for head in self.outages["head"])
+            restarts = (head for head in self.outages["head"] if head.fault.startswith("restart"))
+            has_new_head = any(abs(head.end - it.start) < HEARSAY_S for head in restarts)
             least_s = VERDICT_S - HEARSAY_S - 0.1 if has_new_head else LEAST_SILENCE_S
             is_long = it.fault in SILENCES and unheard_s > least_s
             if (is_kill or is_long) and it.start < until and it.end + REJOIN_S > since:
