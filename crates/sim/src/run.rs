@@ -91,13 +91,7 @@ fn phases(world: &mut World) -> Checked {
     }
     finish_work(world)?;
     tidy_up(world)?;
-    world.oracle.check_all_ran()?;
-    let history = &world.oracle.history;
-    // The `Free` for an output that was not accepted may hit the same bytes from the next run on that node.
-    let has_gone_well = plan.is_calm() && !history.has_been_shaken && !history.a_node_ran_a_task_twice;
-    let rebuilt = world.env.coverage.total("task: rebuilt") + rebuilt_by_the_living(&world.machines);
-    ensure!(!has_gone_well || rebuilt == 0, NoNeedlessRebuild, None, "{rebuilt} tasks were rebuilt");
-    Ok(())
+    world.oracle.check_all_ran()
 }
 
 fn rebuilt_by_the_living(machines: &Machines) -> u64 {

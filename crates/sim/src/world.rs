@@ -211,6 +211,22 @@ impl<'plan> World<'plan> {
             self.carry_out(node, effect, kills)?;
         }
         self.effects = effects;
+        self.check_rebuilds(node)
+    }
+
+    /// A rebuild is judged as it begins, so that neither it nor anything later can be its excuse.
+    fn check_rebuilds(&mut self, node: NodeId) -> Checked {
+        let history = &self.oracle.history;
+        // The `Free` for an output that was not accepted may hit the same bytes from the next run on that node.
+        if self.plan.is_calm() && !history.has_been_shaken && !history.a_node_ran_a_task_twice {
+            let rebuilt = running(&mut self.machines, node).core.usage().tasks_rebuilt_total;
+            ensure!(
+                rebuilt == 0,
+                NoNeedlessRebuild,
+                None,
+                "{node:?} rebuilds, though nothing has gone wrong"
+            );
+        }
         Ok(())
     }
 
