@@ -16,16 +16,20 @@ const LEAST_SILENCE: Duration = Duration::from_secs(6);
 /// ...if the head, too, had trouble within it, and so may not yet be able to give a verdict.
 const SILENCE_WINDOW: Duration = Duration::from_secs(10);
 
+/// Packs of recipes are numbered from here.
+const FIRST_PACK: u64 = 3 << 62;
+
 impl Oracle {
     pub(super) fn judge(&self, reader: OwnerId, read: &Read, failure: &Failure, env: &mut Env) -> Checked {
         env.coverage.count(name(&failure.cause));
         if !self.results.contains_key(&failure.result) {
             // The owner's own copy of a borrowed input has a name that no process knows. So has a pack.
-            let has_rotted =
-                |&result: &ResultId| self.lineage(result).iter().any(|it| self.results[it].has_rotted);
-            let may_be_rotten = read.results.iter().any(has_rotted)
-                || self.with_rotten_packs.contains(&failure.result.owner.node);
-            let is_allowed = failure.cause == Cause::Corrupt && may_be_rotten;
+            let may_be_rotten = |it: ResultId| match failure.result.seq.0 {
+                FIRST_PACK.. => it.owner == failure.result.owner && self.may_have_rotten_pack(it),
+                _ => self.results[&it].has_rotted,
+            };
+            let mut ancestors = read.results.iter().flat_map(|&result| self.lineage(result));
+            let is_allowed = failure.cause == Cause::Corrupt && ancestors.any(may_be_rotten);
             ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
             return Ok(());
         }
@@ -141,6 +145,13 @@ impl Oracle {
         call.task.max_retries.is_some_and(|most| fate.deaths + raises + self.history.failed_spawns > most)
     }
 
+    /// Only a task that has run, and was given something, has a history to pack.
+    fn may_have_rotten_pack(&self, result: ResultId) -> bool {
+        let has_history = |call: &Call| call.runs.get() > 0 && call.inputs.len() + call.carried.len() > 0;
+        self.with_rotten_packs.contains(&result.owner.node)
+            && self.call(result).is_some_and(|it| has_history(it))
+    }
+
     fn has_differed(&self, call: &Call) -> bool {
         let values = &self.results[&call.id].values;
         values.iter().any(|value| value.digest != values[0].digest || call.fate.get().raises > 0)
@@ -213,6 +224,7 @@ impl Oracle {
         };
         is_lost
             || entry.has_rotted
+            || self.may_have_rotten_pack(result)
             || entry.is_in_doubt
             || entry.values.iter().any(|value| value.size > self.history.smallest_store)
             || entry.call.as_ref().is_some_and(|call| {
