@@ -37,7 +37,9 @@ def compute_while_a_node_dies(cluster, trace, collection):
         trace.wait_for("gate")
         [driver] = [member for member in cluster.members() if member["cpus"] == 0]
         assert driver["store_bytes"] < MIB, "intermediate results came to the driver"
-        cluster.replace_model(cluster.nodes[0])
+        # The successor comes second, or it could take over queued tasks and so copy what should be lost.
+        cluster.nodes[0].kill()
+        cluster.start_model()
         trace.open("gate")
         result = computing.result(PATIENCE_S)
     eventually(lambda: cluster.total("tasks_rebuilt_total") > 0, "rebuilds to be counted")
