@@ -25,8 +25,8 @@ on its own it took 5.7 s, 5 s of that CPU, and a third of the CPU went to removi
 30, three runs gave 2.6, 3.6 and 7.5 for single calls, and 1.9 to 2.3 for second-hand ones. Not all of it is noise:
 reference messages take about 8% of the owner's thread at that rate, mostly in cache misses, and each node's releases
 arrive a tick's worth at a time. Measured in CPU time, the median turn with both holds and releases took 0.7 ms.
-Sending releases as soon as 512 had gathered gave 1.3, 2.4 and 6.1 in the same runs, which noise could explain, so
-that was not kept.
+Sending releases as soon as 512 had gathered gave 1.3, 2.4 and 6.1 in the same runs, which noise could explain. It
+was kept all the same, since it bounds the length of a turn.
 
 ### On 1,000 simulated nodes (`crates/sim/tests/references`)
 
@@ -67,7 +67,8 @@ runs came before histories could be packed to disk. After that, `night` again pe
 be 150 GB a night. With cuts the cost does not depend on the number of tasks: the same 86 MiB, and 46 minutes at the
 115,000 tasks a second seen here. What costs is each *held* result whose history has been cut: its value on the
 driver's disk, and 1 KB of heap rather than 357 bytes, probably because the table's pages are then nearly empty. By
-extrapolation 2 million of those would take about 2.1 GB, just over the design's 2 GB.
+extrapolation 2 million of those would take about 2.1 GB, just over the design's 2 GB. The pages have since been made a
+quarter of the size, and this has not been measured again.
 
 ## The rebuild storm (`storm`, `deep`)
 
@@ -85,22 +86,22 @@ A node dies with 100,000 of 2 million results and a 40-step chain of 64 MiB resu
 1,200 tasks a second on 4 nodes of 2 CPUs, with a borrower killed every second and a node every minute. Growth is the
 worst in any process that lasts, from the second sixth of the run to the last.
 
-| Figure | Target | 30 minutes, at the baseline | 20 minutes, with the stores' audit |
+| Figure | Target | 30 minutes, at the baseline | 30 minutes, with the stores' audit |
 |---|---|---|---|
-| Borrowers and nodes killed | | 1,800 and 30 | 1,200 and 20 |
+| Borrowers and nodes killed | | 1,800 and 30 | 1,800 and 30 |
 | Results leaked, and bytes spilled | 0 | 0 | 0 |
 | Repairs by reconciliation | 0 | there was none yet | 0 |
-| Growth of heap | flat: 4 MiB | 1.7 MiB | 1.9 MiB |
-| Growth of descriptors | flat: 4 | **14** | 2 |
+| Growth of heap | flat: 4 MiB | 1.7 MiB | 1.7 MiB |
+| Growth of descriptors | flat: 4 | **14** | 1 |
 | Growth of threads | flat: 1 | 0 | 0 |
 
-![The 20-minute run: for each kind of process, the most that any one took](memory-bounds-soak.svg)
+![The second run: for each kind of process, the most that any one took](memory-bounds-soak.svg)
 
 The 14 descriptors were 7 workers. A node had 33 and two for each worker throughout, and its workers went from 12 to 19
 in one step and stayed. The test's borrowers each ran a thread for ever, and such a worker is by contract never retired.
 So the test was changed: the thread now ends when it keeps nothing, and the limits are the same. The first version of
 that change had a race of its own, and its run was abandoned. The load average was 100 to 200 during the first run.
-A lasting node's heap rose by about 3 MiB in the first quarter of an hour of the second run, and then stopped rising.
+The machine's disk was full for a moment in the second, which left a gap of about 90 s in its samples.
 
 ## More than fits
 
