@@ -15,7 +15,7 @@ impl Node {
     pub(super) fn watch_peers(&mut self) {
         let Services { cx, borrows, locator, placement, .. } = &mut self.services;
         placement
-            .awaited()
+            .awaited(cx.now)
             .chain(locator.awaited())
             .chain(borrows.awaited())
             .for_each(|node| cx.expect(node));

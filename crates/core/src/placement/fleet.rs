@@ -245,6 +245,11 @@ impl Fleet {
         self.nodes.get(&node).filter(|seat| !seat.is_suspect).map_or(0, Seat::excess)
     }
 
+    /// Whether other submitters alone would keep the node busy.
+    pub fn is_contended(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|seat| seat.load.others >= seat.cpus())
+    }
+
     pub fn seat(&self, node: NodeId) -> Option<&Seat> {
         self.nodes.get(&node)
     }

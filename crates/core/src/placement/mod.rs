@@ -18,6 +18,7 @@ mod ready;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fleet::{Fleet, Request};
 pub(crate) use lanes::Ended;
@@ -40,6 +41,8 @@ const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 /// A line is running out when it has no more than this many tasks for each CPU.
 const LAST_ROUNDS: usize = 16;
 
+const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
     ready: Ready,
@@ -52,6 +55,7 @@ pub(crate) struct Placement {
     paces: Paces,
     next_attempt: u64,
     next_recalls: Time,
+    next_roll_call: Time,
 }
 
 impl Placement {
@@ -65,6 +69,7 @@ impl Placement {
             paces: Paces::default(),
             next_attempt: 0,
             next_recalls: Time::default(),
+            next_roll_call: Time::default(),
         }
     }
 
@@ -265,8 +270,15 @@ impl Placement {
         all.filter(|(_, (_, of))| *of == task).map(|(node, (attempt, _))| (node, attempt)).collect()
     }
 
-    pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
-        self.outstanding.keys().copied()
+    /// The nodes that should be heard from. Hundreds of jobs may be queueing on one that is shared, so
+    /// each asks after it less often.
+    pub fn awaited(&mut self, now: Time) -> impl Iterator<Item = NodeId> {
+        let is_roll_call = now >= self.next_roll_call;
+        if is_roll_call {
+            self.next_roll_call = now + ROLL_CALL_EVERY;
+        }
+        let fleet = &self.fleet;
+        self.outstanding.keys().copied().filter(move |&node| is_roll_call || !fleet.is_contended(node))
     }
 
     // Clocks
