@@ -73,7 +73,8 @@ impl Dispatch {
         let is_stalled = now - self.progressed >= STALLED;
         let is_full = !pool.has_cpu(1);
         // The workers of a dead driver would be shown its death, and it may be coming back.
-        let heads = slots.queue.heads(now, |job, needs| {
+        let is_cold = |job| slots.queue.jobs() >= pool.crowd() && !pool.has_idle(job);
+        let heads = slots.queue.heads(now, is_cold, |job, needs| {
             (needs.cpu == 0 || !is_full) && !roster.is_dead(job) && pool.offer.has_named(needs, &pool.in_use)
         });
         let mut is_reserved = false;

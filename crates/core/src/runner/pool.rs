@@ -73,7 +73,7 @@ impl Pool {
         self.workers.len() >= 2 * self.crowd()
     }
 
-    fn crowd(&self) -> usize {
+    pub fn crowd(&self) -> usize {
         (16 + 4 * self.offer.cpu / UNIT) as usize
     }
 
@@ -82,6 +82,10 @@ impl Pool {
         self.workers.insert(self.last_id, Worker::new(self.last_id, template.job.clone(), first, cx.now));
         cx.effects.push(Effect::Spawn(self.last_id, template.job.clone()));
         self.last_id
+    }
+
+    pub fn has_idle(&self, job: NodeId) -> bool {
+        self.idle.get(&job).is_some_and(|idle| !idle.is_empty())
     }
 
     pub fn take_idle(&mut self, job: NodeId, now: Time) -> Option<ProcessId> {

@@ -13,6 +13,9 @@ use crate::{Job, NodeId, Rank, Resources, Template, Time, UNIT};
 /// A running task is charged this much in advance, so that several free CPUs go to several jobs.
 const ADVANCE_US: u64 = 5_000;
 
+/// With more jobs than a node keeps workers for, each runs about this long for every process that it starts.
+const QUANTUM_US: u64 = 200_000;
+
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
@@ -80,10 +83,17 @@ impl Queue {
     }
 
     /// The first of each job's lines that `is_eligible`, in the order in which they should be served.
-    pub fn heads(&self, now: Time, mut is_eligible: impl FnMut(NodeId, &Resources) -> bool) -> Vec<Place> {
+    /// A job that `is_cold` would need a new process, so it lets the others get a little ahead.
+    pub fn heads(
+        &self,
+        now: Time,
+        is_cold: impl Fn(NodeId) -> bool,
+        mut is_eligible: impl FnMut(NodeId, &Resources) -> bool,
+    ) -> Vec<Place> {
         let mut heads = Vec::new();
         for (&job, share) in self.jobs.iter().filter(|(_, share)| share.len > 0) {
-            let had = share.had_by(now + Duration::from_micros(ADVANCE_US));
+            let had = share.had_by(now + Duration::from_micros(ADVANCE_US))
+                + if is_cold(job) { u128::from(QUANTUM_US * UNIT) } else { 0 };
             heads.extend(
                 share.heads().filter(|(needs, _)| is_eligible(job, needs)).map(|(_, place)| (had, place)),
             );
@@ -95,6 +105,10 @@ impl Queue {
     /// The attempt that a job would start next, and what it needs.
     pub fn head_of(&self, job: NodeId) -> Option<(&Resources, Place)> {
         self.jobs.get(&job)?.heads().min_by_key(|(_, place)| *place)
+    }
+
+    pub fn jobs(&self) -> usize {
+        self.jobs.len()
     }
 
     pub fn has_other_than(&self, job: NodeId) -> bool {
@@ -174,7 +188,7 @@ mod tests {
             queue.push(place(job, 0, 0), job, at_ms(100 * turns.start));
         }
         for turn in turns {
-            let next = queue.heads(at_ms(100 * turn), |_, _| true)[0];
+            let next = queue.heads(at_ms(100 * turn), |_| false, |_, _| true)[0];
             let index = jobs.iter().position(|job| job.job.driver == next.slot.submitter).unwrap();
             queue.start_charging(&jobs[index].job, UNIT, at_ms(100 * turn));
             queue.stop_charging(&jobs[index].job, UNIT, at_ms(100 * (turn + 1)));
@@ -206,7 +220,7 @@ mod tests {
             queue.push(place, &job, at_ms(0));
         }
         for place in in_order {
-            assert_eq!(queue.heads(at_ms(0), |_, _| true), [place]);
+            assert_eq!(queue.heads(at_ms(0), |_| false, |_, _| true), [place]);
             queue.remove(place, &job);
         }
     }
@@ -216,6 +230,6 @@ mod tests {
         let (mut queue, large, small) = (Queue::default(), template(1, UNIT, Resources::cpus(8)), job(1, 1));
         queue.push(place(&large, 1, 0), &large, at_ms(0));
         queue.push(place(&small, 2, 0), &small, at_ms(0));
-        assert_eq!(queue.heads(at_ms(0), |_, needs| needs.cpu == UNIT), [place(&small, 2, 0)]);
+        assert_eq!(queue.heads(at_ms(0), |_| false, |_, needs| needs.cpu == UNIT), [place(&small, 2, 0)]);
     }
 }
