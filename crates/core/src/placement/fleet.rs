@@ -42,6 +42,8 @@ pub(super) struct Seat {
     pub is_stuck: bool,
     /// It gets work only while no other node has a free CPU.
     pub is_slow: bool,
+    /// How much of the CPU that this node's driver has had the runner knows of.
+    pub served_cpu_us: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -140,6 +142,7 @@ impl Fleet {
             is_suspect,
             is_stuck: false,
             is_slow: false,
+            served_cpu_us: 0,
         };
         self.by_room.extend(standing(self.me, node, &seat));
         self.cpu += seat.cpus();

@@ -56,6 +56,9 @@ pub(crate) struct Placement {
     next_attempt: u64,
     next_recalls: Time,
     next_roll_call: Time,
+    me: NodeId,
+    /// All the CPU that this node's driver has had.
+    served_cpu_us: u64,
 }
 
 impl Placement {
@@ -70,6 +73,8 @@ impl Placement {
             next_attempt: 0,
             next_recalls: Time::default(),
             next_roll_call: Time::default(),
+            me,
+            served_cpu_us: 0,
         }
     }
 
@@ -141,7 +146,13 @@ impl Placement {
             lanes.follow(leader, attempt.id, attempt.task, template.id);
         } else {
             lanes.start(attempt.id, attempt.task, template.clone());
+            let is_told = template.job.driver == self.me && self.fleet.is_contended(node);
             self.fleet.update(node, |seat| {
+                let cpu_us =
+                    self.served_cpu_us - std::mem::replace(&mut seat.served_cpu_us, self.served_cpu_us);
+                if is_told && cpu_us > 0 {
+                    cx.send(node, Message::Served { cpu_us });
+                }
                 seat.mine.cpu += template.needs.weight();
                 seat.mine.add_named(&template.needs);
             });
@@ -180,7 +191,11 @@ impl Placement {
             }
         }
         if let Some(lane) = finished {
+            let is_drivers = lane.template.job.driver == self.me;
+            let cpu_us = if is_drivers { lane.ran_us * lane.template.needs.weight() } else { 0 };
+            self.served_cpu_us += cpu_us;
             self.fleet.update(node, |seat| {
+                seat.served_cpu_us += cpu_us;
                 seat.mine.cpu -= lane.template.needs.weight();
                 seat.mine.subtract_named(&lane.template.needs);
             });

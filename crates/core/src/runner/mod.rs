@@ -102,6 +102,10 @@ impl Runner {
         self.slots.unsettled.settle(id, services);
     }
 
+    pub fn on_served(&mut self, job: NodeId, cpu_us: u64) {
+        self.slots.queue.charge(job, cpu_us);
+    }
+
     /// Hands back what is furthest from starting, and first what could run on any node.
     pub fn on_recall(&mut self, submitter: NodeId, mut cpu: u64, services: &mut Services) {
         let theirs = || self.slots.queue.backwards().filter(|(_, id, _)| id.submitter == submitter);

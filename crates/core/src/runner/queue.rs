@@ -1,6 +1,7 @@
 //! The attempts that lack only a CPU, and whose turn it is.
 //!
-//! Jobs share the node by weighted CPU time: the one that has had least goes next. Within a job, the
+//! Jobs share the node by weighted CPU time: the one that has had least goes next. What a job has had on other
+//! nodes counts too, or its share would grow with the number that its backlog reaches. Within a job, the
 //! highest rank goes first, and then the lane that came first.
 
 use std::cmp::Reverse;
@@ -15,6 +16,9 @@ const ADVANCE_US: u64 = 5_000;
 
 /// With more jobs than a node keeps workers for, each runs about this long for every process that it starts.
 const QUANTUM_US: u64 = 200_000;
+
+/// However much a job has had elsewhere, it waits here only until the others have each had this much.
+const DEBT_LIMIT_US: u64 = 10_000_000;
 
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
@@ -126,7 +130,20 @@ impl Queue {
     pub fn start_charging(&mut self, job: &Job, cpu: u64, now: Time) {
         let share = self.share(job, now);
         share.running_cpu += cpu;
-        self.floor = share.had.max(self.floor);
+        let had = share.had;
+        // It may have gone ahead of jobs that have no worker here, which must not set newcomers back.
+        let waiting = self.jobs.values().filter(|share| share.len > 0).map(|share| share.had);
+        let level = waiting.fold(had, u128::min).max(had.saturating_sub(u128::from(QUANTUM_US * UNIT)));
+        self.floor = level.max(self.floor);
+    }
+
+    /// Counts CPU that the job has had elsewhere. A job that was forgotten starts from the floor anyway.
+    pub fn charge(&mut self, job: NodeId, cpu_us: u64) {
+        if let Some(share) = self.jobs.get_mut(&job) {
+            let limit = share.had.max(self.floor + u128::from(DEBT_LIMIT_US * UNIT));
+            share.had =
+                limit.min(share.had + u128::from(cpu_us) * u128::from(UNIT) / u128::from(share.weight));
+        }
     }
 
     pub fn stop_charging(&mut self, job: &Job, cpu: u64, now: Time) {

@@ -61,6 +61,11 @@ pub enum Message {
         attempt: AttemptId,
         depth: u16,
     },
+    /// The sender's driver has had this much CPU on other nodes since it last sent work here, in `UNIT`s times
+    /// microseconds. It is said only to a node that is contended.
+    Served {
+        cpu_us: u64,
+    },
     /// Hand back this much CPU's worth of attempts that have not started.
     Recall {
         cpu: u64,
