@@ -55,12 +55,13 @@ def shares(options):
 def gather(fleet: Fleet, seconds: float, parts: list) -> tuple[list, dict]:
     """Runs each part in a driver of its own, all over the same span of time."""
     fork = multiprocessing.get_context("fork")
-    ready, reports = fork.Barrier(len(parts) + 1), fork.Queue()
+    start, reports = fork.Value("d"), fork.Queue()
+    ready = fork.Barrier(len(parts) + 1, action=lambda: setattr(start, "value", time.time()))
 
     def drive(index, part, weight, argument):
         tenure.init(address=fleet.address, weight=weight)
         ready.wait(300)
-        begin = time.time() + WARM_UP_S
+        begin = start.value + WARM_UP_S
         reports.put((index, part(argument, begin, begin + seconds)))
         tenure.shutdown()
 

@@ -5,12 +5,11 @@ import os
 import threading
 import time
 
-import psutil
 import risk
 from cluster import MIB, kill_all
 
 import tenure
-from scale.rig import Fleet, cpu_s, joined
+from scale.rig import Fleet, joined
 
 CORES = len(os.sched_getaffinity(0))
 SAMPLE_S = 5
@@ -22,13 +21,10 @@ def night(options):
     tasks, expected = risk.task_count(plan), expected_answer(plan, options)
     with joined(options) as fleet:
         fleet.warm_up(options.cpus)
+        fleet.nodes_cpu_s()  # so that its imports are not counted
         time.sleep(max(1, options.start_at - time.time()))
-        machines = fleet.cluster.nodes if fleet.cluster else []
-        victims, survivors = machines[: options.kill], machines[options.kill :]
-        parts = {"driver": [psutil.Process()]}
-        if fleet.cluster:
-            parts |= {"head": [fleet.cluster.head.process], "nodes": [node.process for node in survivors]}
-        lives, cpu_before = incarnations(fleet), {name: cpu_s(processes) for name, processes in parts.items()}
+        victims = fleet.cluster.nodes[: options.kill] if fleet.cluster else []
+        lives, nodes_before, driver_before = incarnations(fleet), fleet.nodes_cpu_s(), time.process_time()
 
         with Pace(fleet, tasks // 2, lambda: victims and kill_all(victims)) as pace:
             started_at, start = time.time(), time.perf_counter()
@@ -36,11 +32,11 @@ def night(options):
             seconds = time.perf_counter() - start
         assert list(answer) == expected, "wrong answer"
 
-        cpu = {
-            f"{name}_us_per_task": (cpu_s(parts[name]) - was) / tasks * 1e6
-            for name, was in cpu_before.items()
-        }
-        return cpu | {
+        driver_s = time.process_time() - driver_before
+        nodes_s = sum(used - nodes_before.get(node, 0) for node, used in fleet.nodes_cpu_s().items())
+        return {
+            "driver_us_per_task": driver_s / tasks * 1e6,
+            "nodes_us_per_task": nodes_s / tasks * 1e6,
             "tasks": tasks,
             "started_at": started_at,
             "seconds": seconds,

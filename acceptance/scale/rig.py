@@ -38,6 +38,12 @@ class Fleet:
         """The same for one node of each machine."""
         return list({node["address"].rpartition(":")[0]: pin(node) for node in self.runners()}.values())
 
+    def nodes_cpu_s(self) -> dict[str, float]:
+        """What each node's own process has used so far, read by a task that runs on it."""
+        read = tenure.remote(lambda pid: sum(psutil.Process(pid).cpu_times()[:2]))
+        readings = {node["id"]: read.options(**pin(node)).remote(node["pid"]) for node in self.runners()}
+        return dict(zip(readings, tenure.get(list(readings.values()))))
+
     def own_line(self) -> dict:
         """What this driver's node said of itself in its last heartbeat."""
         me = tenure.get_runtime_context().get_node_id()
