@@ -2,16 +2,14 @@
 //!
 //! Run with `--release -- --include-ignored --nocapture` to see the figures, the largest fleet's among them.
 
+mod driver;
+mod shares;
 mod worker;
 mod world;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_core::{
-    Blob, Call, Job, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, Template, TemplateId, UNIT,
-};
-use worker::Errand;
+use driver::Driver;
 use world::{Tally, World};
 
 const DRIVERS: usize = 300;
@@ -87,17 +85,27 @@ fn measure(runners: usize, length: Duration) -> Figures {
     let mut drivers = Vec::new();
     for index in 0..runners + DRIVERS {
         match index.checked_sub(runners) {
-            None => drop(world.start(CPUS)),
-            Some(rank) => drivers.push(Driver::start(rank + 1, &mut world)),
+            None => _ = world.start(CPUS),
+            Some(_) => drivers.push(Driver::start(1, &mut world)),
         }
         if index % JOINS_PER_BEAT == 0 {
             world.pass(BEAT);
         }
     }
     world.pass(Duration::from_secs(1));
+    let harmonic: f64 = (1..=DRIVERS).map(|rank| 1.0 / rank as f64).sum();
+    let mut offered = 0.0;
     let mut offer = |span: Duration| {
         for _ in 0..span.as_micros() / BEAT.as_micros() {
-            drivers.iter_mut().for_each(|driver| driver.beat(length, &mut rng, &mut world));
+            offered += TASKS_PER_S * BEAT.as_secs_f64();
+            for (rank, driver) in (1..).zip(&mut drivers) {
+                driver.submit_up_to(
+                    (offered / harmonic / f64::from(rank)) as u64,
+                    length,
+                    &mut rng,
+                    &mut world,
+                );
+            }
             world.pass(BEAT);
         }
         std::mem::take(&mut world.tally)
@@ -130,54 +138,6 @@ impl Figures {
             median_links_per_driver: of_drivers[DRIVERS / 2],
             head_messages_per_node_s: steady.head_messages as f64 / nodes as f64 / MEASURED.as_secs_f64(),
             roster_lines_per_pair: (early.roster_lines + steady.roster_lines) as f64 / nodes.pow(2) as f64,
-        }
-    }
-}
-
-struct Driver {
-    node: NodeId,
-    tasks_per_beat: f64,
-    due: f64,
-    next: Seq,
-}
-
-impl Driver {
-    fn start(rank: usize, world: &mut World) -> Self {
-        let node = world.start(0);
-        let template = Template {
-            id: TemplateId(node.0.into()),
-            job: Arc::new(Job { driver: node, weight: UNIT, setup: Blob::default() }),
-            name: "errand".to_owned(),
-            code: Blob::default(),
-            returns: 1,
-            needs: Resources::cpus(1),
-            max_retries: None,
-            spread: false,
-            verify: true,
-        };
-        world.request(node, Request::Define(Arc::new(template)));
-        let harmonic: f64 = (1..=DRIVERS).map(|rank| 1.0 / rank as f64).sum();
-        let tasks_per_beat = TASKS_PER_S * BEAT.as_secs_f64() / harmonic / rank as f64;
-        Self { node, tasks_per_beat, due: 0.0, next: Seq(0) }
-    }
-
-    fn beat(&mut self, mean_length: Duration, rng: &mut fastrand::Rng, world: &mut World) {
-        self.due += self.tasks_per_beat;
-        while self.due >= 1.0 {
-            let (seq, template) = (self.next, TemplateId(self.node.0.into()));
-            (self.due, self.next) = (self.due - 1.0, seq.nth(1));
-            let args = Errand { submitted: world.now, length: mean_length.mul_f64(0.5 + rng.f64()) }.encode();
-            let call = Call {
-                seq,
-                template,
-                site: SiteId::default(),
-                args,
-                inputs: Vec::new(),
-                carried: Vec::new(),
-            };
-            let result = OwnerId { node: self.node, process: ProcessId::DRIVER }.result(seq);
-            world.request(self.node, Request::Submit(call));
-            world.request(self.node, Request::Release(vec![result]));
         }
     }
 }

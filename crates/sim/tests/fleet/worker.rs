@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tenure_core::{Assignment, Blob, Checksum, Digest, Ending, Payload, Request, Sealed, Time};
+use tenure_core::{Assignment, Blob, Checksum, Digest, Ending, NodeId, Payload, Request, Sealed, Time};
 
 /// A task's arguments.
 #[derive(Clone, Copy)]
@@ -35,11 +35,11 @@ impl Worker {
         self.line.push_back(assignment);
     }
 
-    pub fn claim(&mut self) -> Option<Errand> {
+    pub fn claim(&mut self) -> Option<(NodeId, Errand)> {
         let assignment = if self.is_running { None } else { self.line.pop_front() }?;
         assert_eq!(assignment.turn, self.turnstile);
         (self.turnstile, self.is_running) = (self.turnstile + 1, true);
-        Some(Errand::decode(&assignment.args))
+        Some((assignment.task.owner.node, Errand::decode(&assignment.args)))
     }
 
     pub fn finish(&mut self) -> Request {

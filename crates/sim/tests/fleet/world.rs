@@ -31,6 +31,8 @@ enum Step {
 pub struct Tally {
     /// For each task that has started, how long after its submission.
     pub waits: Vec<Duration>,
+    /// How many of those were each driver's.
+    pub started: FxHashMap<NodeId, u64>,
     pub messages: u64,
     pub batches: u64,
     /// Each pair of nodes that has spoken, the lesser first.
@@ -201,8 +203,9 @@ impl World {
     }
 
     fn start_task(&mut self, id: OwnerId) {
-        if let Some(errand) = self.worker(id.node, id.process).claim() {
+        if let Some((driver, errand)) = self.worker(id.node, id.process).claim() {
             self.tally.waits.push(self.now - errand.submitted);
+            *self.tally.started.entry(driver).or_default() += 1;
             self.after(errand.length, Step::Finish(id));
         }
     }

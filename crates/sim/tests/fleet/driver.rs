@@ -1,0 +1,53 @@
+//! A driver that submits tasks, and drops their handles at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tenure_core::{
+    Blob, Call, Job, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, Template, TemplateId, UNIT,
+};
+
+use crate::worker::Errand;
+use crate::world::World;
+
+pub struct Driver {
+    pub node: NodeId,
+    submitted: u64,
+}
+
+impl Driver {
+    pub fn start(weight: u64, world: &mut World) -> Self {
+        let node = world.start(0);
+        let template = Template {
+            id: TemplateId(node.0.into()),
+            job: Arc::new(Job { driver: node, weight: weight * UNIT, setup: Blob::default() }),
+            name: "errand".to_owned(),
+            code: Blob::default(),
+            returns: 1,
+            needs: Resources::cpus(1),
+            max_retries: None,
+            spread: false,
+            verify: true,
+        };
+        world.request(node, Request::Define(Arc::new(template)));
+        Self { node, submitted: 0 }
+    }
+
+    pub fn submit_up_to(
+        &mut self,
+        total: u64,
+        mean_length: Duration,
+        rng: &mut fastrand::Rng,
+        world: &mut World,
+    ) {
+        for seq in (self.submitted..total).map(Seq) {
+            let args = Errand { submitted: world.now, length: mean_length.mul_f64(0.5 + rng.f64()) }.encode();
+            let (template, site) = (TemplateId(self.node.0.into()), SiteId::default());
+            let call = Call { seq, template, site, args, inputs: Vec::new(), carried: Vec::new() };
+            let result = OwnerId { node: self.node, process: ProcessId::DRIVER }.result(seq);
+            world.request(self.node, Request::Submit(call));
+            world.request(self.node, Request::Release(vec![result]));
+            self.submitted += 1;
+        }
+    }
+}
