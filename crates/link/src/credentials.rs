@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::ring::{self as ring, cipher_suite, sign};
+use rustls::crypto::ring::{self as ring, cipher_suite, kx_group, sign};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
@@ -83,6 +83,8 @@ impl Credentials {
         )]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+            // A fleet shakes hands hundreds of thousands of times, and P-384 costs many times as much.
+            kx_groups: vec![kx_group::X25519],
             ..ring::default_provider()
         });
         let key = cluster_key(secret);
