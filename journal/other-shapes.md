@@ -60,6 +60,56 @@ They were on 16 cores shared with other work, at a load of 80 to 200. So only co
 5. **`averaging` and `quicksort` cannot fill the cores on any runtime.** One process adds up every gradient, and
    the top of the sort is serial. They measure moving bytes.
 
+## Against Ray
+
+Commit dc4f6e5, on 4 nodes of 4 CPUs, pinned to 16 cores of a machine whose other cores were busy. Each figure is
+**one run**, in seconds, with the two runtimes alternating. Other work strayed onto those cores at times, and the
+disk filled up once, after which the runs from `wavefront` on were made again.
+
+| Shape | tenure | Ray 2.61 | tenure, a node killed | Ray, a node killed |
+|---|---|---|---|---|
+| `shuffle` | 1.2 | 4.7 | 1.7 | 20.0 |
+| `tree` | 1.4 | 3.9 | 1.9 | 18.6 |
+| `stencil` | 0.6 | 8.0 | 1.0 | 30.2 |
+| `wavefront` | 2.2 | 8.0 | 2.7 | 8.0 |
+| `averaging` | 2.3 | 6.1 | 3.1 | 20.2 |
+| `quicksort` | 2.8 | 3.4 | 2.4 | 17.7 |
+| `recursive` | 2.1 | 6.9 | 4.1 | 8.5 |
+| `ensemble` | 2.3 | 5.2 | 2.2 | 19.5 |
+| `search` | 5.0 | 7.0 | 5.8 | 21.0 |
+| `pipeline` | 1.3 | 7.5 | 1.4 | 21.3 |
+| `harvest` | 3.6 | 12.5 | 3.2 | 9.0 |
+| `serving` | 1.3 | 8.2 | 1.9 | 23.6 |
+| `mixed` | 3.5 | 4.7 | 3.3 | 5.4 |
+| `groupby` | 1.1 | 2.6 | 1.3 | 17.3 |
+
+None is slower than on Ray. `quicksort`, `mixed` and `search` are the closest, and within what one run can tell.
+
+**The cost of a handle** does not grow with the job (microseconds each):
+
+| Handles | 100 | 1,000 | 10,000 | 100,000 |
+|---|---|---|---|---|
+| submitted, then one `wait` | 10.5 | 4.5 | 2.6 | 2.3 |
+| arguments of one call | 10.1 | 1.8 | 1.5 | 1.5 |
+| in one `get` | 2.5 | 0.7 | 0.5 | 0.8 |
+| in one `wait` | 1.7 | 0.3 | 0.2 | 0.3 |
+| 128 KiB results, as arguments | 74 | 99 | 120 | |
+| 128 KiB results, in one `get` | 45 | 41 | 90 | |
+
+The last two rows do rise. We take that to be first touches of 1.3 GB, where the smaller counts reuse warm pages,
+but have not profiled it.
+
+**What a failure costs the slowest requests**, while another job fills every core (milliseconds):
+
+| A node is | Single call: p99 | worst | Read: p99 | worst |
+|---|---|---|---|---|
+| left alone | 25 | 64 | 16 | 34 |
+| killed | 24 | 81 | 20 | 40 |
+| paused | 36 | 1,236 | 587 | 1,263 |
+
+A pause costs the 1.2 s that it takes to suspect a node. In an earlier run on a far busier machine, Ray's worst call
+took 22 s with a kill, and with a pause it gave no answer in 300 s.
+
 [patterns]: https://docs.ray.io/en/latest/ray-core/patterns
 [overlap]: https://docs.dask.org/en/latest/array-overlap.html
 [#13959]: https://github.com/ray-project/ray/issues/13959
