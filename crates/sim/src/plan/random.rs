@@ -36,10 +36,27 @@ impl Plan {
         let faults = Storm { rng: &mut rng, drivers, nodes: nodes.len() }.faults(span);
         let ambush = if rng.bool() { span / 4 } else { Duration::ZERO };
         let mut plan = Self { pace: pace(&mut rng), seed: rng.u64(..), nodes, faults, ambush };
-        if rng.u8(..4) == 0 {
-            plan.add_histories(&mut rng, &workload, drivers, span);
+        match rng.u8(..4) {
+            0 => plan.add_histories(&mut rng, &workload, drivers, span),
+            1 if rng.u8(..3) == 0 => plan.add_broadcast(&mut rng, &workload, drivers),
+            _ => {}
         }
         plan
+    }
+
+    /// Adds nodes enough for a tree, and faults that strike while a value flows down it.
+    fn add_broadcast(&mut self, rng: &mut Rng, workload: &Workload, drivers: usize) {
+        const AFTER: Duration = Duration::from_millis(2500);
+        self.nodes.extend((0..rng.usize(4..=8)).map(|_| node(rng, false)));
+        for program in self.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
+            *program = [&[workload.broadcast(rng, AFTER)], &program[..]].concat().into();
+        }
+        let window = self.pace.transfer_per_mib * 2 + self.pace.link * 4;
+        let mut storm = Storm { rng, drivers, nodes: self.nodes.len() };
+        for _ in 0..storm.rng.usize(..5) {
+            let (at, kind) = (AFTER + up_to(storm.rng, window), one_of(storm.rng, &KINDS));
+            self.faults.push((at, storm.fault(kind)));
+        }
     }
 
     /// Has long histories packed, and their values lost. By chance alone, hardly a pack would be read back.

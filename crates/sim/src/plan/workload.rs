@@ -91,6 +91,27 @@ impl Workload {
         steps.into()
     }
 
+    /// A thread that has one large value read on many nodes at once. Some of the readers are given its handle.
+    pub fn broadcast(&self, rng: &mut Rng, after: Duration) -> Step {
+        let large = Contents { size: rng.u64(512 << 10..900_000), inner: Vec::new() };
+        let spread =
+            |steps: Vec<Step>, output| Arc::new(Task { spread: true, ..Task::new(steps, vec![output]) });
+        let make = if rng.bool() {
+            Step::Put(large)
+        } else {
+            Step::Submit { task: spread(Vec::new(), large), inputs: Vec::new(), carried: Vec::new() }
+        };
+        let (mut steps, value) = (vec![make, Step::Sleep(after)], vec![Pick::At(0)]);
+        for _ in 0..rng.usize(6..20) {
+            let (inputs, carried) =
+                if rng.u8(..3) > 0 { (value.clone(), Vec::new()) } else { (Vec::new(), value.clone()) };
+            let task = spread(vec![Step::Get(value.clone())], self.contents(rng));
+            steps.push(Step::Submit { task, inputs, carried });
+        }
+        steps.push(Step::Get(self.picks(rng, 4)));
+        Step::Fork(Vec::new(), steps.into())
+    }
+
     /// A history that the driver owns, or else a worker, to whom the latest handle is a borrowed input.
     pub fn history(&self, rng: &mut Rng) -> Vec<Step> {
         let mut steps = self.chain(rng);
