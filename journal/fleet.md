@@ -1,0 +1,119 @@
+# A fleet: 1,000 nodes and 300 drivers
+
+What was shown, what was missed, and what broke on the way. The benchmarks are `acceptance/fleet.py` and
+`crates/sim/tests/fleet`. Each figure is one run unless it has a range. Nothing here is extrapolated.
+
+## Missed
+
+| Target | What happened |
+|---|---|
+| CPU per task does not double from 8 to 1,000 nodes | It grows 20 times, with the job and the cores fixed. See below. |
+| `bench.py nightly --nodes 1000` on 32 cores, `share_of_limit` 0.6 | **Not shown.** Its one run was cut off at 200 s, reference and start included. That was before the handshake was fixed (5, below), and it has not been run since. |
+| 300 drivers offering 30,000 tasks a second | 6,400 a second, on 32 nodes of 4 CPUs on 32 cores, also before that fix. Nodes were at their limit of workers (1,947 of 2,048), so probably the CPU went on forking: a worker serves one job, and a small job that finds its node busy moves to another. A later run on 128 nodes, on a busy machine, did not end within 45 s. |
+
+## On real machines (measured)
+
+Virtual machines of one core, and one of 8 for the driver and the head. Their network is a tunnel that uses
+their own cores, and their speeds differ by up to a factor of 2. The build had no link-time optimisation. Every
+answer was right, and nothing leaked. Only the row for 2,000 nodes has the cheap handshake.
+
+| The main job, 10 ms steps | Tasks | Seconds | Million an hour | Live nodes declared dead |
+|---|---|---|---|---|
+| 100 machines and nodes, by the command that gives Ray 5.5 (three runs) | 110,000 | 13.6 | **29.6** (26.4 to 30.0) | not counted |
+| 200 machines, 1,000 nodes | 2.2 million | 158 | **50.3** | 0 |
+| ...5 lose power and 5 are cut off, 57 s in | | 152 | 52.3 | 0 |
+| ...20 ms and 1% loss between the halves | | 154 | 51.6 | 0 |
+| 200 machines, 2,000 nodes | | 165 | 48.0 | 0 |
+
+    python fleet.py night --address HOST:PORT --nodes 1000 --scenarios 80000 --largest-mib 32 --seed 1
+
+- The driver took 63 to 76 µs of CPU a task. The last 20 s of each run, when desks gather states from all
+  over the fleet, go at a third of the pace or less.
+- The time lost to faults is smaller than the difference between runs, and the run without them was on an
+  older build. Within its own run, the pace fell from 18,200 tasks a second to 14,500 for 10 s, and then held at
+  17,500. 26,241 tasks were rebuilt. On 40 machines of 5 cores, with one build, a 61 s job took 64 s.
+- For the 10 lost machines, `OwnerLostError` came after 4.7 to 6.0 s, and what only they held was freed after
+  14.8 to 16.1 s (`fleet.py witness`).
+- 200 MiB reached 99 other machines in **2.7** times one transfer (4.3 s against 1.6), and 199 in **4.1** times
+  (8.4 s against 2.1). These are medians of three and five, and include summing the value.
+
+One driver, on 5 cores, owned 2 million results. Each was held by three of 1,014 nodes, on 39 machines of 5
+cores, and read by one. It took 1.4 GiB, and no node was declared dead (`fleet.py loans`).
+
+| Phase | Seconds | Driver's cores | Its messages a second |
+|---|---|---|---|
+| create | 33 | 1.12 | 122,000 |
+| lend and read | 43 | 1.03 | 200,000 |
+| hold | 5 | 0.05 | 264 |
+| reclaim | 15 | 0.99 | 276,000 |
+
+## On one 32-core machine (measured)
+
+- `tenure up --nodes 1000` took 9.9 s. Idle, a node had 8.4 MB of its own and its template 8.5. All of them took
+  0.39 cores, and the head 0.26. A node's first task adds 6 MB, as the template imports NumPy, so a node that
+  has worked is over the 20 MB. On one 5-core virtual machine, 500 nodes took 89 s and 30 MB each; why is not known.
+- 300 backlogged drivers with weights of 1, 2 and 4, on 8 nodes of 4 CPUs, had 0.83 to 1.16 of their fair shares
+  over 30 s. The means by weight were 0.97, 0.99 and 1.02. Their tasks sleep (`fleet.py shares`).
+- `bench.py neighbour` had a p99 of 31 ms, but that was on 2 nodes of 2 CPUs, on 5 cores.
+
+### CPU per task
+
+![CPU per task against nodes](fleet-cpu.svg)
+
+Measured on six 5-core machines and a seventh for the driver, in place of one large one: the same 176,643 tasks,
+no faults. It counts the nodes' processes and the driver, and not workers or the head.
+
+| Nodes | Nodes' µs | Driver's µs | Seconds |
+|---|---|---|---|
+| 8, of 4 CPUs | 158 | 33 | 62 |
+| 64 | 380 | 65 | 60 |
+| 256 | 999 | 79 | 67 |
+| 1,000 | 3,653 | 223 | 100 |
+
+That is about 0.6 s for each node, and 1,000 nodes run only 177 tasks each. We have not profiled it. What each
+node pays however little it runs is the likely cause: 48 shared inputs, mostly from different sources and so
+over new connections, and 20 ticks a second. On 2,000 nodes with 1,100 tasks each, it was 1,636 µs.
+
+## In the simulator (simulated)
+
+Real cores and a real head, 64 CPUs a node, and 300 drivers offering 50,000 tasks a second in Zipf shares.
+Tasks have no inputs, and messages take 250 µs. Nodes without a driver are shown only the drivers' lines of the
+roster, so this says nothing of the memory that a whole roster takes. All that was offered was started.
+
+| Nodes | Task | CPUs busy | Messages a task | Links a runner: mean, most | Median driver's links | Wait, p99 |
+|---|---|---|---|---|---|---|
+| 2,000 | 50 ms | 2% | 2.1 | 0.16, 2 | 1 | 0.25 ms |
+| 10,000 | 50 ms | 0.4% | 2.0 | 0.03, 1 | 1 | 0.25 ms |
+| 2,000 | 2 s | 78% | 5.3 | 2.1, 8 | 7 | 14 ms |
+| 200 | 200 ms | 78% | 5.2 | 4.8, 12 | 2 | 8 ms |
+
+The head has 4 messages a second for each node, whatever the tasks do, and sends each node each line of the
+roster 1.04 to 1.08 times. The second and third rows are from before changes 6 and 7.
+
+Backlogged drivers had 0.91 to 1.12 of their shares on 8 nodes, and 0.90 to 1.11 on 32, after 45 s. After only
+15 s, the longest backlogs had 0.65, as they repay what every node gave them at first. The test was first
+written with 15 s, and failed. We lengthened its warm-up, since the share over time is what is promised.
+
+## What broke, and what was done
+
+1. **A source's network filled, and two of its nodes were declared dead.** Hundreds fetched one curve from one
+   machine, whose queue dropped 150,000 packets. The tree for popular values removes the cause. Uploads now also
+   go in the kernel's lowest band, behind heartbeats; that was not measured by itself.
+2. **Every node read from every other, and 355 were declared dead.** Each opened hundreds of connections at
+   once, and a second to each source only to ping it. Small copies now come from 8 sources at a time, and a
+   download counts as a sign of life. The same run then had no verdicts.
+3. **A driver that fell behind made itself more work.** It suspected nodes whose answers lay unread, and rebuilt
+   256,364 results, while the nodes kept dialling it again. The run had not ended after 5 minutes. Now a node with
+   a backlog waits 6 s to suspect, and a link waits up to 4 s for a peer that has been slow. It took 96 s.
+4. **Placement scanned too much:** free CPUs once for each overloaded node, and every kind of task in each poll.
+5. **Handshakes used P-384,** which is first in this rustls's list and slow in ring. It was a quarter of the
+   driver's profile in 3, where we took it for the ordinary price of TLS. On 30 cores, 1,000 nodes never got going:
+   250 or more were declared dead each minute, for 8 minutes. With X25519 the job ends, with no verdicts.
+6. **Shares were per node,** so a job got more the more nodes its backlog reached. A driver now tells a contended
+   node what it has had elsewhere, as in dmClock. With more jobs than workers every task cost a fork; a job with
+   a worker may now get 200 ms ahead, which makes it 0.4 forks for a 50 ms task on 8 nodes, and 0.8 on 32.
+7. **Every driver pinged every node it queued on, four times a second.** A contended node is now asked after every
+   2 s, so its death may be suspected that much later.
+
+Still open: false verdicts when a machine has far too little CPU. 300 drivers and the head on 5 cores lost
+hundreds of nodes, before 5 was fixed. A backlogged driver still opens a link to every node that it queues on.
