@@ -1,0 +1,43 @@
+# The journal
+
+One file for each decision: the problem, what was tried, the numbers, and what we got wrong.
+
+| The protocol | |
+|---|---|
+| [holding](holding.md) | Register on a tick, ask the owner on every read, and keep outputs that contain handles. |
+| [borrowed-inputs](borrowed-inputs.md) | Keep a task's outputs until they have cost as much as its borrowed input, and then the input. |
+| [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
+| [standby-heads](standby-heads.md) | Elect a head through etcd without leases, and forget the dead without reviving them. |
+| [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
+
+| Memory | |
+|---|---|
+| [lineage](lineage.md) | Cut a history when the value is smaller than it, and otherwise pack it to disk. |
+| [small-results](small-results.md) | Results of 1 KiB and more stay where they were made. |
+| [spilling](spilling.md) | Read a spilled value where it lies, and never restore it. |
+| [blocked-tasks](blocked-tasks.md) | Bound processes by ranking what blocked tasks wait for, not by killing them. |
+| [memory-bounds](memory-bounds.md) | The figures for what must stay bounded, misses included. |
+
+| Speed | |
+|---|---|
+| [baseline](baseline.md) | The first working commit, the latest, and Ray, side by side. |
+| [main-job](main-job.md) | Each bottleneck of the nightly job in turn. |
+| [scheduling](scheduling.md) | Owners push. Nodes pulling was built too, and tied. |
+| [other-shapes](other-shapes.md) | Fourteen other programs, against Ray. |
+| [filling-the-store](filling-the-store.md) | The cheapest way to write to pages that another process made warm. |
+| [spreading](spreading.md) | A large value flows down a pipelined tree. |
+| [draining-and-slow-nodes](draining-and-slow-nodes.md) | Owners find new homes for a leaving node's copies, and run a slow node's work again. |
+| [fleet](fleet.md) | Thousands of nodes and hundreds of drivers, measured and simulated. |
+
+| For users | |
+|---|---|
+| [shipping-code](shipping-code.md) | Local modules travel by content hash, outside the store. |
+| [observing](observing.md) | Ask the owners when somebody wants to know, and send the head nothing. |
+
+| The evidence | |
+|---|---|
+| [simulator](simulator.md) | What it checks, what it excuses, the bugs that it found, and those planted for it. |
+| [model-check](model-check.md) | The holding protocol in every interleaving. |
+| [fuzzing](fuzzing.md) | Every decoder. |
+| [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |
+| [review](review.md) | The code, read as by its next maintainer. |
