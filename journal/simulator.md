@@ -24,7 +24,8 @@ promise 3 only after 30 s in which no task ran and no link was cut. Crashes do n
 Faults at random times seldom hit the microseconds in which a hand-off happens. In half the seeds a fault
 lies in wait until a process is in the middle of something. Programs that give a result away and let go of
 it mattered too: before they were added, 8,868 seeds missed the planted bug "a dead owner's covers end at
-once", which now takes 83.
+once", which now takes 83. Chance did not reach packs or trees either, so a quarter of the seeds add long chains and
+then lose their values, and a twelfth add a broadcast with faults in the middle of it.
 
 ## Bugs that it found
 
@@ -97,3 +98,4 @@ Each is planted alone, and seeds run from 0. Three are too narrow for 12,000 see
 | An upload does not pin its extent | 5 | MemorySafety |
 | A head counts its own pause as the nodes' silence | 15 | NoFalseDeath |
 | A driver with no head waits for ever for a dead owner | 650 | OwnerLossIsReported |
+| A pack forgets that a value was seen | 2000 | RunsWithOneValue |
