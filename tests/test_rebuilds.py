@@ -256,3 +256,32 @@ def test_verify_false_delivers_a_rebuild_that_differs(cluster, trace):
     cluster.replace_model(first)
     assert digest(get(handle)) != before
     assert trace.count("roll") == 2
+
+
+def test_recipes_that_were_packed_onto_the_owners_disk_are_read_back(cluster):
+    chains, links, size = 1100, 5, 256 << 10  # Each value is larger than its history, so none is fetched.
+
+    def step(state, seed, ballast):
+        return state + noise(seed, size) + ballast[-1]
+
+    def chain(number, apply):
+        state = 0
+        for seed in range(number * links, (number + 1) * links):
+            state = apply(state, seed, bytes([seed % 256]) * (40 << 10))
+        return state
+
+    node = cluster.start_model()
+    remote_step = tenure.remote(**ON_MODEL)(step)
+    ends = [chain(number, remote_step.remote) for number in range(chains)]
+    finish(*ends)
+    eventually(
+        lambda: any(member["has_driver"] and member["disk_bytes"] > 16 << 20 for member in cluster.members()),
+        "recipes to reach the driver's disk",
+    )
+    node.kill()
+    cluster.start_model()
+    expected = [digest(chain(number, step)) for number in range(chains)]
+    assert get([digest_of.remote(end) for end in ends]) == expected
+    eventually(
+        lambda: cluster.total("tasks_rebuilt_total") == chains * links, "every step to be rebuilt once"
+    )
