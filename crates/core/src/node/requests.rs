@@ -11,7 +11,12 @@ use crate::{
 impl Node {
     pub(super) fn on_request(&mut self, process: ProcessId, request: Request) {
         // A doomed worker has no table, and all that it has is taken back when it exits.
-        let Some(owner) = self.owners.of(process) else { return };
+        let Some(owner) = self.owners.of(process) else {
+            if let Request::Done(_) = request {
+                self.runner.on_done_late(process);
+            }
+            return;
+        };
         let services = &mut self.services;
         let account = services.processes.account(process);
         match request {

@@ -76,10 +76,12 @@ impl Runner {
             State::Doomed(Doom::OutOfMemory) => Outcome::WorkerDied(Exit::OutOfMemory),
             _ => Outcome::WorkerDied(exit),
         };
+        // A task that finished while its worker was being killed for memory is not the one to blame.
+        let first = if worker.state == State::Doomed(Doom::OutOfMemory) { worker.finished_late } else { 0 };
         let unborn = if let State::Starting(id) = worker.state { Some((id, false)) } else { None };
         let in_line = worker.line.iter().map(|turn| (turn.slot, turn.number < claimed));
         for (position, (id, has_begun)) in unborn.into_iter().chain(in_line).enumerate() {
-            let (slot, is_first) = (self.slots.slot(id), position == 0);
+            let (slot, is_first) = (self.slots.slot(id), position == first);
             if has_begun {
                 let stint =
                     Stint::new(&slot.attempt, process, worker.since, services.cx.now, SpanEnd::WorkerDied);
@@ -94,6 +96,13 @@ impl Runner {
             } else {
                 self.slots.resume(id, services);
             }
+        }
+    }
+
+    /// A doomed worker has finished a task, whose outputs do not count.
+    pub fn on_done_late(&mut self, process: ProcessId) {
+        if let Some(worker) = self.pool.get_mut(process) {
+            worker.finished_late += 1;
         }
     }
 

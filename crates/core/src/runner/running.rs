@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Runner;
 use super::demand::Activity;
+use super::slot::Leader;
 use crate::context::Context;
 use crate::reads::ReadId;
 use crate::{ProcessId, Reach, RequestId, ResultId, Seq, Time};
@@ -19,8 +20,12 @@ impl Runner {
     pub fn on_submit(&mut self, process: ProcessId, task: Seq) -> u16 {
         let Some(worker) = self.pool.get_mut(process) else { return 0 };
         let Some(parent) = worker.running() else { return 1 };
-        worker.children.push(task);
-        self.slots.slot(parent).attempt.rank.depth.saturating_add(1)
+        let parent = self.slots.slot(parent);
+        // One whose leader has failed will be skipped, so this comes from a thread that an earlier task left.
+        if parent.leader != Leader::Failed {
+            worker.children.push(task);
+        }
+        parent.attempt.rank.depth.saturating_add(1)
     }
 
     /// The running task has taken up handles under its attempt's cover, and these are other processes'.

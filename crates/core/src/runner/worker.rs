@@ -36,6 +36,8 @@ pub(super) struct Worker {
     pub hurry_at: Time,
     /// The tasks that the running task has submitted.
     pub children: Vec<Seq>,
+    /// How many of its line it has finished since it was doomed.
+    pub finished_late: usize,
     pub is_revoking: bool,
     pub kill_at: Option<Time>,
     /// How long its tasks have lately taken.
@@ -91,6 +93,7 @@ impl Worker {
             blocked_since: now,
             hurry_at: now,
             children: Vec::new(),
+            finished_late: 0,
             is_revoking: false,
             kill_at: None,
             pace_us: FIRST_PACE_US,
