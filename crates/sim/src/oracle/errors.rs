@@ -105,9 +105,10 @@ impl Oracle {
         if self.history.is_dead(owner) {
             return true;
         }
-        // A driver carries on, and its own workers are killed rather than shown the error.
+        // A driver carries on, and its own workers are killed rather than shown the error. But it cannot tell
+        // a lapsed result from one that was freed before somebody loaded its name.
         if owner == driver_of(self.history.life(reader).job) {
-            return false;
+            return reader == owner && self.results[&result].is_in_doubt;
         }
         let made = self.results[&result].announced.unwrap_or_default();
         let may_have_lapsed = self.history.outlawed_until(owner.node).is_some_and(|back| made <= back);

@@ -104,6 +104,8 @@ impl History {
         let site = Site::Node(incarnation.node);
         env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
         let has_driver = self.knows(crate::driver_of(incarnation.node));
+        // After a head has lost its folder, nobody may know what a node was. It is taken for a driver.
+        self.a_driver_fell_silent |= member.profile.is_none() && verdict == Verdict::Silent;
         // A node that misses a verdict later takes it to have been for silence.
         let may_be_missed = env.troubles.end_of(|_| true) > env.now();
         self.a_driver_fell_silent |= has_driver && (verdict == Verdict::Silent || may_be_missed);

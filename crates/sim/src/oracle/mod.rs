@@ -338,12 +338,25 @@ impl Oracle {
     }
 
     /// A process that waited to be listed is told that the result was freed.
-    pub fn refused(&self, result: ResultId, process: OwnerId, cover: Cover, env: &mut Env) -> Checked {
+    pub fn refused(
+        &self,
+        result: ResultId,
+        process: OwnerId,
+        cover: Cover,
+        asked: Time,
+        env: &mut Env,
+    ) -> Checked {
         env.coverage.count(if cover == Cover::Name { "hold: name refused" } else { "hold: driver refused" });
         let is_owed = match cover {
             Cover::Value(outer) => {
                 let hold = holds::Hold { process, since: env.now() };
                 !self.history.has_looked_dead(outer.owner) && !self.is_excused(result, hold, env)
+            }
+            // A name keeps nothing alive, so only a hold that was there at the asking vouches for it.
+            Cover::Name => {
+                let vouches =
+                    |hold: &holds::Hold| hold.since <= asked && !self.is_excused(result, *hold, env);
+                self.is_owed(result, env) && self.holds.on(result).iter().any(vouches)
             }
             _ => self.is_owed(result, env),
         };

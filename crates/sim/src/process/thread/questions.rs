@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_core::{
-    Cover, Extent, Got, INLINE_BYTES, Reply, Request, RequestId, ResultId, SiteId, StoreFull, View,
+    Cover, Extent, Got, INLINE_BYTES, Reply, Request, RequestId, ResultId, SiteId, StoreFull, Time, View,
 };
 
 use super::attempt::Abort;
@@ -31,7 +31,8 @@ pub enum Question {
         results: Vec<ResultId>,
         enough: usize,
     },
-    Hold(Vec<ResultId>, Cover, Keep),
+    /// With the time of asking.
+    Hold(Vec<ResultId>, Cover, Keep, Time),
     /// A round trip, so that the node knows of a result before anybody else can know its name.
     Publish(ResultId),
     RoomForPut(Rc<Value>),
@@ -115,7 +116,7 @@ impl Thread {
         env: &mut Env,
     ) {
         let hold = |request| Request::Hold { request: Some(request), results: results.clone(), cover };
-        self.questions.push((client.ask(hold, env), Question::Hold(results, cover, keep)));
+        self.questions.push((client.ask(hold, env), Question::Hold(results, cover, keep, env.now())));
     }
 
     pub fn answer(&mut self, reply: Reply, client: &mut Client, scene: &mut Scene) -> Checked {
@@ -146,10 +147,10 @@ impl Thread {
                 scene.env.coverage.count("wait: answered");
             }
             (Question::Publish(result), Reply::Waited { .. }) => scene.oracle.names.push(result),
-            (Question::Hold(results, cover, keep), Reply::Held { refused, .. }) => {
-                refused
-                    .iter()
-                    .try_for_each(|&result| scene.oracle.refused(result, client.id, cover, scene.env))?;
+            (Question::Hold(results, cover, keep, asked), Reply::Held { refused, .. }) => {
+                refused.iter().try_for_each(|&result| {
+                    scene.oracle.refused(result, client.id, cover, asked, scene.env)
+                })?;
                 let listed = results.into_iter().filter(|result| !refused.contains(result));
                 let handles: Vec<_> = listed.map(|result| client.adopt(result, false, scene)).collect();
                 if cover == Cover::Name {
