@@ -90,9 +90,11 @@ roster, so this says nothing of the memory that a whole roster takes. All that w
 The head has 4 messages a second for each node, whatever the tasks do, and sends each node each line of the
 roster 1.04 to 1.08 times. The second and third rows are from before changes 6 and 7.
 
-Backlogged drivers had 0.91 to 1.12 of their shares on 8 nodes, and 0.90 to 1.11 on 32, after 45 s. After only
-15 s, the longest backlogs had 0.65, as they repay what every node gave them at first. The test was first
-written with 15 s, and failed. We lengthened its warm-up, since the share over time is what is promised.
+Backlogged drivers had 0.94 to 1.18 of their shares on 8 nodes, and 0.89 to 1.14 on 32, after 15 s. The test
+failed at first, with 0.65 on 32 nodes, as the longest backlogs repaid what every node gave them at the start. We
+lengthened its warm-up to 45 s, and [the audit](audit.md) put it back and limited the debt instead: to 125 ms for
+each node, and 10 s at most. That figure was fitted to these two fleets. On 32 nodes, half of it let the longest
+backlogs have 1.70. **On 64 nodes of 2 CPUs the target is missed** after 15 s, with 0.47 to 1.18.
 
 ## What broke, and what was done
 

@@ -66,7 +66,7 @@ impl Node {
             Message::Promote { attempt, depth } => {
                 self.runner.on_promote(slot(attempt), depth, services.cx.now)
             }
-            Message::Served { cpu_us } => self.runner.on_served(from, cpu_us),
+            Message::Served { cpu_us, runners } => self.runner.on_served(from, cpu_us, runners),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.on_load(from, load),
 

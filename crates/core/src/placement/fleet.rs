@@ -239,6 +239,10 @@ impl Fleet {
         self.nodes.get(&node).is_some_and(|seat| seat.takes(request))
     }
 
+    pub fn runners(&self) -> usize {
+        self.nodes.len()
+    }
+
     pub fn cpus(&self) -> usize {
         self.cpu.div_ceil(UNIT) as usize
     }

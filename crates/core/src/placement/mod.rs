@@ -147,11 +147,12 @@ impl Placement {
         } else {
             lanes.start(attempt.id, attempt.task, template.clone());
             let is_told = template.job.driver == self.me && self.fleet.is_contended(node);
+            let runners = self.fleet.runners() as u32;
             self.fleet.update(node, |seat| {
                 let cpu_us =
                     self.served_cpu_us - std::mem::replace(&mut seat.served_cpu_us, self.served_cpu_us);
                 if is_told && cpu_us > 0 {
-                    cx.send(node, Message::Served { cpu_us });
+                    cx.send(node, Message::Served { cpu_us, runners });
                 }
                 seat.mine.cpu += template.needs.weight();
                 seat.mine.add_named(&template.needs);

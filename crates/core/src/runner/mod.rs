@@ -102,8 +102,8 @@ impl Runner {
         self.slots.unsettled.settle(id, services);
     }
 
-    pub fn on_served(&mut self, job: NodeId, cpu_us: u64) {
-        self.slots.queue.charge(job, cpu_us);
+    pub fn on_served(&mut self, job: NodeId, cpu_us: u64, runners: u32) {
+        self.slots.queue.charge(job, cpu_us, runners);
     }
 
     /// Hands back what is furthest from starting, and first what could run on any node.

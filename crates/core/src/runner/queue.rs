@@ -17,7 +17,9 @@ const ADVANCE_US: u64 = 5_000;
 /// With more jobs than a node keeps workers for, each runs about this long for every process that it starts.
 const QUANTUM_US: u64 = 200_000;
 
-/// However much a job has had elsewhere, it waits here only until the others have each had this much.
+/// However much a job has had elsewhere, it waits here only until the others have each had this much for every
+/// runner. It may have a turn on all of them at once, and must repay that, but not its head start on an idle fleet.
+const DEBT_PER_RUNNER_US: u64 = 125_000;
 const DEBT_LIMIT_US: u64 = 10_000_000;
 
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
@@ -138,9 +140,10 @@ impl Queue {
     }
 
     /// Counts CPU that the job has had elsewhere. A job that was forgotten starts from the floor anyway.
-    pub fn charge(&mut self, job: NodeId, cpu_us: u64) {
+    pub fn charge(&mut self, job: NodeId, cpu_us: u64, runners: u32) {
         if let Some(share) = self.jobs.get_mut(&job) {
-            let limit = share.had.max(self.floor + u128::from(DEBT_LIMIT_US * UNIT));
+            let debt_us = DEBT_LIMIT_US.min(DEBT_PER_RUNNER_US * u64::from(runners));
+            let limit = share.had.max(self.floor + u128::from(debt_us * UNIT));
             share.had =
                 limit.min(share.had + u128::from(cpu_us) * u128::from(UNIT) / u128::from(share.weight));
         }

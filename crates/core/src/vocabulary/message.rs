@@ -65,6 +65,8 @@ pub enum Message {
     /// microseconds. It is said only to a node that is contended.
     Served {
         cpu_us: u64,
+        /// How many nodes it could have had that on.
+        runners: u32,
     },
     /// Hand back this much CPU's worth of attempts that have not started.
     Recall {

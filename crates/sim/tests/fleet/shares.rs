@@ -40,7 +40,7 @@ fn check(runners: u64, cpus: u64) {
         (drivers.iter().map(started).collect::<Vec<_>>(), world.tally.forks)
     };
     // A long backlog is served on every node before any hears of the others, and takes a while to repay that.
-    let (before, forks_before) = keep_backlogs(Duration::from_secs(45));
+    let (before, forks_before) = keep_backlogs(Duration::from_secs(15));
     let (after, forks) = keep_backlogs(Duration::from_secs(4000 / (runners * cpus)));
 
     let had: Vec<_> = after.iter().zip(before).map(|(after, before)| (after - before) as f64).collect();
