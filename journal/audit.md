@@ -36,7 +36,9 @@ The handshake and the dashboard were also read, and no way in was found.
 These promises are **not attacked here**, and rest on their authors' tests: standby heads and etcd, damaged spill
 files, kills for memory, recursive `cancel`, that a drain rebuilds nothing, fair shares, resources and their warning,
 the bound on workers, `runtime_env` and frozen modules, `Executor`, joblib and Dask, the refusal of other versions,
-and what the commands print.
+and what the commands print. Nor are the routes that large values take, the avoidance of slow nodes, the bounds on
+what is remembered for observing, or that `explain` rebuilds nothing. No run is known to have read a pack of recipes
+back: the simulator and `tests/test_rebuilds.py` do that.
 
 ## Findings
 
@@ -104,3 +106,59 @@ The attack grew between the rows, so a seed's faults differ from row to row.
 | 23 to 28 | On d83c7e7. No findings. |
 
 The judge as it now stands still finds the unlisted names in the records of seeds 2, 5 and 6.
+
+## The second audit
+
+It was made after the last fixes, by somebody who had written none of the runtime, its tests or the first audit.
+The promises above were checked again against the README, the guide, and the pages on guarantees, operating and
+observing.
+
+### Runs
+
+| Commit | Seeds | Outcome |
+|---|---|---|
+| 11692f1 | 101 to 104 | No findings. |
+| **f50052c**, the final code | 105 to 120 | **No findings** against any promise in the table, in 121,976 reads and 794 faults. |
+
+Four ran side by side, with the judge narrowed as below. None was run twice, and no other seed was run.
+
+### Tests that were changed after they failed
+
+| Change | Verdict |
+|---|---|
+| fa7ecc2: the judge lets a driver give up while it waits for a head to admit it again | Allowed, but it also excused a driver that was paused only once the head was away, and so had had no verdict. **Narrowed.** |
+| 8fa9c3d: the judge allows a verdict after 4 s | Allowed: the contract names no least time. But only a new head takes hearsay, and it excused a resumed one too. **Narrowed.** |
+| 6ba81a7: the judge adds up silences with no head between them | Looser, and allowed. Nobody could tell them from one. |
+| `--drain-timeout=1` in `test_cleanup.py` | As strict. Its task never ends, so the drain is cut short either way. |
+| The simulator does not count on a draining node to run a task | Looser, and allowed: the task is pending, and so holds its inputs. |
+| Its rule for drains became "nothing is rebuilt", unless a node ran a task twice | The rule is allowed, by promise 5. The excuse was **wrongly looser**: a needless rebuild on the same node excused itself. A rebuild is now judged as it begins. |
+| It excuses `Corrupt` once a pack has rotted | Allowed, as a listed limit. But it excused any read, and stand-ins too. **Narrowed** to packs, and to descendants of that owner's recipes. |
+| `finish_work` waits for every node to join | Stricter. A node that never joins fails the seed. |
+| `test_laggards.py` makes a worker's first run quick | Looser, and allowed. Nothing is promised of slow nodes, and the gap is in [their journal](draining-and-slow-nodes.md). |
+| 3be8b85: the times of faults in the cases for trees | Stricter. They now assert that a download was hit. |
+| 0d635f0: Dask's node dies before its successor starts | Stricter. More is lost, and the assertions are the same. |
+| dea9489: the fairness test's warm-up went from 15 s to 45 s | **Wrongly looser.** It is 15 s again, and the system is fixed for the fleets that it tests. A larger one [still misses](fleet.md). |
+| 26504b0: a name is owed only to a hold that was there at the asking | Looser, and allowed: a name keeps nothing alive. |
+| 26504b0: a silent node of unknown kind counts as a driver | Allowed. Tables may last the hour, but promise 3's check is the same. |
+| 26504b0: a driver may be told that its own result is lost, if its name was loaded in doubt | Within the listed limit for a handle that has come home. **Wrongly looser** for one that the driver never let go. |
+| The others since 61381f0 | Code was moved, measures changed, or interfaces followed. |
+
+### Packs, stand-ins, trees and drains
+
+Reading them found no fault. But random seeds hardly reached two of them, so the workload was extended.
+
+| | Before | After |
+|---|---|---|
+| Packs read back | none in 4,000 seeds | 17,870 in 200,000 |
+| Parts forwarded while they arrived | 49 in 10,000 seeds | 5,831 in 12,000 |
+
+Seeds 0 to 199,999 then passed, a few commits before f50052c. On the way, 8 of the first 40,000 had failed, all with
+a task that never ran because an ancestor's pack had rotted. The oracle allowed that error to a reader, but not as
+a reason never to run, and now does. **That change is the second auditor's own, and nobody else has checked it.** Nor
+has anybody checked its fix for fairness.
+
+Of two bugs planted in packs, one is found in 2,000 seeds. The other packs a recipe that another task descends from,
+and nothing finds it. It seems only to waste disk, since the recipe stays in memory too.
+
+One blemish is not fixed. A drain that waits only for a worker's pending task, whose handle has been dropped, counts
+no tasks, copies or results as remaining.
