@@ -3,6 +3,8 @@
 Each asserts its own answers. Of their figures, only those that do not depend on speed are checked here.
 """
 
+import gc
+
 import pytest
 from loads import CASES, Options
 from loads.confines import CannotConfine
@@ -11,6 +13,7 @@ from support.clusters import own_loopback
 
 
 def run(name: str, scale: float = 0.02) -> dict[str, float]:
+    gc.collect()  # The gauges count every store in this process, and garbage may still hold an earlier test's.
     return CASES[name].run(Options(scale=scale, host=own_loopback()))
 
 
