@@ -140,7 +140,8 @@ Four ran side by side, with the judge narrowed as below. None was run twice, and
 | dea9489: the fairness test's warm-up went from 15 s to 45 s | **Wrongly looser.** It is 15 s again, and the system is fixed for the fleets that it tests. A larger one [still misses](fleet.md). |
 | 26504b0: a name is owed only to a hold that was there at the asking | Looser, and allowed: a name keeps nothing alive. |
 | 26504b0: a silent node of unknown kind counts as a driver | Allowed. Tables may last the hour, but promise 3's check is the same. |
-| 26504b0: a driver may be told that its own result is lost, if its name was loaded in doubt | Within the listed limit for a handle that has come home. **Wrongly looser** for one that the driver never let go. |
+| 26504b0: a driver may be told that its own result is lost, if its name was loaded in doubt | Within the listed limit for a handle that has come home. **Wrongly looser** for one that the driver never let go, and now narrowed. |
+| `tests/test_bounds.py` collects garbage before each case, since its gauge counted 22 MiB of an earlier test's stores | As strict about the cluster under test. |
 | The others since 61381f0 | Code was moved, measures changed, or interfaces followed. |
 
 ### Packs, stand-ins, trees and drains

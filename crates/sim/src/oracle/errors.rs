@@ -108,7 +108,10 @@ impl Oracle {
         // A driver carries on, and its own workers are killed rather than shown the error. But it cannot tell
         // a lapsed result from one that was freed before somebody loaded its name.
         if owner == driver_of(self.history.life(reader).job) {
-            return reader == owner && self.results[&result].is_in_doubt;
+            let entry = &self.results[&result];
+            let mut own = self.holds.on(result).iter().filter(|hold| hold.process == owner);
+            let has_come_home = own.all(|hold| Some(hold.since) > entry.announced);
+            return reader == owner && entry.is_in_doubt && has_come_home;
         }
         let made = self.results[&result].announced.unwrap_or_default();
         let may_have_lapsed = self.history.outlawed_until(owner.node).is_some_and(|back| made <= back);
