@@ -54,6 +54,28 @@ core found three more. The seven were four bugs:
 | 1179281, 1440749 | We had reasoned that a task cannot have read a handle that is still unfinished when it ends, so its recipe is safe. But it can pass the handle on. Rebuilt, it revived a value whose inner handles had gone. Such an output is now kept. |
 | 1248013 | A head that had been paused went on vouching for a dead owner, so a driver waited 10.2 s. |
 
+Seeds 3,000,000 to 3,999,999, on commit 0b19fc3, found six more. Three were the core's and three the oracle's.
+We first took 3675000 for the same bug as 3432943, and it went on failing after that fix.
+
+| Seed | Fault |
+|---|---|
+| 3432943 | A driver that came back had struck its peers off for good, so a result that only they held lapsed though its handle then came home. |
+| 3287739 | A task finished while its worker was being killed for memory, and was blamed in place of the one that had begun after it. |
+| 3417196 | A stray thread's call was taken for the child of a task that was about to be skipped, and was cancelled with it. |
+| 3085665 | The oracle did not know that a silent node of unknown kind is taken for a driver, whose borrowings are retained. |
+| 3404499 | The oracle judged a name's refusal when it arrived. Nobody held the result when it was asked for, and a rebuild revived it in between. |
+| 3675000 | A long-freed name was loaded while its owner seemed dead. The oracle allowed `ObjectFreedError` for that, but the owner itself says `OwnerLostError`. |
+
+No script pins the first three.
+
+Seeds 6,000,000 to 6,999,999, on commit f50052c, gave **one failure, which is not yet fixed**. So no run of a
+million has been clean. In seed 6465227 a driver was cut off while no head was running, and an owner died
+meanwhile. When the cut healed, a `Pong` that the owner had sent 6.6 s earlier arrived, and the driver began its
+8 s again. The new head had not yet listened long enough for a verdict, so the read was still waiting after 10 s.
+The cure is for a ping to carry its time, so that an answer shows life only as of then.
+
+On real processes, `chaos.py` passed on seeds 201 to 220, of 120 s each, on commit 5ef3b80. None was run twice.
+
 ## What it excuses
 
 Each of these was first reported as a violation. The check was then narrowed, so each is a limit of the promises.

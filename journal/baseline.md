@@ -1,0 +1,47 @@
+# The Baseline, the latest, and Ray
+
+The Baseline is commit **113c248**, the first that ran the main job from start to finish.
+
+**The main job is no faster now than it was then, and may be a few per cent slower.** The Baseline already had the
+levers that matter to it. What [came after](main-job.md) helped broadcasts and other shapes, and added bounded
+lineage, fair shares, slow-node scoring and observation, each of which costs a little for every task. That cost has
+not been bisected.
+
+Every run is given, in order, with the two commits in turn. Every answer was right, and nothing leaked.
+
+## The main job, with a node killed
+
+On a 32-core Intel virtual machine that ran nothing else, with seeds 801 to 803. The limit is measured anew in each
+run, and moved by a tenth between them.
+
+| | Baseline | f50052c | Ray 2.61, seed 803 only |
+|---|---|---|---|
+| seconds | 18.2, 16.8, 17.0 | 17.4, 18.0, 18.1 | 99.2 |
+| share of the limit | 0.81, 0.86, 0.87 | 0.78, 0.79, 0.83 | 0.15 |
+| million tasks an hour | 34.9, 38.0, 37.6 | 36.5, 35.4, 35.4 | 6.4 |
+
+## The other benchmarks
+
+On a 32-core AMD EPYC virtual machine, with seeds 701 to 703. **Its host took the CPUs away for long spells:** they
+waited 5, 25 and 678 s during the Baseline's three rounds, and 156, 2,014 and 1,380 s during the other's. So these
+runs cannot rank the two commits on anything that fills the cores.
+
+| | Baseline | 22ebf47 | Ray 2.61 |
+|---|---|---|---|
+| `nightly`, share of the limit | 0.83, 0.87, 0.54 | 0.78, 0.87, 0.71 | |
+| `nightly --fault none` | | 1.02, 0.60, 0.65 | |
+| `nightly --task-ms 0.2` | 0.55, 0.47, 0.38 | 0.51, 0.32, 0.39 | |
+| `tasks`, thousands a second | 347, 313, 255 | 304, 267, 282 | 4.9 |
+| `latency` p50, µs | 257, 286, 279 | 275, 334, 283 | 3,848 |
+| `latency` p99, µs | 443, 542, 425 | 480, 855, 416 | 5,954 |
+| `chain`, µs a link | 132, 138, 155 | 158, 150, 137 | 4,416 |
+| `broadcast`, s | 0.57, 0.59, 0.59 | 0.41, 0.47, 0.37 | 0.64, 0.89, 0.64 |
+| `startup`, s | 0.17, 0.19, 0.15 | 0.18, 0.19, 0.18 | 3.1 |
+| `owner --scale 0.1`: create, lend, reclaim, s | 0.55, 0.45, 0.47 | | |
+
+Ray's single figures are one run at `--scale 0.3`. A share above 1 means that the limit was measured in a slow spell.
+Ray's `nightly` and `owner` failed here, most likely because `grpcio` was not installed: the suite reads Ray's
+stores through it, and `requirements.txt` does not list it.
+
+On a quiet machine of the same kind, commit 972691f reached 0.89 with a kill and 0.86 with no fault, and 0.43 to
+0.53 with 0.2 ms steps.
