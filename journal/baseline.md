@@ -45,3 +45,17 @@ stores through it, and `requirements.txt` does not list it.
 
 On a quiet machine of the same kind, commit 972691f reached 0.89 with a kill and 0.86 with no fault, and 0.43 to
 0.53 with 0.2 ms steps.
+
+## The longer runs
+
+Commit 7af0936 alone, on the AMD machine, whose CPUs waited 30 to 237 s in each round.
+
+| | Measured | Target |
+|---|---|---|
+| `nightly --fault pause`, share of the limit | 0.87, 0.90, 0.86 | |
+| the same, seconds over the limit | 3.0, 2.3, 3.5 | at most 3 more than with a kill, which was not run beside it |
+| `nightly --task-ms 50 --scale 0.1` | 0.86, 0.76, 0.90 | 0.85 |
+| `owner`: create, s | 6.5, 9.7, 7.9 | a fifteenth of Ray's, for which the suite gives 511 |
+| `owner`: reclaim, s | 4.5, 4.4, 3.7 | 10 |
+| `owner`: driver's bytes for each result | 367, 366, 366 | 500 |
+| `neighbour`: p50 and p99, ms | 8.6 and 34 | p99 under 50 |

@@ -18,6 +18,9 @@ its own. Sizes and counts should hold anywhere. Times are upper bounds, and the 
 | p99 of tasks that are passed a handle second-hand | 3 times idle | **3.8** (1.6 to 6.1 ms) |
 | Driver's heap: at its peak, and left after the drop | | 840 MiB, 26 MiB |
 
+One later run had 32 cores to itself, on commit 7af0936. The stores were empty in 3.2 s, and the second-hand p99 was
+1.2 times idle. The p99 of single calls **still missed, at 5.0 times** (0.6 to 3.0 ms).
+
 *The drop* is bound by the driver's node thread, which frees 2 million results and their 3.5 million copies. Profiled
 on its own it took 5.7 s, 5 s of that CPU, and a third of the CPU went to removing entries from hash tables.
 

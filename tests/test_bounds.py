@@ -13,7 +13,7 @@ from support.clusters import own_loopback
 
 
 def run(name: str, scale: float = 0.02) -> dict[str, float]:
-    gc.collect()  # The gauges count every store in this process, and garbage may still hold an earlier test's.
+    gc.collect()  # The gauges count every store in this process, and garbage may hold an earlier test's.
     return CASES[name].run(Options(scale=scale, host=own_loopback()))
 
 
