@@ -31,7 +31,7 @@ arrive a tick's worth at a time. Measured in CPU time, the median turn with both
 Sending releases as soon as 512 had gathered gave 1.3, 2.4 and 6.1 in the same runs, which noise could explain. It
 was kept all the same, since it bounds the length of a turn.
 
-### On 1,000 simulated nodes (`crates/sim/tests/references`)
+### On 1,000 simulated nodes (`crates/sim/tests/fleet/references`)
 
 With 2 million results, a worker on each node borrows handles and lends them to a worker on another, which keeps them.
 An update is a keeper's taking or dropping one handle. The lenders' own are not counted, though their messages are.

@@ -1,14 +1,32 @@
-//! A driver that submits tasks, and drops their handles at once.
+//! A driver that submits tasks which only take time, and drops their handles at once.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    Blob, Call, Job, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, Template, TemplateId, UNIT,
+    Blob, Call, Job, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, Template, TemplateId, Time,
+    UNIT,
 };
 
-use crate::worker::Errand;
+use crate::worker::{Program, Run, decode, encode};
 use crate::world::World;
+
+/// Its arguments are when it was submitted, and how long it takes.
+pub struct Errands;
+
+impl Program for Errands {
+    const CALLS_TASKS: bool = false;
+
+    fn new(_: OwnerId) -> Self {
+        Self
+    }
+
+    fn run(&mut self, args: &[u8]) -> Run {
+        let [micros, length_us] = decode(args);
+        let length = Duration::from_micros(length_us);
+        Run { submitted: Some(Time { micros }), length, output_bytes: 8, requests: Vec::new() }
+    }
+}
 
 pub struct Driver {
     pub node: NodeId,
@@ -16,7 +34,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn start(weight: u64, world: &mut World) -> Self {
+    pub fn start(weight: u64, world: &mut World<Errands>) -> Self {
         let node = world.start(0);
         let template = Template {
             id: TemplateId(node.0.into()),
@@ -38,10 +56,11 @@ impl Driver {
         total: u64,
         mean_length: Duration,
         rng: &mut fastrand::Rng,
-        world: &mut World,
+        world: &mut World<Errands>,
     ) {
         for seq in (self.submitted..total).map(Seq) {
-            let args = Errand { submitted: world.now, length: mean_length.mul_f64(0.5 + rng.f64()) }.encode();
+            let length = mean_length.mul_f64(0.5 + rng.f64());
+            let args = encode([world.now.micros, length.as_micros() as u64]).into();
             let (template, site) = (TemplateId(self.node.0.into()), SiteId::default());
             let call = Call { seq, template, site, args, inputs: Vec::new(), carried: Vec::new() };
             let result = OwnerId { node: self.node, process: ProcessId::DRIVER }.result(seq);

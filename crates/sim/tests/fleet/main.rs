@@ -3,6 +3,7 @@
 //! Run with `--release -- --include-ignored --nocapture` to see the figures, the largest fleet's among them.
 
 mod driver;
+mod references;
 mod shares;
 mod worker;
 mod world;

@@ -1,50 +1,58 @@
-//! A worker whose tasks only take time.
+//! A worker that takes its assignments in turn, and leaves what they do to a program.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tenure_core::{Assignment, Blob, Checksum, Digest, Ending, NodeId, Payload, Request, Sealed, Time};
+use tenure_core::{Assignment, Checksum, Digest, Ending, NodeId, OwnerId, Payload, Request, Sealed, Time};
 
-/// A task's arguments.
-#[derive(Clone, Copy)]
-pub struct Errand {
-    pub submitted: Time,
-    pub length: Duration,
-}
+/// What a test's tasks do, and what a worker remembers between them.
+pub trait Program {
+    /// If so, a worker declines to retire, and its node needs the whole roster.
+    const CALLS_TASKS: bool;
 
-impl Errand {
-    pub fn encode(self) -> Blob {
-        [self.submitted.micros, self.length.as_micros() as u64].map(u64::to_le_bytes).concat().into()
-    }
+    fn new(worker: OwnerId) -> Self;
 
-    fn decode(bytes: &[u8]) -> Self {
-        let number = |at: usize| u64::from_le_bytes(bytes[at..at + 8].try_into().expect("it is 8 bytes"));
-        Self { submitted: Time { micros: number(0) }, length: Duration::from_micros(number(8)) }
-    }
+    fn run(&mut self, args: &[u8]) -> Run;
 }
 
 #[derive(Default)]
-pub struct Worker {
-    line: VecDeque<Assignment>,
-    turnstile: u64,
-    is_running: bool,
+pub struct Run {
+    /// Given if its wait is to be tallied.
+    pub submitted: Option<Time>,
+    /// Made as it starts.
+    pub requests: Vec<Request>,
+    pub length: Duration,
+    pub output_bytes: u64,
 }
 
-impl Worker {
+pub struct Worker<P> {
+    pub program: P,
+    line: VecDeque<Assignment>,
+    turnstile: u64,
+    /// The size of the running task's output.
+    making: Option<u64>,
+}
+
+impl<P: Program> Worker<P> {
+    pub fn new(id: OwnerId) -> Self {
+        Self { program: P::new(id), line: VecDeque::new(), turnstile: 0, making: None }
+    }
+
     pub fn assign(&mut self, assignment: Assignment) {
         self.line.push_back(assignment);
     }
 
-    pub fn claim(&mut self) -> Option<(NodeId, Errand)> {
-        let assignment = if self.is_running { None } else { self.line.pop_front() }?;
+    /// Starts the next task if it can, and says which node sent it.
+    pub fn claim(&mut self) -> Option<(NodeId, Run)> {
+        let assignment = if self.making.is_some() { None } else { self.line.pop_front() }?;
         assert_eq!(assignment.turn, self.turnstile);
-        (self.turnstile, self.is_running) = (self.turnstile + 1, true);
-        Some((assignment.task.owner.node, Errand::decode(&assignment.args)))
+        let run = self.program.run(&assignment.args);
+        (self.turnstile, self.making) = (self.turnstile + 1, Some(run.output_bytes));
+        Some((assignment.task.owner.node, run))
     }
 
     pub fn finish(&mut self) -> Request {
-        self.is_running = false;
-        let payload = Payload::Bytes(vec![0; 8].into());
+        let payload = Payload::Bytes(vec![0; self.making.take().expect("it is running") as usize].into());
         let outputs = vec![Sealed { payload, checksum: Checksum(0), digest: Digest(0), inner: Vec::new() }];
         Request::Done(Ending::Returned { outputs, loaded_names: false })
     }
@@ -58,4 +66,13 @@ impl Worker {
     pub fn claimed(&self) -> u64 {
         self.turnstile
     }
+}
+
+/// A task's arguments.
+pub fn encode<const N: usize>(numbers: [u64; N]) -> Vec<u8> {
+    numbers.map(u64::to_le_bytes).concat()
+}
+
+pub fn decode<const N: usize>(args: &[u8]) -> [u64; N] {
+    std::array::from_fn(|at| u64::from_le_bytes(args[8 * at..][..8].try_into().expect("it is 8 bytes")))
 }

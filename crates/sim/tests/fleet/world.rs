@@ -1,7 +1,7 @@
 //! A real head and thousands of real cores, on a network with a fixed delay that counts what it carries.
 //!
 //! The simulator proper audits every result as it goes, which a fleet does not allow. To fit in memory, a node
-//! without a driver is shown only the roster's lines for drivers and for itself. The others are still counted.
+//! that submits no tasks is shown only the roster's lines for drivers and for itself. The others are still counted.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -14,7 +14,7 @@ use tenure_core::{
     timing,
 };
 
-use crate::worker::Worker;
+use crate::worker::{Program, Worker};
 
 const DELAY: Duration = Duration::from_micros(250);
 const FORK: Duration = Duration::from_millis(5);
@@ -26,6 +26,9 @@ enum Step {
     PollHead,
     Finish(OwnerId),
 }
+
+/// An event and the poll after it, or a poll that fell due.
+pub type Turn = (Time, Option<Event>);
 
 #[derive(Debug, Default)]
 pub struct Tally {
@@ -43,28 +46,34 @@ pub struct Tally {
     pub verdicts: u64,
 }
 
-pub struct World {
+pub struct World<P> {
     pub now: Time,
     pub tally: Tally,
-    /// Each with the time of its next poll.
+    pub workers: FxHashMap<OwnerId, Worker<P>>,
+    /// While it is present, this node is polled after every event, and its turns are recorded.
+    pub recording: Option<(NodeId, Vec<Turn>)>,
+    /// Each with the time of its next poll. A node that was killed is `None`.
     head: (Head, Time),
-    cores: Vec<(Node, Time)>,
+    cores: Vec<Option<(Node, Time)>>,
     has_driver: Vec<bool>,
-    workers: FxHashMap<OwnerId, Worker>,
     agenda: BTreeMap<Time, Vec<Step>>,
 }
 
-impl World {
+impl<P: Program> World<P> {
     pub fn new() -> Self {
         let (now, tally, cores, has_driver, workers, agenda) = Default::default();
         let head = Head::new(HeadConfig { origin: Origin::Founder, remembrance: timing::REMEMBRANCE }, now);
-        Self { now, tally, head: (head, now), cores, has_driver, workers, agenda }
+        Self { now, tally, recording: None, head: (head, now), cores, has_driver, workers, agenda }
     }
 
     /// A node with no CPUs has a driver.
     pub fn start(&mut self, cpus: u64) -> NodeId {
-        let (id, has_driver) = (NodeId(self.cores.len() as u64), cpus == 0);
-        let resources = Resources::cpus(cpus);
+        self.start_with(Resources::cpus(cpus))
+    }
+
+    /// Nodes are numbered from 0.
+    pub fn start_with(&mut self, resources: Resources) -> NodeId {
+        let (id, has_driver) = (NodeId(self.cores.len() as u64), resources == Resources::cpus(0));
         let profile = Profile {
             hostname: String::new(),
             pid: 0,
@@ -75,14 +84,34 @@ impl World {
             store_bytes: 1 << 30,
         };
         let config = NodeConfig { id, address: address(id), profile, recipe_budget_bytes: 128 << 20 };
-        self.cores.push((Node::new(config, self.now), self.now));
+        self.cores.push(Some((Node::new(config, self.now), self.now)));
         self.has_driver.push(has_driver);
         self.after(DELAY, Step::Node(id, Event::HeadConnected));
         id
     }
 
+    /// It falls silent, so the head takes some seconds over its verdict.
+    pub fn kill(&mut self, node: NodeId) {
+        self.cores[node.0 as usize] = None;
+        self.workers.retain(|id, _| id.node != node);
+    }
+
+    pub fn core(&self, node: NodeId) -> &Node {
+        &self.cores[node.0 as usize].as_ref().expect("it lives").0
+    }
+
+    pub fn cores(&self) -> impl Iterator<Item = &Node> {
+        self.cores.iter().flatten().map(|(core, _)| core)
+    }
+
     pub fn request(&mut self, driver: NodeId, request: Request) {
-        self.after(Duration::ZERO, Step::Node(driver, Event::Request(ProcessId::DRIVER, request)));
+        self.request_as(OwnerId { node: driver, process: ProcessId::DRIVER }, [request]);
+    }
+
+    pub fn request_as(&mut self, from: OwnerId, requests: impl IntoIterator<Item = Request>) {
+        for request in requests {
+            self.after(Duration::ZERO, Step::Node(from.node, Event::Request(from.process, request)));
+        }
     }
 
     pub fn pass(&mut self, span: Duration) {
@@ -96,7 +125,10 @@ impl World {
             stirred.dedup();
             for core in stirred {
                 match core {
-                    Some(node) => self.poll(node),
+                    Some(node) => {
+                        self.record(node, None);
+                        self.poll(node)
+                    }
                     None => self.poll_head(),
                 }
             }
@@ -108,13 +140,19 @@ impl World {
     fn take(&mut self, step: Step) -> Option<Option<NodeId>> {
         match step {
             Step::Node(node, event) => {
+                let is_recorded = self.record(node, Some(&event));
+                let (core, _) = self.cores[node.0 as usize].as_mut()?;
                 if let Event::Spawned(process) = event {
-                    self.workers.insert(OwnerId { node, process }, Worker::default());
+                    self.workers.insert(OwnerId { node, process }, Worker::new(OwnerId { node, process }));
                 }
-                self.cores[node.0 as usize].0.handle(self.now, event);
+                core.handle(self.now, event);
+                if is_recorded {
+                    self.poll(node);
+                    return None;
+                }
                 Some(Some(node))
             }
-            Step::Poll(node) => (self.cores[node.0 as usize].1 == self.now).then_some(Some(node)),
+            Step::Poll(node) => (self.cores[node.0 as usize].as_ref()?.1 == self.now).then_some(Some(node)),
             Step::Head(event) => {
                 self.tally.head_messages += 1;
                 self.head.0.handle(self.now, event);
@@ -129,8 +167,15 @@ impl World {
         }
     }
 
+    /// Returns whether this node is the one being recorded.
+    fn record(&mut self, node: NodeId, event: Option<&Event>) -> bool {
+        let turns = self.recording.as_mut().filter(|(recorded, _)| *recorded == node);
+        turns.map(|(_, turns)| turns.push((self.now, event.cloned()))).is_some()
+    }
+
     fn poll(&mut self, node: NodeId) {
-        let (mut effects, (core, due)) = (Vec::new(), &mut self.cores[node.0 as usize]);
+        let (mut effects, (core, due)) =
+            (Vec::new(), self.cores[node.0 as usize].as_mut().expect("it was stirred"));
         let next = core.poll(self.now, &mut effects).max(self.now);
         if std::mem::replace(due, next) != next || next == self.now {
             self.after(next - self.now, Step::Poll(node));
@@ -161,7 +206,8 @@ impl World {
             self.tally.roster_lines += lines.len() as u64;
             let is_shown = |Member { peer, .. }: &Member| {
                 let of = peer.incarnation.node;
-                of == node || self.has_driver[node.0 as usize] || self.has_driver[of.0 as usize]
+                let submits = P::CALLS_TASKS || self.has_driver[node.0 as usize];
+                of == node || submits || self.has_driver[of.0 as usize]
             };
             *lines = lines.iter().filter(|line| is_shown(line)).cloned().collect();
         }
@@ -189,6 +235,9 @@ impl World {
                 self.worker(node, process).assign(assignment);
                 self.start_task(OwnerId { node, process });
             }
+            Effect::Reply(process, Reply::Retire) if P::CALLS_TASKS => {
+                self.request_as(OwnerId { node, process }, [Request::Stay])
+            }
             Effect::Reply(process, Reply::Retire) => {
                 let claimed = self.workers.remove(&OwnerId { node, process }).expect("it lives").claimed();
                 self.after(DELAY, Step::Node(node, Event::Exited { process, exit: Exit::Code(0), claimed }));
@@ -197,20 +246,25 @@ impl World {
                 let claimed = self.worker(node, process).revoke(turn);
                 self.after(Duration::ZERO, Step::Node(node, Event::Revoked { process, claimed }));
             }
-            Effect::Reply(..) | Effect::Joined(_) => {}
+            Effect::Reply(..)
+            | Effect::Joined(_)
+            | Effect::Forget(_)
+            | Effect::Write(..)
+            | Effect::Trim(_) => {}
             effect => panic!("nothing here should lead to {effect:?}"),
         }
     }
 
     fn start_task(&mut self, id: OwnerId) {
-        if let Some((driver, errand)) = self.worker(id.node, id.process).claim() {
-            self.tally.waits.push(self.now - errand.submitted);
+        if let Some((driver, run)) = self.worker(id.node, id.process).claim() {
+            self.tally.waits.extend(run.submitted.map(|submitted| self.now - submitted));
             *self.tally.started.entry(driver).or_default() += 1;
-            self.after(errand.length, Step::Finish(id));
+            self.request_as(id, run.requests);
+            self.after(run.length, Step::Finish(id));
         }
     }
 
-    fn worker(&mut self, node: NodeId, process: ProcessId) -> &mut Worker {
+    fn worker(&mut self, node: NodeId, process: ProcessId) -> &mut Worker<P> {
         self.workers.get_mut(&OwnerId { node, process }).expect("it was spawned")
     }
 

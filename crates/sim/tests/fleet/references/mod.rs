@@ -1,17 +1,22 @@
 //! One driver owns a very large table, and workers on 1,000 nodes keep and release what others lend them.
-//!
-//! `cargo test --release -p tenure-sim --test references -- --include-ignored --nocapture` shows the figures.
 
-mod fleet;
-mod worker;
+mod tasks;
 
 use std::time::{Duration, Instant};
 
-use fleet::{Fleet, LATECOMER, NODES, Turn, on, take_turn};
-use tenure_core::timing::{SLACK, TICK};
+use tasks::{Borrower, Caller, DRIVER, Loan, Task, on};
+use tenure_core::timing::{SLACK, TICK, VERDICT_AFTER};
 use tenure_core::{Event, Message, Node, NodeId, Request, Resources};
-use worker::{Caller, DRIVER, Loan};
 
+use crate::world::{Turn, World};
+
+type Fleet = World<Borrower>;
+
+const NODES: u64 = 1000;
+/// The driver's node. The others are numbered from 1.
+const OWNER: NodeId = NodeId(0);
+/// It joins after the others, so that what it holds need not grow with the table.
+const LATECOMER: NodeId = NodeId(NODES);
 /// The smallest table. A larger one has this many last results treated in just the same way.
 const SMALL: u64 = 20_000;
 const WAVE: u64 = 2_000;
@@ -24,6 +29,7 @@ const REPLAYS: usize = 3;
 #[test]
 fn the_owner_hears_under_one_reference_message_for_a_hundred_updates() {
     let night = Night::run(SMALL, BATCH);
+    println!("{} messages, {} updates", night.reference_messages(), night.updates);
     assert!(night.reference_messages() * 100 < night.updates);
 }
 
@@ -66,21 +72,19 @@ struct Night {
 impl Night {
     fn run(results: u64, batch: u64) -> Self {
         let (mut fleet, mut driver) = (Fleet::new(), Caller::new(DRIVER));
-        for first in (0..results).step_by(WAVE as usize) {
-            if first == results - SMALL {
-                fleet.admit_latecomer();
-            }
-            fleet.request(DRIVER, driver.call("make", Resources::cpus(1), WAVE, Loan::default()).0);
-            fleet.pass(Duration::from_millis(2));
-        }
-        fleet.pass(Duration::from_secs(1));
+        fleet.start(0);
+        (1..NODES).for_each(|node| _ = fleet.start_with(on(NodeId(node))));
+        make(&mut fleet, &mut driver, results - SMALL);
+        fleet.start_with(on(LATECOMER));
+        make(&mut fleet, &mut driver, SMALL);
         assert_eq!(fleet.cores().map(|core| core.usage().store_objects).sum::<u64>(), results);
 
-        let mut night = Self { owner: fleet.owner().clone(), phases: Vec::new(), updates: 0 };
+        let mut night = Self { owner: fleet.core(OWNER).clone(), phases: Vec::new(), updates: 0 };
         night.record("lending", &mut fleet, |fleet| lend(fleet, &mut driver, results, batch));
         night.record("a node's death", &mut fleet, |fleet| {
             fleet.kill(LATECOMER);
-            fleet.pass(SLACK + Duration::from_secs(1));
+            fleet.pass(VERDICT_AFTER + SLACK + Duration::from_secs(1));
+            assert_eq!(fleet.tally.verdicts, 1);
         });
         night.record("dropping", &mut fleet, |fleet| {
             stop_keeping(fleet);
@@ -88,15 +92,18 @@ impl Night {
         });
         release(&mut fleet, Loan { first: 0, count: results - SMALL });
         assert!(fleet.cores().all(|core| core.leftovers().is_empty()), "something has leaked");
-        assert_eq!(fleet.workers.values().filter(|worker| worker.updates > 0).count() as u64, NODES - 1);
-        night.updates = fleet.workers.values().map(|worker| worker.updates).sum();
+        assert_eq!(
+            fleet.workers.values().filter(|worker| worker.program.updates > 0).count() as u64,
+            NODES - 1
+        );
+        night.updates = fleet.workers.values().map(|worker| worker.program.updates).sum();
         night
     }
 
     fn record(&mut self, phase: &'static str, fleet: &mut Fleet, act: impl FnOnce(&mut Fleet)) {
-        fleet.turns = Some(Vec::new());
+        fleet.recording = Some((OWNER, Vec::new()));
         act(fleet);
-        self.phases.push((phase, fleet.turns.take().expect("it was just set")));
+        self.phases.push((phase, fleet.recording.take().expect("it was just set").1));
     }
 
     fn reference_messages(&self) -> u64 {
@@ -113,9 +120,10 @@ impl Night {
         for _ in 0..REPLAYS {
             let mut owner = self.owner.clone();
             let turns = self.phases.iter().flat_map(|(_, turns)| turns).cloned();
-            for (turn, best) in turns.zip(best.iter_mut().flatten()) {
+            for ((now, event), best) in turns.zip(best.iter_mut().flatten()) {
                 let start = Instant::now();
-                take_turn(&mut owner, turn, &mut Vec::new());
+                event.into_iter().for_each(|event| owner.handle(now, event));
+                owner.poll(now, &mut Vec::new());
                 *best = start.elapsed().min(*best);
             }
         }
@@ -124,25 +132,35 @@ impl Night {
     }
 }
 
+fn make(fleet: &mut Fleet, driver: &mut Caller, results: u64) {
+    fleet.pass(Duration::from_secs(1));
+    for _ in 0..results / WAVE {
+        fleet.request_as(DRIVER, driver.call(Task::Make, Resources::cpus(1), WAVE, Loan::default()).0);
+        fleet.pass(Duration::from_millis(2));
+    }
+    fleet.pass(Duration::from_secs(1));
+}
+
 /// A worker on every node borrows handles, and lends them to one on another node, which keeps them in place
 /// of those that it had.
 fn lend(fleet: &mut Fleet, driver: &mut Caller, results: u64, count: u64) {
     for round in 0..ROUNDS {
         for node in 1..=NODES {
             let first = results - SMALL + (node + round * NODES / ROUNDS) % NODES * (SMALL - count) / NODES;
-            let (calls, made) = driver.call("lend", on(NodeId(node)), 1, Loan { first, count });
-            fleet.request(DRIVER, calls.into_iter().chain([Request::Release(made.of(DRIVER))]));
+            let (calls, made) = driver.call(Task::Lend, on(NodeId(node)), 1, Loan { first, count });
+            fleet.request_as(DRIVER, calls.into_iter().chain([Request::Release(made.of(DRIVER))]));
         }
         fleet.pass(4 * TICK);
     }
 }
 
 fn stop_keeping(fleet: &mut Fleet) {
-    let releases: Vec<_> = fleet.workers.iter_mut().map(|(&id, it)| (id, it.keep(Loan::default()))).collect();
-    releases.into_iter().for_each(|(worker, release)| fleet.request(worker, [release]));
+    let releases: Vec<_> =
+        fleet.workers.iter_mut().map(|(&id, it)| (id, it.program.keep(Loan::default()))).collect();
+    releases.into_iter().for_each(|(worker, release)| fleet.request_as(worker, [release]));
 }
 
 fn release(fleet: &mut Fleet, results: Loan) {
-    fleet.request(DRIVER, results.of(DRIVER).chunks(BITE).map(|bite| Request::Release(bite.to_vec())));
+    fleet.request_as(DRIVER, results.of(DRIVER).chunks(BITE).map(|bite| Request::Release(bite.to_vec())));
     fleet.pass(Duration::from_secs(10));
 }
