@@ -36,7 +36,7 @@ lint: install $(VENV)/.tools ## Formatters, linters and type checks
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cp Cargo.lock fuzz/
 	cd fuzz && cargo fmt --check && cargo clippy --no-default-features --all-targets --target-dir ../target -- -D warnings
-	$(BIN)/python crates/sim/planted/check.py crates/*/planted/bugs.toml
+	$(BIN)/python crates/core/planted/plant.py text
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
@@ -69,12 +69,13 @@ test-audit: install $(VENV)/.tools ## Long: 10 runs of the audit, from CHAOS_SEE
 		$(PRIVILEGED) $(BIN)/python acceptance/audit.py --seed $$seed || exit; \
 	done
 
-test-sim-long: ## Long: a million simulator seeds
+test-sim-long: ## Long: a million simulator seeds, then planted bugs
 	$(MAKE) test-sim SEEDS=1000000
+	$(PYTHON) crates/core/planted/plant.py simulator
 
 model-check: ## Long: every interleaving of the holding protocol under faults, then planted bugs
 	grep -v '^#' crates/model/runs.txt | xargs -L 1 cargo run --quiet --locked --release --package tenure-model --
-	$(PYTHON) crates/model/planted/plant.py
+	$(PYTHON) crates/core/planted/plant.py model
 
 fuzz: ## Long: every decoder for FUZZ_SECONDS (needs nightly Rust, and cargo-fuzz)
 	fuzz/run.sh $(FUZZ_SECONDS)

@@ -60,7 +60,7 @@ Both were in a core that passed the fault scenarios.
 
 ## It can fail
 
-`crates/model/planted/plant.py` plants these one at a time. The last two are the bugs above.
+`crates/core/planted/plant.py model` plants these one at a time. The last two are the bugs above.
 
 | Planted bug | Scenario | Faults | Property broken |
 |---|---|---|---|

@@ -31,7 +31,7 @@ Python package, `crates/python`, `link`, `head` or `insight`.
 hidden, and `Timers` replaces the three queues. The longer arms of the match on messages became methods.
 The roster, the queue, paces, ready lines and `SeqMap` gained 17 unit tests, each of which was seen to fail
 with a bug put in. `make lint` now checks that every planted bug's text is there, and
-`crates/sim/planted/check.py --compile` that each compiles. All 30 do. Six of the simulator's were planted
+all 30 were compiled. Six of the simulator's were planted
 again, and all six were found. The rest, and the model checker's, were not run.
 
 ## That nothing else changed
@@ -58,5 +58,3 @@ median, so the second row shows only that there was no large change.
   `by_name`. `Lanes::end` returns a triple.
 - The shell decides when memory is low, and blames a `SIGKILL` on the kernel (`workers/pressure.rs`). Both
   rest on reading `/proc`, and the core chooses the victim, so they stayed.
-- The two `plant.py` scripts and `check.py` each copy the tree in the same few lines. The search for
-  duplicates showed nothing else worth sharing.

@@ -6,7 +6,7 @@ contract alone, before the core existed.
 ```
 cargo run --release -p tenure-sim -- run --seeds 100000   # failures, and counts of the paths reached
 cargo run --release -p tenure-sim -- replay SEED          # the story of the result at fault; --all for more
-python3 crates/sim/planted/plant.py                       # the table of planted bugs below
+python3 crates/core/planted/plant.py simulator            # the table of planted bugs below
 ```
 
 A seed costs about 5 ms of CPU. Its story changes whenever the core's timing does, so a bug is pinned by a
