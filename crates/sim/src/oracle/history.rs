@@ -25,7 +25,6 @@ pub struct Life {
     /// When its node learnt of its death.
     pub mourned: Option<Time>,
     pub ran: Vec<ResultId>,
-    pub ended: Vec<(ResultId, Time)>,
 }
 
 #[derive(Debug)]
@@ -60,15 +59,7 @@ impl History {
     pub fn born(&mut self, process: OwnerId, job: NodeId) {
         self.lives.insert(
             process,
-            Life {
-                job,
-                died: None,
-                is_doomed: false,
-                was_retired: false,
-                mourned: None,
-                ran: Vec::new(),
-                ended: Vec::new(),
-            },
+            Life { job, died: None, is_doomed: false, was_retired: false, mourned: None, ran: Vec::new() },
         );
     }
 

@@ -11,7 +11,6 @@ mod value;
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_core::{
@@ -25,8 +24,6 @@ use crate::env::Env;
 use crate::plan::Task;
 use crate::process::Death;
 use crate::violation::{Checked, ensure};
-
-const LONGEST_CHANNEL_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Submission {
     pub task: Arc<Task>,
@@ -163,8 +160,7 @@ impl Oracle {
         call
     }
 
-    pub fn ended(&mut self, task: ResultId, worker: OwnerId, ending: &Ending, env: &Env) {
-        self.history.life_mut(worker).ended.push((task, env.now()));
+    pub fn ended(&mut self, task: ResultId, ending: &Ending, env: &Env) {
         self.running -= 1;
         self.active_at = env.now();
         match ending {
@@ -221,11 +217,6 @@ impl Oracle {
             Death::WithNode => "process: died with its node",
         });
         let life = self.history.life(process);
-        if death == Death::OutOfMemory {
-            // Its node chose it for a task whose end it had not yet heard of.
-            let lately = life.ended.iter().filter(|&&(_, at)| at >= env.ago(LONGEST_CHANNEL_DELAY));
-            lately.for_each(|&(task, _)| self.update(task, |fate| fate.deaths += 1));
-        }
         let is_false_start = life.ran.is_empty() && !matches!(death, Death::Killed | Death::WithNode);
         self.history.failed_spawns += u32::from(is_false_start);
         self.history.has_been_shaken |= !matches!(death, Death::Retired | Death::Killed);

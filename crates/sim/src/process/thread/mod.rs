@@ -238,7 +238,7 @@ impl Thread {
         client.release(unused, scene);
         client.unpin(std::mem::take(&mut self.views), scene);
         let ending = attempt.end(client, scene);
-        scene.oracle.ended(attempt.id, client.id, &ending, scene.env);
+        scene.oracle.ended(attempt.id, &ending, scene.env);
         let reusable = match &ending {
             Ending::Returned { outputs, loaded_names: false } if returned.is_empty() => {
                 outputs.iter().map(|output| output.payload.clone()).collect()
