@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tenure_core::timing::{DORMANCY, SLACK};
 use tenure_sim::plan::Manner::{Plain, Silent};
 use tenure_sim::plan::{Fault, Folder, Nature, Pick, Place, Step, Task};
 
@@ -126,4 +127,66 @@ fn a_pause_of_the_head_does_not_delay_word_of_a_lost_owner() {
         .at(7.9, crash(2, Silent))
         .at(9.0, Fault::Pause(Place::Head, Duration::from_secs(5)))
         .check(|report| saw(report, "error: owner lost", 1..=1));
+}
+
+/// The driver in slot 0 lends a result to the one in slot 2 and lets go. It is then paused past its verdict, and
+/// does not hear from the borrower for `apart`. After that it loads a value of the borrower's with the handle inside.
+fn comes_home_after(apart: Duration, then: &[Step]) -> Script {
+    let (lend, later) = ([put(LARGE, &[]), publish(0), sleep(1.0), release(0)], apart.as_secs_f32() + 5.0);
+    let wrap = [sleep(0.5), Step::Load(0), sleep(later), put(SMALL, &[0]), publish(1), sleep(30.0)];
+    Script::new(1, [&lend[..], &[sleep(later), Step::Load(0)], then].concat())
+        .driver([&wrap[..], &[release(0), release(1)]].concat())
+        .at(2.0, Fault::Pause(Place::Node(0), Duration::from_secs(8)))
+        .at(2.0, Fault::Cut { from: Some(Place::Node(2)), to: Some(Place::Node(0)), span: apart })
+}
+
+#[test]
+fn a_driver_that_comes_back_keeps_what_a_peer_is_slow_to_claim() {
+    comes_home_after(3 * SLACK, &[get(1), get(2), release(1), release(2)]).check(|report| {
+        saw(report, "verdict: live driver", 1..=1);
+        saw(report, "get: values", 2..=2);
+    });
+}
+
+#[test]
+fn a_worker_is_killed_rather_than_shown_that_its_own_drivers_result_has_lapsed() {
+    let reader = submit(task_on(1, [get(0)], value(SMALL, &[])), &[1], &[]);
+    comes_home_after(DORMANCY + 3 * SLACK, &[reader, finish(2), release(1), release(2)]).check(|report| {
+        saw(report, "message: holder killed as too late", 1..);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn a_task_that_ends_as_its_worker_is_killed_for_memory_is_not_blamed() {
+    // These take no time, so a worker never dies under one. But word of its end may still be on the way.
+    let task = Task { max_retries: Some(0), ..Task::new([], vec![value(SMALL, &[])]) };
+    let mut script = Script::new(1, vec![submit(task, &[], &[]); 400]);
+    script.0.pace.channel = Duration::from_millis(10);
+    (5..15).fold(script, |script, tenths| script.at(tenths as f32 / 10.0, Fault::MemoryLow(1))).check(
+        |report| {
+            saw(report, "task: run again", 1..);
+            saw(report, "error", ..1);
+        },
+    );
+}
+
+#[test]
+fn a_stray_threads_call_is_not_cancelled_with_a_task_that_was_skipped() {
+    let stray =
+        fork(&[], [sleep(0.001), submit(task_on(2, [sleep(2.0)], value(SMALL, &[])), &[], &[]), get(0)]);
+    let (leader, follower) = (task_on(1, [stray, Step::Raise { runs: 1 }], value(LARGE, &[])), leaf(1));
+    let begin =
+        [submit(leaf(1), &[], &[]), sleep(2.0), submit(leader, &[], &[]), submit(follower, &[1], &[])];
+    let cancel = Step::Cancel { pick: Pick::At(2), force: false, recursive: true };
+    // The cancellation must come while the worker's word that it has skipped the follower is on its way. The cut
+    // keeps the leader's failure from getting there first.
+    let (from, to) = (Some(Place::Node(1)), Some(Place::Node(0)));
+    for wait in [0.05, 0.1, 0.15, 0.2] {
+        let mut script =
+            Script::new(2, [&begin[..], &[sleep(wait), cancel.clone(), release(1), release(2)]].concat())
+                .at(2.0, Fault::Cut { from, to, span: Duration::from_secs(2) });
+        script.0.pace.channel = Duration::from_millis(50);
+        script.check(|report| saw(report, "error", ..1));
+    }
 }
