@@ -17,4 +17,4 @@ mod suspicion;
 pub use head::{Head, HeadConfig, HeadEffect, HeadEvent, Origin};
 pub(crate) use membership::Membership;
 pub(crate) use roster::Roster;
-pub(crate) use suspicion::Suspicion;
+pub(crate) use suspicion::{Overdue, Suspicion};

@@ -2,12 +2,18 @@
 //!
 //! A suspect's work is run elsewhere and its copies are passed over, which costs only time if the guess
 //! is wrong. Any message clears it. A node with no business with a peer sends it nothing.
+//!
+//! A message may have been held up for any length of time, so it does not prove that its sender still lives.
+//! The answer to a ping does, as of when the ping was sent. A peer has at most one ping to answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::timing::{PING_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
 use crate::{NodeId, Time};
+
+/// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
+const FRESH: Duration = PING_AFTER.saturating_mul(2);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
@@ -18,15 +24,15 @@ pub(crate) struct Suspicion {
 
 #[derive(Clone, Debug)]
 struct Watch {
-    since: Time,
+    silent_since: Time,
+    unproven_since: Time,
     stage: Stage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Waiting,
-    Pinged,
-    Suspected,
+    Pinged { at: Time, is_suspect: bool },
 }
 
 /// The peers whose silence has just grown long enough for something to be done.
@@ -38,48 +44,91 @@ pub(crate) struct Overdue {
 
 impl Suspicion {
     pub fn expect(&mut self, node: NodeId, now: Time) {
-        self.watches.entry(node).or_insert(Watch { since: now, stage: Stage::Waiting });
+        self.watches.entry(node).or_insert(Watch::new(now));
     }
 
-    /// Stops watching, because the node has spoken or died. Returns whether it was a suspect.
-    pub fn clear(&mut self, node: NodeId) -> bool {
-        self.watches.remove(&node).is_some_and(|watch| watch.stage == Stage::Suspected)
+    /// A message has come from the node. Returns whether it was a suspect.
+    pub fn on_heard(&mut self, node: NodeId, now: Time) -> bool {
+        self.reassure(node);
+        let Some(Watch { silent_since, stage: Stage::Pinged { is_suspect, .. }, .. }) =
+            self.watches.get_mut(&node)
+        else {
+            return false;
+        };
+        *silent_since = now;
+        std::mem::take(is_suspect)
     }
 
-    /// Stops watching a node that has shown life in some other way, unless a ping is already on its way.
+    /// Returns whether the answer was so late that the node is to be pinged again.
+    pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
+        let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
+        else {
+            return false;
+        };
+        let is_stale = now - *at > FRESH;
+        if is_stale {
+            *unproven_since = std::mem::replace(at, now).max(*unproven_since);
+        } else {
+            self.watches.remove(&node);
+        }
+        is_stale
+    }
+
+    /// Stops watching a node that has shown life, unless a ping is already on its way.
     pub fn reassure(&mut self, node: NodeId) {
         if self.watches.get(&node).is_some_and(|watch| watch.stage == Stage::Waiting) {
             self.watches.remove(&node);
         }
     }
 
-    /// Suspects it without waiting. Returns whether that is new.
-    pub fn suspect(&mut self, node: NodeId, now: Time) -> bool {
-        let watch = self.watches.entry(node).or_insert(Watch { since: now, stage: Stage::Waiting });
-        std::mem::replace(&mut watch.stage, Stage::Suspected) != Stage::Suspected
+    /// One of the two nodes has died.
+    pub fn forget(&mut self, node: NodeId) {
+        self.watches.remove(&node);
+    }
+
+    /// Suspects it without waiting.
+    pub fn suspect(&mut self, node: NodeId, now: Time) -> Overdue {
+        let watch = self.watches.entry(node).or_insert(Watch::new(now));
+        let mut overdue = Overdue::default();
+        let at = match watch.stage {
+            Stage::Pinged { is_suspect: true, .. } => return overdue,
+            Stage::Pinged { at, .. } => at,
+            Stage::Waiting => {
+                overdue.to_ping.push(node);
+                now
+            }
+        };
+        watch.stage = Stage::Pinged { at, is_suspect: true };
+        overdue.suspected.push(node);
+        overdue
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.watches.get(&node).is_some_and(|watch| watch.stage == Stage::Suspected)
+        self.watches.get(&node).is_some_and(Watch::is_suspect)
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
-        self.watches.iter().filter(|(_, watch)| watch.stage == Stage::Suspected).map(|(&node, _)| node)
+        self.watches.iter().filter(|(_, watch)| watch.is_suspect()).map(|(&node, _)| node)
     }
 
     /// How long the node has been silent while something was expected of it.
     pub fn silence(&self, node: NodeId, now: Time) -> Duration {
-        self.watches.get(&node).map_or(Duration::ZERO, |watch| now - watch.since)
+        self.watches.get(&node).map_or(Duration::ZERO, |watch| now - watch.silent_since)
     }
 
-    pub fn silent_for(&self, span: Duration, now: Time) -> impl Iterator<Item = NodeId> {
-        self.watches.iter().filter(move |(_, watch)| now - watch.since >= span).map(|(&node, _)| node)
+    /// Those that may have been dead for this long, whatever has been heard from them since.
+    pub fn unproven_for(&self, span: Duration, now: Time) -> impl Iterator<Item = NodeId> {
+        self.watches
+            .iter()
+            .filter(move |(_, watch)| now - watch.unproven_since >= span)
+            .map(|(&node, _)| node)
     }
 
     /// This node was not listening for a while, so that time counts against nobody.
     pub fn excuse(&mut self, pause: Duration, now: Time) {
         for watch in self.watches.values_mut() {
-            watch.since = now.min(watch.since + pause);
+            watch.silent_since = now.min(watch.silent_since + pause);
+            watch.unproven_since = now.min(watch.unproven_since + pause);
         }
     }
 
@@ -91,15 +140,16 @@ impl Suspicion {
         let patience = if now < self.lenient_until { VERDICT_AFTER } else { SUSPECT_AFTER };
         let mut overdue = Overdue::default();
         for (&node, watch) in &mut self.watches {
-            match watch.stage {
-                Stage::Waiting if now - watch.since >= PING_AFTER => {
+            let silence = now - watch.silent_since;
+            match &mut watch.stage {
+                Stage::Waiting if silence >= PING_AFTER => {
                     // However late the ping is, it gets its full time to be answered.
-                    watch.since = watch.since + (now - watch.since - PING_AFTER);
-                    watch.stage = Stage::Pinged;
+                    *watch = Watch::new(watch.silent_since + (silence - PING_AFTER));
+                    watch.stage = Stage::Pinged { at: now, is_suspect: false };
                     overdue.to_ping.push(node);
                 }
-                Stage::Pinged if now - watch.since >= patience => {
-                    watch.stage = Stage::Suspected;
+                Stage::Pinged { is_suspect: is_suspect @ false, .. } if silence >= patience => {
+                    *is_suspect = true;
                     overdue.suspected.push(node);
                 }
                 _ => {}
@@ -110,5 +160,15 @@ impl Suspicion {
 
     pub fn is_watching(&self) -> bool {
         !self.watches.is_empty()
+    }
+}
+
+impl Watch {
+    fn new(since: Time) -> Self {
+        Self { silent_since: since, unproven_since: since, stage: Stage::Waiting }
+    }
+
+    fn is_suspect(&self) -> bool {
+        matches!(self.stage, Stage::Pinged { is_suspect: true, .. })
     }
 }

@@ -3,6 +3,7 @@
 //! Suspicion is enough to run work again. Only a verdict frees.
 
 use super::Node;
+use crate::cluster::Overdue;
 use crate::context::Services;
 use crate::owner::Departure;
 use crate::runner::Doom;
@@ -20,14 +21,13 @@ impl Node {
             .chain(borrows.awaited())
             .for_each(|node| cx.expect(node));
         let overdue = cx.suspicion.tick(cx.now);
-        overdue.to_ping.into_iter().for_each(|node| cx.send(node, Message::Ping));
         if !self.membership.head_vouches(cx.now) {
-            for node in cx.suspicion.silent_for(PRESUME_LOST_AFTER, cx.now).collect::<Vec<_>>() {
+            for node in cx.suspicion.unproven_for(PRESUME_LOST_AFTER, cx.now).collect::<Vec<_>>() {
                 locator.presume_lost(node, cx);
                 borrows.presume_lost(node, cx);
             }
         }
-        overdue.suspected.into_iter().for_each(|node| self.on_suspected(node));
+        self.on_overdue(overdue);
         // Work that had nowhere else to go may have somewhere now.
         let mut laggards = self.services.placement.stragglers(self.services.cx.now);
         laggards.extend(self.services.cx.suspicion.suspects());
@@ -37,25 +37,34 @@ impl Node {
     }
 
     pub(super) fn on_link_broke(&mut self, peer: Incarnation) {
-        let is_alive = self.is_alive(peer);
-        let cx = &mut self.services.cx;
-        if is_alive && peer.node != cx.me.node && cx.suspicion.suspect(peer.node, cx.now) {
-            cx.send(peer.node, Message::Ping);
-            self.on_suspected(peer.node);
+        if self.is_alive(peer) && peer.node != self.services.cx.me.node {
+            let overdue = self.services.cx.suspicion.suspect(peer.node, self.services.cx.now);
+            self.on_overdue(overdue);
             self.abandon_attempts(peer.node);
         }
     }
 
     pub(super) fn on_heard(&mut self, node: NodeId) {
-        if self.services.cx.suspicion.clear(node) {
+        if self.services.cx.suspicion.on_heard(node, self.services.cx.now) {
             self.services.placement.set_suspect(node, false);
             self.owners.on_cleared();
         }
     }
 
-    fn on_suspected(&mut self, node: NodeId) {
-        self.services.placement.set_suspect(node, true);
-        self.services.store.abort_downloads(|source| source == node, &mut self.services.cx);
+    pub(super) fn on_pong(&mut self, node: NodeId) {
+        let cx = &mut self.services.cx;
+        if cx.suspicion.on_pong(node, cx.now) {
+            cx.send(node, Message::Ping);
+        }
+    }
+
+    fn on_overdue(&mut self, Overdue { to_ping, suspected }: Overdue) {
+        let Services { cx, placement, store, .. } = &mut self.services;
+        to_ping.into_iter().for_each(|node| cx.send(node, Message::Ping));
+        for node in suspected {
+            placement.set_suspect(node, true);
+            store.abort_downloads(|source| source == node, cx);
+        }
     }
 
     fn abandon_attempts(&mut self, node: NodeId) {
@@ -175,7 +184,7 @@ impl Node {
     /// One of the two nodes has died, so nothing that either was doing for the other stands.
     fn part_from(&mut self, node: NodeId, departure: Departure) {
         let services = &mut self.services;
-        services.cx.suspicion.clear(node);
+        services.cx.suspicion.forget(node);
         services.cx.drop_unsent(node);
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);

@@ -102,7 +102,7 @@ impl Node {
             Message::Adopted(copy) => self.on_adopted(from, copy),
 
             Message::Ping => services.cx.send(from, Message::Pong),
-            Message::Pong => {}
+            Message::Pong => self.on_pong(from),
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
             Message::Unplaceable { task, needs } => self.tell_driver(Reply::Unplaceable { task, needs }),
         }

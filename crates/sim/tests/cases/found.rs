@@ -190,3 +190,18 @@ fn a_stray_threads_call_is_not_cancelled_with_a_task_that_was_skipped() {
         script.check(|report| saw(report, "error", ..1));
     }
 }
+
+#[test]
+fn an_answer_that_a_cut_held_up_does_not_delay_word_of_a_lost_owner() {
+    let (from, to) = (Some(Place::Node(2)), Some(Place::Node(0)));
+    let (manner, folder, restart_after) = (Plain, Folder::Current, Duration::from_secs(20));
+    // The owner answers the read and the ping, and is long dead when the answers arrive.
+    for heals_after in [1, 4, 7].map(Duration::from_secs) {
+        Script::new(1, [sleep(1.0), Step::Load(0), sleep(2.0), get(0), release(0)])
+            .driver([put(LARGE, &[]), publish(0), sleep(30.0)])
+            .at(2.0, Fault::CrashHead { manner, restart_after, folder })
+            .at(2.5, Fault::Cut { from, to, span: heals_after + Duration::from_millis(500) })
+            .at(3.9, crash(2, Silent))
+            .check(|report| saw(report, "error: owner lost", 1..=1));
+    }
+}
