@@ -68,11 +68,19 @@ We first took 3675000 for the same bug as 3432943, and it went on failing after 
 
 No script pins the first three.
 
-Seeds 6,000,000 to 6,999,999, on commit f50052c, gave **one failure, which is not yet fixed**. So no run of a
-million has been clean. In seed 6465227 a driver was cut off while no head was running, and an owner died
+Seeds 6,000,000 to 6,999,999, on commit f50052c, gave one failure. In seed 6465227 a driver was cut off while no head was running, and an owner died
 meanwhile. When the cut healed, a `Pong` that the owner had sent 6.6 s earlier arrived, and the driver began its
 8 s again. The new head had not yet listened long enough for a verdict, so the read was still waiting after 10 s.
-The cure is for a ping to carry its time, so that an answer shows life only as of then.
+We had meant to put the time in the ping. That is not needed: with one ping outstanding for each peer, the sender
+knows which is being answered. A watch now has two clocks. Any message restarts the one for suspicion, which costs
+only time if it is wrong. The one for giving up moves only to when an answered ping was *sent*, and an answer that
+is over 0.5 s old is followed by another ping. Timing only the `Pong` would not have done, since a held-up
+`Located` comes ahead of it and ended the watch as well.
+
+One excuse went with a fix. A name that was loaded while its owner seemed dead gave a live handle that the owner had
+never heard of, so a driver that came back could free the result under it, and tasks that only carried it failed.
+The oracle excused every such result from promise 2. The name now gives a dead handle, as one that was freed does,
+and the excuse is gone. The price is that such a handle stays lost when the driver returns.
 
 On real processes, `chaos.py` passed on seeds 201 to 220, of 120 s each, on commit 5ef3b80. None was run twice.
 
@@ -85,8 +93,6 @@ Each of these was first reported as a violation. The check was then narrowed, so
 - A read may succeed just after the owner's death, on an answer that was already on its way.
 - A driver gives up on a silent owner until a head that has just returned has listened long enough to vouch.
 - A result that was made before its driver was declared dead may have lapsed for its borrowers.
-- A name that is loaded while its owner seems dead may turn out to have been freed. Tasks that only carry it
-  then fail too.
 - Workers that die before they start anything count against a task in the end, and so does a kill for memory
   that crosses its `Done`.
 

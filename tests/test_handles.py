@@ -204,6 +204,27 @@ def test_the_name_of_a_dead_drivers_result_gives_owner_lost(cluster, script):
         tenure.get(pickle.loads(name), timeout=OWNER_LOST_LIMIT_S)
 
 
+def test_a_name_that_is_loaded_while_its_owner_seems_dead_stays_lost_and_fails_no_carrier(cluster, script):
+    driver = script(f"""
+        import pickle, signal, tenure
+        tenure.init(address={cluster.address!r})
+        handle = tenure.put(1)
+        print(pickle.dumps(handle).hex(), "is its name")
+        signal.pause()
+    """)
+    driver.wait_for_output("is its name")
+    driver.process.send_signal(signal.SIGSTOP)
+    handle = pickle.loads(bytes.fromhex(driver.stdout.split()[0]))
+    driver.process.send_signal(signal.SIGCONT)
+    eventually(lambda: all(member["alive"] for member in cluster.members()), "the driver to rejoin")
+
+    (carried,) = get(echo.remote([handle]))
+    assert carried == handle
+    for dead in (handle, carried, echo.remote(handle)):
+        with pytest.raises(OwnerLostError):
+            get(dead)
+
+
 def orphan(size: int = MIB) -> tenure.ObjectRef:
     """A handle that this process has read, and whose owner has since died."""
     owner, handle = get(lend.remote(0, size))

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tenure_core::{Blob, ResultId};
+use tenure_core::{Blob, Refusal, ResultId};
 
 use crate::{Listed, Malformed, Plain};
 
@@ -44,7 +44,7 @@ pub enum Slot<'a> {
     Plain(Plain<'a>),
     NextInput,
     NextOfRest,
-    Freed(ResultId),
+    Dead(ResultId, Refusal),
 }
 
 /// The list of the arguments that had to be pickled.

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tenure_core::{ALIGNMENT_BYTES, ResultId};
+use tenure_core::{ALIGNMENT_BYTES, Refusal, ResultId};
 
 use crate::Malformed;
 
@@ -18,14 +18,14 @@ use crate::Malformed;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Listed {
     Live(ResultId),
-    Dead(ResultId),
+    Dead(ResultId, Refusal),
 }
 
 impl Listed {
     pub fn live(self) -> Option<ResultId> {
         match self {
             Self::Live(id) => Some(id),
-            Self::Dead(_) => None,
+            Self::Dead(..) => None,
         }
     }
 }

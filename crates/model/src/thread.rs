@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tenure_core::{
-    Checksum, Cover, Digest, Ending, Failure, Got, Payload, Request, RequestId, ResultId, Sealed, View,
+    Checksum, Cover, Digest, Ending, Failure, Got, Payload, Refusal, Request, RequestId, ResultId, Sealed,
+    View,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -74,9 +75,10 @@ impl Thread {
         Request::Hold { request: must_wait.then_some(self.id), results, cover }
     }
 
-    pub fn on_held(&mut self, refused: &[ResultId]) {
+    pub fn on_held(&mut self, refused: &[(ResultId, Refusal)]) {
         let Phase::Claiming(cover, arrivals) = &self.phase else { unreachable!("it claimed nothing") };
-        self.handles.extend(arrivals.iter().filter(|(_, result)| !refused.contains(result)));
+        self.handles
+            .extend(arrivals.iter().filter(|(_, result)| refused.iter().all(|(dead, _)| dead != result)));
         self.phase = if refused.is_empty() { Phase::Ready } else { Phase::Refused(*cover) };
     }
 

@@ -44,7 +44,7 @@ pub fn pack(
                     inputs.push(id);
                     Slot::NextInput
                 }
-                Listed::Dead(id) => Slot::Freed(id),
+                Listed::Dead(id, why) => Slot::Dead(id, why),
             }
         } else if let Some(plain) = plain::of(argument) {
             Slot::Plain(plain)
@@ -109,7 +109,7 @@ pub fn unpack<'py>(
                 load(input, &table)?
             }
             Slot::NextOfRest => rest.next().ok_or_else(|| errors::malformed(Malformed::Miscounted))??,
-            Slot::Freed(id) => return Err(errors::freed(id)),
+            Slot::Dead(id, why) => return Err(errors::failed(py, &errors::of_dead_handle(id, why))),
         });
     }
     let (positional, named) = values.split_at(values.len() - keywords.len());

@@ -5,7 +5,7 @@ use pyo3::exceptions::{PyException, PyTypeError};
 use pyo3::import_exception;
 use pyo3::prelude::*;
 use tenure_codec::Malformed;
-use tenure_core::{Cause, Exit, Failure, OwnerId, ProcessId, ResultId, StoreFull};
+use tenure_core::{Cause, Exit, Failure, OwnerId, ProcessId, Refusal, ResultId, StoreFull};
 
 import_exception!(tenure.exceptions, ClusterConnectionError);
 import_exception!(tenure.exceptions, GetTimeoutError);
@@ -65,7 +65,12 @@ pub fn malformed(why: Malformed) -> PyErr {
     ))
 }
 
-pub fn freed(result: ResultId) -> PyErr {
+/// Why a name gave a dead handle. A name keeps nothing alive, so one that may have lapsed was simply freed.
+pub fn of_dead_handle(result: ResultId, why: Refusal) -> Failure {
+    Failure::of(result, if why == Refusal::OwnerLost { Cause::OwnerLost } else { Cause::Freed })
+}
+
+fn freed(result: ResultId) -> PyErr {
     ObjectFreedError::new_err(format!(
         "Result {result} had been freed by its owner on node {} before this handle was unpickled. A pickled \
          handle keeps nothing alive: keep the original until it is loaded, or pass it through tenure instead.",

@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
 use rustc_hash::FxBuildHasher;
 pub use tenure_codec::Listed;
-use tenure_core::{NodeId, OwnerId, ProcessId, Request, ResultId, Seq};
+use tenure_core::{NodeId, OwnerId, ProcessId, Refusal, Request, ResultId, Seq};
 
 use crate::channel::{Channel, Lease};
 use crate::client::Client;
@@ -18,34 +18,34 @@ use crate::client::Client;
 #[pyclass(frozen, generic, module = "tenure")]
 pub struct ObjectRef {
     pub id: ResultId,
-    /// `None` for a *dead* handle: a name that was loaded after its result had been freed. It holds
-    /// nothing, is never named in a request, and stays dead wherever it is passed.
-    lease: Option<Lease>,
+    /// An error for a *dead* handle: a name that was loaded after its result had been freed, or its owner lost.
+    /// It holds nothing, is never named in a request, and stays dead wherever it is passed.
+    lease: Result<Lease, Refusal>,
 }
 
 impl ObjectRef {
     /// Takes charge of a hold that the node has been told of.
     pub fn holding(id: ResultId, channel: &Arc<Channel>) -> Self {
-        Self { id, lease: Some(Lease::new(channel)) }
+        Self { id, lease: Ok(Lease::new(channel)) }
     }
 
-    pub fn dead(id: ResultId) -> Self {
-        Self { id, lease: None }
+    pub fn dead(id: ResultId, why: Refusal) -> Self {
+        Self { id, lease: Err(why) }
     }
 
     /// Fails for a handle of an earlier session or of a parent process. Only one channel is open at a
     /// time, so a handle that passes is the current session's.
     pub fn listed(&self) -> PyResult<Listed> {
         match &self.lease {
-            Some(lease) => lease.channel().check_open().map(|()| Listed::Live(self.id)),
-            None => Ok(Listed::Dead(self.id)),
+            Ok(lease) => lease.channel().check_open().map(|()| Listed::Live(self.id)),
+            Err(why) => Ok(Listed::Dead(self.id, *why)),
         }
     }
 }
 
 impl Drop for ObjectRef {
     fn drop(&mut self) {
-        if let Some(lease) = &self.lease {
+        if let Ok(lease) = &self.lease {
             lease.channel().post(Request::Release(vec![self.id]));
         }
     }

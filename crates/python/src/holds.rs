@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::thread;
 
 use pyo3::prelude::*;
-use rustc_hash::FxHashSet;
-use tenure_core::{Cover, Reply, Request, RequestId, ResultId};
+use rustc_hash::FxHashMap;
+use tenure_core::{Cover, Refusal, Reply, Request, RequestId, ResultId};
 
 use crate::channel::{Channel, Topic};
 use crate::handle::{self, Listed, ObjectRef};
@@ -72,16 +72,19 @@ impl Drop for Claim {
     }
 }
 
-fn refusals(reply: Reply) -> Vec<ResultId> {
+fn refusals(reply: Reply) -> Vec<(ResultId, Refusal)> {
     let Reply::Held { refused, .. } = reply else { unreachable!("{reply:?} answers a Hold") };
     refused
 }
 
-fn adopt(channel: &Arc<Channel>, table: &[Listed], refused: &[ResultId]) -> Vec<ObjectRef> {
-    let refused: FxHashSet<_> = refused.iter().collect();
+fn adopt(channel: &Arc<Channel>, table: &[Listed], refused: &[(ResultId, Refusal)]) -> Vec<ObjectRef> {
+    let refused: FxHashMap<_, _> = refused.iter().copied().collect();
     let adopt = |listed: &Listed| match *listed {
-        Listed::Live(id) if !refused.contains(&id) => ObjectRef::holding(id, channel),
-        Listed::Live(id) | Listed::Dead(id) => ObjectRef::dead(id),
+        Listed::Live(id) => match refused.get(&id) {
+            Some(&why) => ObjectRef::dead(id, why),
+            None => ObjectRef::holding(id, channel),
+        },
+        Listed::Dead(id, why) => ObjectRef::dead(id, why),
     };
     table.iter().map(adopt).collect()
 }

@@ -22,7 +22,7 @@ pub fn get<'py>(
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let (py, timeout) = (refs.py(), timeout(timeout_s)?);
     let handles = handles_in(refs, "get")?;
-    let results = handles.iter().map(|handle| readable(handle.get())).collect::<PyResult<Vec<_>>>()?;
+    let results = handles.iter().map(|handle| readable(py, handle.get())).collect::<PyResult<Vec<_>>>()?;
     let reply = session.channel.ask(py, timeout, |request| Request::Get { request, results })?;
     values(py, session, &handles, reply)
 }
@@ -33,8 +33,8 @@ pub fn watch(session: &Session, handle: &ObjectRef) -> PyResult<RequestId> {
     session.channel.mailbox().watch(request);
     match listed {
         Listed::Live(id) => drop(session.channel.post(Request::Get { request, results: vec![id] })),
-        Listed::Dead(id) => {
-            let got = Got::Failed(Failure::of(id, Cause::Freed).into());
+        Listed::Dead(id, why) => {
+            let got = Got::Failed(errors::of_dead_handle(id, why).into());
             session.channel.mailbox().file([Reply::Got { request, got }]);
         }
     }
@@ -74,7 +74,7 @@ pub fn wait<'py>(
         match handle.get().listed()? {
             Listed::Live(result) => results.push(result),
             // Its `get` fails at once.
-            Listed::Dead(_) => *is_ready = true,
+            Listed::Dead(..) => *is_ready = true,
         }
     }
     let missing = enough.saturating_sub(handles.len() - results.len()) as u32;
@@ -155,8 +155,11 @@ fn handles_in<'py>(refs: &Bound<'py, PyAny>, call: &str) -> PyResult<Handles<'py
     Ok(handles)
 }
 
-fn readable(handle: &ObjectRef) -> PyResult<ResultId> {
-    handle.listed()?.live().ok_or_else(|| errors::freed(handle.id))
+fn readable(py: Python<'_>, handle: &ObjectRef) -> PyResult<ResultId> {
+    match handle.listed()? {
+        Listed::Live(id) => Ok(id),
+        Listed::Dead(id, why) => Err(errors::failed(py, &errors::of_dead_handle(id, why))),
+    }
 }
 
 pub fn timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {

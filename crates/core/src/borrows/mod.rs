@@ -143,6 +143,13 @@ impl Borrows {
         }
     }
 
+    pub fn refusal(&self, result: ResultId) -> Option<Refusal> {
+        match self.lenders.get(&result.owner.node)?.loans.get(&result)?.state {
+            State::Refused(refusal) => Some(refusal),
+            _ => None,
+        }
+    }
+
     /// Keeps an answer for the next `wait`. A loop of those would otherwise ask about every handle each time.
     pub fn remember(&mut self, result: ResultId, answer: Answer) {
         if let Some(loan) = self.loan_mut(result).filter(|_| !matches!(answer, Answer::Refused(_))) {

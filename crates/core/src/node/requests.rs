@@ -130,29 +130,29 @@ impl Node {
             Cover::Value(_) | Cover::Name => {}
         }
         if let Some(request) = request {
-            let gate = Gate::Reply { process, request, by_name: cover == Cover::Name };
-            if !borrows.wait(gate, &results, cx) {
-                cx.reply(process, Reply::Held { request, refused: Vec::new() });
+            let by_name = cover == Cover::Name;
+            if !borrows.wait(Gate::Reply { process, request, by_name }, &results, cx) {
+                let refused = results.iter().filter_map(|&it| Some((it, borrows.refusal(it)?))).collect();
+                self.answer_hold(process, request, by_name, refused);
             }
         }
     }
 
-    /// Tells a process which of the handles that it has unpickled had been freed, and ends those holds.
+    /// Tells a process which of the handles that it has unpickled are dead, and ends those holds.
     pub(super) fn answer_hold(
         &mut self,
         process: ProcessId,
         request: RequestId,
         by_name: bool,
-        refused: Vec<(ResultId, Refusal)>,
+        mut refused: Vec<(ResultId, Refusal)>,
     ) {
         if self.owners.of(process).is_none() {
             return;
         }
         let Services { cx, borrows, processes, .. } = &mut self.services;
-        let is_freed = |refusal| refusal == Refusal::Freed || (by_name && refusal == Refusal::Lapsed);
-        let refused: Vec<_> =
-            refused.into_iter().filter(|(_, why)| is_freed(*why)).map(|(result, _)| result).collect();
-        for &result in &refused {
+        // A name has no cover. If its owner only seems dead, it may free the result without hearing of this hold.
+        refused.retain(|&(_, why)| by_name || why == Refusal::Freed);
+        for &(result, _) in &refused {
             if processes.account(process).holds.remove(result) {
                 borrows.release(result, cx);
             }

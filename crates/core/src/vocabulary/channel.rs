@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Cancellation, Extent, Failure, Job, NodeId, OwnerId, RequestId, Resources, ResultId, Sealed, Seq,
-    Site, SiteId, StoreFull, Template, TemplateId, View,
+    Blob, Cancellation, Extent, Failure, Job, NodeId, OwnerId, Refusal, RequestId, Resources, ResultId,
+    Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -156,10 +156,10 @@ pub enum Reply {
         request: RequestId,
         extent: Option<Result<Extent, StoreFull>>,
     },
-    /// The refused results had been freed. Those holds are void, and must not be released.
+    /// The holds on the refused results are void, and must not be released.
     Held {
         request: RequestId,
-        refused: Vec<ResultId>,
+        refused: Vec<(ResultId, Refusal)>,
     },
     Got {
         request: RequestId,

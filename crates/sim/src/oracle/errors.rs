@@ -33,12 +33,6 @@ impl Oracle {
             ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
             return Ok(());
         }
-        if failure.cause == Cause::Freed && self.results[&failure.result].is_in_doubt {
-            // Such a handle may be of nothing. That fails even the tasks that only carry it.
-            let is_reached = read.results.iter().any(|&it| self.within_reach(it).contains(&failure.result));
-            ensure!(is_reached, ErrorsHaveCause, read.results[0], "{failure:?} is nothing to do with it");
-            return Ok(());
-        }
         let origin = self.call(failure.result).map_or(failure.result, |call| call.id);
         let is_origin = |result| self.call(result).map_or(result, |call| call.id) == origin;
         let mut verdict = Err(violation!(ErrorsHaveCause, read.results[0], "{failure:?} is no ancestor's"));
@@ -105,13 +99,9 @@ impl Oracle {
         if self.history.is_dead(owner) {
             return true;
         }
-        // A driver carries on, and its own workers are killed rather than shown the error. But it cannot tell
-        // a lapsed result from one that was freed before somebody loaded its name.
+        // A driver carries on, and its own workers are killed rather than shown the error.
         if owner == driver_of(self.history.life(reader).job) {
-            let entry = &self.results[&result];
-            let mut own = self.holds.on(result).iter().filter(|hold| hold.process == owner);
-            let has_come_home = own.all(|hold| Some(hold.since) > entry.announced);
-            return reader == owner && entry.is_in_doubt && has_come_home;
+            return false;
         }
         let made = self.results[&result].announced.unwrap_or_default();
         let may_have_lapsed = self.history.outlawed_until(owner.node).is_some_and(|back| made <= back);
@@ -188,20 +178,6 @@ impl Oracle {
         lineage
     }
 
-    /// The result, and every handle that was given to a task of its lineage, or lies inside one that was.
-    fn within_reach(&self, result: ResultId) -> FxHashSet<ResultId> {
-        let (mut reach, mut found) = (FxHashSet::default(), vec![result]);
-        while let Some(result) = found.pop() {
-            if reach.insert(result) {
-                found.extend(
-                    self.call(result).iter().flat_map(|call| call.inputs.iter().chain(&call.carried)),
-                );
-                found.extend(self.results[&result].values.iter().flat_map(|value| &value.inner));
-            }
-        }
-        reach
-    }
-
     /// Promise 5, at the end: a task has run unless it was cancelled, its owner died or an input failed.
     pub fn check_all_ran(&self) -> Checked {
         for call in
@@ -214,11 +190,6 @@ impl Oracle {
         Ok(())
     }
 
-    fn is_given_a_doubtful_handle(&self, call: &Call) -> bool {
-        let given = call.inputs.iter().chain(&call.carried).copied().collect();
-        self.with_all_inside(given, |_| true).iter().any(|result| self.results[result].is_in_doubt)
-    }
-
     fn may_have_failed(&self, result: ResultId, task: ResultId) -> bool {
         let entry = &self.results[&result];
         let is_lost = if result.owner == task.owner && !is_driver(task.owner) {
@@ -229,12 +200,10 @@ impl Oracle {
         is_lost
             || entry.has_rotted
             || self.may_have_rotten_pack(result)
-            || entry.is_in_doubt
             || entry.values.iter().any(|value| value.size > self.history.smallest_store)
             || entry.call.as_ref().is_some_and(|call| {
                 let fate = call.fate.get();
                 fate.raises > 0
-                    || self.is_given_a_doubtful_handle(call)
                     || fate.found_no_room
                     || self.is_spent(call)
                     || self.has_differed(call)

@@ -69,8 +69,6 @@ struct Entry {
     /// Set once a reader has seen its value, or a value that was made from it.
     handed_out: Option<Digest>,
     has_rotted: bool,
-    /// A process may have a handle though it was freed: it loaded the name while the owner seemed dead.
-    is_in_doubt: bool,
 }
 
 struct Read {
@@ -321,11 +319,13 @@ impl Oracle {
         Ok(read.results[0])
     }
 
-    /// A process that loaded a name has not been refused.
-    pub fn loaded(&mut self, result: ResultId, process: OwnerId, env: &Env) {
-        if self.may_seem_outlawed(result.owner, process, env) {
-            self.results.entry(result).or_default().is_in_doubt = true;
-        }
+    /// A process that loaded a name is told that its owner is lost.
+    pub fn refused_as_lost(&self, result: ResultId, process: OwnerId, env: &mut Env) -> Checked {
+        env.coverage.count("hold: name's owner lost");
+        let is_allowed =
+            self.history.is_dead(result.owner) || self.may_seem_outlawed(result.owner, process, env);
+        ensure!(is_allowed, ErrorsHaveCause, result, "{process:?} is told that a living owner is lost");
+        Ok(())
     }
 
     /// A process that waited to be listed is told that the result was freed.

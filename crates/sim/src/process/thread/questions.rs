@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_core::{
-    Cover, Extent, Got, INLINE_BYTES, Reply, Request, RequestId, ResultId, SiteId, StoreFull, Time, View,
+    Cover, Extent, Got, INLINE_BYTES, Refusal, Reply, Request, RequestId, ResultId, SiteId, StoreFull, Time,
+    View,
 };
 
 use super::attempt::Abort;
@@ -148,14 +149,13 @@ impl Thread {
             }
             (Question::Publish(result), Reply::Waited { .. }) => scene.oracle.names.push(result),
             (Question::Hold(results, cover, keep, asked), Reply::Held { refused, .. }) => {
-                refused.iter().try_for_each(|&result| {
-                    scene.oracle.refused(result, client.id, cover, asked, scene.env)
+                refused.iter().try_for_each(|&(result, why)| match why {
+                    Refusal::OwnerLost => scene.oracle.refused_as_lost(result, client.id, scene.env),
+                    _ => scene.oracle.refused(result, client.id, cover, asked, scene.env),
                 })?;
-                let listed = results.into_iter().filter(|result| !refused.contains(result));
-                let handles: Vec<_> = listed.map(|result| client.adopt(result, false, scene)).collect();
-                if cover == Cover::Name {
-                    handles.iter().for_each(|it| scene.oracle.loaded(it.result, client.id, scene.env));
-                }
+                let listed =
+                    results.into_iter().filter(|result| refused.iter().all(|(dead, _)| dead != result));
+                let handles = listed.map(|result| client.adopt(result, false, scene)).collect();
                 self.keep(handles, keep, client, scene);
             }
             (question, Reply::Created { extent: Some(room), .. }) => {
