@@ -90,6 +90,22 @@ def test_drain_says_what_it_waits_for(cluster, trace, tmp_path):
     assert "has left" in drain.output
 
 
+def test_drain_mentions_a_child_whose_handle_was_dropped(cluster, trace, tmp_path):
+    leaver, stayer = cluster.start(2)
+    there = stayer.pin
+
+    @tenure.remote
+    def parent():
+        gated.options(**there).remote(trace, "gate", 7)
+
+    get(parent.options(**leaver.pin).remote())
+    trace.wait_for("gate")
+    drain = start_drain(cluster, member_of(cluster, leaver)["id"], tmp_path)
+    eventually(lambda: "tasks that its workers submitted: 1" in drain.output, "the child to be mentioned")
+    trace.open("gate")
+    assert drain.exit_code() == 0
+
+
 def test_drain_refuses_a_driver_and_a_stranger(cluster):
     cluster.start(1)
     driver = next(member["id"] for member in cluster.members() if member["has_driver"])

@@ -49,9 +49,10 @@ pub(crate) fn run(arguments: arguments::Drain, credentials: &Credentials) -> Res
     Ok(())
 }
 
-fn describe(Remains { tasks, copies, owned }: Remains) -> String {
+fn describe(Remains { tasks, copies, owned, submitted }: Remains) -> String {
     let parts = [
         (tasks, "tasks to finish"),
+        (submitted, "unfinished tasks that its workers submitted"),
         (copies, "copies to hand over"),
         (owned, "results that its workers own, which must be dropped"),
     ];

@@ -179,6 +179,7 @@ impl Node {
             tasks: self.runner.attempts() as u64,
             copies: self.services.store.copies() as u64,
             owned: self.owners.results() as u64,
+            submitted: self.owners.pending_tasks() as u64,
         });
         Usage {
             tasks_finished_total: tally.finished,

@@ -148,6 +148,10 @@ impl Owners {
         self.living.values().map(Owner::results).sum()
     }
 
+    pub fn pending_tasks(&self) -> usize {
+        self.living.values().map(Owner::pending_tasks).sum()
+    }
+
     pub fn tally(&self) -> Tally {
         let mut tally = self.tally_of_dead;
         self.living.values().for_each(|owner| tally += owner.tally());

@@ -362,6 +362,10 @@ impl Owner {
         self.books.results.len()
     }
 
+    pub(super) fn pending_tasks(&self) -> usize {
+        self.books.tasks.covering()
+    }
+
     pub(super) fn parts(&self) -> (&Books, &Holders) {
         (&self.books, &self.holders)
     }

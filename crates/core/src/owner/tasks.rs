@@ -26,6 +26,8 @@ const OVERHEAD_BYTES: u64 = 280;
 pub(super) struct Tasks {
     all: SeqMap<Task>,
     bytes: u64,
+    /// How many of them are covering.
+    covering: usize,
     /// The covers of attempts that died with their node, and when each ends.
     prolonged: VecDeque<(Time, Seq)>,
 }
@@ -241,18 +243,21 @@ impl Tasks {
     pub fn cover(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {
         let task = self.task(seq);
         task.covers += 1;
-        for &handle in task.handles.iter().filter(|_| task.covers == 1) {
+        let is_first = task.covers == 1;
+        for &handle in task.handles.iter().filter(|_| is_first) {
             match results.own(handle) {
                 Some(_) => results.hold_for_task(handle.seq),
                 None => services.borrows.hold(handle, &services.cx),
             }
         }
+        self.covering += usize::from(is_first);
     }
 
     pub fn uncover(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {
         let task = self.task(seq);
         task.covers -= 1;
-        for &handle in task.handles.iter().filter(|_| task.covers == 0) {
+        let is_last = task.covers == 0;
+        for &handle in task.handles.iter().filter(|_| is_last) {
             match results.own(handle) {
                 Some(_) => results.release_for_task(handle.seq),
                 None => services.borrows.release(handle, &mut services.cx),
@@ -260,10 +265,11 @@ impl Tasks {
         }
         // A recipe never names another owner's result.
         let is_own = |handle: &ResultId| results.own(*handle).is_some();
-        if task.covers == 0 && task.dependents > 0 && !task.handles.iter().all(is_own) {
+        if is_last && task.dependents > 0 && !task.handles.iter().all(is_own) {
             assert!(task.inputs().iter().all(is_own), "{seq:?} cannot be rebuilt: {task:?}");
             task.handles = task.handles.iter().copied().filter(is_own).collect();
         }
+        self.covering -= usize::from(is_last);
         self.forget_if_unneeded(seq, results);
     }
 
@@ -331,7 +337,12 @@ impl Tasks {
         self.all.len()
     }
 
+    pub fn covering(&self) -> usize {
+        self.covering
+    }
+
     pub fn validate(&self, results: &Results) {
+        assert_eq!(self.all.iter().filter(|(_, task)| task.is_covering()).count(), self.covering);
         for (seq, task) in self.all.iter() {
             let dependents = task.outputs(seq).filter(|&output| results.task_of(output) == Some(seq)).count();
             assert_eq!(dependents, task.dependents as usize, "{:?}: {task:?}", results.owner.result(seq));

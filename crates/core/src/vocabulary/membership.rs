@@ -120,6 +120,8 @@ pub struct Remains {
     pub copies: u64,
     /// Results that its workers own. They cannot move, so it stays until they are dropped.
     pub owned: u64,
+    /// Tasks that its workers have submitted. They must run even if their handles have been dropped.
+    pub submitted: u64,
 }
 
 /// A node's first word on a connection, from which a new head catches up.
