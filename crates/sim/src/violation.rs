@@ -20,6 +20,8 @@ pub enum Rule {
     NoRevival,
     /// While nothing goes wrong, nothing is rebuilt, however many nodes drain.
     NoNeedlessRebuild,
+    /// A recipe is in one pack at a time.
+    PackedOnce,
     /// Bytes do not change under a view, a writer or a transfer.
     MemorySafety,
     /// The core keeps to what the vocabulary says of effects and replies.

@@ -84,7 +84,7 @@ impl<'plan> World<'plan> {
             Action::Deliver { from, to } => {
                 let event = self.network.deliver(from, to, machines, env);
                 if let Some(Event::Received { messages, .. }) = &event {
-                    oracle.overhear(to.node, messages, env.now());
+                    oracle.overhear(from.node, to.node, messages, env.now());
                 }
                 self.tell(to.node, event);
             }
@@ -264,7 +264,7 @@ impl<'plan> World<'plan> {
             }
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 
-            Effect::Write(extent, blob) => machine.store.fill(extent, Bytes::Value(oracle.written(blob)))?,
+            Effect::Write(extent, blob) => machine.store.fill(extent, Bytes::Value(oracle.written(blob)?))?,
             Effect::Read(copy, extent) => machine.read(copy, extent, env, oracle),
             Effect::Trim(extent) => machine.store.trim(extent)?,
             Effect::Disk(op) => machine.start_disk(op, env)?,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Failure, OwnerId, ResultId, StoreFull};
+use tenure_core::{Cause, Failure, NodeId, OwnerId, ResultId, StoreFull};
 
 use super::{Call, Oracle, Read};
 use crate::env::Env;
@@ -16,6 +16,9 @@ const LEAST_SILENCE: Duration = Duration::from_secs(6);
 /// ...if the head, too, had trouble within it, and so may not yet be able to give a verdict.
 const SILENCE_WINDOW: Duration = Duration::from_secs(10);
 
+/// A rebuild does not use up `max_retries`, but is given up in the end.
+const REBUILD_RETRIES: u32 = 8;
+
 /// Packs of recipes are numbered from here.
 const FIRST_PACK: u64 = 3 << 62;
 
@@ -25,8 +28,8 @@ impl Oracle {
         if !self.results.contains_key(&failure.result) {
             // The owner's own copy of a borrowed input has a name that no process knows. So has a pack.
             let may_be_rotten = |it: ResultId| match failure.result.seq.0 {
-                FIRST_PACK.. => it.owner == failure.result.owner && self.may_have_rotten_pack(it),
-                _ => self.results[&it].has_rotted,
+                FIRST_PACK.. => it.owner == failure.result.owner && self.has_lost_its_history(it),
+                _ => self.has_rotted_with(it, failure.result.owner),
             };
             let mut ancestors = read.results.iter().flat_map(|&result| self.lineage(result));
             let is_allowed = failure.cause == Cause::Corrupt && ancestors.any(may_be_rotten);
@@ -77,8 +80,8 @@ impl Oracle {
             }
             Cause::WorkerDied { .. } => call.is_some_and(|call| self.is_spent(call)),
             Cause::Nondeterministic => call.is_some_and(|call| self.has_differed(call)),
-            Cause::Corrupt => self.results[&origin].has_rotted,
-            Cause::StoreFull(ref full) => return self.no_room(Some(origin), full),
+            Cause::Corrupt => self.has_rotted_with(origin, origin.owner),
+            Cause::StoreFull(ref full) => return self.no_room(Some(origin), failure.node, full),
             Cause::Cancelled => {
                 ensure!(!was_ready, ReadsRight, origin, "it was ready, and now reads as cancelled");
                 call.is_some_and(|call| self.may_be_cancelled(call, &mut FxHashSet::default()))
@@ -88,9 +91,9 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn no_room(&self, result: Option<ResultId>, full: &StoreFull) -> Checked {
-        let is_allowed = full.size > full.capacity || self.history.a_disk_was_full;
-        ensure!(is_allowed, ErrorsHaveCause, result, "{full:?}, though no disk was ever full");
+    pub fn no_room(&self, result: Option<ResultId>, node: NodeId, full: &StoreFull) -> Checked {
+        let is_allowed = full.size > full.capacity || self.history.with_full_disks.contains(&node);
+        ensure!(is_allowed, ErrorsHaveCause, result, "{full:?}, though the disk of {node:?} was never full");
         Ok(())
     }
 
@@ -136,19 +139,29 @@ impl Oracle {
     fn is_spent(&self, call: &Call) -> bool {
         let fate = call.fate.get();
         let raises = if call.task.retry_exceptions { fate.raises } else { 0 };
-        call.task.max_retries.is_some_and(|most| fate.deaths + raises + self.history.failed_spawns > most)
+        let least = if self.results[&call.id].handed_out.is_some() { REBUILD_RETRIES } else { 0 };
+        call.task
+            .max_retries
+            .is_some_and(|most| fate.deaths + raises + self.history.failed_spawns > most.max(least))
     }
 
-    /// Only a task that has run, and was given something, has a history to pack.
-    fn may_have_rotten_pack(&self, result: ResultId) -> bool {
-        let has_history = |call: &Call| call.runs.get() > 0 && call.inputs.len() + call.carried.len() > 0;
-        self.with_rotten_packs.contains(&result.owner.node)
-            && self.call(result).is_some_and(|it| has_history(it))
+    /// Whether the recipe of something that its task was given was in a pack that has been found damaged.
+    fn has_lost_its_history(&self, result: ResultId) -> bool {
+        let given = self.call(result).into_iter().flat_map(|call| call.inputs.iter().chain(&call.carried));
+        given
+            .filter(|it| it.owner == result.owner)
+            .filter_map(|&it| self.call(it))
+            .any(|it| self.packs.is_lost(it.id))
+    }
+
+    /// Only an owner's node has copies that nothing can replace: of its results, and of their borrowed inputs.
+    fn has_rotted_with(&self, result: ResultId, owner: OwnerId) -> bool {
+        self.results[&result].rotten_on.contains(&owner.node)
     }
 
     fn has_differed(&self, call: &Call) -> bool {
         let values = &self.results[&call.id].values;
-        values.iter().any(|value| value.digest != values[0].digest || call.fate.get().raises > 0)
+        values.iter().any(|value| value.digest != values[0].digest)
     }
 
     fn may_be_cancelled(&self, call: &Call, seen: &mut FxHashSet<OwnerId>) -> bool {
@@ -160,9 +173,7 @@ impl Oracle {
         let mut parents = self.history.life(owner).ran.iter().filter_map(|&task| self.call(task));
         seen.insert(owner)
             && parents.any(|parent| {
-                parent.fate.get().cancelled_recursively
-                    || self.history.has_looked_dead(parent.id.owner)
-                    || self.may_have_cancelled_parent(parent, seen)
+                parent.fate.get().cancelled_recursively || self.may_have_cancelled_parent(parent, seen)
             })
     }
 
@@ -183,8 +194,8 @@ impl Oracle {
         for call in
             self.results.values().filter_map(|entry| entry.call.as_ref()).filter(|it| it.runs.get() == 0)
         {
-            let is_excused = self.history.a_disk_was_full
-                || self.lineage(call.id).into_iter().any(|result| self.may_have_failed(result, call.id));
+            let is_excused =
+                self.lineage(call.id).into_iter().any(|result| self.may_have_failed(result, call.id));
             ensure!(is_excused, RunsWithOneValue, call.id, "it never ran");
         }
         Ok(())
@@ -198,13 +209,16 @@ impl Oracle {
             self.may_be_lost_to(task, result.owner)
         };
         is_lost
-            || entry.has_rotted
-            || self.may_have_rotten_pack(result)
+            || !entry.rotten_on.is_empty()
+                && self.lineage(task).iter().any(|it| self.has_rotted_with(result, it.owner))
+            || self.has_lost_its_history(result)
             || entry.values.iter().any(|value| value.size > self.history.smallest_store)
             || entry.call.as_ref().is_some_and(|call| {
                 let fate = call.fate.get();
                 fate.raises > 0
                     || fate.found_no_room
+                    // Its owner's node may have had no room to run it, or to keep its output.
+                    || self.history.with_full_disks.contains(&result.owner.node)
                     || self.is_spent(call)
                     || self.has_differed(call)
                     || self.may_be_cancelled(call, &mut FxHashSet::default())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{Incarnation, Member, NodeId, OwnerId, ResultId, Time, Verdict};
 
 use crate::env::Env;
@@ -43,7 +43,7 @@ pub struct History {
     /// A fault, a crash or a cancellation: anything that gives the core a reason to kill a worker.
     pub has_been_shaken: bool,
     pub a_node_ran_a_task_twice: bool,
-    pub a_disk_was_full: bool,
+    pub with_full_disks: FxHashSet<NodeId>,
     pub a_driver_fell_silent: bool,
     /// Workers that died before they ran anything. A task cannot wait for ever for one that starts.
     pub failed_spawns: u32,

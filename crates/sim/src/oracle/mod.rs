@@ -6,6 +6,7 @@ mod audit;
 mod errors;
 mod history;
 mod holds;
+mod packs;
 mod value;
 
 use std::cell::Cell;
@@ -14,11 +15,13 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tenure_core::{
-    Blob, Checksum, Cover, Digest, Ending, Got, Message, NodeId, OwnerId, Request, RequestId, ResultId, Time,
+    AttemptId, Blob, Checksum, Cover, Digest, Ending, Got, Message, NodeId, Outcome, OwnerId, Request,
+    RequestId, ResultId, Time,
 };
 
 use self::history::History;
 use self::holds::Holds;
+use self::packs::Packs;
 pub use self::value::Value;
 use crate::env::Env;
 use crate::plan::Task;
@@ -68,7 +71,7 @@ struct Entry {
     values: Vec<Rc<Value>>,
     /// Set once a reader has seen its value, or a value that was made from it.
     handed_out: Option<Digest>,
-    has_rotted: bool,
+    rotten_on: Vec<NodeId>,
 }
 
 struct Read {
@@ -80,6 +83,7 @@ struct Read {
 pub struct Oracle {
     pub holds: Holds,
     pub history: History,
+    pub packs: Packs,
     /// Every handle that was pickled outside the runtime.
     pub names: Vec<ResultId>,
     /// The last time that any thread took a step.
@@ -87,12 +91,12 @@ pub struct Oracle {
     /// The last time that a task, a read or a view was at work.
     pub active_at: Time,
     results: FxHashMap<ResultId, Entry>,
-    packs: FxHashMap<Checksum, Blob>,
-    with_rotten_packs: Vec<NodeId>,
     values: FxHashMap<Checksum, Rc<Value>>,
     reads: FxHashMap<(OwnerId, RequestId), Read>,
     /// When each node last had word of each result from its owner.
     located: FxHashMap<(NodeId, ResultId), Time>,
+    /// The task of each attempt that a node has sent to another.
+    attempts: FxHashMap<(NodeId, AttemptId), ResultId>,
     running: u32,
 }
 
@@ -116,6 +120,7 @@ impl Oracle {
         for index in 0..call.task.outputs.len() {
             self.results.entry(id.owner.result(id.seq.nth(index))).or_default().call = Some(call.clone());
         }
+        self.packs.submitted(id);
         self.active_at = env.now();
         env.coverage.count(if crate::is_driver(id.owner) {
             "task: submitted"
@@ -139,10 +144,15 @@ impl Oracle {
         }
     }
 
-    pub fn overhear(&mut self, node: NodeId, messages: &[Message], now: Time) {
+    pub fn overhear(&mut self, from: NodeId, to: NodeId, messages: &[Message], now: Time) {
         for message in messages {
-            if let &Message::Located { result, .. } = message {
-                self.located.insert((node, result), now);
+            match *message {
+                Message::Located { result, .. } => _ = self.located.insert((to, result), now),
+                Message::Run(ref attempt) => _ = self.attempts.insert((from, attempt.id), attempt.task),
+                Message::Ended { attempt, outcome: Outcome::NoRoom(_) } => {
+                    self.update(self.attempts[&(to, attempt)], |fate| fate.found_no_room = true)
+                }
+                _ => {}
             }
         }
     }
@@ -235,25 +245,17 @@ impl Oracle {
     }
 
     /// The checksum of bytes that a node has put in its store: a task's value, or else a pack of recipes.
-    pub fn written(&mut self, blob: Blob) -> Checksum {
+    pub fn written(&mut self, blob: Blob) -> Checked<Checksum> {
         let checksum = Value::checksum_in(&blob);
-        if self.values.contains_key(&checksum) {
-            return checksum;
-        }
-        let checksum = Checksum(xxhash_rust::xxh3::xxh3_64(&blob));
-        self.packs.insert(checksum, blob);
-        checksum
+        if self.values.contains_key(&checksum) { Ok(checksum) } else { self.packs.written(blob) }
     }
 
-    pub fn pack(&self, checksum: Checksum) -> Blob {
-        self.packs[&checksum].clone()
-    }
-
-    pub fn rot(&mut self, node: NodeId, checksum: Checksum) {
-        if self.packs.contains_key(&checksum) {
-            return self.with_rotten_packs.push(node);
+    /// A node has checked a value or a pack on its disk, which had damaged it.
+    pub fn found_rotten(&mut self, node: NodeId, checksum: Checksum) {
+        match self.values.get(&checksum) {
+            Some(value) => self.results.entry(value.result).or_default().rotten_on.push(node),
+            None => self.packs.found_rotten(checksum),
         }
-        self.results.entry(self.values[&checksum].result).or_default().has_rotted = true;
     }
 
     /// Promise 1: the bytes that a process is shown were made for the result that it asked for.

@@ -94,7 +94,7 @@ impl Client {
                 seq: first.seq,
                 template,
                 site: SiteId::default(),
-                args: args(first),
+                args: args(first).into(),
                 inputs,
                 carried,
             }),
@@ -221,6 +221,6 @@ impl Client {
 }
 
 /// A call's arguments only name it. The oracle remembers the rest.
-pub fn args(task: ResultId) -> Blob {
-    FxBuildHasher.hash_one(task).to_le_bytes().into()
+pub fn args(task: ResultId) -> [u8; 8] {
+    FxBuildHasher.hash_one(task).to_le_bytes()
 }

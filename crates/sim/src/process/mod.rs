@@ -13,6 +13,7 @@ use std::sync::Arc;
 use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request};
 
 use self::client::Client;
+pub use self::client::args;
 use self::thread::{Progress, Thread};
 use self::worker::Worker;
 use crate::agenda::Action;

@@ -99,7 +99,7 @@ impl Worker {
     ) -> Checked<Thread> {
         let task = assignment.task;
         let call = scene.oracle.started(task, client.id, scene.env);
-        let is_as_called = assignment.args == args(task) && views.len() == call.inputs.len();
+        let is_as_called = *assignment.args == args(task) && views.len() == call.inputs.len();
         ensure!(is_as_called, ShellContract, task, "{assignment:?} is not what was submitted");
         ensure!(
             self.templates.contains(&assignment.template),

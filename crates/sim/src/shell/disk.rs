@@ -48,6 +48,9 @@ impl Disk {
             DiskOp::Trim(extent) => return store.trim(extent).map(|()| None),
             DiskOp::Verify(extent, checksum) => {
                 let ok = store.peek(extent) == Some(Bytes::Value(checksum));
+                if store.peek(extent) == Some(Bytes::Rotten(checksum)) {
+                    oracle.found_rotten(self.node, checksum);
+                }
                 env.coverage.count(if ok { "disk: verified" } else { "disk: found corrupt" });
                 return Ok(Some(Event::DiskDone { ok }));
             }
@@ -60,10 +63,10 @@ impl Disk {
         let ok = self.has_room(to, store, env);
         if ok {
             env.coverage.count(if bytes == Bytes::Reserved { "disk: reserved" } else { "disk: spilled" });
-            store.fill(to, self.perhaps_rotten(bytes, env, oracle))?;
+            store.fill(to, perhaps_rotten(bytes, env))?;
         } else {
             env.coverage.count("disk: full");
-            oracle.history.a_disk_was_full = true;
+            oracle.history.with_full_disks.insert(self.node);
             // What cannot be rebuilt must stay in memory for as long as the disk will not take it.
             oracle.active_at = env.now();
         }
@@ -74,14 +77,11 @@ impl Disk {
         env.troubles.end_of(|trouble| trouble == Trouble::DiskFull(self.node)) <= env.now()
             && (self.capacity == u64::MAX || store.disk_bytes() + extent.len <= self.capacity)
     }
+}
 
-    fn perhaps_rotten(&self, bytes: Bytes, env: &mut Env, oracle: &mut Oracle) -> Bytes {
-        match bytes {
-            Bytes::Value(checksum) if env.chance(env.pace.corrupt_spills) => {
-                oracle.rot(self.node, checksum);
-                Bytes::Rotten(checksum)
-            }
-            _ => bytes,
-        }
+fn perhaps_rotten(bytes: Bytes, env: &mut Env) -> Bytes {
+    match bytes {
+        Bytes::Value(checksum) if env.chance(env.pace.corrupt_spills) => Bytes::Rotten(checksum),
+        _ => bytes,
     }
 }

@@ -148,9 +148,13 @@ impl Machine {
         }
     }
 
-    pub fn read(&mut self, copy: CopyId, extent: Extent, env: &mut Env, oracle: &Oracle) {
+    pub fn read(&mut self, copy: CopyId, extent: Extent, env: &mut Env, oracle: &mut Oracle) {
         let is_intact = self.store.peek(extent) == Some(Bytes::Value(copy.checksum));
-        self.answers.push_back(Event::Read(copy, extent, is_intact.then(|| oracle.pack(copy.checksum))));
+        self.answers.push_back(Event::Read(
+            copy,
+            extent,
+            is_intact.then(|| oracle.packs.read(copy.checksum)),
+        ));
         env.soon(env.pace.poll, Action::Answers(self.id));
         env.coverage.count("pack: read");
     }

@@ -213,7 +213,7 @@ impl Thread {
     ) -> Checked {
         match room {
             Ok(extent) => client.begin_write(extent, scene.store)?,
-            Err(ref full) => scene.oracle.no_room(None, full)?,
+            Err(ref full) => scene.oracle.no_room(None, client.id.node, full)?,
         }
         match (question, room) {
             (Question::RoomForPut(value), Ok(extent)) => self.put(&value, Some(extent), client, scene),

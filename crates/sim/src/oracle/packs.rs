@@ -1,0 +1,63 @@
+//! The packs of recipes that nodes have written, and whose recipes are in each.
+//!
+//! Their format is the core's affair. But a fake call's arguments name it, so they can be searched for.
+
+use rustc_hash::FxHashMap;
+use tenure_core::{Blob, Checksum, ResultId};
+
+use crate::process::args;
+use crate::violation::{Checked, ensure};
+
+#[derive(Default)]
+pub struct Packs {
+    all: FxHashMap<Checksum, (Blob, Vec<ResultId>)>,
+    tasks: FxHashMap<[u8; 8], ResultId>,
+    recipes: FxHashMap<ResultId, Recipe>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Recipe {
+    Packed,
+    ReadBack,
+    Lost,
+}
+
+impl Packs {
+    pub fn submitted(&mut self, task: ResultId) {
+        self.tasks.insert(args(task), task);
+    }
+
+    /// A recipe that is packed twice was not one task's alone, and so the first pack saved no memory.
+    pub fn written(&mut self, blob: Blob) -> Checked<Checksum> {
+        let tasks: Vec<_> = blob.windows(8).filter_map(|bytes| self.tasks.get(bytes)).copied().collect();
+        for &task in &tasks {
+            let was = self.recipes.insert(task, Recipe::Packed);
+            ensure!(
+                matches!(was, None | Some(Recipe::ReadBack)),
+                PackedOnce,
+                task,
+                "its recipe is in two packs"
+            );
+        }
+        let checksum = Checksum(xxhash_rust::xxh3::xxh3_64(&blob));
+        self.all.insert(checksum, (blob, tasks));
+        Ok(checksum)
+    }
+
+    pub fn read(&mut self, pack: Checksum) -> Blob {
+        self.mark(pack, Recipe::ReadBack);
+        self.all[&pack].0.clone()
+    }
+
+    pub fn found_rotten(&mut self, pack: Checksum) {
+        self.mark(pack, Recipe::Lost);
+    }
+
+    pub fn is_lost(&self, task: ResultId) -> bool {
+        self.recipes.get(&task) == Some(&Recipe::Lost)
+    }
+
+    fn mark(&mut self, pack: Checksum, recipe: Recipe) {
+        self.recipes.extend(self.all[&pack].1.iter().map(|&task| (task, recipe)));
+    }
+}
