@@ -324,8 +324,9 @@ impl Oracle {
     /// A process that loaded a name is told that its owner is lost.
     pub fn refused_as_lost(&self, result: ResultId, process: OwnerId, env: &mut Env) -> Checked {
         env.coverage.count("hold: name's owner lost");
-        let is_allowed =
-            self.history.is_dead(result.owner) || self.may_seem_outlawed(result.owner, process, env);
+        let is_foreign = result.owner != crate::driver_of(self.history.life(process).job);
+        let is_allowed = self.history.is_dead(result.owner)
+            || is_foreign && self.may_seem_outlawed(result.owner, process, env);
         ensure!(is_allowed, ErrorsHaveCause, result, "{process:?} is told that a living owner is lost");
         Ok(())
     }
