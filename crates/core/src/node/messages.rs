@@ -4,7 +4,7 @@ use super::Node;
 use crate::runner::SlotId;
 use crate::{
     Answer, AttemptId, CopyId, Incarnation, Member, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
-    Reply, ResultId, Wanter,
+    Reply, ResultId, Round, Wanter,
 };
 
 impl Node {
@@ -75,8 +75,8 @@ impl Node {
             Message::Dropped(copy) => self.on_dropped(from, copy),
             Message::Free(copy) => self.on_free(from, copy),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
-            Message::Audit(copies) => self.on_audit(from, copies),
-            Message::Denied(copies) => services.store.on_denied(copies),
+            Message::Audit(round, copies) => self.on_audit(from, round, copies),
+            Message::Denied(round, copies) => services.store.on_denied(round, copies),
             Message::OwnerGone(gone) => {
                 services.store.free_owners(|owner| owner == gone);
                 self.runner.on_owner_gone(gone, services);
@@ -156,12 +156,12 @@ impl Node {
         }
     }
 
-    fn on_audit(&mut self, from: NodeId, mut copies: Vec<CopyId>) {
+    fn on_audit(&mut self, from: NodeId, round: Round, mut copies: Vec<CopyId>) {
         copies.retain(|&copy| {
             !self.owners.get(copy.result.owner).is_some_and(|owner| owner.lists_copy(copy, from))
         });
         if !copies.is_empty() {
-            self.services.cx.send(from, Message::Denied(copies));
+            self.services.cx.send(from, Message::Denied(round, copies));
         }
     }
 

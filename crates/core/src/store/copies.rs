@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use super::extents::Extents;
-use crate::{Checksum, CopyId, Extent, Map, NodeId, OwnerId, ResultId, Seq, Set, Time};
+use crate::{Checksum, CopyId, Extent, Map, NodeId, OwnerId, ResultId, Round, Seq, Set, Time};
 
 /// How many pinned copies one search for a victim passes over before it gives up.
 const SEARCH_LIMIT: usize = 4096;
@@ -27,8 +27,8 @@ pub(super) struct Copy {
     pub job: NodeId,
     /// Whether it has been read since it was last passed over as a victim.
     pub is_hot: bool,
-    /// Whether its owner has been asked about it.
-    pub is_audited: bool,
+    /// The first round of the audit that can have asked about it, and not about an earlier copy of the same bytes.
+    pub since: Round,
     /// For a copy on disk, when its bytes were last known to be right.
     pub verified: Option<Time>,
 }

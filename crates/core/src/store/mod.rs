@@ -36,7 +36,7 @@ use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::{
     AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, Message, NodeId, OwnerId,
-    ProcessId, RequestId, ResultId, Seq, Shelved, Sizes, StoreFull, TransferId, Usage, Wanted,
+    ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, TransferId, Usage, Wanted,
 };
 
 /// Who wants a copy pinned on this node.
@@ -213,8 +213,8 @@ impl Store {
         self.audit.tick(&mut self.shelf, cx);
     }
 
-    pub fn on_denied(&mut self, copies: Vec<CopyId>) {
-        self.audit.on_denied(copies, &mut self.shelf);
+    pub fn on_denied(&mut self, round: Round, copies: Vec<CopyId>) {
+        self.audit.on_denied(round, copies, &mut self.shelf);
     }
 
     // Draining

@@ -9,7 +9,7 @@ use super::copies::{Copies, Copy, Kind};
 use super::extents::Extents;
 use super::room::Applicant;
 use crate::context::Context;
-use crate::{CopyId, DiskOp, Effect, Extent, Message, NodeId, Time};
+use crate::{CopyId, DiskOp, Effect, Extent, Message, NodeId, Round, Time};
 
 /// After a write has failed, the disk is left alone for this long.
 const DISK_REST: Duration = Duration::from_secs(1);
@@ -26,6 +26,7 @@ pub(super) struct Shelf {
     pub spilling_bytes: u64,
     pub spilled_bytes_total: u64,
     disk_rests_until: Time,
+    pub next_round: Round,
 }
 
 #[derive(Clone, Debug)]
@@ -58,6 +59,7 @@ impl Shelf {
             spilling_bytes: 0,
             spilled_bytes_total: 0,
             disk_rests_until: Time::default(),
+            next_round: Round::default(),
         }
     }
 
@@ -65,7 +67,7 @@ impl Shelf {
     pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind, job: NodeId) {
         if let Some(replaced) = self
             .copies
-            .insert(id, Copy { extent, kind, job, is_hot: false, is_audited: false, verified: None })
+            .insert(id, Copy { extent, kind, job, is_hot: false, since: self.next_round, verified: None })
         {
             self.extents.unpin(replaced.extent);
         }

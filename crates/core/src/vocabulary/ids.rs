@@ -40,6 +40,10 @@ id! {
     TransferId(u64)
 }
 id! {
+    /// One round of a store's audit of its copies, numbered by that store.
+    Round(u32)
+}
+id! {
     /// A hash of everything in a [`Template`](crate::Template).
     TemplateId(u128)
 }

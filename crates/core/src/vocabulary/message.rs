@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, NodeId, OwnerId, Peer, Printed,
-    Resources, ResultId, StoreFull, Template, TemplateId, Wanter,
+    Resources, ResultId, Round, StoreFull, Template, TemplateId, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,8 +81,8 @@ pub enum Message {
     /// To a source: what it sent failed the checksum.
     Doubt(CopyId),
     /// The sender has these copies. Those that are not listed come back in `Denied`.
-    Audit(Vec<CopyId>),
-    Denied(Vec<CopyId>),
+    Audit(Round, Vec<CopyId>),
+    Denied(Round, Vec<CopyId>),
     /// The owner's process has died, and its node has not.
     OwnerGone(OwnerId),
 

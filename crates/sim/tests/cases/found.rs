@@ -205,3 +205,14 @@ fn an_answer_that_a_cut_held_up_does_not_delay_word_of_a_lost_owner() {
             .check(|report| saw(report, "error: owner lost", 1..=1));
     }
 }
+
+#[test]
+fn a_late_denial_of_one_copy_does_not_remove_its_successor() {
+    let make = [submit(leaf(1), &[], &[]), submit(leaf(2), &[0], &[]), sleep(7.0), release(0)];
+    // Node 1 asks about the first result, is told to free it, makes it again and asks again, all unheard.
+    let (from, to) = (Some(Place::Node(1)), Some(Place::Node(0)));
+    Script::new(2, [&make[..], &[sleep(2.0), get(1), release(1)]].concat())
+        .at(1.0, Fault::Cut { from, to, span: Duration::from_secs(20) })
+        .at(8.0, crash(2, Plain))
+        .check(|report| saw(report, "task: rebuilt", 2..));
+}
