@@ -6,7 +6,9 @@ import os
 import random
 import signal
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -131,21 +133,30 @@ def test_cancelling_a_finished_task_changes_nothing(force):
 
 
 @tenure.remote
-def parent_of_gated(trace):
-    @tenure.remote
-    def child():
-        try:
-            trace.stop_at("child")
-        except BaseException:
-            trace.note("child interrupted")
-            raise
-        trace.note("child finished")
-
-    tenure.get(child.remote())
+def gated_child(trace):
+    try:
+        trace.stop_at("child")
+    except BaseException:
+        trace.note("child interrupted")
+        raise
+    trace.note("child finished")
 
 
-def test_children_are_cancelled_with_their_parent(trace):
-    handle = parent_of_gated.remote(trace)
+def submit_child(trace, threads_deep: int):
+    if threads_deep == 0:
+        return gated_child.remote(trace)
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(submit_child, trace, threads_deep - 1).result()
+
+
+@tenure.remote
+def parent_of_gated(trace, threads_deep=0):
+    tenure.get(submit_child(trace, threads_deep))
+
+
+@pytest.mark.parametrize("threads_deep", [0, 1, 2])
+def test_children_are_cancelled_with_their_parent(trace, threads_deep):
+    handle = parent_of_gated.remote(trace, threads_deep)
     trace.wait_for("child")
     tenure.cancel(handle)
     assert_cancelled(handle)
@@ -158,6 +169,29 @@ def test_children_carry_on_without_recursive(trace):
     tenure.cancel(handle, recursive=False)
     assert_cancelled(handle)
     time.sleep(GLANCE_S)
+    trace.open("child")
+    trace.wait_for("child finished")
+
+
+@pytest.mark.parametrize("threads_deep", [0, 1])
+def test_the_calls_of_a_thread_that_an_earlier_task_left_are_not_children(pair, trace, threads_deep):
+    def call_later():
+        trace.wait_for("gate")
+        tenure.get(submit_child(trace, threads_deep))
+
+    @tenure.remote(**pair[0].pin)
+    def leave_a_thread():
+        threading.Thread(target=call_later).start()
+        return os.getpid()
+
+    worker = get(leave_a_thread.remote())
+    handle = gated.options(**pair[0].pin).remote(trace, "gate")
+    assert trace.wait_for("gate").pid == worker
+    trace.wait_for("child")
+    tenure.cancel(handle)
+    assert_cancelled(handle)
+    time.sleep(GLANCE_S)
+    assert trace.count("child interrupted") == 0
     trace.open("child")
     trace.wait_for("child finished")
 

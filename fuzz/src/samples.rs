@@ -187,7 +187,7 @@ fn requests() -> Vec<Request> {
     };
     vec![
         Request::Define(template),
-        Request::Submit(call),
+        Request::Submit(call, Caller::Task),
         Request::Hold { request: Some(RequestId(1)), results, cover: Cover::Value(RESULT) },
         Request::Done(Ending::Returned { outputs: vec![value], loaded_names: true }),
     ]

@@ -3,6 +3,7 @@
 import _thread
 import contextlib
 import faulthandler
+import functools
 import os
 import signal
 import sys
@@ -57,6 +58,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     _companions.introduce()
     worker.forward_descriptors(setup.log_to_driver)
     _output.forward_streams(worker.client)
+    _trace_descent_of_threads()
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()
@@ -69,6 +71,27 @@ def _prepare(worker: Worker, setup: Setup) -> None:
             raise KeyboardInterrupt
 
     signal.signal(signal.SIGINT, interrupt)
+
+
+def _trace_descent_of_threads() -> None:
+    """A new thread works for the same task as the one that starts it. Python keeps no record of which."""
+    start = threading.Thread.start
+
+    @functools.wraps(start)
+    def start_for_this_task(thread: threading.Thread) -> None:
+        turn, run = Worker.turn_of_thread(), thread.run
+
+        def run_for_this_task() -> None:
+            vars(thread).pop(
+                "run", None
+            )  # It refers to the thread, which only the collector could then free.
+            Worker.set_turn_of_thread(turn)
+            run()
+
+        vars(thread)["run"] = run_for_this_task
+        start(thread)
+
+    threading.Thread.start = start_for_this_task  # type: ignore[method-assign,assignment]
 
 
 def _is_importing(frame: FrameType | None) -> bool:

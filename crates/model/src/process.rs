@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 
 use tenure_core::{
-    Argument, Assignment, Blob, Call, Cover, Ending, OwnerId, ProcessId, Reply, Request, RequestId, ResultId,
-    Seq, SiteId,
+    Argument, Assignment, Blob, Call, Caller, Cover, Ending, OwnerId, ProcessId, Reply, Request, RequestId,
+    ResultId, Seq, SiteId,
 };
 
 use crate::Scenario;
@@ -155,7 +155,9 @@ impl Process {
                     inputs,
                     carried,
                 };
-                vec![Request::Define(template), Request::Submit(call)]
+                let caller =
+                    if matches!(thread.role, Role::Task { .. }) { Caller::Task } else { Caller::Other };
+                vec![Request::Define(template), Request::Submit(call, caller)]
             }
             Op::Get(name) => {
                 let result = named(&thread.handles, name).1;

@@ -143,7 +143,7 @@ impl Client {
         args: &Bound<'py, PyTuple>,
         kwargs: &Bound<'py, PyDict>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        template.submit(self.open_session()?, args, kwargs)
+        template.submit(self.open_session()?, &self.activity, args, kwargs)
     }
 
     fn put(&self, value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {

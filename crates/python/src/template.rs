@@ -16,6 +16,7 @@ use crate::channel::Channel;
 use crate::handle::{self, ObjectRef};
 use crate::session::Session;
 use crate::value::Pickled;
+use crate::worker::Activity;
 use crate::{arguments, errors, resources};
 
 /// A pickled function. It holds the handles that the function closes over.
@@ -108,6 +109,7 @@ impl Template {
     pub fn submit<'py>(
         &self,
         session: &Session,
+        activity: &Activity,
         args: &Bound<'py, PyTuple>,
         kwargs: &Bound<'py, PyDict>,
     ) -> PyResult<Bound<'py, PyAny>> {
@@ -121,9 +123,8 @@ impl Template {
         }
         let site = session.sites.current(py, Some(&self.name), &session.channel)?;
         let seq = session.number(self.num_returns.max(1));
-        session
-            .channel
-            .post_paced(py, Request::Submit(Call { seq, template: self.id, site, args, inputs, carried }));
+        let call = Call { seq, template: self.id, site, args, inputs, carried };
+        session.channel.post_paced(py, Request::Submit(call, activity.caller()));
         drop(handles);
         match self.num_returns as usize {
             0 => {

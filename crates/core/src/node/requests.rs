@@ -27,10 +27,10 @@ impl Node {
                 account.templates.remove(&template);
             }
             Request::Site(site) => owner.add_site(site),
-            Request::Submit(call) => {
+            Request::Submit(call, caller) => {
                 let template =
                     account.templates.get(&call.template).expect("a template comes before its use");
-                let depth = self.runner.on_submit(process, call.seq);
+                let depth = self.runner.on_submit(process, call.seq, caller);
                 owner.submit(call, template.clone(), depth, services);
             }
             Request::Create { request, size } => {

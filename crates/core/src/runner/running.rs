@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use super::Runner;
 use super::demand::Activity;
-use super::slot::Leader;
 use crate::context::Context;
 use crate::reads::ReadId;
-use crate::{ProcessId, Reach, RequestId, ResultId, Seq, Time};
+use crate::{Caller, ProcessId, Reach, RequestId, ResultId, Seq, Time};
 
 /// What a task has been blocked on for this long is hurried, and again after each longer pause.
 const HURRY_AFTER: Duration = Duration::from_millis(100);
@@ -17,15 +16,13 @@ const HURRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 impl Runner {
     /// Notes a call that a process makes, and returns the new task's depth.
-    pub fn on_submit(&mut self, process: ProcessId, task: Seq) -> u16 {
+    pub fn on_submit(&mut self, process: ProcessId, task: Seq, caller: Caller) -> u16 {
         let Some(worker) = self.pool.get_mut(process) else { return 0 };
         let Some(parent) = worker.running() else { return 1 };
-        let parent = self.slots.slot(parent);
-        // One whose leader has failed will be skipped, so this comes from a thread that an earlier task left.
-        if parent.leader != Leader::Failed {
+        if caller == Caller::Task {
             worker.children.push(task);
         }
-        parent.attempt.rank.depth.saturating_add(1)
+        self.slots.slot(parent).attempt.rank.depth.saturating_add(1)
     }
 
     /// The running task has taken up handles under its attempt's cover, and these are other processes'.

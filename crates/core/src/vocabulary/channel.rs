@@ -21,7 +21,7 @@ pub enum Request {
     Undefine(TemplateId),
     /// Gives a site the next [`SiteId`].
     Site(Arc<Site>),
-    Submit(Call),
+    Submit(Call, Caller),
     /// Asks for room to write a value in. Answered by `Created`.
     Create {
         request: RequestId,
@@ -95,6 +95,15 @@ pub struct Call {
     pub inputs: Vec<ResultId>,
     /// The live handles inside `args` and inside the template's code.
     pub carried: Vec<ResultId>,
+}
+
+/// Who in a process makes a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Caller {
+    /// The running task, or a thread that descends from it. A recursive cancel of that task takes the call.
+    Task,
+    /// A driver, or a thread that has outlived its task.
+    Other,
 }
 
 /// What kept a handle alive on its way into a process.

@@ -1,13 +1,19 @@
 //! What a worker is doing just now, as its other threads and its signal handler see it.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use tenure_core::{Printed, ResultId, Template};
+use tenure_core::{Caller, Printed, ResultId, Template};
 
 use crate::channel::Mailbox;
 use crate::output::Lines;
+
+thread_local! {
+    /// The turn whose task this thread runs, or descends from.
+    pub(super) static TURN: Cell<Option<u64>> = const { Cell::new(None) };
+}
 
 #[derive(Default)]
 pub struct Activity {
@@ -28,6 +34,7 @@ pub struct Running {
 
 impl Activity {
     pub fn begin(&self, turn: u64, task: ResultId, template: Arc<Template>) {
+        TURN.set(Some(turn));
         *self.running.lock() =
             Some(Running { turn, task, template, was_interrupted: false, loaded_names: false });
     }
@@ -38,6 +45,12 @@ impl Activity {
 
     pub fn running(&self) -> Option<(ResultId, Arc<Template>)> {
         self.running.lock().as_ref().map(|running| (running.task, Arc::clone(&running.template)))
+    }
+
+    /// Who this thread is. It stays true until the GIL is let go.
+    pub fn caller(&self) -> Caller {
+        let is_running = |turn| self.running.lock().as_ref().is_some_and(|running| running.turn == turn);
+        if TURN.get().is_some_and(is_running) { Caller::Task } else { Caller::Other }
     }
 
     pub fn note_loaded_name(&self) {

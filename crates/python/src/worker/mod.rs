@@ -86,6 +86,17 @@ impl Worker {
         }
     }
 
+    /// The turn whose task the calling thread runs, or descends from.
+    #[staticmethod]
+    fn turn_of_thread() -> Option<u64> {
+        activity::TURN.get()
+    }
+
+    #[staticmethod]
+    fn set_turn_of_thread(turn: Option<u64>) {
+        activity::TURN.set(turn);
+    }
+
     /// For the signal handler: whether the node wants the task that is running now interrupted.
     fn take_interrupt(&self) -> bool {
         let Client { session, activity, .. } = self.client.get();

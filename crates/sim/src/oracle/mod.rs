@@ -133,7 +133,7 @@ impl Oracle {
     pub fn heard(&mut self, process: OwnerId, request: &Request, now: Time) {
         let (first, count) = match request {
             Request::Put { seq, .. } => (*seq, 1),
-            Request::Submit(call) => {
+            Request::Submit(call, _) => {
                 (call.seq, self.call(process.result(call.seq)).expect("it was submitted").task.outputs.len())
             }
             Request::Create { .. } => return self.active_at = now,

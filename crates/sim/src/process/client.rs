@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tenure_core::{
-    Blob, Call, Cover, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId, ResultId, Sealed,
-    Seq, SiteId, Template, TemplateId, View,
+    Blob, Call, Caller, Cover, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId, ResultId,
+    Sealed, Seq, SiteId, Template, TemplateId, View,
 };
 
 use super::Scene;
@@ -83,21 +83,24 @@ impl Client {
         std::mem::replace(&mut self.next_seq_then, self.next_seq) != self.next_seq
     }
 
-    pub fn submit(&mut self, submission: Submission, scene: &mut Scene) -> Vec<Handle> {
+    pub fn submit(&mut self, submission: Submission, caller: Caller, scene: &mut Scene) -> Vec<Handle> {
         let returns = submission.task.outputs.len();
         let first = self.name(returns);
         let template = self.define(&submission, scene.env);
         let (inputs, carried) = (submission.inputs.clone(), submission.carried.clone());
         scene.oracle.submitted(first, submission, scene.env);
         self.send(
-            Request::Submit(Call {
-                seq: first.seq,
-                template,
-                site: SiteId::default(),
-                args: args(first).into(),
-                inputs,
-                carried,
-            }),
+            Request::Submit(
+                Call {
+                    seq: first.seq,
+                    template,
+                    site: SiteId::default(),
+                    args: args(first).into(),
+                    inputs,
+                    carried,
+                },
+                caller,
+            ),
             scene.env,
         );
         if scene.env.chance(0.05) {

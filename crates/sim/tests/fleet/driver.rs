@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    Blob, Call, Job, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, Template, TemplateId, Time,
-    UNIT,
+    Blob, Call, Caller, Job, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, Template,
+    TemplateId, Time, UNIT,
 };
 
 use crate::worker::{Program, Run, decode, encode};
@@ -64,7 +64,7 @@ impl Driver {
             let (template, site) = (TemplateId(self.node.0.into()), SiteId::default());
             let call = Call { seq, template, site, args, inputs: Vec::new(), carried: Vec::new() };
             let result = OwnerId { node: self.node, process: ProcessId::DRIVER }.result(seq);
-            world.request(self.node, Request::Submit(call));
+            world.request(self.node, Request::Submit(call, Caller::Other));
             world.request(self.node, Request::Release(vec![result]));
             self.submitted += 1;
         }

@@ -56,14 +56,10 @@ impl Caller {
         self.next = self.next.nth(times as usize);
         let submit = |ResultId { seq, .. }| {
             let (args, carried) = (encode([task as u64, loan.first, loan.count]).into(), loan.of(DRIVER));
-            Request::Submit(Call {
-                seq,
-                template: id,
-                site: SiteId::default(),
-                args,
-                inputs: Vec::new(),
-                carried,
-            })
+            Request::Submit(
+                Call { seq, template: id, site: SiteId::default(), args, inputs: Vec::new(), carried },
+                tenure_core::Caller::Task,
+            )
         };
         let submits = made.of(self.id).into_iter().map(submit);
         (
