@@ -89,7 +89,7 @@ No limit in `tests/test_heads.py` or `tests/test_bounds.py` was changed.
 | What a driver made before its verdict may have lapsed | Allowed. But the check excused all that it ever made afterwards too, and is **narrowed**. |
 | Third owners' handles inside a silent driver's loans | **Not allowed.** The system is fixed, and the excuse is gone. |
 | A name loaded while its owner seems dead | **Not allowed**, and only half fixed. It is **narrowed** to an owner that the loader still has a verdict on, and to reads that can reach the handle. Without it, 9 seeds in 100,000 fail. The reader gets an error, and never a wrong value. |
-| Workers that die as they start use up retries | Not what the contract says, but otherwise a broken interpreter would hang its tasks. It is listed as a limit. |
+| Workers that die as they start use up retries | **Not allowed.** The system is fixed ([known-bugs.md](known-bugs.md)), and the excuse is gone. |
 
 ## Runs
 

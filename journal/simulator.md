@@ -93,8 +93,6 @@ Each of these was first reported as a violation. The check was then narrowed, so
 - A read may succeed just after the owner's death, on an answer that was already on its way.
 - A driver gives up on a silent owner until a head that has just returned has listened long enough to vouch.
 - A result that was made before its driver was declared dead may have lapsed for its borrowers.
-- Workers that die before they start anything count against a task in the end, and so does a kill for memory
-  that crosses its `Done`.
 
 It does not model `Want` and `Supply`, printing, or several heads, and a detour round a cut is only a cut
 that ends after 2.2 s.

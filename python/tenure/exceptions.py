@@ -18,6 +18,7 @@ __all__ = [
     "TaskError",
     "TenureError",
     "WorkerCrashedError",
+    "WorkerStartError",
 ]
 
 
@@ -68,6 +69,10 @@ class NondeterministicTaskError(ObjectLostError):
 
 class WorkerCrashedError(TenureError):
     """The task's worker died under it, and `max_retries` is used up."""
+
+
+class WorkerStartError(TenureError):
+    """No node that fits the task can start a worker."""
 
 
 class OutOfMemoryError(TenureError):

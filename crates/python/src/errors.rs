@@ -18,6 +18,7 @@ import_exception!(tenure.exceptions, OwnerLostError);
 import_exception!(tenure.exceptions, TaskCancelledError);
 import_exception!(tenure.exceptions, TenureError);
 import_exception!(tenure.exceptions, WorkerCrashedError);
+import_exception!(tenure.exceptions, WorkerStartError);
 
 pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
     let Failure { result, task, node, cause } = failure;
@@ -51,6 +52,11 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
              Look for a crash or a call to exit in the task and in that node's log, or raise max_retries.",
             how_it_ended(*exit),
             how_often(*times)
+        )),
+        Cause::NoWorker(exit) => WorkerStartError::new_err(format!(
+            "{subject} could not begin: workers keep dying as they start, on every node that fits it. The \
+             last, on node {node}, {}. That node's log says why: check its Python, and this job's runtime_env.",
+            how_it_ended(*exit)
         )),
         Cause::StoreFull(full) => store_full(&format!("{subject} could not be stored on node {node}"), full),
         Cause::Cancelled => TaskCancelledError::new_err(format!(

@@ -63,6 +63,7 @@ impl Happening {
             Outcome::Returned { ran_us, .. } => return Self::Returned { node, ran_us },
             Outcome::WorkerDied(exit) => return Self::WorkerDied(node, exit),
             Outcome::Raised { .. } => Setback::Raised,
+            Outcome::NoWorker(_) => Setback::NoWorker,
             Outcome::NoRoom(_) => Setback::NoRoom,
             Outcome::HandedBack => Setback::HandedBack,
             Outcome::InputMissing => Setback::InputMissing,

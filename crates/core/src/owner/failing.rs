@@ -21,6 +21,9 @@ const REBUILD_RETRIES: u32 = 8;
 /// A full store is not the task's fault, so it uses up none of `max_retries`.
 const NO_ROOM_RETRIES: u32 = 3;
 
+/// Nor is a worker that dies before it begins. These count only while no sound node is left to try.
+const NO_WORKER_RETRIES: u32 = 3;
+
 /// A handle that is refused this often was not lost in a gap: it is gone.
 const TOO_LATE_LIMIT: u8 = 3;
 
@@ -32,7 +35,11 @@ pub(super) fn on_setback(
     outcome: Outcome,
     services: &mut Services,
 ) {
-    let max_retries = books.tasks.task(seq).template.max_retries;
+    let template = &books.tasks.task(seq).template;
+    if matches!(outcome, Outcome::NoWorker(_)) && services.placement.has_sound_node_for(&template.needs) {
+        return;
+    }
+    let max_retries = template.max_retries;
     let run = books.tasks.run(seq);
     let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
     let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
@@ -42,6 +49,7 @@ pub(super) fn on_setback(
             (Cause::Raised(exception), &mut run.failures, if retry { max_retries } else { least })
         }
         Outcome::WorkerDied(exit) => (Cause::WorkerDied { times, exit }, &mut run.failures, max_retries),
+        Outcome::NoWorker(exit) => (Cause::NoWorker(exit), &mut run.times_no_worker, NO_WORKER_RETRIES),
         Outcome::NoRoom(full @ StoreFull { size, capacity, .. }) => {
             let limit = if size <= capacity { NO_ROOM_RETRIES } else { 0 };
             (Cause::StoreFull(full), &mut run.times_no_room, limit)

@@ -57,6 +57,7 @@ pub(super) struct Run {
     pub is_rebuild: bool,
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
+    pub times_no_worker: u32,
     pub times_no_room: u32,
     pub times_too_late: u8,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
@@ -231,6 +232,7 @@ impl Tasks {
             phase: Phase::Waiting { input: 0 },
             is_rebuild: kind == RunKind::Rebuild,
             failures: 0,
+            times_no_worker: 0,
             times_no_room: 0,
             times_too_late: 0,
             attempts: SmallVec::new(),

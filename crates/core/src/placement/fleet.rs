@@ -20,8 +20,9 @@ const RARE: usize = 32;
 pub(super) struct Fleet {
     me: NodeId,
     nodes: BTreeMap<NodeId, Seat>,
-    /// Suspects are left out.
+    /// Suspects and the broken are left out.
     by_room: BTreeSet<Standing>,
+    broken: BTreeSet<NodeId>,
     offering: Map<String, BTreeSet<NodeId>>,
     cpu: u64,
     /// Where the last task that takes turns went.
@@ -38,6 +39,8 @@ pub(super) struct Seat {
     /// As the runner last reported it.
     pub load: Load,
     pub is_suspect: bool,
+    /// Its workers die as they start, so it gets only the tasks that no other node could run.
+    is_broken: bool,
     /// It has finished nothing since work was recalled from it, so its window has no backlog.
     pub is_stuck: bool,
     /// It gets work only while no other node has a free CPU.
@@ -105,8 +108,12 @@ impl Seat {
         self.active() < self.share() + backlog
     }
 
-    /// Named resources get no backlog: nobody would know to recall it.
     fn takes(&self, request: Request) -> bool {
+        !self.is_broken && self.has_room(request)
+    }
+
+    /// Named resources get no backlog: nobody would know to recall it.
+    fn has_room(&self, request: Request) -> bool {
         let offer = &self.profile.resources;
         !self.is_suspect
             && self.has_window(request)
@@ -121,6 +128,7 @@ impl Fleet {
             me,
             nodes: BTreeMap::new(),
             by_room: BTreeSet::new(),
+            broken: BTreeSet::new(),
             offering: Map::default(),
             cpu: 0,
             turn: me,
@@ -140,6 +148,7 @@ impl Fleet {
             mine: Resources::default(),
             load: Load::default(),
             is_suspect,
+            is_broken: false,
             is_stuck: false,
             is_slow: false,
             served_cpu_us: 0,
@@ -153,6 +162,7 @@ impl Fleet {
         self.update(node, |seat| seat.is_suspect = true);
         let Some(seat) = self.nodes.remove(&node) else { return };
         self.cpu -= seat.cpus();
+        self.broken.remove(&node);
         for name in seat.profile.resources.named.keys() {
             let nodes = self.offering.get_mut(name).expect("it was added");
             nodes.remove(&node);
@@ -173,8 +183,31 @@ impl Fleet {
         }
     }
 
+    pub fn set_broken(&mut self, node: NodeId, is_broken: bool) {
+        let has_changed = match is_broken {
+            true => self.nodes.contains_key(&node) && self.broken.insert(node),
+            false => self.broken.remove(&node),
+        };
+        if has_changed {
+            self.update(node, |seat| seat.is_broken = is_broken);
+        }
+    }
+
+    pub fn forgive_broken(&mut self) {
+        while let Some(&node) = self.broken.first() {
+            self.set_broken(node, false);
+        }
+    }
+
+    pub fn has_sound_node_for(&self, needs: &Resources) -> bool {
+        self.can_run(needs, |seat| !seat.is_broken)
+    }
+
     /// The node with the most room for this task, if any has room.
     pub fn best(&self, request: Request) -> Option<NodeId> {
+        if !self.broken.is_empty() && !self.has_sound_node_for(request.needs) {
+            return self.broken.iter().copied().find(|node| self.nodes[node].has_room(request));
+        }
         if let Some(rare) = self.rare(request.needs) {
             let takers = rare.filter(|node| self.nodes[node].takes(request));
             return takers.min_by_key(|node| (self.nodes[node].fill(), *node <= self.turn));
@@ -272,7 +305,7 @@ impl Fleet {
 /// Each node prefers itself, and then the others in an order of its own, so that small jobs spread out.
 fn standing(me: NodeId, node: NodeId, seat: &Seat) -> Option<Standing> {
     let preference = if node == me { 0 } else { scramble((me, node)) };
-    (!seat.is_suspect).then(|| Standing { fill: seat.fill(), preference, node })
+    (!seat.is_suspect && !seat.is_broken).then(|| Standing { fill: seat.fill(), preference, node })
 }
 
 fn scramble(value: impl Hash) -> u64 {

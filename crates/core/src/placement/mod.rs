@@ -41,6 +41,10 @@ const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 /// A line is running out when it has no more than this many tasks for each CPU.
 const LAST_ROUNDS: usize = 16;
 
+/// Broken nodes are tried again once none has failed for this long. If each had a clock of its own, a job
+/// whose workers can start nowhere would go round a large cluster for ever.
+const FORGIVE_AFTER: Duration = Duration::from_secs(30);
+
 const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -56,6 +60,7 @@ pub(crate) struct Placement {
     next_attempt: u64,
     next_recalls: Time,
     next_roll_call: Time,
+    forgive_at: Option<Time>,
     me: NodeId,
     /// All the CPU that this node's driver has had.
     served_cpu_us: u64,
@@ -73,6 +78,7 @@ impl Placement {
             next_attempt: 0,
             next_recalls: Time::default(),
             next_roll_call: Time::default(),
+            forgive_at: None,
             me,
             served_cpu_us: 0,
         }
@@ -179,6 +185,12 @@ impl Placement {
             Outcome::Returned { ran_us, took_us, .. } => (ran_us, took_us),
             _ => (0, None),
         };
+        if let Outcome::NoWorker(_) = outcome {
+            self.fleet.set_broken(node, true);
+            self.forgive_at = Some(now + FORGIVE_AFTER);
+        } else if ran_us > 0 {
+            self.fleet.set_broken(node, false);
+        }
         let lanes = self.outstanding.get_mut(&node)?;
         let (ended, template, finished) = lanes.end(attempt, ran_us)?;
         if lanes.len() == 0 {
@@ -240,6 +252,17 @@ impl Placement {
 
     pub fn set_suspect(&mut self, node: NodeId, is_suspect: bool) {
         self.fleet.update(node, |seat| seat.is_suspect = is_suspect);
+    }
+
+    /// Whether some node that could run such a task is not known to be unable to start workers.
+    pub fn has_sound_node_for(&self, needs: &Resources) -> bool {
+        self.fleet.has_sound_node_for(needs)
+    }
+
+    pub fn forgive_broken_if_due(&mut self, now: Time) {
+        if self.forgive_at.take_if(|due| *due <= now).is_some() {
+            self.fleet.forgive_broken();
+        }
     }
 
     /// The slow nodes whose work should now be done again elsewhere, because other CPUs have none.

@@ -1,7 +1,6 @@
 //! A worker's life, from its birth to its exit, and what each step means for the attempts in its line.
 //!
-//! A death is blamed on one attempt at most: the first in line, and only if it had begun or has seen too many
-//! workers die before it could.
+//! A death is blamed on one attempt at most: the first in line, and only if it had begun.
 
 use super::halting::Halt;
 use super::slot::Leader;
@@ -11,7 +10,7 @@ use crate::context::{Context, Services, Signal};
 use crate::memoirs::Stint;
 use crate::{Effect, Ending, Exit, Outcome, OwnerId, ProcessId, Reply, SpanEnd};
 
-/// After this many workers have died before starting an attempt, that counts as a death under it.
+/// After this many workers have died before starting an attempt, its owner is told to try another node.
 const FALSE_STARTS_LIMIT: u8 = 3;
 
 impl Runner {
@@ -89,12 +88,16 @@ impl Runner {
             } else if is_first && claimed == 0 {
                 slot.false_starts += 1;
             }
-            if is_first && (has_begun || slot.false_starts >= FALSE_STARTS_LIMIT) {
-                self.slots.end(id, death.clone(), services);
-            } else if has_begun {
-                self.slots.end(id, Outcome::HandedBack, services);
-            } else {
-                self.slots.resume(id, services);
+            let outcome = match death {
+                _ if has_begun && is_first => Some(death.clone()),
+                _ if has_begun => Some(Outcome::HandedBack),
+                _ if slot.false_starts < FALSE_STARTS_LIMIT => None,
+                Outcome::WorkerDied(exit) => Some(Outcome::NoWorker(exit)),
+                _ => Some(death.clone()),
+            };
+            match outcome {
+                Some(outcome) => self.slots.end(id, outcome, services),
+                None => self.slots.resume(id, services),
             }
         }
     }

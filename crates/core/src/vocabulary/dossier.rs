@@ -124,6 +124,7 @@ pub enum Happening {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setback {
     Raised,
+    NoWorker,
     NoRoom,
     InputMissing,
     TooLate,

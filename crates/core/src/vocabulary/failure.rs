@@ -29,6 +29,8 @@ pub enum Cause {
         times: u32,
         exit: Exit,
     },
+    /// No node that fits it could start a worker. The last to try ended so.
+    NoWorker(Exit),
     StoreFull(StoreFull),
     Cancelled,
 }

@@ -197,6 +197,8 @@ pub enum Outcome {
         retry: bool,
     },
     WorkerDied(Exit),
+    /// Several workers in a row died before they could begin it, the last of them so.
+    NoWorker(Exit),
     NoRoom(StoreFull),
     /// It did not start, or it ended through no fault of its own. This uses up no retry.
     HandedBack,

@@ -55,6 +55,7 @@ fn tell(evidence: &Evidence, what: Happening) -> (&'static str, String) {
 fn setback(why: Setback) -> &'static str {
     match why {
         Setback::Raised => "raised an exception on",
+        Setback::NoWorker => "no worker could start for it on",
         Setback::NoRoom => "found no room for its value on",
         Setback::InputMissing => "could not fetch an input to",
         Setback::TooLate => "was given a handle that had been freed, on",

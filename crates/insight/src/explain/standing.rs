@@ -124,6 +124,9 @@ fn failed(evidence: &Evidence, Failure { result, task, node, cause }: &Failure) 
                 history::exit(*exit)
             )
         }
+        Cause::NoWorker(exit) => {
+            format!("had no worker that could start, the last of which {} on {node}", history::exit(*exit))
+        }
         Cause::StoreFull(full) => {
             format!("found no room for {} on {node}; see `tenure memory`", bytes(full.size))
         }

@@ -22,6 +22,9 @@ const REBUILD_RETRIES: u32 = 8;
 /// Packs of recipes are numbered from here.
 const FIRST_PACK: u64 = 3 << 62;
 
+/// It takes this many workers that die as they start for a task to be given up.
+const FEWEST_FALSE_STARTS: u32 = 12;
+
 impl Oracle {
     pub(super) fn judge(&self, reader: OwnerId, read: &Read, failure: &Failure, env: &mut Env) -> Checked {
         env.coverage.count(name(&failure.cause));
@@ -79,6 +82,7 @@ impl Oracle {
                 fate.raises > 0 && call.is_some_and(|call| !call.task.retry_exceptions || self.is_spent(call))
             }
             Cause::WorkerDied { .. } => call.is_some_and(|call| self.is_spent(call)),
+            Cause::NoWorker(_) => self.may_have_had_no_worker(),
             Cause::Nondeterministic => call.is_some_and(|call| self.has_differed(call)),
             Cause::Corrupt => self.has_rotted_with(origin, origin.owner),
             Cause::StoreFull(ref full) => return self.no_room(Some(origin), failure.node, full),
@@ -140,9 +144,11 @@ impl Oracle {
         let fate = call.fate.get();
         let raises = if call.task.retry_exceptions { fate.raises } else { 0 };
         let least = if self.results[&call.id].handed_out.is_some() { REBUILD_RETRIES } else { 0 };
-        call.task
-            .max_retries
-            .is_some_and(|most| fate.deaths + raises + self.history.failed_spawns > most.max(least))
+        call.task.max_retries.is_some_and(|most| fate.deaths + raises > most.max(least))
+    }
+
+    fn may_have_had_no_worker(&self) -> bool {
+        self.history.failed_spawns >= FEWEST_FALSE_STARTS
     }
 
     /// Whether the recipe of something that its task was given was in a pack that has been found damaged.
@@ -220,6 +226,7 @@ impl Oracle {
                     // Its owner's node may have had no room to run it, or to keep its output.
                     || self.history.with_full_disks.contains(&result.owner.node)
                     || self.is_spent(call)
+                    || self.may_have_had_no_worker()
                     || self.has_differed(call)
                     || self.may_be_cancelled(call, &mut FxHashSet::default())
             })
@@ -234,6 +241,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::Nondeterministic => "error: nondeterministic",
         Cause::Corrupt => "error: corrupt",
         Cause::WorkerDied { .. } => "error: worker died",
+        Cause::NoWorker(_) => "error: no worker",
         Cause::StoreFull(_) => "error: store full",
         Cause::Cancelled => "error: cancelled",
     }

@@ -1,0 +1,57 @@
+"""Workers that cannot start."""
+
+import os
+
+import pytest
+
+import tenure
+from support.tasks import echo, get, where
+from tenure import exceptions
+
+DYING = """
+import os
+
+def die():
+    with open({count!r}, "ab") as count:
+        count.write(b".")
+        if count.tell() <= {times}:
+            count.flush()
+            os._exit(7)
+
+os.register_at_fork(after_in_child=die)
+"""
+
+
+@pytest.fixture
+def add_broken_node(cluster, tmp_path):
+    """Adds a node whose first few workers, or all, exit as soon as they are forked."""
+
+    def add(times: float = 1e9):
+        folder = tmp_path / f"broken{len(cluster.nodes)}"
+        folder.mkdir()
+        (folder / "sitecustomize.py").write_text(DYING.format(count=str(folder / "count"), times=times))
+        return cluster.start(prefix=["env", f"PYTHONPATH={folder}:{os.environ['PYTHONPATH']}"])[0]
+
+    return add
+
+
+def test_workers_that_die_as_they_start_use_up_no_retry(add_broken_node):
+    add_broken_node(times=7)
+    assert get(echo.options(max_retries=0).remote(1)) == 1
+
+
+def test_tasks_go_past_any_number_of_nodes_whose_workers_cannot_start(cluster, add_broken_node):
+    for _ in range(6):
+        add_broken_node()
+    sound = cluster.start(cpus=1)[0]
+    task = where.options(max_retries=0)
+    assert get(task.remote()) == sound.name
+    assert set(get([task.remote() for _ in range(200)])) == {sound.name}
+
+
+@pytest.mark.parametrize("max_retries", [0, -1])
+def test_a_task_fails_if_no_node_that_fits_it_can_start_a_worker(cluster, add_broken_node, max_retries):
+    broken, _ = add_broken_node(), cluster.start()
+    with pytest.raises(exceptions.WorkerStartError, match="exited with code 7"):
+        get(echo.options(max_retries=max_retries, **broken.pin).remote())
+    assert get(tenure.remote(lambda: 1).remote()) == 1
