@@ -83,7 +83,8 @@ No limit in `tests/test_heads.py` or `tests/test_bounds.py` was changed.
 | Excuse | Verdict |
 |---|---|
 | A kept value stays in memory while the disk is full | Allowed: it must not be lost. |
-| A `get` of several, and an answer that was on its way | Allowed: the owner answered while it lived. |
+| An answer that was on its way | Allowed: the owner answered while it lived. |
+| A `get` of several that has the dead owner's result already | Allowed at first, but it could wait for ever. The system is fixed, and the excuse is gone. |
 | A driver with no head gives up | The design says so. |
 | A worker that was too late to be listed (b606355) | The design says so, and the worker must still not see the gap. |
 | What a driver made before its verdict may have lapsed | Allowed. But the check excused all that it ever made afterwards too, and is **narrowed**. |

@@ -89,7 +89,6 @@ On real processes, `chaos.py` passed on seeds 201 to 220, of 120 s each, on comm
 Each of these was first reported as a violation. The check was then narrowed, so each is a limit of the promises.
 
 - While the disk is full, a kept value that only a recipe needs stays in memory.
-- A `get` of several results, which has one and waits for another, does not fail when the first one's owner dies.
 - A read may succeed just after the owner's death, on an answer that was already on its way.
 - A driver gives up on a silent owner until a head that has just returned has listened long enough to vouch.
 - A result that was made before its driver was declared dead may have lapsed for its borrowers.

@@ -242,6 +242,23 @@ def test_a_dead_owners_result_is_lost_even_with_a_copy_at_hand(size):
     assert tenure.wait([handle], timeout=OWNER_LOST_LIMIT_S) == ([handle], [])
 
 
+@pytest.mark.parametrize("dies", ["worker", "node"])
+@pytest.mark.parametrize("size", [8, MIB])
+def test_a_get_that_has_one_result_and_awaits_another_fails_with_the_first_ones_owner(
+    pair, trace, size, dies
+):
+    owner, handle = get(lend.options(**pair[0].pin).remote(0, size))
+    pending = gated.options(**pair[1].pin).remote(trace, "gate")
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        read = pool.submit(get, [handle, pending])
+        try:
+            assert not concurrent.futures.wait([read], 2 * GLANCE_S).done
+            os.kill(owner, signal.SIGKILL) if dies == "worker" else pair[0].kill()
+            assert isinstance(read.exception(OWNER_LOST_LIMIT_S), OwnerLostError)
+        finally:
+            trace.open("gate")
+
+
 def test_a_task_that_needs_a_dead_owners_result_fails():
     handle = orphan()
     with pytest.raises(OwnerLostError):

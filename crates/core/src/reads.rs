@@ -1,6 +1,7 @@
 //! `get` and `wait`. Each result of a read is located, then fetched, and located again if that fails.
 //!
-//! A read is answered exactly once. Until then it owns the pins on what it has fetched.
+//! A read is answered exactly once. Until then it owns the pins on what it has fetched. A `get` that waits
+//! with some of its results in hand keeps asking after their owners, since it must fail if one dies.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,9 +10,10 @@ use std::time::Duration;
 use crate::context::{Services, Signal};
 use crate::locator::Asker;
 use crate::store::{Taker, Unavailable};
+use crate::timing::CONFIRM_OWNERS_EVERY;
 use crate::{
-    Answer, Cause, Extent, Failure, Got, Map, Need, ProcessId, Refusal, Reply, RequestId, ResultId, Sizes,
-    Time, View,
+    Answer, Cause, Extent, Failure, Got, Map, Need, OwnerId, ProcessId, Refusal, Reply, RequestId, ResultId,
+    Sizes, Time, View,
 };
 
 /// A read that has just put a question to another node outlasts its timeout by this much. Otherwise
@@ -44,6 +46,8 @@ pub(crate) enum Mode {
 pub(crate) struct Reads {
     open: Map<ReadId, Read>,
     expiring: VecDeque<(Time, ReadId)>,
+    /// When each `get` of several borrowed results next asks after their owners.
+    confirming: VecDeque<(Time, ReadId)>,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +57,8 @@ struct Read {
     /// How many more must be ready.
     short: usize,
     not_before: Time,
+    /// For each owner to be asked after, one of its results that is ready. `None` if there will be none.
+    witnesses: Option<Map<OwnerId, u32>>,
 }
 
 #[derive(Clone, Debug)]
@@ -81,7 +87,11 @@ impl Reads {
         services: &mut Services,
     ) {
         let items = Vec::with_capacity(results.len());
-        let mut read = Read { mode, items, short: enough, not_before: services.cx.now };
+        let reader = OwnerId { node: services.cx.me.node, process: id.process };
+        let may_outlast_owner =
+            mode == Mode::Get && results.len() > 1 && results.iter().any(|result| result.owner != reader);
+        let witnesses = may_outlast_owner.then(Map::default);
+        let mut read = Read { mode, items, short: enough, not_before: services.cx.now, witnesses };
         let mut unknown = Vec::new();
         for (index, result) in (0..).zip(results) {
             let item = Item { read: id, index };
@@ -102,6 +112,9 @@ impl Reads {
             if is_new && result.owner.node != services.cx.me.node {
                 read.not_before = services.cx.now + ROUND_TRIP;
             }
+        }
+        if may_outlast_owner {
+            self.confirming.push_back((services.cx.now + CONFIRM_OWNERS_EVERY, id));
         }
         self.open.insert(id, read);
     }
@@ -141,8 +154,31 @@ impl Reads {
         }
     }
 
-    /// Ends the reads whose expiry was put off, and says when the next is due.
+    /// Says when to be called again.
     pub fn poll(&mut self, services: &mut Services) -> Option<Time> {
+        [self.expire_due(services), self.confirm_due(services)].into_iter().flatten().min()
+    }
+
+    fn confirm_due(&mut self, Services { cx, locator, .. }: &mut Services) -> Option<Time> {
+        while let Some(&(due, id)) = self.confirming.front() {
+            if let Some(Read { items, witnesses, .. }) = self.open.get_mut(&id) {
+                if due > cx.now {
+                    return Some(due);
+                }
+                // Each comes back with its answer, so a silent owner is asked only once.
+                for (_, index) in witnesses.iter_mut().flat_map(Map::drain) {
+                    let asker = Asker::Read(Item { read: id, index });
+                    locator.ask(items[index as usize].0, Need::Finished, asker, cx);
+                }
+                self.confirming.push_back((cx.now + CONFIRM_OWNERS_EVERY, id));
+            }
+            self.confirming.pop_front();
+        }
+        None
+    }
+
+    /// Ends the reads whose expiry was put off.
+    fn expire_due(&mut self, services: &mut Services) -> Option<Time> {
         while let Some(&(due, id)) = self.expiring.front() {
             if due > services.cx.now && self.is_open(id) {
                 return Some(due);
@@ -175,6 +211,13 @@ impl Read {
     /// An error ends the whole read.
     fn on_answer(&mut self, item: Item, answer: Answer, services: &mut Services) -> Result<(), Arc<Failure>> {
         let (result, progress) = &mut self.items[item.index as usize];
+        if let Progress::Ready(_) = progress {
+            if answer == Answer::Refused(Refusal::OwnerLost) {
+                return Err(Refusal::OwnerLost.into_failure(*result));
+            }
+            self.note_witness(item);
+            return Ok(());
+        }
         let outcome = match answer {
             Answer::Finished => Ok(None),
             Answer::Inline(bytes) => Ok(Some(View::Inline(bytes))),
@@ -224,7 +267,14 @@ impl Read {
         let view = if self.mode == Mode::Get { outcome? } else { None };
         self.items[item.index as usize].1 = Progress::Ready(view);
         self.short = self.short.saturating_sub(1);
+        self.note_witness(item);
         Ok(())
+    }
+
+    fn note_witness(&mut self, Item { index, .. }: Item) {
+        if let Some(witnesses) = &mut self.witnesses {
+            witnesses.insert(self.items[index as usize].0.owner, index);
+        }
     }
 
     fn answer(self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {

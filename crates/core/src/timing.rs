@@ -35,6 +35,10 @@ pub const VERDICT_AFTER: Duration = millis(6_000);
 /// With no head to give a verdict, a driver gives up on an owner after this much silence.
 pub const PRESUME_LOST_AFTER: Duration = millis(8_000);
 
+/// A `get` that waits with some results in hand asks this often whether their owners live. With
+/// [`PRESUME_LOST_AFTER`], it must fit in promise 4's 10 seconds.
+pub const CONFIRM_OWNERS_EVERY: Duration = millis(1_000);
+
 /// A dead holder's holds last this long, so that those whom they covered can be listed. With the
 /// verdict and [`PARK_AFTER`], it makes up promise 3's 30 seconds.
 pub const SLACK: Duration = millis(10_000);

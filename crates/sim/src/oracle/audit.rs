@@ -95,12 +95,6 @@ impl Oracle {
     pub(super) fn check_deadline(&self, reader: OwnerId, read: &Read, env: &Env) -> Checked {
         for &result in &read.results {
             let Some(died) = self.history.life(result.owner).died else { continue };
-            // A read of several may have had this one in time, and be waiting for another.
-            if read.results.len() > 1
-                && self.history.life(result.owner).mourned.is_none_or(|at| at >= read.asked)
-            {
-                continue;
-            }
             let (here, there) = (Site::Node(reader.node), Site::Node(result.owner.node));
             // A driver gives up by itself. A worker waits for a verdict or for proof.
             let hindered_until = env.troubles.end_of(|trouble| match trouble {
