@@ -2,6 +2,7 @@
 
 import gc
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -80,6 +81,29 @@ def test_a_view_outlives_its_handle_the_stores_churn_and_shutdown():
     assert digest(view) == digest(noise(0, RESULT_BYTES)[8:])
     tenure.shutdown()
     assert digest(view) == digest(noise(0, RESULT_BYTES)[8:])
+
+
+def store_bytes_of_this_process() -> int:
+    """The memory and disk behind every store that it has open."""
+    files = [path for path in Path("/proc/self/fd").iterdir() if path.exists()]
+    stores = [path for path in files if re.search(r"memfd:tenure-store|/tenure\.spill", str(path.readlink()))]
+    return sum(512 * path.stat().st_blocks for path in stores)
+
+
+def test_what_outlives_shutdown_keeps_only_the_bytes_that_are_viewed():
+    gc.collect()
+    before = store_bytes_of_this_process()
+    tenure.init(num_cpus=1, object_store_memory=STORE_BYTES)
+    executor = tenure.Executor()
+    held = [tenure.put(noise(seed, RESULT_BYTES)) for seed in range(RESULTS)]
+    views = get(held)
+    first, last = views[0], views[-1]
+    assert store_bytes_of_this_process() - before >= RESULTS * RESULT_BYTES
+    del views
+    tenure.shutdown()
+    assert store_bytes_of_this_process() - before < 3 * RESULT_BYTES
+    assert [digest(first), digest(last)] == [digest(noise(seed, RESULT_BYTES)) for seed in (0, RESULTS - 1)]
+    executor.shutdown()
 
 
 def test_memory_goes_with_the_last_view(cluster, pair):

@@ -95,6 +95,13 @@ impl Requests {
         }
     }
 
+    /// Empties the queue of a node that is stopping, for which only the ends of views still matter.
+    pub(crate) fn take_unpins(&self) -> impl Iterator<Item = Event> + use<> {
+        let requests = std::mem::take(&mut self.0.queue.lock().requests).into_iter();
+        let unpins = requests.filter(|request| matches!(request, Request::Unpin(_)));
+        unpins.map(|request| Event::Request(ProcessId::DRIVER, request))
+    }
+
     /// Has the loop woken as soon as there is a request, which may be now.
     pub(crate) fn wake_when_ready(&self, cx: &Context) {
         let mut queue = self.0.queue.lock();

@@ -142,10 +142,16 @@ impl Shell {
         };
         // The core hears nothing after this, so it cannot take the killing of its workers for crashes.
         self.events.clear();
-        self.core.leave(self.time(Instant::now()));
+        let now = self.time(Instant::now());
+        self.tether.requests.take_unpins().for_each(|unpin| self.core.handle(now, unpin));
+        self.core.leave(now);
         self.turn(&mut driver);
         self.network.close().await;
-        drop(self.workers);
+        drop((self.workers, self.disk));
+        // A driver's views keep the whole store mapped, for as long as any of them lives.
+        if let Err(error) = self.tether.arena.trim_all_but(self.core.drivers_views()) {
+            tracing::warn!(%error, "cannot give the store back to the system");
+        }
         why
     }
 

@@ -87,6 +87,20 @@ impl Arena {
         }
     }
 
+    /// Gives back all that lies outside these extents.
+    pub fn trim_all_but(&self, mut kept: Vec<Extent>) -> io::Result<()> {
+        let end_of_disk = DISK_BASE + self.0.disk.file.metadata()?.len();
+        // No gap may run from one tier into the other, or past the last.
+        kept.extend([DISK_BASE, end_of_disk].map(|offset| Extent { offset, len: 0 }));
+        kept.sort_unstable_by_key(|extent| extent.offset);
+        let mut offset = 0;
+        for next in kept {
+            self.trim(Extent { offset, len: next.offset.saturating_sub(offset) })?;
+            offset = offset.max(next.offset + next.len);
+        }
+        Ok(())
+    }
+
     /// The extent's tier, and its offset there.
     pub(crate) fn locate(&self, extent: Extent) -> (&Tier, u64) {
         match extent.offset.checked_sub(DISK_BASE) {

@@ -30,8 +30,8 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
 use crate::trees::Trees;
 use crate::{
-    Effect, Event, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes, Time,
-    ToHead, Usage,
+    Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes,
+    Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -158,6 +158,11 @@ impl Node {
     /// Whether the node, as of the last poll, can leave without any task being run again or any owner lost.
     pub fn is_drained(&self) -> bool {
         self.is_drained
+    }
+
+    /// What the driver has pinned. These bytes must outlast the node.
+    pub fn drivers_views(&self) -> Vec<Extent> {
+        self.services.processes.get(ProcessId::DRIVER).iter().flat_map(|it| it.pins.distinct()).collect()
     }
 
     pub fn incarnation(&self) -> Incarnation {
