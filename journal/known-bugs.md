@@ -1,0 +1,43 @@
+# Limits that were bugs
+
+Each was listed in `docs/guarantees.md`. Each fix has a test that failed without it.
+
+## A recursive cancel took other tasks' calls
+
+The node took every call of a worker for its running task's, so a thread that an earlier task had left lost its
+tasks. Only the worker knows which thread called, so each `Submit` now says whether it is the task's.
+
+| Whose calls are the task's | |
+|---|---|
+| The main thread's | Misses a task that submits from a pool of threads. |
+| Those of threads that were not there when it began | Costs a list for each task, and takes the threads that an old thread starts. |
+| **Those of threads that descend from it** | Python records no parent, so a worker wraps `Thread.start`. |
+
+A pool that outlives its task stays that task's. That errs toward running a task, which promise 5 allows.
+
+## Workers that died as they started used up retries
+
+Three in a row counted as a death under the task. A node that could start none also looked idle, so it drew
+the retry back to itself. Now the attempt ends in `NoWorker`, and its owner's node sends that runner only what no
+other could run. If there is no other, the fourth such ending is a `WorkerStartError`, whatever `max_retries` says.
+Waiting with a warning, as for a task that fits nowhere, would hang a job whose own `runtime_env` is at fault.
+
+## A `get` of several could outlast an owner
+
+With one result in hand it waited for the rest, perhaps for ever. The contract says that reads fail within 10 s
+"even where a copy of the bytes is at hand". A verdict would reach the reader, but a worker's death and a silence
+with no head would not. So such a `get` asks each owner about one result, once a second, and all three come by the
+path that they take for any read. A `get` that ends sooner, or reads only its caller's results, sends nothing.
+
+## A view kept a whole store
+
+The store is one file, which lasts as long as any mapping of it. A node that stops now punches out all that its
+driver has not pinned. It does not punch out each view as it goes later: a child that was forked since may be
+reading it, and there is no node left to count that.
+
+## The digest does not see a dict's order: left
+
+A deterministic task's dict could come back in another order only if the order came from addresses, as when it
+is filled from a set of plain objects. That varies from one call to the next, even under one hash seed. To
+see order would make that a false alarm, which breaks promise 1. The two dicts are equal, so promise 5 holds, and
+a task that turns the order into a different value is caught by its own digest.
