@@ -82,6 +82,14 @@ def test_awaiting_a_handle_leaves_the_event_loop_running(trace):
     assert asyncio.run(main()) == "late"
 
 
+def test_an_awaited_stop_iteration_does_not_pass_for_a_value():
+    async def main():
+        return await fail.remote(StopIteration(5))
+
+    with pytest.raises(RuntimeError, match="StopIteration"):
+        asyncio.run(main())
+
+
 def test_a_task_may_await_a_handle():
     async def child():
         return await echo.remote("child")

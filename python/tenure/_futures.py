@@ -70,6 +70,12 @@ def future(ref: ObjectRef[T]) -> Future[T]:
 
 
 def awaited(ref: ObjectRef[T]) -> Generator[Any, None, T]:
+    return _outcome(future(ref))
+
+
+def _outcome(value: Future[T]) -> Generator[Any, None, T]:
     import asyncio  # It is slow to import, and whoever awaits has done so.
 
-    return asyncio.wrap_future(future(ref)).__await__()
+    # What this returns is not to be trusted: Python 3.11 takes a task's `StopIteration` for a value.
+    yield from asyncio.wrap_future(value)
+    return value.result()
