@@ -9,7 +9,7 @@ import traceback
 import pytest
 
 import tenure
-from support import MIB
+from support import MIB, PATIENCE_S
 from support.privileges import with_mount
 from support.tasks import add, digest, digest_of, echo, fail, finish, gated, get, noise
 from tenure import exceptions
@@ -35,6 +35,11 @@ class LimitBreached(Exception):
     def __init__(self, desk, *, excess):
         super().__init__(f"{desk} is over by {excess}")
         self.excess = excess
+
+
+class NoComplaints(Exception):
+    def __len__(self):
+        return 0
 
 
 class WillNotLoad(Exception):
@@ -94,6 +99,11 @@ def test_an_exception_with_its_own_constructor_keeps_its_class(local):
         get(check.remote())
     assert isinstance(caught.value, TaskError)
     assert caught.value.excess == 5
+
+
+def test_an_exception_that_is_false_still_fails_a_future(local):
+    with pytest.raises(NoComplaints):
+        fail.remote(NoComplaints()).future().result(PATIENCE_S)
 
 
 def test_a_task_error_says_which_task_where_and_shows_the_remote_traceback(cluster):

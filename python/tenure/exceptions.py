@@ -44,6 +44,10 @@ class TaskError(TenureError):
     def __str__(self) -> str:
         return getattr(self, "_message", None) or super().__str__()
 
+    def __bool__(self) -> bool:
+        # The original's class may have a length, and a `Future` gives `None` for an error that is false.
+        return True
+
     def __reduce__(self) -> str | tuple[Any, ...]:
         # Its class is made on the spot, so it is pickled as the facts that it was made from.
         from tenure import _task_errors
