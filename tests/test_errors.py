@@ -5,6 +5,7 @@ import os
 import pickle
 import threading
 import traceback
+from dataclasses import dataclass
 
 import pytest
 
@@ -35,6 +36,15 @@ class LimitBreached(Exception):
     def __init__(self, desk, *, excess):
         super().__init__(f"{desk} is over by {excess}")
         self.excess = excess
+
+
+@dataclass(frozen=True)
+class Frozen(Exception):
+    code: int
+
+
+class Caused(Exception):
+    code = cause = property(lambda self: self.args[0])
 
 
 class NoComplaints(Exception):
@@ -99,6 +109,18 @@ def test_an_exception_with_its_own_constructor_keeps_its_class(local):
         get(check.remote())
     assert isinstance(caught.value, TaskError)
     assert caught.value.excess == 5
+
+
+@pytest.mark.parametrize("kind", [Frozen, Caused])
+def test_an_exception_whose_attributes_cannot_be_set_keeps_its_class(local, kind):
+    @tenure.remote
+    def check():
+        raise kind(3)
+
+    with pytest.raises(kind) as caught:
+        get(tenure.remote(lambda: tenure.get(check.remote())).remote())
+    assert isinstance(caught.value, TaskError)
+    assert caught.value.code == 3
 
 
 def test_an_exception_that_is_false_still_fails_a_future(local):

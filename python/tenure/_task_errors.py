@@ -52,7 +52,7 @@ def pack(error: BaseException) -> bytes:
     # Its frames may be in a cycle with it, which would keep the task's arguments held.
     traceback.clear_frames(error.__traceback__)
     # An error that passes down through nested tasks keeps the class that it began with.
-    if isinstance(error, TaskError) and (cause := getattr(error, "cause", None)) is not None:
+    if isinstance(error, TaskError) and (cause := vars(error).get("cause")) is not None:
         error = cause
     kind = type(error)
     pickles = []
@@ -71,16 +71,15 @@ def unpack(packed: bytes, task: str, result: str, node: str) -> TaskError:
     report: _Report = pickle.loads(packed.partition(b"\n")[2])
     cause = _load_cause(report)
     error = TaskError() if cause is None else _imitate(cause)
-    error.function_name, error.traceback_str, error.cause = task, report.text, cause
-    error._origin = (packed, task, result, node)
-    error._message = (
+    message = (
         f"Task {task} (result {result}) raised an exception on node {node}, in process {report.pid}.\n\n"
         + report.text.rstrip()
     )
     if cause is None:
-        error._message += (
-            "\n\nThe exception could not be unpickled here. Make its class importable to catch it."
-        )
+        message += "\n\nThe exception could not be unpickled here. Make its class importable to catch it."
+    # The original's class may be frozen, or have a property of one of these names.
+    vars(error).update(function_name=task, traceback_str=report.text, cause=cause)
+    vars(error).update(_origin=(packed, task, result, node), _message=message)
     return error
 
 
@@ -114,7 +113,7 @@ def _load_cause(report: _Report) -> BaseException | None:
 def _assemble(kind: type[BaseException], args: tuple[Any, ...], attributes: dict[str, Any]) -> BaseException:
     """Makes an exception without its `__init__`, which need not accept its own `args`."""
     error = kind.__new__(kind, *args)
-    error.args = args
+    object.__setattr__(error, "args", args)
     vars(error).update(attributes)
     return error
 
@@ -130,7 +129,7 @@ def _imitate(cause: BaseException) -> TaskError:
             )
             _task_error_classes[kind] = both
         error: Any = kind.__new__(both, *cause.args)
-        error.args = cause.args
+        object.__setattr__(error, "args", cause.args)
     except Exception:
         return TaskError()
     vars(error).update(vars(cause))
