@@ -345,3 +345,13 @@ def test_a_flood_of_output_and_bytes_that_are_not_text_do_no_harm(script):
         assert tenure.get(flood.remote()) == 42
     """)
     driver.succeed()
+
+
+def test_a_task_that_closes_its_output_does_not_silence_the_next(script):
+    driver = script("""
+        import io, sys, tenure
+        tenure.init(num_cpus=1)
+        tenure.get(tenure.remote(lambda: io.TextIOWrapper(sys.stdout.buffer).close()).remote())
+        tenure.get(tenure.remote(lambda: print("still heard")).remote())
+    """)
+    assert "still heard" in driver.succeed()

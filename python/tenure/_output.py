@@ -25,6 +25,9 @@ class _ToNode(io.RawIOBase):
     def fileno(self) -> int:
         return self._descriptor
 
+    def close(self) -> None:
+        """Stays open for the next task. A wrapper that a task puts round it closes it as it is dropped."""
+
     def write(self, data: "ReadableBuffer", /) -> int:
         if not self._client.is_open:  # A forked child's output goes by way of its parent.
             return os.write(self._descriptor, data)
