@@ -355,3 +355,23 @@ def test_a_task_that_closes_its_output_does_not_silence_the_next(script):
         tenure.get(tenure.remote(lambda: print("still heard")).remote())
     """)
     assert "still heard" in driver.succeed()
+
+
+def test_output_that_the_driver_cannot_show_does_not_fill_its_memory(script):
+    driver = script("""
+        import os, sys, tenure
+        os.dup2(os.pipe()[1], 1)  # nobody reads it
+
+        @tenure.remote
+        def flood():
+            for number in range(1000):
+                print(number, "x" * (1 << 20))
+
+        tenure.init(num_cpus=1)
+        tenure.get(flood.remote())
+        status = open("/proc/self/status").read()
+        print(int(status.partition("RssAnon:")[2].split()[0]) >> 10, file=sys.stderr)
+        os._exit(0)
+    """)
+    driver.succeed()
+    assert int(driver.stderr.split()[0]) < 400

@@ -15,7 +15,7 @@ use tenure_core::{Reply, RequestId};
 use crate::errors::TenureError;
 
 /// If the driver's terminal is this far behind, the oldest output is dropped.
-const MAX_NOTICES: usize = 100_000;
+const MAX_NOTICE_BYTES: usize = 64 << 20;
 
 /// What a thread can wait for. Only one at a time waits for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,7 +60,7 @@ struct Contents {
     routes: FxHashMap<RequestId, StreamId>,
     streams: FxHashMap<StreamId, VecDeque<Reply>>,
     orders: VecDeque<Reply>,
-    notices: VecDeque<Reply>,
+    notices: Unshown,
     wanted: VecDeque<Reply>,
     /// The latest turn that the node wants interrupted.
     interrupted: Option<u64>,
@@ -191,10 +191,7 @@ impl Contents {
                 Topic::Orders
             }
             Reply::Print { .. } | Reply::Unplaceable { .. } => {
-                if self.notices.len() == MAX_NOTICES {
-                    self.notices.pop_front();
-                }
-                self.notices.push_back(reply);
+                self.notices.push(reply);
                 Topic::Notices
             }
             Reply::Wanted(..) => {
@@ -219,7 +216,7 @@ impl Contents {
             Topic::Stream(stream) => self.streams.get_mut(&stream)?.pop_front(),
             Topic::Wanted => self.wanted.pop_front(),
             Topic::Orders => self.orders.pop_front(),
-            Topic::Notices => self.notices.pop_front(),
+            Topic::Notices => self.notices.pop(),
         }
     }
 
@@ -228,5 +225,33 @@ impl Contents {
         if let Some(sleeper) = self.sleepers.values().next().filter(|_| !self.is_being_read) {
             sleeper.unpark();
         }
+    }
+}
+
+/// Tasks never wait for their driver's terminal, so this is where their output is bounded.
+#[derive(Default)]
+struct Unshown {
+    notices: VecDeque<Reply>,
+    bytes: usize,
+}
+
+impl Unshown {
+    fn push(&mut self, notice: Reply) {
+        while self.bytes > MAX_NOTICE_BYTES {
+            self.pop();
+        }
+        self.bytes += weight(&notice);
+        self.notices.push_back(notice);
+    }
+
+    fn pop(&mut self) -> Option<Reply> {
+        self.notices.pop_front().inspect(|notice| self.bytes -= weight(notice))
+    }
+}
+
+fn weight(notice: &Reply) -> usize {
+    match notice {
+        Reply::Print { printed, .. } => size_of::<Reply>() + printed.task.len() + printed.text.len(),
+        _ => size_of::<Reply>(),
     }
 }
