@@ -61,6 +61,11 @@ def test_as_many_tasks_run_at_once_as_fit(cluster, trace, options, at_once):
     get(handles)
 
 
+def test_an_offer_and_a_need_are_rounded_alike():
+    tenure.init(num_cpus=1, resources={"dust": 1e-6})
+    assert get(echo.options(resources={"dust": 1e-6}).remote(1)) == 1
+
+
 def test_a_task_that_needs_no_cpu_runs_on_a_full_node(local, trace):
     gated.options(num_cpus=2).remote(trace, "gate")
     trace.wait_for("gate")

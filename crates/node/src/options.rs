@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, thread};
 
-use tenure_core::{DISK_BASE, Profile, Resources, UNIT};
+use tenure_core::{DISK_BASE, Profile, Resources, UNIT, to_units};
 use tenure_link::{Credentials, Heads};
 
 use crate::memory::Memory;
@@ -102,5 +102,5 @@ fn units(name: &str, amount: f64) -> Result<u64, StartError> {
     if !(0.0..=AMOUNT_LIMIT as f64).contains(&amount) {
         return Err(StartError::Amount { name: name.to_owned(), amount, limit: AMOUNT_LIMIT });
     }
-    Ok((amount * UNIT as f64).round() as u64)
+    Ok(to_units(amount))
 }

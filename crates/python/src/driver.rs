@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tenure_core::{Job, OwnerId, ProcessId, Reply};
+use tenure_core::{Job, OwnerId, ProcessId, Reply, to_units};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_link::{Credentials, Heads, PythonVersion, Secret};
 use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
@@ -20,7 +20,6 @@ use crate::channel::{Channel, Mailbox, SIGNAL_CHECK};
 use crate::errors::{ClusterConnectionError, TenureError};
 use crate::fork::Generation;
 use crate::offers::Offers;
-use crate::resources;
 use crate::session::Session;
 
 /// Long enough for a head that is starting or failing over, and short enough for a mistyped address.
@@ -83,8 +82,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         _ => could_not_start(error),
     })?;
 
-    let job =
-        Job { driver: node.id(), weight: resources::to_units(options.weight), setup: options.setup.into() };
+    let job = Job { driver: node.id(), weight: to_units(options.weight), setup: options.setup.into() };
     let owner = OwnerId { node: node.id(), process: ProcessId::DRIVER };
     let channel = Channel::embedded(node.requests().clone(), Arc::clone(&mailbox));
     offers.open(node.requests().clone());

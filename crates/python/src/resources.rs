@@ -2,15 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tenure_core::{Resources, UNIT};
+use tenure_core::{Resources, UNIT, to_units};
 
 /// By name, with CPUs as `"CPU"`. An amount of zero is left out.
 pub type Amounts = BTreeMap<String, f64>;
-
-/// An amount too small for a unit still counts as one.
-pub fn to_units(amount: f64) -> u64 {
-    ((amount * UNIT as f64).round() as u64).max((amount > 0.0).into())
-}
 
 pub fn from_amounts(cpus: f64, memory_bytes: f64, others: Vec<(String, f64)>) -> Resources {
     let named = others.into_iter().chain([("memory".to_owned(), memory_bytes)]);

@@ -38,6 +38,11 @@ pub struct Template {
 /// One whole CPU, or one of any other resource. Amounts are integers so that they add up exactly.
 pub const UNIT: u64 = 10_000;
 
+/// An amount as users count it, in [`UNIT`]s. One that is too small for a unit still counts as one.
+pub fn to_units(amount: f64) -> u64 {
+    ((amount * UNIT as f64).round() as u64).max((amount > 0.0).into())
+}
+
 /// What a node offers or a task needs, in [`UNIT`]s.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Resources {
