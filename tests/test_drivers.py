@@ -42,6 +42,13 @@ def test_init_sizes_the_local_node():
     assert (resources["CPU"], resources["licence"], resources["object_store_memory"]) == (3, 2, 64 * MIB)
 
 
+def test_a_node_is_refused_more_cpus_than_it_can_count():
+    with pytest.raises(ValueError, match="from 0 to 65536"):
+        tenure.init(num_cpus=2**44)
+    tenure.init(num_cpus=65536)
+    assert get([echo.options(num_cpus=32768).remote(number) for number in range(4)]) == [0, 1, 2, 3]
+
+
 def test_a_second_init_is_an_error_unless_it_is_excused(local):
     handle = tenure.put(1)
     with pytest.raises(RuntimeError, match="ignore_reinit_error"):

@@ -17,6 +17,8 @@ const DEFAULT_STORE_PERCENT: u64 = 30;
 const STORE_LIMIT_BYTES: u64 = DISK_BASE / 2;
 /// Small enough that an amount in [`UNIT`]s can be added to a hundred others.
 const AMOUNT_LIMIT: u64 = 1 << 44;
+/// CPUs are also multiplied, by weights and by times.
+const CPU_LIMIT: u64 = 1 << 16;
 
 pub struct NodeOptions {
     pub heads: Heads,
@@ -83,7 +85,7 @@ impl NodeOptions {
 
     fn offer(&self, spare_memory_bytes: u64) -> Result<Resources, StartError> {
         let cpu = match self.cpus {
-            Some(cpus) => units("CPU", cpus)?,
+            Some(cpus) => units("CPU", cpus, CPU_LIMIT)?,
             None => thread::available_parallelism()?.get() as u64 * UNIT,
         };
         let mut named = BTreeMap::new();
@@ -91,16 +93,16 @@ impl NodeOptions {
             named.insert("memory".to_owned(), spare_memory_bytes.min(AMOUNT_LIMIT) * UNIT);
         }
         for (name, &amount) in &self.resources {
-            named.insert(name.clone(), units(name, amount)?);
+            named.insert(name.clone(), units(name, amount, AMOUNT_LIMIT)?);
         }
         named.retain(|_, amount| *amount > 0);
         Ok(Resources { cpu, named })
     }
 }
 
-fn units(name: &str, amount: f64) -> Result<u64, StartError> {
-    if !(0.0..=AMOUNT_LIMIT as f64).contains(&amount) {
-        return Err(StartError::Amount { name: name.to_owned(), amount, limit: AMOUNT_LIMIT });
+fn units(name: &str, amount: f64, limit: u64) -> Result<u64, StartError> {
+    if !(0.0..=limit as f64).contains(&amount) {
+        return Err(StartError::Amount { name: name.to_owned(), amount, limit });
     }
     Ok(to_units(amount))
 }
