@@ -12,6 +12,7 @@ from cluster import program
 import tenure
 from support import MIB, PATIENCE_S
 from support.clusters import files_under, free_port, members, own_loopback
+from support.privileges import with_mount
 from support.processes import Program, command, started_by_this_test
 from support.tasks import echo, get, noise, process_id, where
 from support.trace import eventually
@@ -54,6 +55,14 @@ def test_up_starts_a_cluster_of_processes_and_down_leaves_nothing(tmp_path):
     assert command("down").returncode == 0
     assert started_by_this_test() == []
     assert [path.name for path in files_under(tmp_path / "tmp")] == ["up.lock"]
+
+
+@pytest.mark.privileged
+def test_up_shares_out_the_memory_of_its_container_not_of_the_machine(tmp_path):
+    (meminfo := tmp_path / "meminfo").write_text("MemTotal: 1000000 kB\nMemAvailable: 900000 kB\n")
+    confined = with_mount("--bind", meminfo, "/proc/meminfo")
+    address = Program([*confined, program("tenure"), "up", "--nodes=2"], tmp_path / "up").succeed().strip()
+    assert [member["store_capacity_bytes"] for member in members(address)] == [153_600_000] * 2
 
 
 def test_down_with_no_cluster_is_harmless_and_spares_nodes_that_up_did_not_start(cluster):

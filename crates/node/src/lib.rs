@@ -27,5 +27,5 @@ mod workers;
 pub use driver::{Backlog, Driver, Requests};
 pub use error::{StartError, Stopped};
 pub use folder::private_root;
-pub use options::NodeOptions;
+pub use options::{NodeOptions, default_store_bytes};
 pub use running::{RunningNode, start};

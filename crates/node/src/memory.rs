@@ -1,7 +1,7 @@
 //! How much memory there is: the machine's, or that of any control group that limits this process.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reading {
@@ -76,9 +76,10 @@ impl Memory {
         machine().into_iter().chain(self.groups.iter().filter_map(Group::read))
     }
 
-    /// The tightest limit. `None` without `/proc`.
-    pub fn total_bytes(&self) -> Option<u64> {
-        self.readings().map(|reading| reading.total_bytes).min()
+    /// The tightest limit.
+    pub fn total_bytes(&self) -> io::Result<u64> {
+        let limits = self.readings().map(|reading| reading.total_bytes);
+        limits.min().ok_or_else(|| io::Error::other("/proc/meminfo is unreadable"))
     }
 }
 

@@ -65,10 +65,8 @@ impl NodeOptions {
     }
 
     pub(crate) fn profile(&self, memory: &Memory) -> Result<Profile, StartError> {
-        let memory_bytes =
-            memory.total_bytes().ok_or_else(|| io::Error::other("/proc/meminfo is unreadable"))?;
-        let default_store_bytes = (memory_bytes / 100 * DEFAULT_STORE_PERCENT).min(STORE_LIMIT_BYTES);
-        let store_bytes = self.store_bytes.unwrap_or(default_store_bytes);
+        let memory_bytes = memory.total_bytes()?;
+        let store_bytes = self.store_bytes.unwrap_or(store_share(memory_bytes));
         if !(1..=STORE_LIMIT_BYTES).contains(&store_bytes) {
             return Err(StartError::StoreSize { bytes: store_bytes, limit: STORE_LIMIT_BYTES });
         }
@@ -98,6 +96,15 @@ impl NodeOptions {
         named.retain(|_, amount| *amount > 0);
         Ok(Resources { cpu, named })
     }
+}
+
+/// The store that a node started here would have, unless it was told otherwise.
+pub fn default_store_bytes() -> io::Result<u64> {
+    Memory::discover().total_bytes().map(store_share)
+}
+
+fn store_share(memory_bytes: u64) -> u64 {
+    (memory_bytes / 100 * DEFAULT_STORE_PERCENT).min(STORE_LIMIT_BYTES)
 }
 
 fn units(name: &str, amount: f64, limit: u64) -> Result<u64, StartError> {

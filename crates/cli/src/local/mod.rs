@@ -24,7 +24,6 @@ pub use self::record::decode_processes;
 use self::record::{Record, Role, address};
 use crate::arguments::Up;
 
-const STORE_PERCENT: u64 = 30;
 const POLL: Duration = Duration::from_millis(25);
 /// How long to wait with no further node joining.
 const JOIN_PATIENCE: Duration = Duration::from_secs(60);
@@ -97,15 +96,11 @@ impl Launch<'_> {
         self.record.set_address(address)?;
         let nodes = u64::from(options.nodes);
         let cores = thread::available_parallelism()?.get() as u64;
-        let memory = rustix::system::sysinfo();
-        let memory_bytes = memory.totalram * u64::from(memory.mem_unit);
+        let store_bytes = tenure_node::default_store_bytes()?;
         let flags = [
             format!("--address={address}"),
             format!("--cpus={}", options.cpus.unwrap_or((cores / nodes).max(1) as f64)),
-            format!(
-                "--store-memory={}",
-                options.store_memory.unwrap_or(memory_bytes / 100 * STORE_PERCENT / nodes)
-            ),
+            format!("--store-memory={}", options.store_memory.unwrap_or(store_bytes / nodes)),
         ];
         for number in 0..nodes {
             self.start(Role::Node, format!("node{number}"), &flags)?;
