@@ -56,6 +56,20 @@ def test_a_local_driver_leaves_nothing(script, tmp_path, ending):
     assert files_under(tmp_path / "tmp") == []
 
 
+@pytest.mark.parametrize("has_child", [False, True])
+def test_a_driver_that_is_killed_before_its_first_task_leaves_nothing_and_says_nothing(script, has_child):
+    driver = script(f"""
+        import os, signal, tenure
+        tenure.init(num_cpus=1)
+        if {has_child} and os.fork() == 0:  # it keeps the driver's sockets open
+            signal.pause()
+        os.kill(os.getpid(), signal.SIGKILL)
+    """)
+    assert driver.exit_code() != 0
+    eventually(lambda: len(started_by_this_test()) == has_child, "all but the child to end")
+    assert driver.stderr == ""
+
+
 def test_a_driver_that_exits_with_tasks_running_leaves_nothing(script, tmp_path):
     driver = script("""
         import time, tenure

@@ -4,9 +4,9 @@ It imports what workers usually need, once, and starts no thread, so that it is 
 """
 
 import contextlib
+import functools
 import gc
 import os
-import select
 import signal
 import sys
 
@@ -20,16 +20,24 @@ def main() -> None:
         _worker.run(_native.Newborn.inherit(descriptors))
     # A node runs a task on each core, so a pool of threads in each would only get in the way.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
-    # NumPy is a quarter of an idle node's memory, so it waits until a worker is first ordered.
-    select.select([sys.stdin], [], [])
+    newborn = _native.fork_workers(_fork)
+    if newborn is not None:
+        _worker.restart_if_needed(newborn)
+        _worker.run(newborn)
+
+
+def _fork() -> int:
+    _warm_up()
+    return os.fork()
+
+
+@functools.cache
+def _warm_up() -> None:
+    """NumPy is a quarter of an idle node's memory, so it waits until a worker is first ordered."""
     with contextlib.suppress(Exception):  # If it is broken, the task that imports it will say so.
         import numpy  # noqa: F401
     # The collector writes to each object that it visits, which would copy these pages into every worker.
     gc.freeze()
-    newborn = _native.fork_workers()
-    if newborn is not None:
-        _worker.restart_if_needed(newborn)
-        _worker.run(newborn)
 
 
 if __name__ == "__main__":

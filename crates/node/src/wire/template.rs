@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitOptions, getpid, getppid, kill_process, kill_process_group, nice,
@@ -40,7 +40,7 @@ pub struct WorkerKit {
 /// returns a kit in each child, and `None` in the template once the node has gone. Call it on the main
 /// thread, because workers die with the thread that forked them.
 pub fn serve_template(mut fork: impl FnMut() -> io::Result<u32>) -> io::Result<Option<WorkerKit>> {
-    let mut template = Template::attach()?;
+    let Some(mut template) = Template::attach()? else { return Ok(None) };
     loop {
         let served = match template.wait()? {
             Wakeup::NodeDied => break,
@@ -88,13 +88,16 @@ enum Wakeup {
 }
 
 impl Template {
-    fn attach() -> io::Result<Self> {
+    /// `None` if the node has died already.
+    fn attach() -> io::Result<Option<Self>> {
         let socket = io::stdin().as_fd().try_clone_to_owned()?;
         rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
         // A template that was paused along with its node must wake up to see it die.
         set_parent_process_death_signal(Some(Signal::CONT))?;
-        let node = pidfd_open(socket_peercred(&socket)?.pid, PidfdFlags::empty())?;
-        Ok(Self { socket, node, children: Vec::new() })
+        match pidfd_open(socket_peercred(&socket)?.pid, PidfdFlags::empty()) {
+            Err(Errno::SRCH) => Ok(None),
+            node => Ok(Some(Self { socket, node: node?, children: Vec::new() })),
+        }
     }
 
     fn wait(&self) -> io::Result<Wakeup> {
