@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 MIB = 1 << 20
 COMMANDS = {b"head": "head", b"node": "node"}
-CHILD_ROLES = {"node": "template", "template": "worker", "worker": "worker"}
+CHILD_ROLES = {"node": "fork server", "fork server": "worker", "worker": "worker"}
 
 
 class Reading(NamedTuple):
@@ -27,7 +27,7 @@ class Reading(NamedTuple):
 
     seconds: float
     pid: int
-    role: str  # driver, head, node, template or worker
+    role: str  # driver, head, node, fork server or worker
     heap_bytes: int
     shared_bytes: int  # the committed pages of the store that it made
     disk_bytes: int  # the blocks of its spill file

@@ -18,7 +18,7 @@ def draw(samples: list[list[Reading]], path: Path) -> None:
     figure = Figure(figsize=(8, 8), layout="constrained")
     *panels, stores = figure.subplots(len(PANELS) + 1, sharex=True)
     for axes, (title, (field, unit)) in zip(panels, PANELS.items()):
-        for role in ("driver", "head", "node", "template", "worker"):
+        for role in ("driver", "head", "node", "fork server", "worker"):
             values = [[getattr(each, field) for one in span for each in one if each.role == role] for span in spans]
             axes.plot(minutes, [max(each, default=0) / unit for each in values], label=role, linewidth=1)
         axes.set(ylabel=title, ylim=(0, None))

@@ -47,7 +47,7 @@ def idle(options):
         return {
             "up_s": up_s,
             "node_own_mb": own_mb(nodes),
-            "template_own_mb": own_mb(children),
+            "fork_server_own_mb": own_mb(children),
             "nodes_cores": (after[0] - before[0]) / options.seconds,
             "head_cores": (after[1] - before[1]) / options.seconds,
             "head_mib": sum(each.memory_info().rss for each in head) / MIB,

@@ -1,4 +1,4 @@
-//! What a node and its template read from each other, through a real socket.
+//! What a node and its fork server read from each other, through a real socket.
 #![no_main]
 
 use std::os::fd::OwnedFd;

@@ -13,7 +13,7 @@ import traceback
 from types import FrameType
 from typing import NoReturn
 
-from tenure import _companions, _output, _pickling, _session  # noqa: F401 (the template loads the pickler for all)
+from tenure import _companions, _output, _pickling, _session  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._native import Newborn, Worker
 from tenure._setup import Setup
 
@@ -21,7 +21,7 @@ _IMPORT_POLL_S = 0.01
 
 
 def restart_if_needed(newborn: Newborn) -> None:
-    """A job's variables must be set before any library reads them, and the template's already have."""
+    """A job's variables must be set before any library reads them, and the fork server's already have."""
     setup = Setup.decode(newborn.setup)
     if setup.env_vars:
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.

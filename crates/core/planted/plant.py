@@ -67,7 +67,9 @@ class Tree:
         return (int(failure[1]), failure[2]) if failure else None
 
     def failing_case(self, among: str = "") -> str | None:
-        failure = self._search(r"^test (\S+) \.\.\. FAILED", f"test --package=tenure-sim --test=cases -- {among}")
+        failure = self._search(
+            r"^test (\S+) \.\.\. FAILED", f"test --package=tenure-sim --test=cases -- {among}"
+        )
         return failure[1] if failure else None
 
     def broken_property(self, model: Model) -> str | None:
@@ -110,7 +112,9 @@ def explore(bugs: list[Bug], tree: Tree) -> Iterator[list[str]]:
 def main() -> None:
     finders = {"simulator": simulate, "model": explore}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("check", choices=[*finders, "text"], help="`text` checks only that each can be planted")
+    parser.add_argument(
+        "check", choices=[*finders, "text"], help="`text` checks only that each can be planted"
+    )
     parser.add_argument("only", nargs="?", default="", help="plant only the bugs whose names match this")
     parser.add_argument("--seeds", type=int, default=20_000, help="give up on a bug after this many")
     parser.add_argument("--threads", type=int, default=os.cpu_count())

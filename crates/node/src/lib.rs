@@ -3,7 +3,7 @@
 //!
 //! One thread runs the core, its control links and its workers' channels, so no message changes threads
 //! between a socket and the core. Whatever may block for long is elsewhere: the disk has a thread,
-//! transfers have theirs, and workers are forked by a template process.
+//! transfers have theirs, and workers are forked by a fork server.
 //!
 //! [`Event`]: tenure_core::Event
 //! [`Effect`]: tenure_core::Effect

@@ -1,4 +1,4 @@
-//! What a node and its template say to each other: one message a packet, with descriptors attached.
+//! What a node and its fork server say to each other: one message a packet, with descriptors attached.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;

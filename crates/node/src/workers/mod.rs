@@ -50,9 +50,9 @@ impl Workers {
         }
     }
 
-    /// Starts the template now, so that the first worker need not wait for an interpreter.
+    /// Starts the fork server now, so that the first worker need not wait for an interpreter.
     pub fn warm_up(&mut self) {
-        self.nursery.start_template();
+        self.nursery.start_server();
     }
 
     pub fn spawn(&mut self, process: ProcessId) {
@@ -122,7 +122,7 @@ impl Workers {
                         self.live.insert(process, worker);
                         events.push(Event::Spawned(process));
                     }
-                    // Its channel is now closed, so it exits, and the template reports that.
+                    // Its channel is now closed, so it exits, and the fork server reports that.
                     Err(error) => tracing::error!(%error, "cannot take on a new worker"),
                 }
             }

@@ -1,4 +1,4 @@
-//! The node's end of the template: it starts one, asks it for workers, and starts another if it dies.
+//! The node's end of the fork server: it starts one, asks it for workers, and starts another if it dies.
 //!
 //! Each order that is not cancelled in the queue ends in exactly one `Ended` or `Orphaned`.
 
@@ -22,11 +22,11 @@ use tokio::io::unix::AsyncFd;
 use super::watch;
 use crate::wire::packets::{self, Fork, Report};
 
-/// Few enough that the template's socket always has room for them.
+/// Few enough that the fork server's socket always has room for them.
 const FORKS_IN_FLIGHT: usize = 32;
-/// A template that cannot start is not tried again any faster than this.
+/// A fork server that cannot start is not tried again any faster than this.
 const RESTART_GAP: Duration = Duration::from_secs(1);
-/// How long a stopping node gives its template to see the workers dead.
+/// How long a stopping node gives its fork server to see the workers dead.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub enum News {
@@ -37,11 +37,11 @@ pub enum News {
     },
     /// It is dead, or was never forked.
     Ended(ProcessId, Exit),
-    /// Its template has died, and cannot say when it does.
+    /// Its fork server has died, and cannot say when it does.
     Orphaned(ProcessId),
 }
 
-/// How to start a template.
+/// How to start a fork server.
 pub struct Launch {
     pub interpreter: PathBuf,
     /// The heads' addresses, for tasks that ask about their cluster.
@@ -53,21 +53,21 @@ pub struct Launch {
 pub struct Nursery {
     launch: Launch,
     arena: Arena,
-    template: Option<Template>,
+    server: Option<ForkServer>,
     earliest_start: Instant,
-    /// Orders that no template has been sent.
+    /// Orders that no fork server has been sent.
     queued: VecDeque<ProcessId>,
 }
 
 impl Nursery {
     pub fn new(launch: Launch, arena: Arena) -> Self {
-        Self { launch, arena, template: None, earliest_start: Instant::now(), queued: VecDeque::new() }
+        Self { launch, arena, server: None, earliest_start: Instant::now(), queued: VecDeque::new() }
     }
 
-    pub fn start_template(&mut self) {
+    pub fn start_server(&mut self) {
         self.earliest_start = Instant::now() + RESTART_GAP;
-        match Template::start(&self.launch) {
-            Ok(template) => self.template = Some(template),
+        match ForkServer::start(&self.launch) {
+            Ok(server) => self.server = Some(server),
             Err(error) => {
                 tracing::error!(%error, interpreter = %self.launch.interpreter.display(), "cannot start workers");
             }
@@ -81,7 +81,7 @@ impl Nursery {
     /// True if the order was still queued, and so there will be no news of it. Otherwise a worker that is
     /// not yet born will be killed at birth.
     pub fn cancel(&mut self, process: ProcessId) -> bool {
-        if let Some(order) = self.template.as_mut().and_then(|template| template.unborn.get_mut(&process)) {
+        if let Some(order) = self.server.as_mut().and_then(|server| server.unborn.get_mut(&process)) {
             *order = Order::Cancelled;
         }
         let place = self.queued.iter().position(|&queued| queued == process);
@@ -90,36 +90,35 @@ impl Nursery {
 
     /// When [`gather`](Self::gather) can next do something about the queue.
     pub fn deadline(&self) -> Option<Instant> {
-        match &self.template {
+        match &self.server {
             _ if self.queued.is_empty() => None,
-            Some(template) => template.has_room().then(Instant::now),
+            Some(server) => server.has_room().then(Instant::now),
             None => Some(self.earliest_start),
         }
     }
 
     pub fn gather(&mut self, now: Instant, cx: &mut Context) -> Vec<News> {
-        if self.template.is_none() && !self.queued.is_empty() && now >= self.earliest_start {
-            self.start_template();
-            if self.template.is_none() {
+        if self.server.is_none() && !self.queued.is_empty() && now >= self.earliest_start {
+            self.start_server();
+            if self.server.is_none() {
                 return self.queued.drain(..).map(|process| News::Ended(process, Exit::Unknown)).collect();
             }
         }
         let mut news = Vec::new();
-        let Some(template) = &mut self.template else { return news };
-        let outcome =
-            template.listen(cx, &mut news).and_then(|()| template.ask(&mut self.queued, &self.arena));
+        let Some(server) = &mut self.server else { return news };
+        let outcome = server.listen(cx, &mut news).and_then(|()| server.ask(&mut self.queued, &self.arena));
         if let Err(error) = outcome {
-            news.extend(template.unborn.drain().map(|(process, _)| News::Ended(process, Exit::Unknown)));
-            news.extend(template.children.drain().map(News::Orphaned));
-            let status = template.kill().map_or_else(|error| error.to_string(), |status| status.to_string());
-            tracing::error!(%error, status, "the workers' template has died; another starts when needed");
-            self.template = None;
+            news.extend(server.unborn.drain().map(|(process, _)| News::Ended(process, Exit::Unknown)));
+            news.extend(server.children.drain().map(News::Orphaned));
+            let status = server.kill().map_or_else(|error| error.to_string(), |status| status.to_string());
+            tracing::error!(%error, status, "the workers' fork server has died; another starts when needed");
+            self.server = None;
         }
         news
     }
 }
 
-struct Template {
+struct ForkServer {
     process: Child,
     socket: AsyncFd<OwnedFd>,
     unborn: FxHashMap<ProcessId, Order>,
@@ -132,14 +131,14 @@ enum Order {
     Cancelled,
 }
 
-impl Template {
+impl ForkServer {
     fn start(launch: &Launch) -> io::Result<Self> {
         let (ours, theirs) = packets::pair()?;
         rustix::io::ioctl_fionbio(&ours, true)?;
         let socket = watch(ours, Interest::READABLE)?;
         let process = Command::new(&launch.interpreter)
             // `-P` keeps files in the working directory from shadowing modules.
-            .args(["-P", "-m", "tenure._template"])
+            .args(["-P", "-m", "tenure._fork_server"])
             .env("TENURE_ADDRESS", &launch.cluster)
             .env("TENURE_CODE_FOLDER", &launch.code_folder)
             // A rebuild on another node must walk its sets in the same order.
@@ -193,8 +192,8 @@ impl Template {
     }
 }
 
-impl Drop for Template {
-    /// A template with children is left to clear them away, with all that their tasks started.
+impl Drop for ForkServer {
+    /// A fork server with children is left to clear them away, with all that their tasks started.
     fn drop(&mut self) {
         let _ = rustix::net::shutdown(&self.socket, Shutdown::Both);
         let deadline = Instant::now() + EXIT_PATIENCE;

@@ -1,4 +1,4 @@
-//! The test plays the template and the worker's end of the channel. A sleeping process stands in for the
+//! The test plays the fork server and the worker's end of the channel. A sleeping process stands in for the
 //! worker itself, so that kills are real.
 
 use std::future::poll_fn;
@@ -178,7 +178,7 @@ async fn a_revoked_turn_cannot_be_claimed() {
 }
 
 #[tokio::test]
-async fn every_spawn_ends_when_the_template_cannot_start() {
+async fn every_spawn_ends_when_the_fork_server_cannot_start() {
     for interpreter in ["/no/such/python", "false"] {
         let mut rig = Rig::new(interpreter);
         let processes = (1..=40).map(ProcessId);

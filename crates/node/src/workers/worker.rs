@@ -32,9 +32,9 @@ pub struct Worker {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Life {
     Running,
-    /// Killed. The template will say when it is dead.
+    /// Killed. The fork server will say when it is dead.
     Dying,
-    /// Killed, and its template is dead, so only the pidfd will tell.
+    /// Killed, and its fork server is dead, so only the pidfd will tell.
     Orphaned,
 }
 

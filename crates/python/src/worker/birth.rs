@@ -20,11 +20,11 @@ use crate::channel::Channel;
 use crate::client::Client;
 use crate::session::Session;
 
-/// Serves the node as its template. Returns in each child, and with `None` once the node is gone.
+/// Serves the node as its fork server. Returns in each child, and with `None` once the node is gone.
 #[pyfunction]
 pub fn fork_workers(fork: &Bound<'_, PyAny>) -> io::Result<Option<Newborn>> {
     let fork = || fork.call0().and_then(|pid| pid.extract()).map_err(io::Error::other);
-    let Some(kit) = wire::serve_template(fork)? else { return Ok(None) };
+    let Some(kit) = wire::serve_forks(fork)? else { return Ok(None) };
     // The channel ends first if the node has no use for this worker after all.
     let welcome = wire::read_one(&kit.channel).unwrap_or_else(|_| process::exit_now(1));
     Ok(Some(Newborn::new(kit, welcome)))

@@ -1,4 +1,4 @@
-//! A worker: forked from the template, it takes its node's orders until it is retired or killed.
+//! A worker: forked by the fork server, it takes its node's orders until it is retired or killed.
 
 mod activity;
 mod birth;

@@ -1,4 +1,4 @@
-"""The process that a node forks its workers from, run as `python -m tenure._template`.
+"""The process that a node forks its workers from, run as `python -m tenure._fork_server`.
 
 It imports what workers usually need, once, and starts no thread, so that it is always safe to fork.
 """

@@ -1,7 +1,7 @@
-//! The template's end: fork a worker for each request, and report how each one ended.
+//! The fork server's end: fork a worker for each request, and report how each one ended.
 //!
-//! Nothing outlives the node. The template watches the node's process, a worker is killed by the kernel
-//! when the template dies, and whatever a task started is killed with its worker's process group.
+//! Nothing outlives the node. The fork server watches the node's process, a worker is killed by the kernel
+//! when the fork server dies, and whatever a task started is killed with its worker's process group.
 
 use std::fs::{self, File};
 use std::io;
@@ -37,25 +37,25 @@ pub struct WorkerKit {
 /// Serves the node that started this process, whose socket is the standard input.
 ///
 /// `fork` forks this process, and returns the child's pid in the parent and 0 in the child. This then
-/// returns a kit in each child, and `None` in the template once the node has gone. Call it on the main
+/// returns a kit in each child, and `None` in the fork server once the node has gone. Call it on the main
 /// thread, because workers die with the thread that forked them.
-pub fn serve_template(mut fork: impl FnMut() -> io::Result<u32>) -> io::Result<Option<WorkerKit>> {
-    let Some(mut template) = Template::attach()? else { return Ok(None) };
+pub fn serve_forks(mut fork: impl FnMut() -> io::Result<u32>) -> io::Result<Option<WorkerKit>> {
+    let Some(mut server) = ForkServer::attach()? else { return Ok(None) };
     loop {
-        let served = match template.wait()? {
+        let served = match server.wait()? {
             Wakeup::NodeDied => break,
             Wakeup::WorkerDied(index) => {
-                let child = template.children.swap_remove(index);
-                template.report_end(child.process, bury(child.pid))
+                let child = server.children.swap_remove(index);
+                server.report_end(child.process, bury(child.pid))
             }
             Wakeup::Asked => {
-                let Ok((Fork(process), store)) = packets::receive(&template.socket) else { break };
+                let Ok((Fork(process), store)) = packets::receive(&server.socket) else { break };
                 match Birth::attempt(&mut fork) {
                     Ok(Birth::InWorker(newborn)) => return newborn.settle(store).map(Some),
-                    Ok(Birth::InTemplate(forked)) => template.adopt(process, forked),
+                    Ok(Birth::InServer(forked)) => server.adopt(process, forked),
                     Err(error) => {
                         eprintln!("tenure: cannot fork a worker: {error}");
-                        template.report_end(process, Exit::Unknown)
+                        server.report_end(process, Exit::Unknown)
                     }
                 }
             }
@@ -64,11 +64,11 @@ pub fn serve_template(mut fork: impl FnMut() -> io::Result<u32>) -> io::Result<O
             break;
         }
     }
-    template.bury_all();
+    server.bury_all();
     Ok(None)
 }
 
-struct Template {
+struct ForkServer {
     socket: OwnedFd,
     /// The socket alone would not tell of the node's death, since a driver's forked child keeps it open.
     node: OwnedFd,
@@ -87,12 +87,12 @@ enum Wakeup {
     Asked,
 }
 
-impl Template {
+impl ForkServer {
     /// `None` if the node has died already.
     fn attach() -> io::Result<Option<Self>> {
         let socket = io::stdin().as_fd().try_clone_to_owned()?;
         rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
-        // A template that was paused along with its node must wake up to see it die.
+        // A fork server that was paused along with its node must wake up to see it die.
         set_parent_process_death_signal(Some(Signal::CONT))?;
         match pidfd_open(socket_peercred(&socket)?.pid, PidfdFlags::empty()) {
             Err(Errno::SRCH) => Ok(None),
@@ -135,7 +135,7 @@ impl Template {
 
 /// The two ways in which a fork returns.
 enum Birth {
-    InTemplate(Forked),
+    InServer(Forked),
     InWorker(Newborn),
 }
 
@@ -147,7 +147,7 @@ struct Forked {
 }
 
 struct Newborn {
-    template: Pid,
+    server: Pid,
     channel: UnixStream,
     turnstile: OwnedFd,
 }
@@ -156,22 +156,22 @@ impl Birth {
     fn attempt(fork: impl FnOnce() -> io::Result<u32>) -> io::Result<Self> {
         let (node_end, worker_end) = UnixStream::pair()?;
         let (_, turnstile) = Turnstile::create()?;
-        let template = getpid();
+        let server = getpid();
         let Some(pid) = Pid::from_raw(fork()?.cast_signed()) else {
-            return Ok(Self::InWorker(Newborn { template, channel: worker_end, turnstile }));
+            return Ok(Self::InWorker(Newborn { server, channel: worker_end, turnstile }));
         };
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
             bury(pid);
         })?;
-        Ok(Self::InTemplate(Forked { pid, pidfd, channel: node_end, turnstile }))
+        Ok(Self::InServer(Forked { pid, pidfd, channel: node_end, turnstile }))
     }
 }
 
 impl Newborn {
     fn settle(self, store: Vec<OwnedFd>) -> io::Result<WorkerKit> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
-        if getppid() != Some(self.template) {
-            return Err(io::Error::other("the template died while it forked this worker"));
+        if getppid() != Some(self.server) {
+            return Err(io::Error::other("the fork server died while it forked this worker"));
         }
         setpgid(None, None)?;
         // A sandbox may refuse either, and a worker does its job without them.
