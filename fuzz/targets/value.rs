@@ -4,9 +4,9 @@
 use tenure_codec::{Header, Parts};
 
 libfuzzer_sys::fuzz_target!(|value: &[u8]| {
-    let table = Header::read_table(value);
+    let mentions = Header::read_mentions(value);
     let Ok(parts) = Parts::read(value) else { return };
-    assert!(table.is_ok());
+    assert!(mentions.is_ok());
     let pieces = match parts {
         Parts::Plain(_) | Parts::Bytes(_) => Vec::new(),
         Parts::Array { buffer, .. } => vec![buffer],

@@ -1,6 +1,6 @@
 """The runtime's own pickler, the only one in whose output a handle is a reference rather than a name.
 
-A handle is pickled as its position in a table that travels beside the pickle, so that a reader can take
+A handle is pickled as its position in a list that travels beside the pickle, so that a reader can take
 its holds before it unpickles anything.
 """
 
@@ -19,7 +19,7 @@ from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, handle_at
 
 Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
-"""The pickle, the buffers that were left out of it, and the table of handles."""
+"""The pickle, the buffers that were left out of it, and the handles that it mentions."""
 
 
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]

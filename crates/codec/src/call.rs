@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tenure_core::{Blob, Refusal, ResultId};
 
-use crate::{Listed, Malformed, Plain};
+use crate::{Malformed, Mention, Plain};
 
 /// What a template's `code` holds: all that only the worker needs.
 #[derive(Serialize, Deserialize)]
 pub struct Program<'a> {
     /// The handles that the function closes over.
-    pub table: Vec<Listed>,
+    pub mentions: Vec<Mention>,
     #[serde(with = "serde_bytes")]
     pub function: &'a [u8],
     /// The pickled tuple of the exception classes to retry, if there are any.
@@ -32,9 +32,9 @@ pub struct Arguments<'a> {
     #[serde(borrow)]
     pub slots: SmallVec<[Slot<'a>; 8]>,
     pub keywords: Vec<&'a str>,
-    /// The handles inside `rest`. They are listed here even when it is stored, because the recipe keeps a
+    /// The handles inside `rest`. They are mentioned here even when it is stored, because the recipe keeps a
     /// stored value, and a recipe must hold nothing.
-    pub table: Vec<Listed>,
+    pub mentions: Vec<Mention>,
     pub rest: Rest,
 }
 
@@ -76,7 +76,7 @@ mod tests {
     fn counts_that_do_not_add_up_are_an_error() {
         let read = |keywords, input_count| {
             let slots = smallvec![Slot::NextInput];
-            let arguments = Arguments { slots, keywords, table: Vec::new(), rest: Rest::LastInput };
+            let arguments = Arguments { slots, keywords, mentions: Vec::new(), rest: Rest::LastInput };
             Arguments::read(&postcard::to_stdvec(&arguments).unwrap(), input_count).err()
         };
         assert_eq!(read(vec!["a"], 2), None);

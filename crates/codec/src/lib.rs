@@ -10,7 +10,7 @@ mod value;
 
 pub use call::{Arguments, Program, Rest, Slot};
 pub use layout::{Digesting, Layout};
-pub use value::{Form, Header, Listed, Parts, Plain};
+pub use value::{Form, Header, Mention, Parts, Plain};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {

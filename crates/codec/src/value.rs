@@ -16,12 +16,12 @@ use crate::Malformed;
 
 /// A handle as it travels inside a value, arguments or code.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Listed {
+pub enum Mention {
     Live(ResultId),
     Dead(ResultId, Refusal),
 }
 
-impl Listed {
+impl Mention {
     pub fn live(self) -> Option<ResultId> {
         match self {
             Self::Live(id) => Some(id),
@@ -44,7 +44,7 @@ pub enum Plain<'a> {
 #[derive(Serialize, Deserialize)]
 pub struct Header<'a> {
     /// It comes first, so that it can be read alone.
-    pub table: Vec<Listed>,
+    pub mentions: Vec<Mention>,
     #[serde(borrow)]
     pub form: Form<'a>,
 }
@@ -69,7 +69,7 @@ pub enum Form<'a> {
 
 impl Header<'_> {
     /// The handles inside a value.
-    pub fn read_table(value: &[u8]) -> Result<Vec<Listed>, Malformed> {
+    pub fn read_mentions(value: &[u8]) -> Result<Vec<Mention>, Malformed> {
         Ok(postcard::from_bytes(value)?)
     }
 }
@@ -118,7 +118,7 @@ mod tests {
     use crate::{Digesting, Layout};
 
     fn header(pickle_len: usize, buffer_lens: Vec<usize>) -> Vec<u8> {
-        postcard::to_stdvec(&Header { table: Vec::new(), form: Form::Pickle { pickle_len, buffer_lens } })
+        postcard::to_stdvec(&Header { mentions: Vec::new(), form: Form::Pickle { pickle_len, buffer_lens } })
             .unwrap()
     }
 

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use tenure_codec::{Arguments, Malformed, Rest, Slot};
 use tenure_core::{Blob, Cover, ResultId};
 
-use crate::handle::{self, Listed, ObjectRef};
+use crate::handle::{self, Mention, ObjectRef};
 use crate::session::Session;
 use crate::value::{self, Digesting, Encoded, Pickled, Source, plain};
 use crate::{errors, holds};
@@ -39,12 +39,12 @@ pub fn pack(
     let (mut slots, mut inputs, mut others) = (SmallVec::new(), Vec::new(), Vec::new());
     for argument in positional.iter().chain(named.iter().map(|(_, argument)| argument)) {
         slots.push(if let Ok(handle) = argument.cast_exact::<ObjectRef>() {
-            match handle.get().listed()? {
-                Listed::Live(id) => {
+            match handle.get().mention()? {
+                Mention::Live(id) => {
                     inputs.push(id);
                     Slot::NextInput
                 }
-                Listed::Dead(id, why) => Slot::Dead(id, why),
+                Mention::Dead(id, why) => Slot::Dead(id, why),
             }
         } else if let Some(plain) = plain::of(argument) {
             Slot::Plain(plain)
@@ -53,13 +53,13 @@ pub fn pack(
             Slot::NextOfRest
         });
     }
-    let (mut table, mut handles, mut rest) = (Vec::new(), Vec::new(), Rest::Empty);
+    let (mut mentions, mut handles, mut rest) = (Vec::new(), Vec::new(), Rest::Empty);
     if !others.is_empty() {
         let what = || format!("the arguments of {task}");
         let mut pickled = Pickled::value(PyList::new(py, others)?.as_any())
             .map_err(|error| errors::unpicklable(py, &what(), error))?;
         handles = std::mem::take(&mut pickled.handles);
-        table = handle::list(&handles)?;
+        mentions = handle::mentions(&handles)?;
         let encoded = Encoded::from_pickled(py, pickled)?;
         rest = if encoded.layout(py).size() <= MAX_INLINE_BYTES {
             Rest::Inline(encoded.layout(py).to_blob(Digesting::Bytes).0)
@@ -70,8 +70,8 @@ pub fn pack(
             Rest::LastInput
         };
     }
-    let carried = handle::live(&table).collect();
-    let arguments = Arguments { slots, keywords, table, rest };
+    let carried = handle::live(&mentions).collect();
+    let arguments = Arguments { slots, keywords, mentions, rest };
     let args = postcard::to_extend(&arguments, Vec::with_capacity(64)).expect("a Vec takes any arguments");
     Ok(Packed { args: args.into(), inputs, carried, handles })
 }
@@ -87,17 +87,17 @@ pub fn unpack<'py>(
     args: &[u8],
     mut inputs: Vec<Source>,
 ) -> PyResult<Unpacked<'py>> {
-    let Arguments { slots, keywords, table, rest } =
+    let Arguments { slots, keywords, mentions, rest } =
         Arguments::read(args, inputs.len()).map_err(errors::malformed)?;
     let rest = match rest {
         Rest::Empty => None,
         Rest::Inline(blob) => Some(Source::inline(blob)),
         Rest::LastInput => inputs.pop(),
     };
-    let load = |source, table: &[Listed]| {
-        value::decode(py, source, holds::take(py, &session.channel, table, Cover::Attempt)?)
+    let load = |source, mentions: &[Mention]| {
+        value::decode(py, source, holds::take(py, &session.channel, mentions, Cover::Attempt)?)
     };
-    let mut rest = rest.map(|rest| load(rest, &table)?.try_iter()).transpose()?.into_iter().flatten();
+    let mut rest = rest.map(|rest| load(rest, &mentions)?.try_iter()).transpose()?.into_iter().flatten();
     let mut inputs = inputs.into_iter();
     let mut values = SmallVec::<[_; 8]>::new();
     for slot in slots {
@@ -105,8 +105,8 @@ pub fn unpack<'py>(
             Slot::Plain(value) => plain::to_python(py, value)?,
             Slot::NextInput => {
                 let input = inputs.next().expect("there is an input for each such slot");
-                let table = value::table_of(&input)?;
-                load(input, &table)?
+                let mentions = value::mentions_in(&input)?;
+                load(input, &mentions)?
             }
             Slot::NextOfRest => rest.next().ok_or_else(|| errors::malformed(Malformed::Miscounted))??,
             Slot::Dead(id, why) => return Err(errors::failed(py, &errors::of_dead_handle(id, why))),

@@ -13,7 +13,7 @@ use tenure_insight::{Cluster, Dashboard};
 use crate::channel::Topic;
 use crate::completions::Completions;
 use crate::driver::{self, Embedded};
-use crate::handle::{self, Listed, ObjectRef};
+use crate::handle::{self, Mention, ObjectRef};
 use crate::holds::Claim;
 use crate::notices::Notices;
 use crate::resources::{self, Amounts};
@@ -166,7 +166,7 @@ impl Client {
     }
 
     fn cancel(&self, handle: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
-        if let Listed::Live(result) = handle.listed()? {
+        if let Mention::Live(result) = handle.mention()? {
             self.open_session()?.channel.post(Request::Cancel(result, Cancellation { force, recursive }));
         }
         Ok(())
@@ -224,7 +224,7 @@ impl Client {
     fn load_name(&self, py: Python<'_>, name: &[u8]) -> PyResult<Py<ObjectRef>> {
         let (channel, id) = (&self.open_session()?.channel, handle::parse_name(name)?);
         self.activity.note_loaded_name();
-        Ok(Claim::new(channel, vec![Listed::Live(id)], Cover::Name).wait(py)?.handles.remove(0))
+        Ok(Claim::new(channel, vec![Mention::Live(id)], Cover::Name).wait(py)?.handles.remove(0))
     }
 
     /// A line is sent as soon as it is whole, so that it survives a crash that follows.

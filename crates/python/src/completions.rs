@@ -35,11 +35,11 @@ impl Completions {
 impl Completions {
     fn add(&mut self, py: Python<'_>, handle: Py<ObjectRef>) -> PyResult<()> {
         self.channel.check_open()?;
-        let (listed, request, mailbox) =
-            (handle.get().listed()?, self.channel.new_request(), self.channel.mailbox());
+        let (mention, request, mailbox) =
+            (handle.get().mention()?, self.channel.new_request(), self.channel.mailbox());
         mailbox.route(request, self.stream);
         self.pending.insert(request, handle);
-        match listed.live() {
+        match mention.live() {
             Some(id) => {
                 let wait = Request::Wait { request, results: vec![id], enough: 1, fetch: self.fetch };
                 self.channel.post_paced(py, wait);

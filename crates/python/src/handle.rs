@@ -8,7 +8,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
 use rustc_hash::FxBuildHasher;
-pub use tenure_codec::Listed;
+pub use tenure_codec::Mention;
 use tenure_core::{NodeId, OwnerId, ProcessId, Refusal, Request, ResultId, Seq};
 
 use crate::channel::{Channel, Lease};
@@ -35,10 +35,10 @@ impl ObjectRef {
 
     /// Fails for a handle of an earlier session or of a parent process. Only one channel is open at a
     /// time, so a handle that passes is the current session's.
-    pub fn listed(&self) -> PyResult<Listed> {
+    pub fn mention(&self) -> PyResult<Mention> {
         match &self.lease {
-            Ok(lease) => lease.channel().check_open().map(|()| Listed::Live(self.id)),
-            Err(why) => Ok(Listed::Dead(self.id, *why)),
+            Ok(lease) => lease.channel().check_open().map(|()| Mention::Live(self.id)),
+            Err(why) => Ok(Mention::Dead(self.id, *why)),
         }
     }
 }
@@ -70,7 +70,7 @@ impl ObjectRef {
     }
 
     fn _check_usable(&self) -> PyResult<()> {
-        self.listed().map(drop)
+        self.mention().map(drop)
     }
 
     fn __await__<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
@@ -128,11 +128,11 @@ pub fn parse_name(name: &[u8]) -> PyResult<ResultId> {
     parse().ok_or_else(|| PyValueError::new_err("This is not a pickled handle."))
 }
 
-/// The table that stands for these handles on a journey.
-pub fn list(handles: &[Py<ObjectRef>]) -> PyResult<Vec<Listed>> {
-    handles.iter().map(|handle| handle.get().listed()).collect()
+/// What stands for these handles on a journey.
+pub fn mentions(handles: &[Py<ObjectRef>]) -> PyResult<Vec<Mention>> {
+    handles.iter().map(|handle| handle.get().mention()).collect()
 }
 
-pub fn live(table: &[Listed]) -> impl Iterator<Item = ResultId> {
-    table.iter().filter_map(|listed| listed.live())
+pub fn live(mentions: &[Mention]) -> impl Iterator<Item = ResultId> {
+    mentions.iter().filter_map(|mention| mention.live())
 }

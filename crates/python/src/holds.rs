@@ -10,26 +10,26 @@ use rustc_hash::FxHashMap;
 use tenure_core::{Cover, Refusal, Reply, Request, RequestId, ResultId};
 
 use crate::channel::{Channel, Topic};
-use crate::handle::{self, Listed, ObjectRef};
+use crate::handle::{self, Mention, ObjectRef};
 
 /// Holds that need no answer, since a worker is killed rather than refused.
 pub fn take(
     py: Python<'_>,
     channel: &Arc<Channel>,
-    table: &[Listed],
+    mentions: &[Mention],
     cover: Cover,
 ) -> PyResult<Vec<Py<ObjectRef>>> {
-    let results: Vec<_> = handle::live(table).collect();
+    let results: Vec<_> = handle::live(mentions).collect();
     if !results.is_empty() {
         channel.post(Request::Hold { request: None, results, cover });
     }
-    into_python(py, adopt(channel, table, &[]))
+    into_python(py, adopt(channel, mentions, &[]))
 }
 
 /// Holds that the node has been asked for, and may refuse.
 pub struct Claim {
     channel: Arc<Channel>,
-    table: Vec<Listed>,
+    mentions: Vec<Mention>,
     unanswered: Option<RequestId>,
 }
 
@@ -40,21 +40,21 @@ pub struct Granted {
 }
 
 impl Claim {
-    pub fn new(channel: &Arc<Channel>, table: Vec<Listed>, cover: Cover) -> Self {
+    pub fn new(channel: &Arc<Channel>, mentions: Vec<Mention>, cover: Cover) -> Self {
         let request = channel.new_request();
         channel.post(Request::Hold {
             request: Some(request),
-            results: handle::live(&table).collect(),
+            results: handle::live(&mentions).collect(),
             cover,
         });
-        Self { channel: Arc::clone(channel), table, unanswered: Some(request) }
+        Self { channel: Arc::clone(channel), mentions, unanswered: Some(request) }
     }
 
     pub fn wait(mut self, py: Python<'_>) -> PyResult<Granted> {
         let request = self.unanswered.expect("only this method takes it");
         let refused = refusals(self.channel.answer(py, request, None)?);
         self.unanswered = None;
-        let handles = into_python(py, adopt(&self.channel, &self.table, &refused))?;
+        let handles = into_python(py, adopt(&self.channel, &self.mentions, &refused))?;
         Ok(Granted { handles, any_refused: !refused.is_empty() })
     }
 }
@@ -63,10 +63,10 @@ impl Drop for Claim {
     /// Only the answer says which holds to release. It cannot be hurried, so another thread waits for it.
     fn drop(&mut self) {
         let Some(request) = self.unanswered.filter(|_| self.channel.is_open()) else { return };
-        let (channel, table) = (Arc::clone(&self.channel), std::mem::take(&mut self.table));
+        let (channel, mentions) = (Arc::clone(&self.channel), std::mem::take(&mut self.mentions));
         thread::spawn(move || {
             if let Some(reply) = channel.receive_for_certain(Topic::Answer(request)) {
-                drop(adopt(&channel, &table, &refusals(reply)));
+                drop(adopt(&channel, &mentions, &refusals(reply)));
             }
         });
     }
@@ -77,16 +77,16 @@ fn refusals(reply: Reply) -> Vec<(ResultId, Refusal)> {
     refused
 }
 
-fn adopt(channel: &Arc<Channel>, table: &[Listed], refused: &[(ResultId, Refusal)]) -> Vec<ObjectRef> {
+fn adopt(channel: &Arc<Channel>, mentions: &[Mention], refused: &[(ResultId, Refusal)]) -> Vec<ObjectRef> {
     let refused: FxHashMap<_, _> = refused.iter().copied().collect();
-    let adopt = |listed: &Listed| match *listed {
-        Listed::Live(id) => match refused.get(&id) {
+    let adopt = |mention: &Mention| match *mention {
+        Mention::Live(id) => match refused.get(&id) {
             Some(&why) => ObjectRef::dead(id, why),
             None => ObjectRef::holding(id, channel),
         },
-        Listed::Dead(id, why) => ObjectRef::dead(id, why),
+        Mention::Dead(id, why) => ObjectRef::dead(id, why),
     };
-    table.iter().map(adopt).collect()
+    mentions.iter().map(adopt).collect()
 }
 
 fn into_python(py: Python<'_>, handles: Vec<ObjectRef>) -> PyResult<Vec<Py<ObjectRef>>> {

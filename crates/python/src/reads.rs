@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use tenure_core::{Cause, Cover, Failure, Got, Reply, Request, RequestId, ResultId, View};
 
 use crate::errors::{self, GetTimeoutError};
-use crate::handle::{self, Listed, ObjectRef};
+use crate::handle::{self, Mention, ObjectRef};
 use crate::holds::{self, Claim};
 use crate::session::Session;
 use crate::value::{self, Source};
@@ -29,11 +29,11 @@ pub fn get<'py>(
 
 /// Starts a `get` whose answer comes to [`Topic::Watched`](crate::channel::Topic::Watched).
 pub fn watch(session: &Session, handle: &ObjectRef) -> PyResult<RequestId> {
-    let (listed, request) = (handle.listed()?, session.channel.new_request());
+    let (mention, request) = (handle.mention()?, session.channel.new_request());
     session.channel.mailbox().watch(request);
-    match listed {
-        Listed::Live(id) => drop(session.channel.post(Request::Get { request, results: vec![id] })),
-        Listed::Dead(id, why) => {
+    match mention {
+        Mention::Live(id) => drop(session.channel.post(Request::Get { request, results: vec![id] })),
+        Mention::Dead(id, why) => {
             let got = Got::Failed(errors::of_dead_handle(id, why).into());
             session.channel.mailbox().file([Reply::Got { request, got }]);
         }
@@ -71,10 +71,10 @@ pub fn wait<'py>(
     // A loop of waits passes nearly the same long list each time, so each handle must cost little here.
     let (mut results, mut is_ready) = (Vec::with_capacity(handles.len()), vec![false; handles.len()]);
     for (handle, is_ready) in handles.iter().zip(&mut is_ready) {
-        match handle.get().listed()? {
-            Listed::Live(result) => results.push(result),
+        match handle.get().mention()? {
+            Mention::Live(result) => results.push(result),
             // Its `get` fails at once.
-            Listed::Dead(..) => *is_ready = true,
+            Mention::Dead(..) => *is_ready = true,
         }
     }
     let missing = enough.saturating_sub(handles.len() - results.len()) as u32;
@@ -129,12 +129,12 @@ fn decode_all<'py>(
 }
 
 fn hold_inner(py: Python<'_>, session: &Session, outer: ResultId, source: &Source) -> PyResult<Inner> {
-    let table = value::table_of(source)?;
+    let mentions = value::mentions_in(source)?;
     let is_borrowed = |result: ResultId| result.owner != session.owner;
-    if session.is_driver() && is_borrowed(outer) && handle::live(&table).any(is_borrowed) {
-        Ok(Inner::Claimed(Claim::new(&session.channel, table, Cover::Value(outer))))
+    if session.is_driver() && is_borrowed(outer) && handle::live(&mentions).any(is_borrowed) {
+        Ok(Inner::Claimed(Claim::new(&session.channel, mentions, Cover::Value(outer))))
     } else {
-        holds::take(py, &session.channel, &table, Cover::Value(outer)).map(Inner::Held)
+        holds::take(py, &session.channel, &mentions, Cover::Value(outer)).map(Inner::Held)
     }
 }
 
@@ -156,9 +156,9 @@ fn handles_in<'py>(refs: &Bound<'py, PyAny>, call: &str) -> PyResult<Handles<'py
 }
 
 fn readable(py: Python<'_>, handle: &ObjectRef) -> PyResult<ResultId> {
-    match handle.listed()? {
-        Listed::Live(id) => Ok(id),
-        Listed::Dead(id, why) => Err(errors::failed(py, &errors::of_dead_handle(id, why))),
+    match handle.mention()? {
+        Mention::Live(id) => Ok(id),
+        Mention::Dead(id, why) => Err(errors::failed(py, &errors::of_dead_handle(id, why))),
     }
 }
 

@@ -78,7 +78,7 @@ impl Template {
         let retry_on =
             (!retry_exceptions.is_empty()).then(|| Pickled::function(retry_exceptions)).transpose()?;
         let program = Program {
-            table: handle::list(&code.get().handles)?,
+            mentions: handle::mentions(&code.get().handles)?,
             function: code.get().pickle.as_bytes(py),
             retry_on: retry_on.as_ref().map(|classes| classes.pickle.as_bytes(py)),
             num_returns: *num_returns,
@@ -97,7 +97,7 @@ impl Template {
         let id = TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));
         template.id = id;
         session.templates.define(template);
-        let (carried, registry) = (handle::live(&program.table).collect(), Arc::clone(&session.templates));
+        let (carried, registry) = (handle::live(&program.mentions).collect(), Arc::clone(&session.templates));
         Ok(Self { id, name, num_returns: program.num_returns, carried, registry, _code: code.unbind() })
     }
 

@@ -11,7 +11,7 @@ use tenure_codec::{Header, Parts};
 
 use super::{Source, plain};
 use crate::errors;
-use crate::handle::{Listed, ObjectRef};
+use crate::handle::{Mention, ObjectRef};
 
 thread_local! {
     /// The handles of the pickle that this thread is loading.
@@ -19,8 +19,8 @@ thread_local! {
 }
 
 /// The handles inside a value.
-pub fn table_of(source: &Source) -> PyResult<Vec<Listed>> {
-    Header::read_table(source.bytes()).map_err(errors::malformed)
+pub fn mentions_in(source: &Source) -> PyResult<Vec<Mention>> {
+    Header::read_mentions(source.bytes()).map_err(errors::malformed)
 }
 
 pub fn decode(py: Python<'_>, source: Source, handles: Vec<Py<ObjectRef>>) -> PyResult<Bound<'_, PyAny>> {

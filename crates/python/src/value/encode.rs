@@ -10,7 +10,7 @@ use tenure_codec::{Form, Header, Layout};
 use tenure_core::ResultId;
 
 use super::plain;
-use crate::handle::{self, Listed, ObjectRef};
+use crate::handle::{self, Mention, ObjectRef};
 
 /// What the runtime's pickler makes of a value.
 pub struct Pickled {
@@ -42,7 +42,7 @@ impl Pickled {
 pub struct Encoded {
     header: Vec<u8>,
     body: Body,
-    table: Vec<Listed>,
+    mentions: Vec<Mention>,
     handles: Vec<Py<ObjectRef>>,
 }
 
@@ -69,13 +69,13 @@ impl Encoded {
     pub fn from_pickled(py: Python<'_>, Pickled { pickle, handles, buffers }: Pickled) -> PyResult<Self> {
         let buffer_lens = buffers.iter().map(PyUntypedBuffer::len_bytes).collect();
         let form = Form::Pickle { pickle_len: pickle.as_bytes(py).len(), buffer_lens };
-        Ok(Self::assemble(form, Body::Pickle(pickle, buffers), handle::list(&handles)?, handles))
+        Ok(Self::assemble(form, Body::Pickle(pickle, buffers), handle::mentions(&handles)?, handles))
     }
 
-    fn assemble(form: Form<'_>, body: Body, table: Vec<Listed>, handles: Vec<Py<ObjectRef>>) -> Self {
-        let header = Header { table, form };
+    fn assemble(form: Form<'_>, body: Body, mentions: Vec<Mention>, handles: Vec<Py<ObjectRef>>) -> Self {
+        let header = Header { mentions, form };
         let bytes = postcard::to_extend(&header, Vec::with_capacity(32)).expect("a Vec takes any header");
-        Self { header: bytes, body, table: header.table, handles }
+        Self { header: bytes, body, mentions: header.mentions, handles }
     }
 
     pub fn layout(&self, py: Python<'_>) -> Layout<'_> {
@@ -91,7 +91,7 @@ impl Encoded {
     }
 
     pub fn live_handles(&self) -> impl Iterator<Item = ResultId> {
-        handle::live(&self.table)
+        handle::live(&self.mentions)
     }
 
     pub fn into_handles(self) -> Vec<Py<ObjectRef>> {

@@ -11,7 +11,7 @@ mod source;
 use pyo3::prelude::*;
 pub use tenure_codec::Digesting;
 
-pub use self::decode::{decode, handle_at, table_of, unpickle};
+pub use self::decode::{decode, handle_at, mentions_in, unpickle};
 pub use self::encode::{Encoded, Pickled};
 pub use self::source::Source;
 

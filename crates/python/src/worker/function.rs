@@ -27,11 +27,11 @@ impl Function {
         if let Some(cached) = &self.cached {
             return Ok(cached.bind(py).clone());
         }
-        let Program { table, function, .. } = program(&self.template);
-        let handles = holds::take(py, &session.channel, &table, Cover::Attempt)?;
+        let Program { mentions, function, .. } = program(&self.template);
+        let handles = holds::take(py, &session.channel, &mentions, Cover::Attempt)?;
         let function = value::unpickle(&PyBytes::new(py, function), None, handles)?;
         // Otherwise the cache would hold the function's handles after its last task.
-        if table.is_empty() {
+        if mentions.is_empty() {
             self.cached = Some(function.clone().unbind());
         }
         Ok(function)
