@@ -26,7 +26,7 @@ class _Function:
     def __init__(self, function: Callable[..., object]) -> None:
         self.function = function
         self.accepted_shapes: set[object] = set()
-        self._owner: str | None = None
+        self._pickled_in: str | None = None
         self._code: Code | None = None
         self._templates: dict[Options, Template] = {}
 
@@ -52,8 +52,8 @@ class _Function:
         self.accepted_shapes.add(shape)
 
     def template(self, client: Client, options: Options) -> Template:
-        if self._owner != client.worker_id:  # What an earlier session pickled may contain its handles.
-            self._owner, self._code, self._templates = client.worker_id, None, {}
+        if self._pickled_in != client.worker_id:  # What an earlier session pickled may contain its handles.
+            self._pickled_in, self._code, self._templates = client.worker_id, None, {}
         if (template := self._templates.get(options)) is not None:
             return template
         if options.num_returns == 1 and inspect.isgeneratorfunction(self.function):

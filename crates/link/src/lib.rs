@@ -6,7 +6,7 @@
 //! | A proven, framed connection | `secret`, `credentials`, `transport`, [`frame`], `wire`, [`greeting`] |
 //! | Making and taking them | `dial`, `route`, `search`, `listener`, `tunnel` |
 //! | What they carry | [`control`] messages, [`bulk`] bytes, an `inquiry`, and talk with the `head` |
-//! | A node's handle on it all | [`Network`] |
+//! | A node's end of it all | [`Network`] |
 
 mod address;
 mod alarm;

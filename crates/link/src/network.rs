@@ -1,4 +1,4 @@
-//! A node's handle on the network: it carries out the core's network effects, and yields their events.
+//! A node's end of the network: it carries out the core's network effects, and yields their events.
 //!
 //! Control links and the head's connection are tasks on the runtime of the node's loop, so a message
 //! passes between the core and the socket on one thread. Strangers, tunnels and bulk bytes are kept

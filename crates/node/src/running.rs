@@ -1,4 +1,4 @@
-//! Starting a node on a thread of its own, and the handle by which it is watched and stopped.
+//! Starting a node on a thread of its own, watching it, and stopping it.
 //!
 //! However that thread ends, even by a panic, the node's workers and files go first, and then everybody
 //! who waits on it is told why.

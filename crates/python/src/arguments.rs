@@ -11,13 +11,13 @@ use tenure_core::{Blob, Cover, ResultId};
 
 use crate::handle::{self, Mention, ObjectRef};
 use crate::session::Session;
-use crate::value::{self, Digesting, Encoded, Pickled, Source, plain};
+use crate::value::{self, Digesting, Pickled, Source, plain};
 use crate::{errors, holds};
 
 /// Arguments larger than this go through the store, rather than in every message and recipe.
 const MAX_INLINE_BYTES: u64 = 64 * 1024;
 
-pub struct Packed {
+pub struct Encoded {
     pub args: Blob,
     pub inputs: Vec<ResultId>,
     pub carried: Vec<ResultId>,
@@ -25,12 +25,12 @@ pub struct Packed {
     pub handles: Vec<Py<ObjectRef>>,
 }
 
-pub fn pack(
+pub fn encode(
     session: &Session,
     task: &str,
     args: &Bound<'_, PyTuple>,
     kwargs: &Bound<'_, PyDict>,
-) -> PyResult<Packed> {
+) -> PyResult<Encoded> {
     let py = args.py();
     let named: Vec<_> = kwargs.iter().collect();
     let keywords =
@@ -60,7 +60,7 @@ pub fn pack(
             .map_err(|error| errors::unpicklable(py, &what(), error))?;
         handles = std::mem::take(&mut pickled.handles);
         mentions = handle::mentions(&handles)?;
-        let encoded = Encoded::from_pickled(py, pickled)?;
+        let encoded = value::Encoded::from_pickled(py, pickled)?;
         rest = if encoded.layout(py).size() <= MAX_INLINE_BYTES {
             Rest::Inline(encoded.layout(py).to_blob(Digesting::Bytes).0)
         } else {
@@ -73,20 +73,20 @@ pub fn pack(
     let carried = handle::live(&mentions).collect();
     let arguments = Arguments { slots, keywords, mentions, rest };
     let args = postcard::to_extend(&arguments, Vec::with_capacity(64)).expect("a Vec takes any arguments");
-    Ok(Packed { args: args.into(), inputs, carried, handles })
+    Ok(Encoded { args: args.into(), inputs, carried, handles })
 }
 
-pub struct Unpacked<'py> {
+pub struct Decoded<'py> {
     pub args: Bound<'py, PyTuple>,
     pub kwargs: Option<Bound<'py, PyDict>>,
 }
 
-pub fn unpack<'py>(
+pub fn decode<'py>(
     py: Python<'py>,
     session: &Session,
     args: &[u8],
     mut inputs: Vec<Source>,
-) -> PyResult<Unpacked<'py>> {
+) -> PyResult<Decoded<'py>> {
     let Arguments { slots, keywords, mentions, rest } =
         Arguments::read(args, inputs.len()).map_err(errors::malformed)?;
     let rest = match rest {
@@ -114,5 +114,5 @@ pub fn unpack<'py>(
     }
     let (positional, named) = values.split_at(values.len() - keywords.len());
     let kwargs = (!named.is_empty()).then(|| keywords.into_iter().zip(named).into_py_dict(py)).transpose()?;
-    Ok(Unpacked { args: PyTuple::new(py, positional)?, kwargs })
+    Ok(Decoded { args: PyTuple::new(py, positional)?, kwargs })
 }

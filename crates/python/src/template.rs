@@ -114,8 +114,8 @@ impl Template {
         kwargs: &Bound<'py, PyDict>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
-        let arguments::Packed { args, inputs, mut carried, handles } =
-            arguments::pack(session, &self.name, args, kwargs)?;
+        let arguments::Encoded { args, inputs, mut carried, handles } =
+            arguments::encode(session, &self.name, args, kwargs)?;
         if !self.carried.is_empty() {
             carried.extend(&self.carried);
             carried.sort_unstable();

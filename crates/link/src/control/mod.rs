@@ -24,10 +24,10 @@ pub(crate) struct Links {
     address: SocketAddr,
     router: Arc<Router>,
     /// By this node's incarnation, and the peer's.
-    open: FxHashMap<(Incarnation, Incarnation), Handle>,
+    open: FxHashMap<(Incarnation, Incarnation), OpenLink>,
 }
 
-struct Handle {
+struct OpenLink {
     /// The loop must never wait, so what bounds this queue is the core's windows.
     commands: mpsc::UnboundedSender<Command>,
     task: JoinHandle<()>,
@@ -64,8 +64,8 @@ impl Links {
             let (commands, queue) = mpsc::unbounded_channel();
             let link =
                 Link::new(Peer { incarnation: ours, address: self.address }, peer, self.router.clone());
-            Handle { commands, task: tokio::spawn(link.run(queue)) }
+            OpenLink { commands, task: tokio::spawn(link.run(queue)) }
         });
-        assert!(link.commands.send(command).is_ok(), "a link's task lasts as long as its handle");
+        assert!(link.commands.send(command).is_ok(), "a link's task lasts as long as it is open");
     }
 }

@@ -15,7 +15,7 @@ const HEADER_BYTES: usize = size_of::<u32>();
 /// The most that one read takes, so that a talkative peer gets bounded bites.
 pub(crate) const READ_BYTES: usize = 128 * 1024;
 /// A buffer that a huge frame has stretched past this is given back once it is empty.
-const RETAINED_BYTES: usize = 1024 * 1024;
+const SPARE_BYTES: usize = 1024 * 1024;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -79,7 +79,7 @@ impl<T: Serialize> Outbox<T> {
         }
         self.written = 0;
         self.bytes.clear();
-        self.bytes.shrink_to(RETAINED_BYTES);
+        self.bytes.shrink_to(SPARE_BYTES);
         Ok(())
     }
 }
@@ -114,7 +114,7 @@ impl<T: DeserializeOwned> Inbox<T> {
             self.buffer.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
         }
-        if self.buffer.is_empty() || (self.end == 0 && self.buffer.len() > RETAINED_BYTES) {
+        if self.buffer.is_empty() || (self.end == 0 && self.buffer.len() > SPARE_BYTES) {
             self.buffer = vec![0; READ_BYTES];
         }
         if self.buffer.len() < self.end + READ_BYTES {
@@ -156,7 +156,7 @@ mod tests {
 
     #[test]
     fn messages_survive_however_the_stream_is_cut() {
-        let sent = [String::new(), "a".repeat(3 * RETAINED_BYTES), "b".into(), "c".repeat(300)];
+        let sent = [String::new(), "a".repeat(3 * SPARE_BYTES), "b".into(), "c".repeat(300)];
         let bytes = encode(&sent);
         for piece_bytes in [1, 7, 4096, READ_BYTES] {
             let (mut inbox, mut got) = (Inbox::<String>::default(), Vec::new());

@@ -4,8 +4,8 @@ mod activity;
 mod birth;
 mod descriptors;
 mod function;
+mod performer;
 mod process;
-mod runner;
 
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -19,8 +19,8 @@ use tenure_store::Turnstile;
 pub use self::activity::Activity;
 pub use self::birth::{Newborn, fork_workers};
 use self::function::Function;
+use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
-use self::runner::Runner;
 use crate::channel::Topic;
 use crate::client::Client;
 
@@ -52,7 +52,7 @@ impl Worker {
     fn serve(&self, py: Python<'_>, has_user_threads: &Bound<'_, PyAny>) -> PyResult<()> {
         let session = &self.client.get().session;
         let (channel, mut numbered) = (&session.channel, session.number(0));
-        let mut runner = Runner::new(self.client.get());
+        let mut performer = Performer::new(self.client.get());
         let mut functions = FxHashMap::<TemplateId, Function>::default();
         let mut collect_at = None;
         loop {
@@ -60,7 +60,7 @@ impl Worker {
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
                 Some(Reply::Run(assignment)) if self.turnstile.claim(assignment.turn) => {
                     let function = functions.get_mut(&assignment.template).expect("it was defined first");
-                    runner.run(py, function, assignment)?;
+                    performer.run(py, function, assignment)?;
                     if collect_at.is_none() && channel.has_leases() {
                         collect_at = Some(Instant::now() + COLLECT_WITHIN);
                     }

@@ -10,14 +10,14 @@ use smallvec::SmallVec;
 use tenure_core::{Argument, Assignment, CARRIED_BYTES, Ending, Payload, Request, StoreFull, View};
 
 use super::function::Function;
-use crate::arguments::{self, Unpacked};
+use crate::arguments::{self, Decoded};
 use crate::client::Client;
 use crate::errors;
 use crate::handle::ObjectRef;
 use crate::session::{Session, Unsent};
 use crate::value::{Digesting, Encoded, Source};
 
-pub struct Runner<'a> {
+pub struct Performer<'a> {
     client: &'a Client,
     previous: Option<Previous>,
 }
@@ -33,7 +33,7 @@ type Litter<'py> = SmallVec<[Bound<'py, PyAny>; 4]>;
 
 type Outputs = Result<SmallVec<[Unsent; 1]>, StoreFull>;
 
-impl<'a> Runner<'a> {
+impl<'a> Performer<'a> {
     pub fn new(client: &'a Client) -> Self {
         Self { client, previous: None }
     }
@@ -122,7 +122,7 @@ fn execute<'py>(
     litter: &mut Litter<'py>,
 ) -> PyResult<Outputs> {
     let callable = function.load(py, session)?;
-    let Unpacked { args, kwargs } = arguments::unpack(py, session, args, inputs)?;
+    let Decoded { args, kwargs } = arguments::decode(py, session, args, inputs)?;
     let returned = callable.call(&args, kwargs.as_ref());
     litter.extend([callable, args.into_any()].into_iter().chain(kwargs.map(Bound::into_any)));
     let returned = returned?;
