@@ -205,7 +205,10 @@ fn replies() -> Vec<Reply> {
 
 fn values() -> Vec<Vec<u8>> {
     let value = |form, body: &[u8], buffers: &[&[u8]]| {
-        let header = encode(&Header { mentions: vec![Mention::Live(RESULT), Mention::Dead(RESULT, Refusal::Freed)], form });
+        let header = encode(&Header {
+            mentions: vec![Mention::Live(RESULT), Mention::Dead(RESULT, Refusal::Freed)],
+            form,
+        });
         let layout = Layout::new(&header).then_bytes(body).then_buffers(buffers.iter().copied());
         layout.to_blob(Digesting::Bytes).0.to_vec()
     };
@@ -219,9 +222,24 @@ fn values() -> Vec<Vec<u8>> {
 
 fn calls() -> Vec<Vec<u8>> {
     let mentions = vec![Mention::Live(RESULT)];
-    let slots = vec![Slot::Plain(Plain::Float(0.5)), Slot::NextInput, Slot::NextOfRest, Slot::Dead(RESULT, Refusal::Freed)];
+    let slots = vec![
+        Slot::Plain(Plain::Float(0.5)),
+        Slot::NextInput,
+        Slot::NextOfRest,
+        Slot::Dead(RESULT, Refusal::Freed),
+    ];
     vec![
-        encode(&Program { mentions: mentions.clone(), function: b"N.", retry_on: Some(b")."), num_returns: 1 }),
-        encode(&Arguments { slots: slots.into(), keywords: vec!["key"], mentions, rest: Rest::Inline(blob()) }),
+        encode(&Program {
+            mentions: mentions.clone(),
+            function: b"N.",
+            retry_on: Some(b")."),
+            num_returns: 1,
+        }),
+        encode(&Arguments {
+            slots: slots.into(),
+            keywords: vec!["key"],
+            mentions,
+            rest: Rest::Inline(blob()),
+        }),
     ]
 }
