@@ -12,7 +12,7 @@
 //! | `runner` | which worker it goes to, and when |
 //! | `store` | what is in shared memory, and what on disk |
 //! | `trees` | who downloads a popular value from whom |
-//! | `cluster` | who is suspected, and who is dead |
+//! | `cluster` | who is suspected, who is dead, and which head says so |
 //! | `processes` | nothing: it records what each local process has, to take it back at its exit |
 //! | `context` | when messages are sent; the parts share it, and signal each other through it |
 //! | `memoirs` | nothing: it remembers what has happened, for people who ask |
@@ -39,7 +39,7 @@ pub mod timing;
 mod trees;
 mod vocabulary;
 
-pub use cluster::{Head, HeadConfig, HeadEffect, HeadEvent, Origin};
+pub use cluster::{Head, HeadConfig, HeadEffect, HeadEvent, Origin, election};
 pub use node::{Node, NodeConfig};
 pub use vocabulary::*;
 

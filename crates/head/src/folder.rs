@@ -12,10 +12,11 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use tenure_core::RosterRecord;
+use tenure_core::election::Deposed;
 use tracing::warn;
 
 use crate::records::{decode_records, encode_records};
-use crate::term::{Deposed, Term};
+use crate::term::Term;
 
 const ROSTER: &str = "roster";
 const DRAFT: &str = "roster.new";

@@ -1,12 +1,10 @@
-//! Where calls wait until this head leads.
-//!
-//! A node dials every head, and hangs up on the rest as soon as the leader answers. So a call that is
-//! still here after a moment is from somebody who has no leader, and is what stirs a standby.
+//! Where calls wait until this head leads. One that is stranded here is what stirs a standby.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use tenure_core::election::STRANDED_AFTER;
 use tenure_core::{ConnectionId, HeadEvent};
 use tenure_link::NodeCall;
 use tokio::sync::{mpsc, watch};
@@ -15,7 +13,6 @@ use tracing::debug;
 
 use crate::shell::Inbound;
 
-const STRANDED_AFTER: Duration = Duration::from_millis(100);
 /// Well within the time that a caller waits for an answer.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const QUEUE_MESSAGES: usize = 4096;

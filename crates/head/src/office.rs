@@ -3,25 +3,22 @@
 //! Each term starts a new core from what was saved, so nothing that a deposed head believed survives.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use tenure_core::Origin;
+use tenure_core::election::Deposed;
 use tenure_link::Credentials;
-use tokio::time::sleep;
+use tracing::warn;
 
-use crate::etcd::Standby;
+use crate::etcd::Contender;
 use crate::folder::RosterFile;
 use crate::lobby::Lobby;
 use crate::shell::Shell;
 use crate::term::{Term, Unsaved};
 use crate::{Keeping, StartError};
 
-/// Between two steps of a standby that has callers waiting.
-const CONTENDING_PAUSE: Duration = Duration::from_millis(50);
-
 pub(crate) enum Office {
     Sole(Origin, Box<dyn Term>),
-    Shared(Box<Standby>),
+    Shared(Box<Contender>),
 }
 
 impl Office {
@@ -29,7 +26,7 @@ impl Office {
     pub(crate) fn open(keeping: Keeping, port: u16, address: SocketAddr) -> Result<Self, StartError> {
         let (term, saved): (Box<dyn Term>, _) = match keeping {
             Keeping::Etcd(options) => {
-                return Ok(Self::Shared(Box::new(Standby::connect(&options, address)?)));
+                return Ok(Self::Shared(Box::new(Contender::connect(&options, address)?)));
             }
             Keeping::Nowhere => (Box::new(Unsaved), Vec::new()),
             Keeping::Folder(path) => match RosterFile::open(&path) {
@@ -49,14 +46,16 @@ impl Office {
                 let Err(_) = Shell::new(origin, term, credentials).run(lobby).await;
                 unreachable!("a head with no standbys is never deposed");
             }
-            Self::Shared(mut standby) => loop {
+            Self::Shared(mut contender) => loop {
                 lobby.stranded().await;
-                match standby.contend() {
-                    Some((term, saved)) => {
-                        let shell = Shell::new(Origin::Successor(saved), Box::new(term), credentials.clone());
-                        let Err(_) = shell.run(lobby).await;
+                if let Some((term, origin)) = contender.step().await {
+                    let Err(why) = Shell::new(origin, Box::new(term), credentials.clone()).run(lobby).await;
+                    match why {
+                        Deposed::Replaced => warn!("this head stands by: another head has taken over"),
+                        Deposed::InDoubt => {
+                            warn!("this head stands by: etcd has not confirmed its term lately")
+                        }
                     }
-                    None => sleep(CONTENDING_PAUSE).await,
                 }
             },
         }

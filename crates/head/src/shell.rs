@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_core::election::Deposed;
 use tenure_core::timing::REMEMBRANCE;
 use tenure_core::{
     ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
@@ -18,7 +19,7 @@ use tokio::time::{Instant, timeout};
 use tracing::info;
 
 use crate::lobby::Lobby;
-use crate::term::{Deposed, Term};
+use crate::term::Term;
 
 const INBOX_EVENTS: usize = 4096;
 

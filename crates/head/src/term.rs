@@ -1,10 +1,7 @@
 //! One spell of leading. A head on its own has one, and heads that share an etcd have them in turn.
 
 use tenure_core::RosterRecord;
-
-/// Another head leads now, or may do. Nothing more may be told to any node.
-#[derive(Debug)]
-pub(crate) struct Deposed;
+use tenure_core::election::Deposed;
 
 pub(crate) trait Term: Send {
     /// Returns once these are durable.

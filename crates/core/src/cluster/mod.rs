@@ -6,9 +6,11 @@
 //! | `suspicion`, `membership` | a node's view of its peers, and its dealings with the head |
 //! | `head` | who is admitted, and who is declared dead |
 //! | `attendance`, `bulletin` | whom the head has heard, and what it has yet to save and tell |
+//! | `election` | which of several heads leads |
 
 mod attendance;
 mod bulletin;
+pub mod election;
 mod head;
 mod membership;
 mod roster;

@@ -1,7 +1,6 @@
 //! The one call that heads make to etcd, a transaction, through its JSON gateway.
 //!
-//! Every transaction is linearizable, whichever member takes it. One that fails may still take effect
-//! later, so each must be safe to repeat.
+//! Every transaction is linearizable, whichever member takes it.
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -10,7 +9,7 @@ use std::time::Duration;
 use std::{fmt, fs};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use serde::de::Error as _;
+use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use ureq::Agent;
@@ -44,26 +43,22 @@ pub enum EtcdError {
     NoAuthority,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Condition<'a> {
-    Holds(&'a str, &'a str),
+pub(super) enum Condition {
+    Holds(String, Vec<u8>),
     /// The key was last written at this revision. 0 is a key that is not there.
-    WrittenAt(&'a str, i64),
+    WrittenAt(String, i64),
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Operation<'a> {
-    Get(&'a str),
+pub(super) enum Operation {
+    Get(String),
     /// From the first key, up to but not including the second.
-    GetRange(&'a str, &'a str),
-    Put(&'a str, &'a [u8]),
-    Delete(&'a str),
-    DeleteRange(&'a str, &'a str),
+    GetRange(String, String),
+    Put(String, Vec<u8>),
+    Delete(String),
+    DeleteRange(String, String),
 }
 
 pub struct Outcome {
-    /// etcd's, just after the transaction.
-    pub(super) revision: i64,
     /// What each operation read, in the order of the keys.
     pub(super) read: Vec<Vec<Entry>>,
 }
@@ -119,24 +114,24 @@ impl Client {
 
 /// `None` if the transaction's conditions did not hold.
 pub fn decode_answer(text: &str) -> serde_json::Result<Option<Outcome>> {
-    let Answer { header, succeeded, responses } = serde_json::from_str(text)?;
+    let Answer { succeeded, responses, .. } = serde_json::from_str(text)?;
     let read = responses.into_iter().map(|response| response.response_range.kvs).collect();
-    Ok(succeeded.then_some(Outcome { revision: header.revision, read }))
+    Ok(succeeded.then_some(Outcome { read }))
 }
 
-impl Condition<'_> {
+impl Condition {
     fn json(&self) -> Value {
-        match *self {
+        match self {
             Self::Holds(key, value) => json!({"key": text(key), "target": "VALUE", "value": text(value)}),
             Self::WrittenAt(key, at) => json!({"key": text(key), "target": "MOD", "mod_revision": at}),
         }
     }
 }
 
-impl Operation<'_> {
+impl Operation {
     fn json(&self) -> Value {
         let range = |from, to| json!({"key": text(from), "range_end": text(to)});
-        match *self {
+        match self {
             Self::Get(key) => json!({"request_range": {"key": text(key)}}),
             Self::GetRange(from, to) => json!({"request_range": range(from, to)}),
             Self::Put(key, value) => json!({"request_put": {"key": text(key), "value": text(value)}}),
@@ -150,17 +145,13 @@ impl Operation<'_> {
 
 #[derive(Deserialize)]
 struct Answer {
-    header: Header,
+    /// An error has none.
+    #[serde(rename = "header")]
+    _header: IgnoredAny,
     #[serde(default)]
     succeeded: bool,
     #[serde(default)]
     responses: Vec<Response>,
-}
-
-#[derive(Deserialize)]
-struct Header {
-    #[serde(deserialize_with = "number")]
-    revision: i64,
 }
 
 #[derive(Deserialize)]

@@ -3,13 +3,14 @@
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, TcpListener};
 use std::process::{self, Child, Command, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use tempfile::TempDir;
-use tenure_core::RosterRecord;
+use tenure_core::{Origin, RosterRecord};
+use tokio::runtime::Builder;
 
-use super::leading::Leading;
+use super::driving::Leading;
 use super::*;
 use crate::records::tests::line;
 use crate::term::Term;
@@ -43,15 +44,19 @@ impl Etcd {
         Some(Self { process: spawned.expect("etcd is installed"), url, _folder: folder })
     }
 
-    fn standby(&self) -> Standby {
+    fn contender(&self) -> Contender {
         let endpoints = self.url.parse().unwrap();
         let options = EtcdOptions { endpoints, prefix: "/test".into(), authority: None, identity: None };
-        eventually(|| Standby::connect(&options, ([127, 0, 0, 1], 1).into()).ok())
+        eventually(|| Contender::connect(&options, ([127, 0, 0, 1], 1).into()).ok())
     }
 
     fn take_over(&self) -> (Leading, Vec<RosterRecord>) {
-        let mut standby = self.standby();
-        eventually(|| standby.contend())
+        let mut contender = self.contender();
+        let runtime = Builder::new_current_thread().enable_time().build().unwrap();
+        match eventually(|| runtime.block_on(contender.step())) {
+            (term, Origin::Successor(saved)) => (term, saved),
+            (_, origin) => panic!("{origin:?}"),
+        }
     }
 }
 

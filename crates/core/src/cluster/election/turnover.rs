@@ -3,20 +3,23 @@
 //! A takeover brings the whole fleet to the new leader at once, which is the hardest work that a head
 //! does. If overload was the reason for it, the next would follow. So each recent term doubles the wait.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use super::Revision;
+use crate::Time;
 
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const MOST_DOUBLINGS: usize = 3;
 const RECENT: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Turnover {
     /// The terms that this standby has seen lately, and when it last saw each.
-    terms: Vec<(i64, Instant)>,
+    terms: Vec<(Revision, Time)>,
 }
 
 impl Turnover {
-    pub(super) fn see(&mut self, term: i64, now: Instant) {
+    pub(super) fn see(&mut self, term: Revision, now: Time) {
         self.terms.retain(|&(other, seen)| other != term && now - seen < RECENT);
         self.terms.push((term, now));
     }
@@ -32,9 +35,9 @@ mod tests {
 
     #[test]
     fn patience_grows_while_leaders_change_and_returns_when_one_lasts() {
-        let (mut turnover, start) = (Turnover::default(), Instant::now());
+        let (mut turnover, start) = (Turnover::default(), Time::default());
         let mut after = |term, time| {
-            turnover.see(term, time);
+            turnover.see(Revision(term), time);
             turnover.patience().as_millis()
         };
         assert_eq!([1, 1, 2, 3, 4, 5].map(|term| after(term, start)), [500, 500, 1000, 2000, 4000, 4000]);

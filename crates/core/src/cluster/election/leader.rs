@@ -1,0 +1,129 @@
+//! One term. Nothing is written unless etcd still names it, and once it is over it stays over.
+//!
+//! It is driven apart from the head's loop, and dismisses challenges only while that loop is turning and
+//! hears most of the nodes. So a head that is stuck, or cut off from them, is replaced like a dead one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{Answer, Batch, Change, DOUBT_LIMIT, Guard, PAUSE, Revision, Step, TermName, Transaction};
+use crate::timing::HEAD_SILENCE;
+use crate::{RosterRecord, Time};
+
+/// How often it looks for a challenge, and makes sure that it still leads.
+const LOOK_INTERVAL: Duration = Duration::from_millis(125);
+
+/// This keeps a request far below etcd's limit of 1.5 MiB.
+const RECORDS_PER_BATCH: usize = 1000;
+
+/// Why a term is over. Nothing more may be told to any node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deposed {
+    Replaced,
+    /// etcd has not confirmed it for [`DOUBT_LIMIT`].
+    InDoubt,
+}
+
+#[derive(Clone, Debug)]
+pub struct Leader {
+    name: TermName,
+    next_batch: Batch,
+    /// Oldest first. Each stays until etcd says that it is done.
+    unsaved: VecDeque<Change>,
+    /// What was asked last, and when.
+    asked: (Errand, Time),
+    /// When the term lapses, unless etcd confirms it again.
+    lapses: Result<Time, Deposed>,
+    /// Until when the head's loop counts as turning, and as hearing most nodes.
+    fit_until: Time,
+    is_challenged: bool,
+    look_at: Time,
+    retry_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Errand {
+    Look,
+    Dismiss,
+    Save,
+}
+
+impl Leader {
+    pub(super) fn new(name: TermName, term: Revision, now: Time) -> Self {
+        Self {
+            name,
+            next_batch: Batch { term, number: 0 },
+            unsaved: VecDeque::new(),
+            asked: (Errand::Look, now),
+            lapses: Ok(now + DOUBT_LIMIT),
+            fit_until: now + HEAD_SILENCE,
+            is_challenged: false,
+            look_at: now,
+            retry_at: now,
+        }
+    }
+
+    /// The head's loop calls this at every turn, before it tells any node anything.
+    pub fn go_on(&mut self, now: Time, hears_most: bool) -> Result<(), Deposed> {
+        self.fit_until = if hears_most { now + HEAD_SILENCE } else { now };
+        self.time_left(now).map(drop)
+    }
+
+    /// The head's loop then waits until [`is_saved`](Self::is_saved).
+    pub fn append(&mut self, records: &[RosterRecord]) {
+        for records in records.chunks(RECORDS_PER_BATCH) {
+            self.unsaved.push_back(Change::Append(self.next_batch, records.to_vec()));
+            self.next_batch.number += 1;
+        }
+    }
+
+    /// The same, and what was saved before goes once these are safe.
+    pub fn replace(&mut self, records: &[RosterRecord]) {
+        let first_new = self.next_batch;
+        self.append(records);
+        self.unsaved.push_back(Change::Prune(first_new));
+    }
+
+    pub fn is_saved(&mut self, now: Time) -> Result<bool, Deposed> {
+        self.time_left(now).map(|_| self.unsaved.is_empty())
+    }
+
+    pub fn poll(&mut self, now: Time) -> Result<Step, Deposed> {
+        let time_left = self.time_left(now)?;
+        let (errand, change) = match self.unsaved.front() {
+            _ if now < self.retry_at => return Ok(Step::Wait(self.retry_at)),
+            _ if self.is_challenged && now < self.fit_until => (Errand::Dismiss, Some(Change::Dismiss)),
+            Some(change) => (Errand::Save, Some(change.clone())),
+            None if now < self.look_at => return Ok(Step::Wait(self.look_at)),
+            None => (Errand::Look, None),
+        };
+        self.asked = (errand, now);
+        let transaction = Transaction { guard: Some(Guard::Leads(self.name)), change };
+        let patience = transaction.patience().min(time_left);
+        Ok(Step::Ask(transaction, patience))
+    }
+
+    pub fn on_answer(&mut self, now: Time, answer: Answer) {
+        let (errand, asked_at) = self.asked;
+        match answer {
+            Answer::Done { sight, .. } => {
+                // Not from now, since the answer may have waited out a pause.
+                self.lapses = self.lapses.map(|_| asked_at + DOUBT_LIMIT);
+                self.is_challenged = sight.challenge.is_some();
+                self.look_at = now + LOOK_INTERVAL;
+                if errand == Errand::Save {
+                    self.unsaved.pop_front();
+                }
+            }
+            Answer::Refused => self.lapses = Err(Deposed::Replaced),
+            Answer::Unknown => self.retry_at = now + PAUSE,
+        }
+    }
+
+    fn time_left(&mut self, now: Time) -> Result<Duration, Deposed> {
+        if self.lapses.is_ok_and(|lapses| lapses <= now) {
+            self.lapses = Err(Deposed::InDoubt);
+        }
+        self.lapses.map(|lapses| lapses - now)
+    }
+}

@@ -1,0 +1,85 @@
+//! The core's transactions, in etcd's keys and values.
+//!
+//! | Key, under the prefix | Holds |
+//! |---|---|
+//! | `leader` | the leading head's address, and the name of its term |
+//! | `challenge` | nothing. It is there or it is not |
+//! | `roster/TERM/N` | one batch of the roster's records |
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tenure_core::election::{Answer, Batch, Change, Guard, Revision, Sight, TermName, Transaction};
+
+use super::EtcdOptions;
+use super::client::Condition::{Holds, WrittenAt};
+use super::client::Operation::{Delete, DeleteRange, Get, GetRange, Put};
+use super::client::{Client, Condition, EtcdError, Operation, Outcome};
+use crate::records::{decode_records, encode_records};
+
+#[derive(Clone)]
+pub(super) struct Keys {
+    client: Client,
+    prefix: String,
+    address: SocketAddr,
+}
+
+impl Keys {
+    pub(super) fn new(options: &EtcdOptions, address: SocketAddr) -> Result<Self, EtcdError> {
+        Ok(Self {
+            client: Client::new(options)?,
+            prefix: options.prefix.trim_end_matches('/').into(),
+            address,
+        })
+    }
+
+    pub(super) fn ask(&mut self, transaction: Transaction, patience: Duration) -> Result<Answer, EtcdError> {
+        let conditions = transaction.guard.map(|guard| self.conditions(guard)).unwrap_or_default();
+        let mut operations = transaction.change.map(|change| self.operations(change)).unwrap_or_default();
+        operations.extend([Get(self.key("leader")), Get(self.key("challenge"))]);
+        let Some(Outcome { mut read }) = self.client.transact(&conditions, &operations, patience)? else {
+            return Ok(Answer::Refused);
+        };
+        let mut last_read = || Some(Revision(read.pop()?.first()?.written_at));
+        let sight = Sight { challenge: last_read(), term: last_read() };
+        let roster = read.iter().flatten().flat_map(|batch| decode_records(&batch.value).0).collect();
+        Ok(Answer::Done { sight, roster })
+    }
+
+    fn conditions(&self, guard: Guard) -> Vec<Condition> {
+        let written_at = |key, at: Option<Revision>| WrittenAt(self.key(key), at.map_or(0, |at| at.0));
+        match guard {
+            Guard::Unchanged(Sight { term, challenge }) => {
+                vec![written_at("leader", term), written_at("challenge", challenge)]
+            }
+            Guard::Leads(name) => vec![Holds(self.key("leader"), self.leader(name))],
+        }
+    }
+
+    fn operations(&self, change: Change) -> Vec<Operation> {
+        match change {
+            Change::Challenge => vec![Put(self.key("challenge"), Vec::new())],
+            Change::Dismiss => vec![Delete(self.key("challenge"))],
+            Change::Claim(name) => vec![
+                // '0' is the character after '/'.
+                GetRange(self.key("roster/"), self.key("roster0")),
+                Put(self.key("leader"), self.leader(name)),
+                Delete(self.key("challenge")),
+            ],
+            Change::Append(batch, records) => vec![Put(self.batch(batch), encode_records(&records))],
+            Change::Prune(batch) => vec![DeleteRange(self.key("roster/"), self.batch(batch))],
+        }
+    }
+
+    fn key(&self, name: &str) -> String {
+        format!("{}/{name}", self.prefix)
+    }
+
+    fn batch(&self, Batch { term, number }: Batch) -> String {
+        self.key(&format!("roster/{:016x}/{number:016x}", term.0))
+    }
+
+    fn leader(&self, TermName { head, claim }: TermName) -> Vec<u8> {
+        format!("{} {head:032x}-{claim}", self.address).into_bytes()
+    }
+}
