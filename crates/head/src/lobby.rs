@@ -7,7 +7,7 @@ use std::time::Duration;
 use tenure_core::election::STRANDED_AFTER;
 use tenure_core::{ConnectionId, HeadEvent};
 use tenure_link::NodeCall;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
@@ -74,9 +74,38 @@ impl Lobby {
 async fn converse(call: NodeCall, connection: ConnectionId, post: Post) {
     let tell = async |inbound| drop(post.send(inbound).await);
     let (sender, outgoing) = mpsc::channel(QUEUE_MESSAGES);
-    tell(Inbound::Opened(connection, sender)).await;
+    let (taken, turn) = oneshot::channel();
+    tell(Inbound::Opened { connection, sender, taken }).await;
+    // A stuck loop must not take calls, or nodes would come back to it and never stir a standby.
+    if turn.await.is_err() {
+        return call.decline().await;
+    }
     let deliver = |message| tell(Inbound::Event(HeadEvent::Received(connection, message)));
     let outcome = call.converse(outgoing, deliver).await;
     debug!(?connection, ?outcome, "a connection ended");
     tell(Inbound::Event(HeadEvent::Closed(connection))).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_link::{Credentials, Listener, PythonVersion, Secret, roster, serve_as_head};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_is_not_taken_by_a_head_whose_loop_is_stuck() {
+        let credentials = Credentials::new(&Secret::new("secret"), PythonVersion { major: 3, minor: 11 });
+        let (lobby, listener) = (Arc::<Lobby>::default(), Listener::bind([127, 0, 0, 1].into(), 0).unwrap());
+        let (post, mut inbox) = mpsc::channel(8);
+        lobby.open(post);
+        let heads = listener.address().into();
+        let serve = move |call| lobby.clone().serve(call);
+        tokio::spawn(serve_as_head(listener, credentials.clone(), serve, |_| async {}));
+        tokio::spawn(async move { roster(&heads, &credentials).await });
+
+        let Some(Inbound::Opened { taken, sender: _open, .. }) = inbox.recv().await else { panic!() };
+        assert!(timeout(STRANDED_AFTER * 3, inbox.recv()).await.is_err(), "the caller was answered");
+        taken.send(()).unwrap();
+        assert!(matches!(inbox.recv().await, Some(Inbound::Event(HeadEvent::Received(..)))));
+    }
 }

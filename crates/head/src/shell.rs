@@ -14,7 +14,7 @@ use tenure_core::{
     RosterRecord, Time,
 };
 use tenure_link::{Credentials, is_gone};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 use tracing::info;
 
@@ -24,9 +24,17 @@ use crate::term::Term;
 const INBOX_EVENTS: usize = 4096;
 
 pub(crate) enum Inbound {
-    Opened(ConnectionId, mpsc::Sender<FromHead>),
+    /// The caller is kept waiting until `taken` is used.
+    Opened {
+        connection: ConnectionId,
+        sender: mpsc::Sender<FromHead>,
+        taken: oneshot::Sender<()>,
+    },
     Event(HeadEvent),
-    Probed { node: Incarnation, gone: bool },
+    Probed {
+        node: Incarnation,
+        gone: bool,
+    },
 }
 
 pub(crate) struct Shell {
@@ -76,7 +84,10 @@ impl Shell {
 
     fn take(&mut self, inbound: Inbound) {
         match inbound {
-            Inbound::Opened(connection, sender) => drop(self.connections.insert(connection, sender)),
+            Inbound::Opened { connection, sender, taken } => {
+                self.connections.insert(connection, sender);
+                let _ = taken.send(());
+            }
             Inbound::Event(event) => {
                 if let HeadEvent::Closed(connection) = event {
                     self.connections.remove(&connection);
