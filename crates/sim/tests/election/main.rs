@@ -1,0 +1,156 @@
+//! The election of a head: the real cores of three heads and a few idle nodes, and a fake etcd.
+//!
+//! `oracle.rs` has what must hold throughout. `ELECTION_SEEDS=N` runs more seeds, and `--nocapture` shows
+//! the times. Nodes do no business here, so none can tell a new head of a silence that it saw for itself.
+
+mod etcd;
+mod host;
+mod machine;
+mod oracle;
+mod world;
+
+use std::time::Duration;
+use std::{env, panic};
+
+use fastrand::Rng;
+use tenure_core::timing::VERDICT_AFTER;
+use world::{Fault, HEADS, World};
+
+/// A way of losing a head, given which it is and how many nodes there are.
+type Loss = fn(usize, usize) -> Vec<Fault>;
+
+const LOSSES: [(&str, Loss); 7] = [
+    ("killed", |head, _| vec![Fault::Killed(head)]),
+    ("paused", |head, _| vec![Fault::Paused(head)]),
+    ("stuck", |head, _| vec![Fault::Stuck(head)]),
+    ("cut from etcd", |head, _| vec![Fault::CutFromEtcd(head)]),
+    ("cut from the nodes", |head, nodes| cuts(head, nodes).collect()),
+    ("cut from most nodes", |head, nodes| cuts(head, if nodes > 3 { nodes - 1 } else { nodes }).collect()),
+    ("unplugged", |head, nodes| cuts(head, nodes).chain([Fault::CutFromEtcd(head)]).collect()),
+];
+
+fn cuts(head: usize, nodes: usize) -> impl Iterator<Item = Fault> {
+    (0..nodes).map(move |node| Fault::Cut { head, node })
+}
+
+fn seconds(count: f32) -> Duration {
+    Duration::from_secs_f32(count)
+}
+
+/// Returns the longest time that any seed gave.
+fn for_each_seed(run: impl Fn(Rng) -> Duration + panic::RefUnwindSafe) -> Duration {
+    let seeds = env::var("ELECTION_SEEDS").map_or(200, |count| count.parse().expect("a number of seeds"));
+    let run =
+        |seed| panic::catch_unwind(|| run(Rng::with_seed(seed))).unwrap_or_else(|_| panic!("seed {seed}"));
+    (0..seeds).map(run).max().unwrap_or_default()
+}
+
+/// From two to five nodes, and a head that has led for a while.
+fn calm(mut rng: Rng) -> World {
+    let nodes = rng.usize(2..=5);
+    let mut world = World::new(rng, nodes, 1.0);
+    world.pass(VERDICT_AFTER);
+    world.pass_up_to(seconds(1.0));
+    world
+}
+
+fn lose_leader(world: &mut World, loss: Loss) {
+    loss(world.leader(), world.machines.len()).into_iter().for_each(|fault| world.inflict(fault));
+}
+
+/// A node falls silent, and the leader is lost at some time before the verdict. Returns how long it is
+/// from the first of those until every other node has the verdict.
+fn time_to_verdict(world: &mut World, loss: Loss) -> Duration {
+    let (silent, since) = (world.machines[0].core.incarnation(), world.now);
+    world.inflict(Fault::NodePaused(0));
+    world.pass_up_to(VERDICT_AFTER);
+    lose_leader(world, loss);
+    world.wait_until(|world| world.machines[1..].iter().all(|machine| machine.buried.contains(&silent)));
+    world.now - since
+}
+
+/// Runs the scenario with each way of losing a head, and checks the longest time that it gives.
+fn check_each_loss(limit: Duration, scenario: fn(&mut World, Loss) -> Duration) {
+    let worst = LOSSES.map(|(name, loss)| (name, for_each_seed(|rng| scenario(&mut calm(rng), loss))));
+    println!("{worst:.2?}");
+    assert!(worst.iter().all(|(_, time)| *time <= limit), "{worst:.2?}");
+}
+
+#[test]
+fn no_storm_gives_two_leaders_or_revives_the_dead_and_one_head_leads_soon_after_it() {
+    const NODES: usize = 5;
+    /// The others come to no harm, so a verdict on one is false.
+    const FRAIL_NODES: usize = 3;
+    let recovery = for_each_seed(|rng| {
+        let mut world = World::new(rng, NODES, 2.0);
+        for _ in 0..60 {
+            let head = if world.rng.bool() { world.leader() } else { world.rng.usize(..HEADS) };
+            let node = world.rng.usize(..FRAIL_NODES);
+            let faults = [
+                Fault::Killed(head),
+                Fault::Paused(head),
+                Fault::Stuck(head),
+                Fault::CutFromEtcd(head),
+                Fault::Cut { head, node },
+                Fault::NodePaused(node),
+                Fault::EtcdDown,
+                Fault::EtcdRough,
+            ];
+            let fault = world.rng.choice(faults).unwrap();
+            world.inflict(fault);
+            world.pass_up_to(seconds(3.0));
+            // Each lasts for some rounds, and what befalls nodes or slows etcd for more.
+            let is_lasting = |fault: &Fault| matches!(fault, Fault::NodePaused(_) | Fault::EtcdRough);
+            world.heal(|fault, rng| rng.u32(..if is_lasting(fault) { 8 } else { 3 }) == 0);
+        }
+        world.heal(|_, _| true);
+        let recovery = world.wait_until(World::is_whole);
+        world.pass(seconds(20.0));
+        let writes = world.etcd.writes;
+        world.pass(seconds(1.0));
+        assert!(world.is_whole() && world.etcd.writes <= writes + 2, "it has not settled");
+        recovery
+    });
+    println!("{recovery:.2?}");
+    assert!(recovery <= seconds(15.0), "{recovery:?}");
+}
+
+#[test]
+fn a_standby_takes_over_in_time() {
+    check_each_loss(seconds(4.0), |world, loss| {
+        let lost = world.leader();
+        lose_leader(world, loss);
+        world.wait_until(|world| world.leader() != lost)
+    });
+}
+
+#[test]
+fn a_verdict_comes_in_time_through_a_takeover() {
+    check_each_loss(seconds(11.5), time_to_verdict);
+}
+
+#[test]
+fn a_verdict_comes_in_time_through_a_second_takeover() {
+    check_each_loss(seconds(11.5), |world, loss| {
+        let lost = world.leader();
+        world.inflict(Fault::Paused(lost));
+        world.wait_until(|world| world.leader() != lost && world.is_whole());
+        world.heal(|_, _| true);
+        time_to_verdict(world, loss)
+    });
+}
+
+#[test]
+fn a_leader_that_most_nodes_reach_is_kept_and_at_little_cost_to_etcd() {
+    const SPAN_S: i64 = 30;
+    for_each_seed(|rng| {
+        let mut world = World::new(rng, 5, 1.0);
+        world.inflict(Fault::Cut { head: world.leader(), node: 0 });
+        let (term, writes) = (world.etcd.term(), world.etcd.writes);
+        world.pass(seconds(SPAN_S as f32));
+        assert_eq!(world.etcd.term(), term);
+        // A challenge a second from each standby, and its dismissal.
+        assert!(world.etcd.writes - writes <= 4 * SPAN_S, "{} writes", world.etcd.writes - writes);
+        Duration::ZERO
+    });
+}
