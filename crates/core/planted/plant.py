@@ -68,7 +68,7 @@ class Tree:
 
     def failing_case(self, among: str = "") -> str | None:
         failure = self._search(
-            r"^test (\S+) \.\.\. FAILED", f"test --package=tenure-sim --test=cases -- {among}"
+            r"^test (\S+) \.\.\. FAILED", f"test --package=tenure-sim --test=cases --test=election -- {among}"
         )
         return failure[1] if failure else None
 
