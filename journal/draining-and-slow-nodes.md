@@ -10,6 +10,10 @@
   A service manager is not, and will send SIGKILL.
 - **`tenure down` and the Slurm script now send SIGINT**, since a cluster that is ending has nobody to hand over to.
   The systemd unit restarts a node only on failure, or it would undo a drain.
+- **Both units were tried under systemd 252**, as the first process of namespaces of its own, installed as the
+  operator's page says. `systemctl stop` waited 3 s for a running task and nothing ran twice, and gave up on a long one
+  at 30 s. A killed node and a killed head came back, and a drained node stayed away. So did one that SIGHUP had
+  killed, until the unit said otherwise. No memory controller was at hand, so `OOMPolicy` is untried.
 
 The simulator drains nodes among its other faults, and in a tenth of its seeds does nothing else. My first rule
 for those, that no task runs twice, failed on 10 seeds of 3,000, and 8 of them had no drain at all: a task that
