@@ -50,8 +50,12 @@ cores, and read by one. It took 1.4 GiB, and no node was declared dead (`fleet.p
 ## On one 32-core machine (measured)
 
 - `tenure up --nodes 1000` took 9.9 s. Idle, a node had 8.4 MB of its own and its template 8.5. All of them took
-  0.39 cores, and the head 0.26. A node's first task adds 6 MB, as the template imports NumPy, so a node that
-  has worked is over the 20 MB. On one 5-core virtual machine, 500 nodes took 89 s and 30 MB each; why is not known.
+  0.39 cores, and the head 0.26. On one 5-core virtual machine, 500 nodes took 89 s and 30 MB each; why is not known.
+- One node had 16.2 MB when fresh, and kept 24.2 after a job, mostly because its fork server had imported NumPy. Now
+  one that has had no worker for 30 s is replaced, which leaves 17.7 MB. The next job's first task then takes
+  76 ms, as on a fresh node (80 and 95), where it took 17. Not to import NumPy there would cost every worker that
+  much. While a driver stays, its last workers keep the node over 20 MB for 5 idle minutes, so that a person
+  who pauses does not pay for their imports again. (`uss` counts none of what a fork server shares with a worker.)
 - 300 backlogged drivers with weights of 1, 2 and 4, on 8 nodes of 4 CPUs, had 0.83 to 1.16 of their fair shares
   over 30 s. The means by weight were 0.97, 0.99 and 1.02. Their tasks sleep (`fleet.py shares`).
 - `bench.py neighbour` had a p99 of 31 ms, but that was on 2 nodes of 2 CPUs, on 5 cores.

@@ -1,12 +1,14 @@
-"""Workers that cannot start."""
+"""Workers that cannot start, and what a node keeps once it has none."""
 
 import os
 
+import psutil
 import pytest
 
 import tenure
 from support.tasks import echo, get, where
-from tenure import exceptions
+from support.trace import eventually
+from tenure.exceptions import WorkerStartError
 
 DYING = """
 import os
@@ -52,6 +54,22 @@ def test_tasks_go_past_any_number_of_nodes_whose_workers_cannot_start(cluster, a
 @pytest.mark.parametrize("max_retries", [0, -1])
 def test_a_task_fails_if_no_node_that_fits_it_can_start_a_worker(cluster, add_broken_node, max_retries):
     broken, _ = add_broken_node(), cluster.start()
-    with pytest.raises(exceptions.WorkerStartError, match="exited with code 7"):
+    with pytest.raises(WorkerStartError, match="exited with code 7"):
         get(echo.options(max_retries=max_retries, **broken.pin).remote())
     assert get(tenure.remote(lambda: 1).remote()) == 1
+
+
+def test_a_node_that_has_gone_idle_gives_up_what_it_imported_for_its_workers(cluster):
+    def has_numpy() -> bool:
+        try:
+            return any("numpy" in each.path for process in node.processes() for each in process.memory_maps())
+        except psutil.NoSuchProcess:
+            return True
+
+    node = cluster.start()[0]
+    get(echo.remote())
+    tenure.shutdown()
+    assert has_numpy()
+    eventually(lambda: not has_numpy(), "the fork server to be replaced")
+    tenure.init(address=cluster.address)
+    assert get(echo.options(max_retries=0).remote(1)) == 1

@@ -16,6 +16,9 @@ use crate::{Effect, Map, NodeId, ProcessId, Resources, Template, Time, UNIT};
 /// Workers beyond one for each CPU are retired once they have been idle this long.
 const SURPLUS_AFTER: Duration = Duration::from_secs(10);
 
+/// The rest keep their job's imports warm through a person's pause for thought, and then go too.
+const UNUSED_AFTER: Duration = Duration::from_secs(300);
+
 #[derive(Clone, Debug)]
 pub(super) struct Pool {
     pub offer: Resources,
@@ -153,14 +156,34 @@ impl Pool {
     /// The idle workers that could go, the longest idle first. A crowded node does not wait.
     pub fn surplus(&self, now: Time) -> Vec<ProcessId> {
         let excess = self.workers.len().saturating_sub(self.offer.cpu.div_ceil(UNIT) as usize);
-        if excess == 0 {
-            return Vec::new();
-        }
         let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
         let stale =
             self.iter().filter(|worker| worker.state == State::Idle && now - worker.since >= patience);
         let mut stale: Vec<_> = stale.map(|worker| (worker.since, worker.id)).collect();
         stale.sort_unstable();
-        stale.into_iter().take(excess).map(|(_, id)| id).collect()
+        let unused = stale.partition_point(|(since, _)| now - *since >= UNUSED_AFTER);
+        stale.into_iter().take(excess.max(unused)).map(|(_, id)| id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at_ms, template};
+    use crate::{AttemptId, Incarnation};
+
+    #[test]
+    fn spare_workers_go_soon_and_the_last_only_after_long() {
+        let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, at_ms(0));
+        let mut pool = Pool::new(Resources::cpus(1));
+        let [spare, last] = [1, 2].map(|attempt| {
+            let first = SlotId { submitter: NodeId(1), attempt: AttemptId(attempt) };
+            let process = pool.spawn(first, &template(1, UNIT, Resources::cpus(1)), &mut cx);
+            pool.set_state(process, State::Idle, at_ms(0));
+            process
+        });
+        assert_eq!(pool.surplus(at_ms(9_000)), []);
+        assert_eq!(pool.surplus(at_ms(299_000)), [spare]);
+        assert_eq!(pool.surplus(at_ms(300_000)), [spare, last]);
     }
 }

@@ -26,6 +26,9 @@ use crate::wire::packets::{self, Fork, Report};
 const FORKS_IN_FLIGHT: usize = 32;
 /// A fork server that cannot start is not tried again any faster than this.
 const RESTART_GAP: Duration = Duration::from_secs(1);
+/// A fork server grows with what it imports for its first worker, so one that has had none for this long
+/// is replaced. The next worker then starts as a new node's first does.
+const RENEW_AFTER: Duration = Duration::from_secs(30);
 /// How long a stopping node gives its fork server to see the workers dead.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -88,16 +91,19 @@ impl Nursery {
         place.and_then(|place| self.queued.remove(place)).is_some()
     }
 
-    /// When [`gather`](Self::gather) can next do something about the queue.
+    /// When [`gather`](Self::gather) next has something to do.
     pub fn deadline(&self) -> Option<Instant> {
         match &self.server {
-            _ if self.queued.is_empty() => None,
+            server if self.queued.is_empty() => server.as_ref()?.renew_at,
             Some(server) => server.has_room().then(Instant::now),
             None => Some(self.earliest_start),
         }
     }
 
     pub fn gather(&mut self, now: Instant, cx: &mut Context) -> Vec<News> {
+        if self.queued.is_empty() && self.server.take_if(|server| server.is_stale(now)).is_some() {
+            self.start_server();
+        }
         if self.server.is_none() && !self.queued.is_empty() && now >= self.earliest_start {
             self.start_server();
             if self.server.is_none() {
@@ -106,7 +112,8 @@ impl Nursery {
         }
         let mut news = Vec::new();
         let Some(server) = &mut self.server else { return news };
-        let outcome = server.listen(cx, &mut news).and_then(|()| server.ask(&mut self.queued, &self.arena));
+        let outcome =
+            server.listen(now, cx, &mut news).and_then(|()| server.ask(&mut self.queued, &self.arena));
         if let Err(error) = outcome {
             news.extend(server.unborn.drain().map(|(process, _)| News::Ended(process, Exit::Unknown)));
             news.extend(server.children.drain().map(News::Orphaned));
@@ -123,6 +130,8 @@ struct ForkServer {
     socket: AsyncFd<OwnedFd>,
     unborn: FxHashMap<ProcessId, Order>,
     children: FxHashSet<ProcessId>,
+    /// Present from the end of its last worker until it is asked for another.
+    renew_at: Option<Instant>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -147,7 +156,17 @@ impl ForkServer {
             // Out of the terminal's foreground group, so Ctrl-C reaches the node alone.
             .process_group(0)
             .spawn()?;
-        Ok(Self { process, socket, unborn: FxHashMap::default(), children: FxHashSet::default() })
+        Ok(Self {
+            process,
+            socket,
+            unborn: FxHashMap::default(),
+            children: FxHashSet::default(),
+            renew_at: None,
+        })
+    }
+
+    fn is_stale(&self, now: Instant) -> bool {
+        self.renew_at.is_some_and(|due| due <= now)
     }
 
     fn has_room(&self) -> bool {
@@ -159,12 +178,13 @@ impl ForkServer {
             && let Some(process) = queued.pop_front()
         {
             self.unborn.insert(process, Order::Wanted);
+            self.renew_at = None;
             packets::send(&self.socket, &Fork(process), &arena.descriptors())?;
         }
         Ok(())
     }
 
-    fn listen(&mut self, cx: &mut Context, news: &mut Vec<News>) -> io::Result<()> {
+    fn listen(&mut self, now: Instant, cx: &mut Context, news: &mut Vec<News>) -> io::Result<()> {
         while let Poll::Ready(readiness) = self.socket.poll_read_ready(cx) {
             let Ok(packet) = readiness?.try_io(packets::receive) else { continue };
             match packet? {
@@ -179,6 +199,8 @@ impl ForkServer {
                 (Report::Ended { process, exit }, _) => {
                     self.unborn.remove(&process);
                     self.children.remove(&process);
+                    self.renew_at =
+                        (self.unborn.is_empty() && self.children.is_empty()).then(|| now + RENEW_AFTER);
                     news.push(News::Ended(process, exit));
                 }
             }
