@@ -88,7 +88,7 @@ impl Oracle {
             Cause::StoreFull(ref full) => return self.no_room(Some(origin), failure.node, full),
             Cause::Cancelled => {
                 ensure!(!was_ready, ReadsRight, origin, "it was ready, and now reads as cancelled");
-                call.is_some_and(|call| self.may_be_cancelled(call, &mut FxHashSet::default()))
+                call.is_some_and(|call| self.may_be_cancelled(call))
             }
         };
         ensure!(is_allowed, ErrorsHaveCause, origin, "nothing that happened allows the error: {fate:?}");
@@ -170,17 +170,10 @@ impl Oracle {
         values.iter().any(|value| value.digest != values[0].digest)
     }
 
-    fn may_be_cancelled(&self, call: &Call, seen: &mut FxHashSet<OwnerId>) -> bool {
-        call.fate.get().cancelled || self.may_have_cancelled_parent(call, seen)
-    }
-
-    fn may_have_cancelled_parent(&self, call: &Call, seen: &mut FxHashSet<OwnerId>) -> bool {
-        let owner = call.id.owner;
-        let mut parents = self.history.life(owner).ran.iter().filter_map(|&task| self.call(task));
-        seen.insert(owner)
-            && parents.any(|parent| {
-                parent.fate.get().cancelled_recursively || self.may_have_cancelled_parent(parent, seen)
-            })
+    fn may_be_cancelled(&self, call: &Call) -> bool {
+        let parent = |call: &Call| self.call(call.parent?);
+        let mut ancestors = std::iter::successors(parent(call), |call| parent(call));
+        call.fate.get().cancelled || ancestors.any(|it| it.fate.get().cancelled_recursively)
     }
 
     /// The result, and all whose values it is made from.
@@ -228,7 +221,7 @@ impl Oracle {
                     || self.is_spent(call)
                     || self.may_have_had_no_worker()
                     || self.has_differed(call)
-                    || self.may_be_cancelled(call, &mut FxHashSet::default())
+                    || self.may_be_cancelled(call)
             })
     }
 }

@@ -29,6 +29,8 @@ use crate::process::Death;
 use crate::violation::{Checked, ensure};
 
 pub struct Submission {
+    /// The task that makes the call, unless some other thread does.
+    pub parent: Option<ResultId>,
     pub task: Arc<Task>,
     pub inputs: Vec<ResultId>,
     pub carried: Vec<ResultId>,
@@ -40,6 +42,7 @@ pub struct Submission {
 pub struct Call {
     pub id: ResultId,
     pub job: NodeId,
+    parent: Option<ResultId>,
     pub task: Arc<Task>,
     pub inputs: Vec<ResultId>,
     pub carried: Vec<ResultId>,
@@ -114,9 +117,9 @@ impl Oracle {
     }
 
     pub fn submitted(&mut self, id: ResultId, submission: Submission, env: &mut Env) {
-        let Submission { task, inputs, carried, names_known } = submission;
+        let Submission { parent, task, inputs, carried, names_known } = submission;
         let (job, runs, fate) = (self.history.life(id.owner).job, Cell::default(), Cell::default());
-        let call = Rc::new(Call { id, job, task, inputs, carried, names_known, runs, fate });
+        let call = Rc::new(Call { id, job, parent, task, inputs, carried, names_known, runs, fate });
         for index in 0..call.task.outputs.len() {
             self.results.entry(id.owner.result(id.seq.nth(index))).or_default().call = Some(call.clone());
         }

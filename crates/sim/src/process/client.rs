@@ -83,11 +83,12 @@ impl Client {
         std::mem::replace(&mut self.next_seq_then, self.next_seq) != self.next_seq
     }
 
-    pub fn submit(&mut self, submission: Submission, caller: Caller, scene: &mut Scene) -> Vec<Handle> {
+    pub fn submit(&mut self, submission: Submission, scene: &mut Scene) -> Vec<Handle> {
         let returns = submission.task.outputs.len();
         let first = self.name(returns);
         let template = self.define(&submission, scene.env);
         let (inputs, carried) = (submission.inputs.clone(), submission.carried.clone());
+        let caller = if submission.parent.is_some() { Caller::Task } else { Caller::Other };
         scene.oracle.submitted(first, submission, scene.env);
         self.send(
             Request::Submit(

@@ -8,7 +8,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_core::{Caller, Cancellation, Cover, Ending, Extent, Payload, Request, RequestId, ResultId, Time};
+use tenure_core::{Cancellation, Cover, Ending, Extent, Payload, Request, RequestId, ResultId, Time};
 
 use self::attempt::{Abort, Attempt};
 use self::questions::{Keep, Question};
@@ -175,9 +175,9 @@ impl Thread {
             Step::Sleep(span) => self.set_alarm(Some(span), scene.env),
             Step::Submit { ref task, ref inputs, ref carried } => {
                 let (inputs, carried) = (self.row.results(inputs), self.row.results(carried));
-                let submission = Submission { task: task.clone(), inputs, carried, names_known };
-                let caller = if self.attempt().is_some() { Caller::Task } else { Caller::Other };
-                self.row.extend(client.submit(submission, caller, scene));
+                let parent = self.attempt().map(|attempt| attempt.id);
+                let submission = Submission { parent, task: task.clone(), inputs, carried, names_known };
+                self.row.extend(client.submit(submission, scene));
             }
             Step::Put(ref contents) => self.begin_put(contents, client, scene),
             Step::Discard(size) => self.create(size, Question::RoomToDiscard, client, scene.env),
