@@ -66,6 +66,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("requests", vec![channel(&requests())]),
         ("replies", vec![channel(&replies())]),
         ("packets", vec![encode(&Fork(ProcessId(1))), encode(&ended)]),
+        ("logs", vec![encode(&logged()).repeat(2)]),
         ("roster", vec![roster_record(&line).repeat(2), line]),
         ("etcd", vec![ETCD_ANSWER.to_vec()]),
         ("up_record", vec![UP_LINE.to_vec(), b"127.0.0.1:7411,[::1]:1,name:2".to_vec()]),
@@ -167,6 +168,12 @@ fn messages() -> Vec<Message> {
         Message::Ended { attempt: AttemptId(1), outcome },
         Message::Copied(COPY),
     ]
+}
+
+fn logged() -> Logged {
+    let (task, text) = ("f".into(), "one\ntwo\n".into());
+    let printed = Printed { pid: 1, task, id: Some(RESULT), to_stderr: false, to_driver: true, text };
+    Logged { at: Moment(1), job: NodeId(1), printed }
 }
 
 fn requests() -> Vec<Request> {

@@ -154,16 +154,22 @@ impl JobLog {
 impl LogFile {
     /// As many as the disk gives back.
     fn records(&self) -> impl Iterator<Item = Logged> + use<> {
-        let (mut bytes, mut start) = (vec![0; self.len as usize], 0);
+        let mut bytes = vec![0; self.len as usize];
         if self.file.read_exact_at(&mut bytes, 0).is_err() {
             bytes.clear();
         }
-        std::iter::from_fn(move || {
-            let (record, rest) = postcard::take_from_bytes(&bytes[start..]).ok()?;
-            start = bytes.len() - rest.len();
-            Some(record)
-        })
+        decode_log(bytes)
     }
+}
+
+/// A log file's records, up to the first that is damaged.
+pub fn decode_log(bytes: Vec<u8>) -> impl Iterator<Item = Logged> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let (record, rest) = postcard::take_from_bytes(&bytes[start..]).ok()?;
+        start = bytes.len() - rest.len();
+        Some(record)
+    })
 }
 
 fn is_of(printed: &Printed, task: Option<&str>) -> bool {
