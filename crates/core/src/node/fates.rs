@@ -153,8 +153,7 @@ impl Node {
         self.services.cx.effects.push(Effect::Forget(old));
         self.kill_workers(|_| true);
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
-        // A holder may be slow to hear that the driver is back, and its handle may yet come home.
-        peers.iter().for_each(|&node| self.part_from(node, Departure::MayReturn));
+        peers.iter().for_each(|&node| self.part_from(node, Departure::Outlawed));
         self.route_signals();
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
             driver.on_reborn();

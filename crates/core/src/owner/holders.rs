@@ -15,6 +15,7 @@ pub(super) struct Holders {
     /// The holds of dead nodes, and when each batch ends.
     lingering: Timers<Set<Seq>>,
     /// What silent drivers had borrowed. It is retained, and may be held again if they come back.
+    /// Under this node's own name is what had been lent when it was itself declared dead.
     dormant: Map<NodeId, Dormant>,
 }
 
@@ -24,6 +25,9 @@ pub(crate) enum Departure {
     Final,
     /// It has a driver, and was only silent.
     MayReturn,
+    /// It is this node that has been declared dead. Its borrowers may since have passed handles on, to nodes
+    /// that could not ask to be listed, so no listing shows that the last of them has been heard from.
+    Outlawed,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -41,7 +45,8 @@ impl Holders {
         if self.listed.entry(node).or_default().insert(seq) {
             results.hold(seq);
         }
-        if self.dormant.get_mut(&node).is_some_and(|dormant| dormant.results.remove(&seq)) {
+        let dormant = self.dormant.get_mut(&node).filter(|_| node != results.owner.node);
+        if dormant.is_some_and(|dormant| dormant.results.remove(&seq)) {
             results.unretain(seq);
         }
         true
@@ -60,8 +65,9 @@ impl Holders {
     /// Strikes a dead node from every list that it is on.
     pub fn strike(&mut self, node: NodeId, departure: Departure, results: &mut Results, now: Time) {
         let Some(held) = self.listed.remove(&node) else { return };
-        if departure == Departure::MayReturn {
-            held.iter().for_each(|&seq| self.retain_for(node, seq, results, now));
+        if departure != Departure::Final {
+            let driver = if departure == Departure::Outlawed { results.owner.node } else { node };
+            held.iter().for_each(|&seq| self.retain_for(driver, seq, results, now));
         }
         self.lingering.push(now + SLACK, held);
     }

@@ -216,3 +216,18 @@ fn a_late_denial_of_one_copy_does_not_remove_its_successor() {
         .at(8.0, crash(2, Plain))
         .check(|report| saw(report, "task: rebuilt", 2..));
 }
+
+#[test]
+fn a_handle_that_was_unpacked_while_its_driver_seemed_dead_can_come_home() {
+    let lend = [put(LARGE, &[]), publish(0), sleep(1.0), release(0), sleep(40.0)];
+    let wrap = [sleep(0.5), Step::Load(0), put(SMALL, &[0]), publish(1), sleep(1.0), release(0), release(1)];
+    // The handle's cover is listed again and then goes, before its new holder can be listed.
+    let unpack = [sleep(1.0), Step::Load(0), sleep(9.0), get(0), sleep(6.0), release(0), sleep(15.0)];
+    let (from, to) = (Some(Place::Node(3)), Some(Place::Node(0)));
+    Script::new(1, [&lend[..], &[Step::Load(0), get(1), get(2), release(1), release(2)]].concat())
+        .driver([&wrap[..], &[sleep(60.0)]].concat())
+        .driver([&unpack[..], &[put(SMALL, &[1]), publish(2), sleep(30.0), release(1), release(2)]].concat())
+        .at(2.0, Fault::Pause(Place::Node(0), Duration::from_secs(12)))
+        .at(13.0, Fault::Cut { from, to, span: SLACK + Duration::from_secs(5) })
+        .check(|report| saw(report, "get: values", 3..=3));
+}
