@@ -1,7 +1,7 @@
 """Shows that the simulator and the model check can fail.
 
-Plants each bug of `bugs.toml` in a temporary copy of the core, one at a time, and prints what found it. Fails if
-one is missed.
+Plants each bug of `bugs.toml` in a temporary copy of the core, one at a time, and prints what found it.
+Fails if one is missed.
 """
 
 import argparse
