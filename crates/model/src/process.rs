@@ -4,8 +4,7 @@
 use std::collections::VecDeque;
 
 use tenure_core::{
-    Argument, Assignment, Blob, Call, Caller, Cover, Ending, OwnerId, ProcessId, Reply, Request, RequestId,
-    ResultId, Seq, SiteId,
+    Argument, Assignment, Blob, Call, Caller, Cover, Ending, OwnerId, Reply, Request, RequestId, Seq, SiteId,
 };
 
 use crate::Scenario;
@@ -115,10 +114,7 @@ impl Process {
                 self.perform(index, op, scenario)
             }
             Phase::Unpacking(outer, inner) => {
-                let is_borrowed = |result: ResultId| result.owner != self.id;
-                let must_wait = self.id.process == ProcessId::DRIVER
-                    && is_borrowed(outer)
-                    && ids(&inner).into_iter().any(is_borrowed);
+                let must_wait = Cover::Value(outer).must_wait(self.id, ids(&inner));
                 vec![thread.hold(inner, Cover::Value(outer), must_wait)]
             }
             Phase::Interrupted => self.threads.remove(index).abort(Ending::Abandoned),

@@ -130,11 +130,11 @@ fn decode_all<'py>(
 
 fn hold_inner(py: Python<'_>, session: &Session, outer: ResultId, source: &Source) -> PyResult<Inner> {
     let mentions = value::mentions_in(source)?;
-    let is_borrowed = |result: ResultId| result.owner != session.owner;
-    if session.is_driver() && is_borrowed(outer) && handle::live(&mentions).any(is_borrowed) {
-        Ok(Inner::Claimed(Claim::new(&session.channel, mentions, Cover::Value(outer))))
+    let cover = Cover::Value(outer);
+    if cover.must_wait(session.owner, handle::live(&mentions)) {
+        Ok(Inner::Claimed(Claim::new(&session.channel, mentions, cover)))
     } else {
-        holds::take(py, &session.channel, &mentions, Cover::Value(outer)).map(Inner::Held)
+        holds::take(py, &session.channel, &mentions, cover).map(Inner::Held)
     }
 }
 

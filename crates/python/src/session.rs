@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use pyo3::prelude::*;
 use tenure_core::{
-    Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, ProcessId, Reply, Request, ResultId, Sealed, Seq,
-    StoreFull, View,
+    Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, Reply, Request, ResultId, Sealed, Seq, StoreFull,
+    View,
 };
 use tenure_store::Arena;
 
@@ -56,10 +56,6 @@ impl Session {
             next_seq: AtomicU64::new(0),
             known_seq: AtomicU64::new(0),
         }
-    }
-
-    pub fn is_driver(&self) -> bool {
-        self.owner.process == ProcessId::DRIVER
     }
 
     /// The first of `count` new numbers. Post the request before letting go of the GIL, so that the node

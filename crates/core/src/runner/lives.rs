@@ -31,7 +31,7 @@ impl Runner {
     pub fn on_done(&mut self, process: ProcessId, ending: Ending, services: &mut Services) {
         let worker = self.pool.worker(process);
         let began = worker.since;
-        let (id, ran_us) = worker.finish(outputs::followable(&ending), services);
+        let (id, ran_us) = worker.finish(ending.followable(), services);
         let children = std::mem::take(&mut worker.children);
         worker.reads.clear();
         self.pool.take_cpu(process, &mut self.slots.queue, services.cx.now);

@@ -6,12 +6,6 @@ use super::slot::Slot;
 use crate::context::Services;
 use crate::{Body, CopyId, Ending, Extent, INLINE_BYTES, Outcome, Output, Payload, ProcessId, Reach, Sealed};
 
-/// The outputs that the worker's next assignment may read directly.
-pub(super) fn followable(ending: &Ending) -> Option<&[Sealed]> {
-    let Ending::Returned { outputs, loaded_names: false } = ending else { return None };
-    outputs.iter().all(|output| output.inner.is_empty()).then_some(outputs)
-}
-
 /// Throws the outputs away, leaving the store as it was.
 pub(super) fn discard(process: ProcessId, ending: Ending, services: &mut Services) {
     let Ending::Returned { outputs, .. } = ending else { return };

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Cancellation, Extent, Failure, Job, NodeId, OwnerId, Refusal, RequestId, Resources, ResultId,
-    Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View,
+    Blob, Cancellation, Extent, Failure, Job, NodeId, OwnerId, ProcessId, Refusal, RequestId, Resources,
+    ResultId, Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -111,11 +111,30 @@ pub enum Caller {
 pub enum Cover {
     /// The running task: it was in the code, the arguments or the value of an input.
     Attempt,
-    /// This result, from whose value it came. A driver waits for `Held` before it returns the value.
+    /// This result, from whose value it came. See [`Cover::must_wait`].
     Value(ResultId),
     /// Nothing: it was pickled outside the runtime. Every process waits for `Held`. An owner that pickles a
     /// handle first has a `Wait` for nothing answered, or the name could overtake the `Submit` or `Put`.
     Name,
+}
+
+impl Cover {
+    /// Whether a process must have `Held` before it lets the user's code see these handles.
+    ///
+    /// A worker that is too late to be listed is killed. A driver cannot be, so it waits wherever a death could
+    /// uncover a handle: unless it owns the value, or all that is inside.
+    pub fn must_wait(self, process: OwnerId, arrivals: impl IntoIterator<Item = ResultId>) -> bool {
+        let is_borrowed = |result: ResultId| result.owner != process;
+        match self {
+            Self::Attempt => false,
+            Self::Value(outer) => {
+                process.process == ProcessId::DRIVER
+                    && is_borrowed(outer)
+                    && arrivals.into_iter().any(is_borrowed)
+            }
+            Self::Name => true,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -128,6 +147,14 @@ pub enum Ending {
     NoRoom(StoreFull),
     /// It was interrupted, or it needed an [`Argument::Previous`] that does not exist.
     Abandoned,
+}
+
+impl Ending {
+    /// The outputs that the worker's next assignment may read as [`Argument::Previous`].
+    pub fn followable(&self) -> Option<&[Sealed]> {
+        let Self::Returned { outputs, loaded_names: false } = self else { return None };
+        outputs.iter().all(|output| output.inner.is_empty()).then_some(outputs)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -224,7 +251,7 @@ pub struct Assignment {
 pub enum Argument {
     View(View),
     /// This output of turn `turn - 1`, so that a chain advances without waiting for the node. It exists
-    /// if that turn returned, with no handle in any output and no name loaded. The worker reads it from
+    /// if that turn's ending was [`followable`](Ending::followable). The worker reads it from
     /// the payload that it sent. A written one is pinned for it, once for each such argument.
     Previous(u32),
 }

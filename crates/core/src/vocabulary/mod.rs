@@ -1,4 +1,5 @@
-//! The words that the core shares with the shell, the simulator and clients. Data only.
+//! The words that the core shares with the shell, the simulator and clients. Data, and the few rules
+//! that a process must apply just as its node does.
 
 mod channel;
 mod dossier;

@@ -104,9 +104,7 @@ impl<'a> Performer<'a> {
     }
 
     fn remember(&mut self, turn: u64, ending: &Ending) {
-        if let Ending::Returned { outputs, loaded_names: false } = ending
-            && outputs.iter().all(|output| output.inner.is_empty())
-        {
+        if let Some(outputs) = ending.followable() {
             let payloads = outputs.iter().map(|output| output.payload.clone()).collect();
             self.previous = Some(Previous { turn, payloads });
         }

@@ -8,7 +8,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_core::{Cancellation, Cover, Ending, Extent, Payload, Request, RequestId, ResultId, Time};
+use tenure_core::{Cancellation, Cover, Extent, Payload, Request, RequestId, ResultId, Time};
 
 use self::attempt::{Abort, Attempt};
 use self::questions::{Keep, Question};
@@ -240,12 +240,7 @@ impl Thread {
         client.unpin(std::mem::take(&mut self.views), scene);
         let ending = attempt.end(client, scene);
         scene.oracle.ended(attempt.id, &ending, scene.env);
-        let reusable = match &ending {
-            Ending::Returned { outputs, loaded_names: false } if returned.is_empty() => {
-                outputs.iter().map(|output| output.payload.clone()).collect()
-            }
-            _ => Vec::new(),
-        };
+        let reusable = ending.followable().unwrap_or_default().iter().map(|it| it.payload.clone()).collect();
         client.send(Request::Done(ending), scene.env);
         client.release(returned, scene);
         Progress::Done(reusable)

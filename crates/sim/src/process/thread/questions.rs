@@ -11,7 +11,6 @@ use tenure_core::{
 use super::attempt::Abort;
 use super::{Alarm, Thread};
 use crate::env::Env;
-use crate::is_driver;
 use crate::oracle::Value;
 use crate::plan::{Contents, Nature};
 use crate::process::Scene;
@@ -183,7 +182,7 @@ impl Thread {
             let value = client.read(handle.result, view, &mut pinned, scene)?;
             scene.oracle.hand_out(&value)?;
             let cover = Cover::Value(handle.result);
-            if is_driver(client.id) && !value.inner.is_empty() {
+            if cover.must_wait(client.id, value.inner.iter().copied()) {
                 self.hold(value.inner.clone(), cover, keep, client, scene.env);
             } else {
                 let inner = client.unpack(&value.inner, cover, handle.was_given, scene);
