@@ -3,7 +3,7 @@
 
 use tenure_core::FromHead;
 use tenure_fuzz::{decode, frames};
-use tenure_link::Status;
+use tenure_insight::Status;
 
 libfuzzer_sys::fuzz_target!(|stream: &[u8]| {
     for message in frames(stream).filter_map(decode) {

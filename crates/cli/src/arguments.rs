@@ -35,8 +35,6 @@ pub(crate) enum Command {
     Head(Head),
     /// Run one node, which runs tasks and stores their results
     Node(Node),
-    /// Show a cluster's nodes
-    Status(Asking),
     /// Have nodes finish their tasks, hand over their results and leave, and wait until they have
     Drain(Drain),
     #[command(flatten)]
@@ -45,6 +43,8 @@ pub(crate) enum Command {
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Look {
+    /// Show a cluster's nodes
+    Status(Asking),
     /// Show the jobs, and how their tasks are getting on
     Jobs(Asking),
     /// Show what fills the stores, by job and by the line of code that made it
@@ -202,9 +202,8 @@ pub(crate) struct Drain {
     /// A node's id, or a hostname for all the nodes there
     #[arg(value_name = "NODE", required = true)]
     pub(crate) nodes: Vec<String>,
-    /// The head's HOST:PORT, or several with commas between [default: the cluster of `up`]
-    #[arg(long, env = "TENURE_ADDRESS")]
-    pub(crate) address: Option<Heads>,
+    #[command(flatten)]
+    pub(crate) target: Target,
 }
 
 fn host(text: &str) -> Result<IpAddr, String> {

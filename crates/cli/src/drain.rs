@@ -7,19 +7,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tenure_core::{NodeId, Remains, Verdict};
-use tenure_link::{Credentials, NodeStatus};
-
-use crate::{arguments, local};
+use tenure_insight::{Cluster, NodeStatus};
 
 const POLL: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
-pub(crate) fn run(arguments: arguments::Drain, credentials: &Credentials) -> Result<()> {
-    let heads = local::or_this_machine(arguments.address)?;
-    let mut staying = choose(&arguments.nodes, &tenure_link::status(&heads, credentials)?.nodes)?;
+pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
+    let mut staying = choose(names, &cluster.status()?.nodes)?;
     let (mut reported, mut last_report) = (String::new(), None::<Instant>);
     while !staying.is_empty() {
-        let nodes = tenure_link::drain(&staying, &heads, credentials)?.nodes;
+        let nodes = cluster.drain(&staying)?.nodes;
         let mut waits = Vec::new();
         for id in std::mem::take(&mut staying) {
             match nodes.iter().find(|node| node.node == id) {

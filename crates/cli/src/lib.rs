@@ -7,7 +7,6 @@ mod drain;
 mod local;
 mod look;
 mod serve;
-mod status;
 
 use std::ffi::OsString;
 use std::io::{self, IsTerminal};
@@ -51,9 +50,8 @@ fn dispatch(arguments: Arguments, interpreter: PathBuf, python: PythonVersion) -
     match arguments.command {
         Command::Head(options) => serve::head(options, credentials()?),
         Command::Node(options) => serve::node(options, credentials()?, interpreter),
-        Command::Status(options) => status::show(options, credentials()?),
         Command::Look(look) => look::run(look, credentials()?),
-        Command::Drain(options) => drain::run(options, &credentials()?),
+        Command::Drain(options) => drain::run(&options.nodes, &options.target.cluster(credentials()?)?),
         Command::Up(options) => local::up(&options, &credentials()?, &interpreter),
         Command::Down => local::down(),
     }

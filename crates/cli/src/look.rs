@@ -15,6 +15,7 @@ use crate::local;
 
 pub(crate) fn run(look: Look, credentials: Credentials) -> Result<()> {
     match look {
+        Look::Status(Asking { target, json }) => show(&target.cluster(credentials)?.status()?, json),
         Look::Jobs(Asking { target, json }) => show(&target.cluster(credentials)?.survey()?.jobs(), json),
         Look::Memory { asking: Asking { target, json }, job } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;

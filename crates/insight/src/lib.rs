@@ -7,7 +7,7 @@
 //! | Module | Answers |
 //! |---|---|
 //! | `survey` | nothing: it carries the questions |
-//! | `jobs`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
+//! | `status`, `jobs`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
 //! | `dashboard`, `metrics` | browsers and Prometheus, over HTTP |
 
 mod dashboard;
@@ -16,6 +16,7 @@ mod jobs;
 mod logs;
 mod memory;
 mod metrics;
+mod status;
 mod survey;
 mod timeline;
 mod words;
@@ -25,6 +26,7 @@ pub use explain::Explanation;
 pub use jobs::Jobs;
 pub use logs::Log;
 pub use memory::Memory;
+pub use status::{NodeStatus, Status};
 pub use survey::{Cluster, Error, Survey};
 pub use timeline::Timeline;
-pub use words::table;
+pub use words::Amount;

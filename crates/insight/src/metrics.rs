@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use tenure_link::{NodeStatus, Status};
+use crate::{NodeStatus, Status};
 
 /// Its name, its help, and how to read it. One whose name ends in `_total` is a counter.
 type Metric = (&'static str, &'static str, fn(&NodeStatus) -> f64);

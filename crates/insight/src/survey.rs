@@ -10,13 +10,16 @@ use std::{fmt, io};
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tenure_core::{Cursor, Inquiry, Member, NodeId, Page, Profile, Question, Report, Usage};
-use tenure_link::{Credentials, DialError, HeadError, Heads, Interview, Status};
+use tenure_link::{Credentials, DialError, HeadError, Heads, Interview};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
+
+use crate::Status;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const AT_ONCE: usize = 128;
 
+/// Its methods block, and are not to be called from within a runtime.
 #[derive(Clone, Debug)]
 pub struct Cluster {
     pub heads: Heads,
@@ -57,12 +60,25 @@ struct Silence {
 pub(crate) struct Witness(Interview);
 
 impl Cluster {
+    pub fn status(&self) -> Result<Status, Error> {
+        Ok(runtime()?.block_on(tenure_link::roster(&self.heads, &self.credentials))?.into())
+    }
+
+    /// Asks these nodes to drain, and does not wait for them.
+    pub fn drain(&self, nodes: &[NodeId]) -> Result<Status, Error> {
+        Ok(runtime()?.block_on(tenure_link::drain(nodes, &self.heads, &self.credentials))?.into())
+    }
+
     pub fn survey(&self) -> Result<Survey, Error> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let runtime = runtime()?;
         let roster = runtime.block_on(tenure_link::roster(&self.heads, &self.credentials))?;
         let roster = roster.into_iter().map(|line| (line.0.peer.incarnation.node, line)).collect();
         Ok(Survey { cluster: self.clone(), runtime, roster, silent: BTreeMap::new() })
     }
+}
+
+fn runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().build()
 }
 
 impl Survey {

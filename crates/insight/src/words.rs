@@ -1,10 +1,11 @@
 //! The ways of saying things that every answer shares.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use serde::Serialize;
-use tenure_core::{Moment, NodeId, Site};
+use serde::{Serialize, Serializer};
+use tenure_core::{Moment, NodeId, Site, UNIT};
 
 /// The line of code that made some results. All is `None` if that is not known.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -35,6 +36,31 @@ impl Origin {
 
     pub fn maker(&self) -> &str {
         self.maker.as_deref().unwrap_or("?")
+    }
+}
+
+/// So many [`UNIT`]s of a resource, shown as users count it: `4`, or `0.5`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Amount(pub u64);
+
+impl From<Amount> for f64 {
+    fn from(amount: Amount) -> Self {
+        amount.0 as f64 / UNIT as f64
+    }
+}
+
+impl fmt::Display for Amount {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f64::from(*self).fmt(f)
+    }
+}
+
+impl Serialize for Amount {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 % UNIT {
+            0 => serializer.serialize_u64(self.0 / UNIT),
+            _ => serializer.serialize_f64((*self).into()),
+        }
     }
 }
 
@@ -75,7 +101,7 @@ pub(crate) fn span(seconds: f64) -> String {
 }
 
 /// Lines up the columns.
-pub fn table<const COLUMNS: usize>(
+pub(crate) fn table<const COLUMNS: usize>(
     headings: [&str; COLUMNS],
     rows: impl IntoIterator<Item = [String; COLUMNS]>,
 ) -> String {

@@ -5,7 +5,7 @@
 //! |---|---|
 //! | A proven, framed connection | `secret`, `credentials`, `transport`, [`frame`], `wire`, [`greeting`] |
 //! | Making and taking them | `dial`, `route`, `search`, `listener`, `tunnel` |
-//! | What they carry | [`control`] messages, [`bulk`] bytes, an `inquiry`, and talk with the `head` |
+//! | What they carry | [`control`] messages, [`bulk`] bytes, an `inquiry`, talk with the `head`, and its `roster` |
 //! | A node's end of it all | [`Network`] |
 
 mod address;
@@ -22,10 +22,10 @@ mod inbox;
 mod inquiry;
 mod listener;
 mod network;
+mod roster;
 mod route;
 mod search;
 mod secret;
-mod status;
 mod transport;
 mod tunnel;
 mod wire;
@@ -37,5 +37,5 @@ pub use head::{HeadError, NodeCall, serve_as_head};
 pub use inquiry::{Inquirer, Interview};
 pub use listener::{BindError, Listener, raise_descriptor_limit};
 pub use network::{Network, NetworkOptions, Notice};
+pub use roster::{Roster, drain, roster};
 pub use secret::{Secret, SecretError};
-pub use status::{Amount, NodeStatus, Status, drain, roster, status};

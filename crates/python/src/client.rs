@@ -107,7 +107,7 @@ impl Client {
     }
 
     fn nodes(&self, py: Python<'_>) -> PyResult<Vec<NodeInfo>> {
-        roster::nodes(py, self.cluster(py)?)
+        roster::nodes(py, &self.cluster(py)?)
     }
 
     /// As JSON, and as text.

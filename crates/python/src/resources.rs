@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tenure_core::{Resources, UNIT, to_units};
+use tenure_core::{Resources, to_units};
+use tenure_insight::Amount;
 
 /// By name, with CPUs as `"CPU"`. An amount of zero is left out.
 pub type Amounts = BTreeMap<String, f64>;
@@ -19,5 +20,5 @@ pub fn to_amounts(resources: &Resources) -> Amounts {
 
 pub fn amounts<'a>(cpu_units: u64, named_units: impl Iterator<Item = (&'a str, u64)>) -> Amounts {
     let all = named_units.chain([("CPU", cpu_units)]).filter(|(_, units)| *units > 0);
-    all.map(|(name, units)| (name.to_owned(), units as f64 / UNIT as f64)).collect()
+    all.map(|(name, units)| (name.to_owned(), Amount(units).into())).collect()
 }

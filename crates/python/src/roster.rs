@@ -1,8 +1,7 @@
 //! The cluster's nodes, as the head knows them.
 
 use pyo3::prelude::*;
-use tenure_insight::Cluster;
-use tenure_link::{Amount, NodeStatus};
+use tenure_insight::{Amount, Cluster, NodeStatus};
 
 use crate::driver;
 use crate::resources::{self, Amounts};
@@ -19,9 +18,8 @@ pub struct NodeInfo {
 }
 
 /// Leaves out the drivers that run no tasks.
-pub fn nodes(py: Python<'_>, Cluster { heads, credentials }: Cluster) -> PyResult<Vec<NodeInfo>> {
-    let status =
-        py.detach(|| tenure_link::status(&heads, &credentials)).map_err(driver::could_not_connect)?;
+pub fn nodes(py: Python<'_>, cluster: &Cluster) -> PyResult<Vec<NodeInfo>> {
+    let status = py.detach(|| cluster.status()).map_err(driver::could_not_connect)?;
     Ok(status.nodes.into_iter().filter(|node| node.cpus.0 > 0 || !node.has_driver).map(describe).collect())
 }
 

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tenure_insight::Cluster;
 use tenure_link::{Credentials, Heads};
 
 use self::process::Process;
@@ -105,7 +106,7 @@ impl Launch<'_> {
         for number in 0..nodes {
             self.start(Role::Node, format!("node{number}"), &flags)?;
         }
-        self.wait_for_nodes(address, credentials)?;
+        self.wait_for_nodes(&Cluster { heads: address.into(), credentials: credentials.clone() })?;
         Ok(address)
     }
 
@@ -144,7 +145,7 @@ impl Launch<'_> {
         Ok(self.started.last_mut().expect("it was just pushed"))
     }
 
-    fn wait_for_nodes(&mut self, address: SocketAddr, credentials: &Credentials) -> Result<()> {
+    fn wait_for_nodes(&mut self, cluster: &Cluster) -> Result<()> {
         let wanted = self.started.len() - 1;
         let (mut most_joined, mut last_join) = (0, Instant::now());
         loop {
@@ -155,8 +156,7 @@ impl Launch<'_> {
                 }
             }
             // A head that is too busy to answer is asked again.
-            let members =
-                tenure_link::status(&address.into(), credentials).map_or(Vec::new(), |status| status.nodes);
+            let members = cluster.status().map_or(Vec::new(), |status| status.nodes);
             let joined = members.iter().filter(|node| node.alive && !node.has_driver).count();
             if joined >= wanted {
                 return Ok(());

@@ -4,11 +4,10 @@ use serde::{Serialize, Serializer};
 use tenure_core::{
     AttemptStage, Cause, Condition, Exit, Failure, NodeId, OwnerId, Recipe, Resources, Sketch, Step, Verdict,
 };
-use tenure_link::Amount;
 
 use super::evidence::Evidence;
 use super::history;
-use crate::words::{self, Origin, bytes, count};
+use crate::words::{self, Amount, Origin, bytes, count};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum State {

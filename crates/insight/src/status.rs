@@ -1,0 +1,139 @@
+//! `tenure status`: each node, as of its last heartbeat. Only the head is asked.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+
+use bytesize::ByteSize;
+use serde::Serialize;
+use tenure_core::{Member, NodeId, Remains, Resources, Usage, Verdict};
+use tenure_link::Roster;
+
+use crate::words::{Amount, table};
+
+const HEADINGS: [&str; 9] =
+    ["NODE", "KIND", "ADDRESS", "CPUS", "QUEUED", "STORE", "RESULTS", "DISK", "RESOURCES"];
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    #[serde(skip)]
+    pub node: NodeId,
+    pub id: String,
+    pub incarnation: u32,
+    pub alive: bool,
+    pub verdict: Option<Verdict>,
+    pub draining: Option<Remains>,
+    pub address: SocketAddr,
+    pub hostname: String,
+    pub pid: u32,
+    pub has_driver: bool,
+    pub cpus: Amount,
+    pub cpus_in_use: Amount,
+    /// Everything but CPUs, by name.
+    pub resources: BTreeMap<String, Amount>,
+    pub resources_in_use: BTreeMap<String, Amount>,
+    pub store_capacity_bytes: u64,
+    pub store_bytes: u64,
+    pub store_objects: u64,
+    pub disk_bytes: u64,
+    pub spilled_bytes_total: u64,
+    pub repairs_total: u64,
+    pub workers: u32,
+    pub attempts_queued: u32,
+    pub tasks_finished_total: u64,
+    pub tasks_rebuilt_total: u64,
+    pub tasks_failed_total: u64,
+    pub messages_total: u64,
+}
+
+impl From<Roster> for Status {
+    fn from(roster: Roster) -> Self {
+        Self { nodes: roster.iter().filter_map(|(member, usage)| NodeStatus::new(member, usage)).collect() }
+    }
+}
+
+impl NodeStatus {
+    /// `None` for a node that has never said what it is.
+    fn new(member: &Member, usage: &Usage) -> Option<Self> {
+        let profile = member.profile.as_ref()?;
+        let named = |of: &Resources| of.named.iter().map(|(name, &n)| (name.clone(), Amount(n))).collect();
+        Some(Self {
+            node: member.peer.incarnation.node,
+            id: member.peer.incarnation.node.to_string(),
+            incarnation: member.peer.incarnation.number,
+            alive: member.verdict.is_none(),
+            verdict: member.verdict,
+            draining: usage.draining,
+            address: member.peer.address,
+            hostname: profile.hostname.clone(),
+            pid: profile.pid,
+            has_driver: profile.has_driver,
+            cpus: Amount(profile.resources.cpu),
+            cpus_in_use: Amount(usage.resources_in_use.cpu),
+            resources: named(&profile.resources),
+            resources_in_use: named(&usage.resources_in_use),
+            store_capacity_bytes: profile.store_bytes,
+            store_bytes: usage.store_bytes,
+            store_objects: usage.store_objects,
+            disk_bytes: usage.disk_bytes,
+            spilled_bytes_total: usage.spilled_bytes_total,
+            repairs_total: usage.repairs_total,
+            workers: usage.workers,
+            attempts_queued: usage.attempts_queued,
+            tasks_finished_total: usage.tasks_finished_total,
+            tasks_rebuilt_total: usage.tasks_rebuilt_total,
+            tasks_failed_total: usage.tasks_failed_total,
+            messages_total: usage.messages_total,
+        })
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let nodes = &self.nodes;
+        let mut alive: Vec<_> = nodes.iter().filter(|node| node.alive).collect();
+        alive.sort_by_key(|node| (node.has_driver, node.address));
+        let total = |of: fn(&NodeStatus) -> u64| alive.iter().map(|node| of(node)).sum::<u64>();
+        if !alive.is_empty() {
+            writeln!(f, "{}\n", table(HEADINGS, alive.iter().copied().map(row)))?;
+        }
+        write!(
+            f,
+            "{} alive, {} dead; {} of {} CPUs in use; {} of {} stored",
+            alive.len(),
+            nodes.len() - alive.len(),
+            Amount(total(|node| node.cpus_in_use.0)),
+            Amount(total(|node| node.cpus.0)),
+            ByteSize(total(|node| node.store_bytes)),
+            ByteSize(total(|node| node.store_capacity_bytes)),
+        )
+    }
+}
+
+fn row(node: &NodeStatus) -> [String; HEADINGS.len()] {
+    let resources = node.resources.iter().filter(|(name, _)| *name != "memory");
+    [
+        node.id.clone(),
+        kind(node).to_owned(),
+        node.address.to_string(),
+        format!("{} / {}", node.cpus_in_use, node.cpus),
+        node.attempts_queued.to_string(),
+        format!("{} / {}", ByteSize(node.store_bytes), ByteSize(node.store_capacity_bytes)),
+        node.store_objects.to_string(),
+        ByteSize(node.disk_bytes).to_string(),
+        resources.map(|(name, amount)| format!("{name}={amount}")).collect::<Vec<_>>().join(" "),
+    ]
+}
+
+fn kind(node: &NodeStatus) -> &'static str {
+    match node {
+        NodeStatus { has_driver: true, .. } => "driver",
+        NodeStatus { draining: Some(_), .. } => "draining",
+        _ => "node",
+    }
+}
