@@ -18,7 +18,6 @@ use crate::arguments;
 const FEWEST_DESCRIPTORS: u64 = 256;
 /// Enough for the connections of a fleet of a thousand.
 const AMPLE_DESCRIPTORS: u64 = 4096;
-const LONG_WAIT: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Result<()> {
     let arguments::Head { host, port, dir, etcd } = arguments;
@@ -66,12 +65,9 @@ pub(crate) fn node(arguments: arguments::Node, credentials: Credentials, interpr
                 node.stop();
             }
         });
-        loop {
-            if let Some(why) = node.wait_until_stopped(LONG_WAIT) {
-                waiting.close();
-                return why;
-            }
-        }
+        let why = node.wait_until_stopped(Duration::MAX).expect("the wait has no end");
+        waiting.close();
+        why
     });
     match why {
         Stopped::Asked => Ok(()),

@@ -57,15 +57,11 @@ struct Queue {
 impl Requests {
     /// Never waits for the node, since handles are released by destructors, which must not.
     pub fn send(&self, request: Request) -> Result<Backlog, Stopped> {
-        self.send_all([request])
-    }
-
-    pub fn send_all(&self, requests: impl IntoIterator<Item = Request>) -> Result<Backlog, Stopped> {
         let mut queue = self.0.queue.lock();
         if let Some(why) = &queue.closed {
             return Err(why.clone());
         }
-        requests.into_iter().for_each(|request| queue.push(request));
+        queue.push(request);
         let (backlog, sleeper) = (queue.backlog(), queue.sleeper.take());
         drop(queue);
         if let Some(sleeper) = sleeper {
@@ -140,13 +136,14 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
-    use std::{iter, thread};
+    use std::thread;
 
     use super::*;
 
     fn flooded() -> Requests {
         let requests = Requests::default();
-        assert_eq!(requests.send_all(iter::repeat_n(Request::Stay, LONG_BACKLOG)).unwrap(), Backlog::Long);
+        let backlogs = (0..LONG_BACKLOG).map(|_| requests.send(Request::Stay).unwrap());
+        assert_eq!(backlogs.filter(|&backlog| backlog == Backlog::Long).count(), 1);
         requests
     }
 

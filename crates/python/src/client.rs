@@ -41,7 +41,10 @@ impl Client {
 
     fn cluster(&self, py: Python<'_>) -> PyResult<Cluster> {
         self.open_session()?;
-        insight::cluster(py, self.embedded.as_ref())
+        match &self.embedded {
+            Some(embedded) => Ok(embedded.cluster.clone()),
+            None => insight::cluster_of_worker(py),
+        }
     }
 
     fn open_session(&self) -> PyResult<&Session> {

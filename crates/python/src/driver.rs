@@ -13,6 +13,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tenure_core::{Job, OwnerId, ProcessId, Reply, to_units};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
+use tenure_insight::Cluster;
 use tenure_link::{Credentials, Heads, PythonVersion, Secret};
 use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
 
@@ -40,8 +41,7 @@ pub struct Options<'a> {
 
 /// Dropping it stops both, except in a forked child, which has neither.
 pub struct Embedded {
-    pub heads: Heads,
-    pub credentials: Credentials,
+    pub cluster: Cluster,
     pub offers: Arc<Offers>,
     node: RunningNode,
     head: Mutex<Option<HeadServer>>,
@@ -50,7 +50,6 @@ pub struct Embedded {
 }
 
 pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedded)> {
-    tenure_link::raise_descriptor_limit();
     let credentials = credentials(py)?;
     let (heads, head, cpus) = match options.address {
         Some(address) => (parse_heads(address)?, None, Some(0.0)),
@@ -88,7 +87,8 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
     offers.open(node.requests().clone());
     let session = Session::new(channel, owner, Arc::new(job), node.arena().clone());
     let (head, generation) = (Mutex::new(head), Generation::current());
-    let embedded = Embedded { heads, credentials, offers, node, head, mailbox, generation };
+    let embedded =
+        Embedded { cluster: Cluster { heads, credentials }, offers, node, head, mailbox, generation };
     while !py.detach(|| embedded.node.wait_until_joined(SIGNAL_CHECK)).map_err(could_not_connect)? {
         py.check_signals()?;
     }

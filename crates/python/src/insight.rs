@@ -4,19 +4,12 @@ use pyo3::prelude::*;
 use tenure_core::{NodeId, ResultId};
 use tenure_insight::{Cluster, Survey};
 
-use crate::driver::{self, Embedded};
+use crate::driver;
 
-/// A worker, which embeds nothing, has its node's.
-pub fn cluster(py: Python<'_>, embedded: Option<&Embedded>) -> PyResult<Cluster> {
-    Ok(match embedded {
-        Some(embedded) => {
-            Cluster { heads: embedded.heads.clone(), credentials: embedded.credentials.clone() }
-        }
-        None => Cluster {
-            heads: driver::parse_heads(&std::env::var("TENURE_ADDRESS").unwrap_or_default())?,
-            credentials: driver::credentials(py)?,
-        },
-    })
+/// A worker finds its cluster as a command would.
+pub fn cluster_of_worker(py: Python<'_>) -> PyResult<Cluster> {
+    let heads = driver::parse_heads(&std::env::var("TENURE_ADDRESS").unwrap_or_default())?;
+    Ok(Cluster { heads, credentials: driver::credentials(py)? })
 }
 
 /// With the text for people.
