@@ -75,3 +75,15 @@ fn a_silent_driver_can_still_read_a_third_owners_handle_inside_what_it_borrowed(
         .at(3.0, Fault::Pause(Place::Node(0), Duration::from_secs(40)))
         .check(|report| saw(report, "get: values", 2..=2));
 }
+
+#[test]
+fn a_driver_that_is_too_late_for_the_handle_inside_a_value_is_never_given_it() {
+    let wrap = [sleep(0.5), Step::Load(0), put(SMALL, &[0]), publish(1), sleep(90.0)];
+    let (from, to) = (Some(Place::Node(0)), Some(Place::Node(3)));
+    Script::new(1, [sleep(1.0), Step::Load(0), get(0), sleep(40.0)])
+        .driver(wrap)
+        .driver([put(LARGE, &[]), publish(0), sleep(2.0), release(0), sleep(90.0)])
+        .at(0.1, Fault::Cut { from, to, span: Duration::from_secs(25) })
+        .at(3.0, crash(2, Plain))
+        .check(|report| saw(report, "hold: driver refused", 1..=1));
+}
