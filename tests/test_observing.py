@@ -3,7 +3,9 @@
 import itertools
 import json
 import os
+import signal
 import sys
+from pathlib import Path
 
 import tenure
 from support import MIB
@@ -170,3 +172,39 @@ def test_the_timeline_has_each_run_on_its_workers_track(cluster, trace, tmp_path
         event["tid"] for event in events if event["name"] == "thread_name"
     }
     assert len(json.loads(say(cluster, "timeline"))["traceEvents"]) == len(tenure.timeline()) == len(events)
+
+
+def memory_mib(node, field: str) -> int:
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return int(status.partition(f"{field}:")[2].split()[0]) >> 10
+
+
+def test_output_for_a_driver_that_does_not_read_does_not_fill_the_node(cluster, script, trace):
+    node = cluster.add_node()
+    source = """
+        import os, pathlib, tenure
+        from support.trace import Trace
+        trace = Trace(pathlib.Path(os.environ["TRACE"]))
+
+        @tenure.remote
+        def flood():
+            trace.stop_at("start")
+            for _ in range(1000):
+                print("x" * (1 << 20))
+            trace.stop_at("flooded")
+            print("heard again")
+
+        tenure.get(flood.remote())
+    """
+    driver = script(source, TENURE_ADDRESS=cluster.address, TRACE=str(trace.folder))
+    trace.wait_for("start")
+    cluster.head.pause()  # or its verdict would end the flood
+    driver.process.send_signal(signal.SIGSTOP)
+    trace.open("start")
+    trace.wait_for("flooded")
+    assert memory_mib(node, "VmHWM") < 400
+    driver.process.send_signal(signal.SIGCONT)
+    cluster.head.resume()
+    driver.wait_for_output("repeated")
+    trace.open("flooded")
+    assert "heard again" in driver.succeed()

@@ -12,6 +12,7 @@
 //! | `runner` | which worker it goes to, and when |
 //! | `store` | what is in shared memory, and what on disk |
 //! | `trees` | who downloads a popular value from whom |
+//! | `prints` | how much of its tasks' output a driver is sent |
 //! | `cluster` | who is suspected, who is dead, and which head says so |
 //! | `processes` | nothing: it records what each local process has, to take it back at its exit |
 //! | `context` | when messages are sent; the parts share it, and signal each other through it |
@@ -31,6 +32,7 @@ mod memoirs;
 mod node;
 mod owner;
 mod placement;
+mod prints;
 mod processes;
 mod reads;
 mod runner;

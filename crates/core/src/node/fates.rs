@@ -185,6 +185,7 @@ impl Node {
         let services = &mut self.services;
         services.cx.suspicion.forget(node);
         services.cx.drop_unsent(node);
+        self.prints.forget(node);
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
         self.owners.on_lost(node, departure, services);

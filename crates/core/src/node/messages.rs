@@ -104,6 +104,8 @@ impl Node {
             Message::Ping => services.cx.send(from, Message::Pong),
             Message::Pong => self.on_pong(from),
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
+            Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
+            Message::PrintsReceived { bytes } => self.prints.on_confirmed(from, bytes),
             Message::Unplaceable { task, needs } => self.tell_driver(Reply::Unplaceable { task, needs }),
         }
     }

@@ -23,6 +23,7 @@ use crate::context::{Context, Services};
 use crate::locator::Locator;
 use crate::owner::Owners;
 use crate::placement::{Placement, Ticket};
+use crate::prints::Prints;
 use crate::processes::Processes;
 use crate::reads::Reads;
 use crate::runner::Runner;
@@ -54,6 +55,7 @@ pub struct Node {
     services: Services,
     owners: Owners,
     reads: Reads,
+    prints: Prints,
     runner: Runner,
     membership: Membership,
     ticked: Time,
@@ -84,6 +86,7 @@ impl Node {
             services,
             owners,
             reads: Reads::default(),
+            prints: Prints::default(),
             runner: Runner::new(profile.resources.clone()),
             membership: Membership::new(address, profile),
             ticked: now,

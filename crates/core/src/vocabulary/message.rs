@@ -109,6 +109,13 @@ pub enum Message {
     Ping,
     Pong,
     Print(Printed),
+    /// Answered by `PrintsReceived`, with the same count.
+    PrintsSent {
+        bytes: u64,
+    },
+    PrintsReceived {
+        bytes: u64,
+    },
     Unplaceable {
         task: String,
         needs: Resources,
