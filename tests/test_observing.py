@@ -208,3 +208,13 @@ def test_output_for_a_driver_that_does_not_read_does_not_fill_the_node(cluster, 
     driver.wait_for_output("repeated")
     trace.open("flooded")
     assert "heard again" in driver.succeed()
+
+
+def test_a_log_of_many_short_lines_is_read_in_little_memory(cluster):
+    node = cluster.add_node()
+    tenure.init(cluster.address, log_to_driver=False)
+    flood = tenure.remote(lambda last: print("\n" * 250_000 + last))
+    for number in range(30):
+        get(flood.remote(str(number)))
+    assert [line["text"] for line in ask(cluster, "logs", "--lines=2")["lines"]] == ["", "29"]
+    assert memory_mib(node, "VmHWM") < 200

@@ -124,9 +124,11 @@ impl Shelf {
         let (mut logs, wanted) = (Logs::default(), ANSWER_LINES.min(query.lines as usize));
         for log in self.jobs.iter().filter(|log| query.job.is_none_or(|job| job == log.job)) {
             let records = log.files.iter().flat_map(LogFile::records);
-            for record in records.filter(|record| is_of(&record.printed, query.task.as_deref())) {
-                logs.lines.extend(lines(record));
-            }
+            let records: Vec<_> =
+                records.filter(|record| is_of(&record.printed, query.task.as_deref())).collect();
+            // From the end, since a line takes far more room than its text.
+            let last: Vec<_> = records.iter().flat_map(lines).rev().take(wanted).collect();
+            logs.lines.extend(last.into_iter().rev());
             logs.lines.sort_by_key(|line| line.at);
             logs.lines.drain(..logs.lines.len().saturating_sub(wanted));
             logs.lost_bytes += log.lost_bytes;
@@ -176,13 +178,12 @@ fn is_of(printed: &Printed, task: Option<&str>) -> bool {
     task.is_none_or(|task| printed.task == task || printed.id.is_some_and(|id| task.parse() == Ok(id)))
 }
 
-fn lines(mut record: Logged) -> Vec<Logged> {
-    let text = mem::take(&mut record.printed.text);
-    let line = |line: &str| Logged {
-        printed: Printed { text: line.to_owned(), ..record.printed.clone() },
-        ..record
-    };
-    text.lines().map(line).collect()
+fn lines(record: &Logged) -> impl DoubleEndedIterator<Item = Logged> {
+    let Printed { task, text, .. } = &record.printed;
+    text.lines().map(|line| Logged {
+        printed: Printed { task: task.clone(), text: line.to_owned(), ..record.printed },
+        ..*record
+    })
 }
 
 #[cfg(test)]
