@@ -54,3 +54,10 @@ def test_links_lead_somewhere(page):
         if anchor:
             headings = re.findall(r"^#+ (.*)", target.read_text(), re.MULTILINE)
             assert anchor in [re.sub(r"[^\w -]", "", text).lower().replace(" ", "-") for text in headings]
+
+
+def test_the_files_that_the_architecture_names_are_there():
+    names = re.findall(r"`(\w+)/([\w/]+\.(?:rs|py))`", (ROOT / "docs/architecture.md").read_text())
+    paths = [f"python/{top}/{rest}" if top == "tenure" else f"crates/{top}/src/{rest}" for top, rest in names]
+    assert paths
+    assert [path for path in paths if not (ROOT / path).exists()] == []
