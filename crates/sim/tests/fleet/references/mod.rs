@@ -80,6 +80,12 @@ impl Night {
         assert_eq!(fleet.cores().map(|core| core.usage().store_objects).sum::<u64>(), results);
 
         let mut night = Self { owner: fleet.core(OWNER).clone(), phases: Vec::new(), updates: 0 };
+        // A clone has no spare capacity, so its first call moves whole buffers. That one is not compared.
+        night.record("warming", &mut fleet, |fleet| {
+            let (calls, made) = driver.call(Task::Make, Resources::cpus(1), 1, Loan::default());
+            fleet.request_as(DRIVER, calls);
+            release(fleet, made);
+        });
         night.record("lending", &mut fleet, |fleet| lend(fleet, &mut driver, results, batch));
         night.record("a node's death", &mut fleet, |fleet| {
             fleet.kill(LATECOMER);
@@ -128,7 +134,7 @@ impl Night {
             }
         }
         let longest = best.into_iter().map(|times| times.into_iter().max().expect("every phase has turns"));
-        self.phases.iter().map(|(phase, _)| *phase).zip(longest).collect()
+        self.phases.iter().map(|(phase, _)| *phase).zip(longest).skip(1).collect()
     }
 }
 
