@@ -214,7 +214,7 @@ impl Oracle {
             || entry.values.iter().any(|value| value.size > self.history.smallest_store)
             || entry.call.as_ref().is_some_and(|call| {
                 let fate = call.fate.get();
-                fate.raises > 0
+                fate.raises > 0 && !call.task.retry_exceptions
                     || fate.found_no_room
                     // Its owner's node may have had no room to run it, or to keep its output.
                     || self.history.with_full_disks.contains(&result.owner.node)
