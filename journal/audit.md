@@ -156,11 +156,32 @@ Reading them found no fault. But random seeds hardly reached two of them, so the
 
 Seeds 0 to 199,999 then passed, a few commits before f50052c. On the way, 8 of the first 40,000 had failed, all with
 a task that never ran because an ancestor's pack had rotted. The oracle allowed that error to a reader, but not as
-a reason never to run, and now does. **That change is the second auditor's own, and nobody else has checked it.** Nor
-has anybody checked its fix for fairness.
+a reason never to run, and now does. That change is checked below. Nobody
+has checked the second auditor's fix for fairness.
 
 Of two bugs planted in packs, one is found in 2,000 seeds. The other packs a recipe that another task descends from,
-and nothing finds it. It seems only to waste disk, since the recipe stays in memory too.
+and nothing found it, since it only wastes disk. The oracle now knows whose recipes are in each pack, and finds it.
 
 One blemish is not fixed. A drain that waits only for a worker's pending task, whose handle has been dropped, counts
 no tasks, copies or results as remaining.
+
+## A third reading of the oracle
+
+It was made by somebody who had written none of it. Every excuse was read against the contract.
+
+| Excuse | Verdict |
+|---|---|
+| 6332137: a damaged pack | The error is allowed, as a listed limit. But one damaged pack excused every descendant of any recipe on that node, even if it was never read. **Narrowed** to the tasks that descend from a recipe in a pack that was found damaged. |
+| 4617c16: a handle that has come home | **Not allowed**: a driver's own handles read right. It went with the fix for names. |
+| 13f06e3: a name is refused while its owner seems dead | Allowed, but not to that driver's own job. **Narrowed.** |
+| A damaged copy anywhere excused `Corrupt` | **Narrowed** to a copy on the owner's node, once it is found damaged. Any other must be replaced. |
+| A full disk anywhere excused every task that never ran, and `StoreFull` on any node | It switched promise 5's check off for the whole run. **Narrowed** to the node, or the attempt, that had no room. |
+| A kill for memory counted against a task that had just ended | **Removed.** It would have hidden the return of a bug that had been fixed. |
+| A rebuild could use up `max_retries` | The contract says that it never does. **Narrowed** to nine tries, which is now a listed limit. |
+| A task that had raised could be called nondeterministic, and its dependents need not run though it was retried | **Removed.** |
+| A task could be cancelled if any task on its worker had been, or had lost its owner | **Not allowed**, and it hid a real fault: a stray thread's calls. Now only a cancelled task's own descendants. |
+| What a driver made before its verdict may have lapsed | Allowed for borrowers, who may be told that it is dead. It had [hidden a breach](simulator.md) that showed only when the handle came home. |
+| A worker's read waits for a head | Short of promise 4 as it is worded, by design: a worker that guessed might turn the error into a result. It is listed. |
+| Promise 3 is judged only after 30 s with no work and no cut | Weaker than the promise. A leak that lasts is found, and a delay under load is left to the runs on real processes. |
+
+Apart from the stray thread and the handle that came home, no narrowing made the core fail.

@@ -28,6 +28,15 @@ after the messages had changed and etcd had been added. In 119 million execution
 | arguments | A call's arguments, and a program | 2,263,013 | 3,849,289 | 459 |
 | pickle | The opcode walk that makes a digest | 2,420,266 | 5,261,221 | 411 |
 
+Three targets came later, and have had one run of 10 minutes each. Nothing failed. The last was found missing by a
+search of the crates for every call that decodes.
+
+| Target | Decodes | Executions | Edges covered |
+|---|---|---|---|
+| inquiries | What a node is asked by `tenure explain`, `logs` and the dashboard, and its reports | 12,350,042 | 2,921 |
+| visit | A request to the dashboard | 7,677,751 | 650 |
+| logs | The files in which a node keeps what was printed | 33,707,227 | 156 |
+
 ## Findings
 
 All three came from reading the decoders in order to write their targets. They were fixed, each with a test,
@@ -43,8 +52,10 @@ before the first run, so the fuzzers confirm the fixes and did not find them.
 
 ## What is not fuzzed
 
-- TLS, HTTP and `pickle.loads`, which are other projects'.
+- TLS, HTTP, PEM, zip files and `pickle.loads`, which are other projects'.
 - What the core, or a bulk transfer, does with a message that is well formed and untrue. Its sender knows the
   cluster's secret, and can run any code anyway. A broken invariant there is an assertion, as is a template whose
   program does not decode.
-- The spill file has no structure to decode. Its bytes are checked against a checksum that is kept in memory.
+- The spill file has no structure to decode. Its bytes are checked against a checksum that is kept in memory. That
+  goes for a pack of recipes too, which is decoded only after its check.
+- What the kernel says in `/proc` and of a control group.

@@ -38,9 +38,9 @@ An update is a keeper's taking or dropping one handle. The lenders' own are not 
 
 | Handles in a loan | 1 | 10 | 100 | 500 |
 |---|---|---|---|---|
-| Reference messages at the owner for 100 updates (target: under 1) | **167** | **17** | **1.7** | 0.33 |
+| Reference messages at the owner for 100 updates (target: under 1) | **167** | **17** | **1.7** | 0.40 |
 
-The count was 9,999 messages for 3,000 loans at every size. A worker that keeps a handle must have its node listed
+The count was 9,999 messages for 3,000 loans, and 11,999 at the largest size. A worker that keeps a handle must have its node listed
 before its task's outcome leaves, so messages follow the loans and not the handles, and **the target is met only from
 about 170 handles a loan**. Each node here lends once in 200 ms, so no two loans share a message.
 
@@ -49,6 +49,9 @@ about 170 handles a loan**. Each node here lends once in 200 ms, so no two loans
 | Lending | 146 µs | 112 µs |
 | A node's death, and the slack after it | 28 µs | 42 µs |
 | Dropping | 109 µs | 215 µs |
+
+Those times are from a harness of its own, on which messages took no time. On the fleet's, with a busy machine and a table of
+640,000, they were 351 and 219 µs, 38 and 71 µs, and 449 and 592 µs. A scan planted in a release took 81 ms there.
 
 A death does cost in proportion to what the dead node had, which is the same in both columns. With a scan of the table
 planted in it, the test failed at 13 ms. It also caught the first version of the stores' audit, in which every node

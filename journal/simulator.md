@@ -49,7 +49,7 @@ core found three more. The seven were four bugs:
 
 | Seeds | Bug |
 |---|---|
-| 405147, 798760, 922459 | A worker was shown `OwnerLostError` for a lapsed handle of its own driver, which had come back. It is now killed instead. No script pins this. |
+| 405147, 798760, 922459 | A worker was shown `OwnerLostError` for a lapsed handle of its own driver, which had come back. It is now killed instead. |
 | 929585 | A node that reconnected brought a new head its own count of another's silence, which the head added to itself. |
 | 1179281, 1440749 | We had reasoned that a task cannot have read a handle that is still unfinished when it ends, so its recipe is safe. But it can pass the handle on. Rebuilt, it revived a value whose inner handles had gone. Such an output is now kept. |
 | 1248013 | A head that had been paused went on vouching for a dead owner, so a driver waited 10.2 s. |
@@ -66,7 +66,7 @@ We first took 3675000 for the same bug as 3432943, and it went on failing after 
 | 3404499 | The oracle judged a name's refusal when it arrived. Nobody held the result when it was asked for, and a rebuild revived it in between. |
 | 3675000 | A long-freed name was loaded while its owner seemed dead. The oracle allowed `ObjectFreedError` for that, but the owner itself says `OwnerLostError`. |
 
-No script pins the first three.
+Scripts now pin these, and each is also a planted bug, so that it is known to fail without its fix.
 
 Seeds 6,000,000 to 6,999,999, on commit f50052c, gave one failure. In seed 6465227 a driver was cut off while no head was running, and an owner died
 meanwhile. When the cut healed, a `Pong` that the owner had sent 6.6 s earlier arrived, and the driver began its
@@ -84,6 +84,19 @@ and the excuse is gone. The price is that such a handle stays lost when the driv
 
 On real processes, `chaos.py` passed on seeds 201 to 220, of 120 s each, on commit 5ef3b80. None was run twice.
 
+Seeds from 20,000,000 on were run on whatever the code then was, while it was changing.
+
+| Seed | Fault |
+|---|---|
+| 20196129 | A store asked about a copy, was told to free it, fetched it again and asked again, all behind a cut. The denial of the first question then removed the second copy. A flag on the copy could not tell the two questions apart, so rounds are now numbered. |
+
+One breach of promise 2 came from reading the oracle, and from no seed. A driver that came back retained its loans only
+until each borrower had registered again. But a borrower may meanwhile have passed the handle to a third, which could not
+ask to be listed. If that one was cut off for longer than the slack, the result was freed under it, and read as freed when
+the handle came home. Loans are now retained for the whole hour, which costs recipes and disk, and no shared memory.
+Retaining all that the driver held would also cover a handle that was on its way at the verdict, but that may be
+millions of values for an hour. So that case stays a listed limit.
+
 ## What it excuses
 
 Each of these was first reported as a violation. The check was then narrowed, so each is a limit of the promises.
@@ -92,6 +105,9 @@ Each of these was first reported as a violation. The check was then narrowed, so
 - A read may succeed just after the owner's death, on an answer that was already on its way.
 - A driver gives up on a silent owner until a head that has just returned has listened long enough to vouch.
 - A result that was made before its driver was declared dead may have lapsed for its borrowers.
+- A worker's read of a dead owner's handle waits for as long as no head can give a verdict.
+- What the owner's own disk has damaged, and has no recipe, reads as an error. So does what descends from a damaged pack.
+- A rebuild is given up after nine crashes or exceptions.
 
 It does not model `Want` and `Supply`, printing, or several heads, and a detour round a cut is only a cut
 that ends after 2.2 s.
