@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::plan::Manner::Plain;
-use tenure_sim::plan::{Fault, Place, Step};
+use tenure_sim::plan::{Fault, Pick, Place, Step};
 
 use crate::script::*;
 
@@ -33,6 +33,26 @@ fn a_holder_that_is_too_late_is_killed_before_it_sees_the_gap() {
         saw(report, "process: killed", 1..=1);
         saw(report, "error", ..1);
     });
+}
+
+#[test]
+fn an_attempt_that_dies_unlisted_still_covers_those_to_whom_it_lent() {
+    let last = task_on(2, [fork(&[0], [sleep(25.0), get(0)])], value(SMALL, &[]));
+    let lend = submit(task_on(1, [submit(last, &[], &[0]), sleep(100.0)], value(SMALL, &[])), &[], &[0]);
+    let cancel = Step::Cancel { pick: Pick::At(1), force: false, recursive: false };
+    let cut = |slot| Fault::Cut {
+        from: Some(Place::Node(slot)),
+        to: Some(Place::Node(0)),
+        span: Duration::from_secs(8),
+    };
+    Script::new(2, [put(LARGE, &[]), sleep(1.0), lend, release(0), sleep(0.5), cancel, release(1)])
+        .at(0.5, cut(1))
+        .at(0.5, cut(2))
+        .at(2.0, crash(1, Plain))
+        .check(|report| {
+            saw(report, "get: values", 1..=1);
+            saw(report, "process: killed", ..1);
+        });
 }
 
 #[test]
