@@ -196,7 +196,7 @@ fn requests() -> Vec<Request> {
         Request::Define(template),
         Request::Submit(call, Caller::Task),
         Request::Hold { request: Some(RequestId(1)), results, cover: Cover::Value(RESULT) },
-        Request::Done(Ending::Returned { outputs: vec![value], loaded_names: true }),
+        Request::Done(Ending::Returned { outputs: vec![value], loaded_names: true, ran_us: 70 }),
     ]
 }
 

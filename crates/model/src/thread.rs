@@ -105,7 +105,8 @@ impl Thread {
     pub fn finish(mut self, returned: &str) -> Vec<Request> {
         let Role::Task { loaded_names, .. } = self.role else { return self.release() };
         let inner = self.take(returned);
-        let mut requests = self.abort(Ending::Returned { outputs: vec![seal(&inner)], loaded_names });
+        let mut requests =
+            self.abort(Ending::Returned { outputs: vec![seal(&inner)], loaded_names, ran_us: 0 });
         requests.push(Request::Release(ids(&inner)));
         requests
     }

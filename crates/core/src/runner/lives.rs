@@ -31,7 +31,7 @@ impl Runner {
     pub fn on_done(&mut self, process: ProcessId, ending: Ending, services: &mut Services) {
         let worker = self.pool.worker(process);
         let began = worker.since;
-        let (id, ran_us) = worker.finish(ending.followable(), services);
+        let (id, took_us) = worker.finish(ending.followable(), services);
         let children = std::mem::take(&mut worker.children);
         worker.reads.clear();
         self.pool.take_cpu(process, &mut self.slots.queue, services.cx.now);
@@ -45,7 +45,7 @@ impl Runner {
         }
         let is_orphan = matches!(slot.halt, Some(Halt::OwnerGone | Halt::SubmitterGone));
         let outcome = if slot.leader == Leader::Met && !is_orphan {
-            outputs::store(process, slot, ending, ran_us, services)
+            outputs::store(process, slot, ending, took_us, services)
         } else {
             outputs::discard(process, ending, services);
             Outcome::HandedBack

@@ -22,11 +22,11 @@ pub(super) fn store(
     process: ProcessId,
     slot: &Slot,
     ending: Ending,
-    ran_us: u32,
+    took_us: u32,
     services: &mut Services,
 ) -> Outcome {
-    let (sealed, loaded_names) = match ending {
-        Ending::Returned { outputs, loaded_names } => (outputs, loaded_names),
+    let (sealed, loaded_names, ran_us) = match ending {
+        Ending::Returned { outputs, loaded_names, ran_us } => (outputs, loaded_names, ran_us),
         Ending::Raised { exception, retry } => return Outcome::Raised { exception, retry },
         Ending::NoRoom(full) => return Outcome::NoRoom(full),
         Ending::Abandoned => return Outcome::HandedBack,
@@ -58,8 +58,8 @@ pub(super) fn store(
     Outcome::Returned {
         outputs,
         reach: if loaded_names { Reach::Names } else { slot.reach },
-        ran_us,
-        took_us: slot.delay_us.map(|delay_us| delay_us.saturating_add(ran_us)),
+        ran_us: ran_us.max(1),
+        took_us: slot.delay_us.map(|delay_us| delay_us.saturating_add(took_us)),
     }
 }
 

@@ -139,8 +139,8 @@ impl Cover {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ending {
-    /// One output for each of `template.returns`.
-    Returned { outputs: Vec<Sealed>, loaded_names: bool },
+    /// One output for each of `template.returns`. `ran_us` leaves out the loading of its function.
+    Returned { outputs: Vec<Sealed>, loaded_names: bool, ran_us: u32 },
     /// `retry` is whether `retry_exceptions` asks for another try.
     Raised { exception: Blob, retry: bool },
     /// `Create` was refused for an output.
@@ -152,7 +152,7 @@ pub enum Ending {
 impl Ending {
     /// The outputs that the worker's next assignment may read as [`Argument::Previous`].
     pub fn followable(&self) -> Option<&[Sealed]> {
-        let Self::Returned { outputs, loaded_names: false } = self else { return None };
+        let Self::Returned { outputs, loaded_names: false, .. } = self else { return None };
         outputs.iter().all(|output| output.inner.is_empty()).then_some(outputs)
     }
 }

@@ -194,6 +194,7 @@ pub enum Outcome {
     Returned {
         outputs: SmallVec<[Output; 1]>,
         reach: Reach,
+        /// By its worker's clock, so a worker's start and a busy machine's delays do not make it seem long.
         ran_us: u32,
         /// How long it took, counting an undue wait for inputs. `None` if that says nothing of its node,
         /// because it had to load its code or waited for other tasks.

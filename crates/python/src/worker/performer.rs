@@ -3,6 +3,8 @@
 //! Whatever the task no longer uses is let go before `Done`, and the handles in its outputs only after.
 //! All of that leaves in one write.
 
+use std::time::Instant;
+
 use pyo3::exceptions::PySystemExit;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -48,7 +50,11 @@ impl<'a> Performer<'a> {
         };
         let mut litter = Litter::new();
         activity.begin(turn, task, function.template.clone());
-        let outcome = execute(py, session, function, &args, inputs, &mut litter);
+        let loaded = function.load(py, session);
+        let began = Instant::now();
+        let outcome =
+            loaded.and_then(|callable| execute(session, function, callable, &args, inputs, &mut litter));
+        let ran_us = began.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
         let ran = activity.end();
         if !session.channel.is_open() {
             // The task forked, and this is the child returning from it.
@@ -70,6 +76,7 @@ impl<'a> Performer<'a> {
                 Ending::Returned {
                     outputs: unsent.into_iter().map(send).collect(),
                     loaded_names: ran.loaded_names,
+                    ran_us,
                 }
             }
             Ok(Err(full)) => Ending::NoRoom(full),
@@ -112,14 +119,14 @@ impl<'a> Performer<'a> {
 }
 
 fn execute<'py>(
-    py: Python<'py>,
     session: &Session,
     function: &mut Function,
+    callable: Bound<'py, PyAny>,
     args: &[u8],
     inputs: Vec<Source>,
     litter: &mut Litter<'py>,
 ) -> PyResult<Outputs> {
-    let callable = function.load(py, session)?;
+    let py = callable.py();
     let Decoded { args, kwargs } = arguments::decode(py, session, args, inputs)?;
     let returned = callable.call(&args, kwargs.as_ref());
     litter.extend([callable, args.into_any()].into_iter().chain(kwargs.map(Bound::into_any)));

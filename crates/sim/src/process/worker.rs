@@ -116,6 +116,6 @@ impl Worker {
             handles.extend(client.unpack(&value.inner, Cover::Attempt, true, scene));
             inputs.push(value);
         }
-        Ok(Thread::task(task, &call, inputs, handles, pinned))
+        Ok(Thread::task(task, &call, inputs, handles, pinned, scene.env.now()))
     }
 }

@@ -29,8 +29,8 @@ pub struct Worker<P> {
     pub program: P,
     line: VecDeque<Assignment>,
     turnstile: u64,
-    /// The size of the running task's output.
-    making: Option<u64>,
+    /// The size of the running task's output, and how long it takes.
+    making: Option<(u64, Duration)>,
 }
 
 impl<P: Program> Worker<P> {
@@ -47,14 +47,15 @@ impl<P: Program> Worker<P> {
         let assignment = if self.making.is_some() { None } else { self.line.pop_front() }?;
         assert_eq!(assignment.turn, self.turnstile);
         let run = self.program.run(&assignment.args);
-        (self.turnstile, self.making) = (self.turnstile + 1, Some(run.output_bytes));
+        (self.turnstile, self.making) = (self.turnstile + 1, Some((run.output_bytes, run.length)));
         Some((assignment.task.owner.node, run))
     }
 
     pub fn finish(&mut self) -> Request {
-        let payload = Payload::Bytes(vec![0; self.making.take().expect("it is running") as usize].into());
+        let (output_bytes, length) = self.making.take().expect("it is running");
+        let payload = Payload::Bytes(vec![0; output_bytes as usize].into());
         let outputs = vec![Sealed { payload, checksum: Checksum(0), digest: Digest(0), inner: Vec::new() }];
-        Request::Done(Ending::Returned { outputs, loaded_names: false })
+        Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: length.as_micros() as u32 })
     }
 
     /// Returns how far it had claimed.

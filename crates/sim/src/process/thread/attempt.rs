@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tenure_core::{Blob, CARRIED_BYTES, Ending, Extent, ResultId, StoreFull};
+use tenure_core::{Blob, CARRIED_BYTES, Ending, Extent, ResultId, StoreFull, Time};
 
 use super::row::Row;
 use crate::oracle::{Call, Value};
@@ -25,15 +25,16 @@ pub struct Attempt {
     pub earlier_runs: u32,
     pub loaded_names: bool,
     pub abort: Option<Abort>,
+    began: Time,
     task: Arc<Task>,
     inputs: Vec<Rc<Value>>,
     outputs: Vec<(Rc<Value>, Option<Extent>)>,
 }
 
 impl Attempt {
-    pub fn new(id: ResultId, call: &Call, inputs: Vec<Rc<Value>>) -> Self {
+    pub fn new(id: ResultId, call: &Call, inputs: Vec<Rc<Value>>, began: Time) -> Self {
         let (earlier_runs, task) = (call.runs.get() - 1, call.task.clone());
-        Self { id, earlier_runs, loaded_names: false, abort: None, task, inputs, outputs: Vec::new() }
+        Self { id, earlier_runs, loaded_names: false, abort: None, began, task, inputs, outputs: Vec::new() }
     }
 
     /// Makes outputs until one needs room in the store, and gives that one's size.
@@ -64,8 +65,9 @@ impl Attempt {
 
     pub fn end(&self, client: &mut Client, scene: &mut Scene) -> Ending {
         let Some(abort) = self.abort.clone() else {
+            let ran_us = (scene.env.now() - self.began).as_micros() as u32;
             let outputs = self.outputs.iter().map(|(value, extent)| client.seal(value, *extent, scene.store));
-            return Ending::Returned { outputs: outputs.collect(), loaded_names: self.loaded_names };
+            return Ending::Returned { outputs: outputs.collect(), loaded_names: self.loaded_names, ran_us };
         };
         self.outputs.iter().filter_map(|output| output.1).for_each(|extent| client.discard(extent, scene));
         match abort {

@@ -76,8 +76,9 @@ impl Thread {
         inputs: Vec<Rc<Value>>,
         handles: Vec<Handle>,
         views: Vec<Extent>,
+        now: Time,
     ) -> Self {
-        let role = Role::Task(Attempt::new(id, call, inputs));
+        let role = Role::Task(Attempt::new(id, call, inputs, now));
         Self {
             names_known: Some(call.names_known),
             ..Self::new(role, call.task.steps.clone(), handles, views)
