@@ -1,7 +1,7 @@
 //! Tells a node's states apart by its `Debug` text, so that every field counts, whenever it was added.
 //!
 //! Lists keep their order. The items between braces are a struct's fields or a map's entries, and their
-//! order is ignored. Nothing else is merged, but for the three items that [`is_inert`] names.
+//! order is ignored. Nothing else is merged, but for the few items that [`is_inert`] names.
 
 use std::fmt::Debug;
 
@@ -59,7 +59,9 @@ fn is_inert(item: &[u8]) -> bool {
     let is_young_watch = item.starts_with(b"NodeId(") && item.ends_with(b"stage: Waiting }");
     // Only an attempt that follows another reads it, and here none does.
     let is_recent_output = item.starts_with(b"recent:");
-    item.is_empty() || is_recent_output || is_stirred || is_young_watch
+    // It only steers tasks, and here each one's place is given.
+    let is_footprint = item.starts_with(b"footprint:");
+    item.is_empty() || is_footprint || is_recent_output || is_stirred || is_young_watch
 }
 
 fn mix(hash: u128, item: u128) -> u128 {

@@ -69,6 +69,7 @@ impl Node {
             Message::Served { cpu_us, runners } => self.runner.on_served(from, cpu_us, runners),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.on_load(from, load),
+            Message::Cooled => services.placement.on_cooled(from),
 
             // Copies
             Message::Copied(copy) => self.on_copied(from, copy),

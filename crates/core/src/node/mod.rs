@@ -259,6 +259,7 @@ impl Node {
     }
 
     fn place_tasks(&mut self) {
+        self.services.placement.advance(self.services.cx.now);
         let links = |ticket: &Ticket| {
             self.owners.of(ticket.owner).map_or(0, |owner| owner.links_behind(ticket.task.0))
         };

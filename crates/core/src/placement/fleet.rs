@@ -1,8 +1,8 @@
 //! The nodes that run tasks, in the order in which they should be given more.
 //!
 //! A node with a free CPU comes first, and among those always the same few, so that a small job uses few
-//! nodes. The others follow by how full this node's window on them is. Choosing costs no more as the
-//! cluster grows.
+//! nodes. The others follow by how full this node's window on them is. Among equals a warm node, which has a
+//! worker ready, comes before a cold one. Choosing costs no more as the cluster grows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash};
@@ -20,14 +20,21 @@ const RARE: usize = 32;
 pub(super) struct Fleet {
     me: NodeId,
     nodes: BTreeMap<NodeId, Seat>,
-    /// Suspects and the broken are left out.
-    by_room: BTreeSet<Standing>,
     broken: BTreeSet<NodeId>,
+    warm: Ranking,
+    cold: Ranking,
     offering: Map<String, BTreeSet<NodeId>>,
     cpu: u64,
     /// Where the last task that takes turns went.
     turn: NodeId,
     last_heir: NodeId,
+}
+
+/// Suspects and the broken are left out.
+#[derive(Clone, Debug, Default)]
+struct Ranking {
+    by_room: BTreeSet<Standing>,
+    cpu: u64,
 }
 
 /// This node's standing with one runner.
@@ -41,6 +48,8 @@ pub(super) struct Seat {
     pub is_suspect: bool,
     /// Its workers die as they start, so it gets only the tasks that no other node could run.
     is_broken: bool,
+    /// It has been sent work, and has not said since that its workers for that are gone.
+    pub is_warm: bool,
     /// It has finished nothing since work was recalled from it, so its window has no backlog.
     pub is_stuck: bool,
     /// It gets work only while no other node has a free CPU.
@@ -53,6 +62,7 @@ pub(super) struct Seat {
 struct Standing {
     /// Zero if a CPU is free, and otherwise more than zero and growing with this node's share of its queue.
     fill: u64,
+    is_cold: bool,
     preference: u64,
     node: NodeId,
 }
@@ -63,6 +73,7 @@ pub(super) struct Request<'a> {
     pub needs: &'a Resources,
     /// How many lanes may queue behind each CPU, in sixteenths.
     pub backlog_16ths: u64,
+    pub may_be_cold: bool,
 }
 
 impl Seat {
@@ -127,8 +138,9 @@ impl Fleet {
         Self {
             me,
             nodes: BTreeMap::new(),
-            by_room: BTreeSet::new(),
             broken: BTreeSet::new(),
+            warm: Ranking::default(),
+            cold: Ranking::default(),
             offering: Map::default(),
             cpu: 0,
             turn: me,
@@ -149,11 +161,12 @@ impl Fleet {
             load: Load::default(),
             is_suspect,
             is_broken: false,
+            is_warm: false,
             is_stuck: false,
             is_slow: false,
             served_cpu_us: 0,
         };
-        self.by_room.extend(standing(self.me, node, &seat));
+        self.rerank(None, standing(self.me, node, &seat), seat.cpus());
         self.cpu += seat.cpus();
         self.nodes.insert(node, seat);
     }
@@ -176,10 +189,9 @@ impl Fleet {
         let Some(seat) = self.nodes.get_mut(&node) else { return };
         let before = standing(self.me, node, seat);
         change(seat);
-        let after = standing(self.me, node, seat);
+        let (after, cpu) = (standing(self.me, node, seat), seat.cpus());
         if before != after {
-            before.map(|before| self.by_room.remove(&before));
-            self.by_room.extend(after);
+            self.rerank(before, after, cpu);
         }
     }
 
@@ -203,6 +215,23 @@ impl Fleet {
         self.can_run(needs, |seat| !seat.is_broken)
     }
 
+    fn rerank(&mut self, before: Option<Standing>, after: Option<Standing>, cpu: u64) {
+        if let Some(before) = before {
+            let ranking = if before.is_cold { &mut self.cold } else { &mut self.warm };
+            ranking.by_room.remove(&before);
+            ranking.cpu -= cpu;
+        }
+        if let Some(after) = after {
+            let ranking = if after.is_cold { &mut self.cold } else { &mut self.warm };
+            ranking.by_room.insert(after);
+            ranking.cpu += cpu;
+        }
+    }
+
+    fn rankings(&self, may_be_cold: bool) -> impl Iterator<Item = &BTreeSet<Standing>> {
+        [Some(&self.warm.by_room), may_be_cold.then_some(&self.cold.by_room)].into_iter().flatten()
+    }
+
     /// The node with the most room for this task, if any has room.
     pub fn best(&self, request: Request) -> Option<NodeId> {
         if !self.broken.is_empty() && !self.has_sound_node_for(request.needs) {
@@ -212,11 +241,13 @@ impl Fleet {
             let takers = rare.filter(|node| self.nodes[node].takes(request));
             return takers.min_by_key(|node| (self.nodes[node].fill(), *node <= self.turn));
         }
-        let open = self
-            .by_room
-            .iter()
-            .take_while(|each| each.fill == 0 || self.nodes[&each.node].has_window(request));
-        open.map(|each| each.node).find(|node| self.nodes[node].takes(request))
+        let firsts = self.rankings(request.may_be_cold).filter_map(|ranking| {
+            let mut open = ranking
+                .iter()
+                .take_while(|each| each.fill == 0 || self.nodes[&each.node].has_window(request));
+            open.find(|each| self.nodes[&each.node].takes(request))
+        });
+        firsts.min().map(|first| first.node)
     }
 
     /// Whether the task would start on `node` about as soon as on `best`.
@@ -257,9 +288,11 @@ impl Fleet {
     }
 
     /// How much CPU is free, counting no further than `enough`.
-    pub fn free_cpu(&self, enough: u64) -> u64 {
+    pub fn free_cpu(&self, enough: u64, may_be_cold: bool) -> u64 {
         let mut total = 0;
-        for each in self.by_room.iter().take_while(|each| each.fill == 0) {
+        for each in
+            self.rankings(may_be_cold).flat_map(|ranking| ranking.iter().take_while(|each| each.fill == 0))
+        {
             total += self.nodes[&each.node].free_cpu();
             if total >= enough {
                 break;
@@ -278,6 +311,14 @@ impl Fleet {
 
     pub fn cpus(&self) -> usize {
         self.cpu.div_ceil(UNIT) as usize
+    }
+
+    pub fn has_cold(&self) -> bool {
+        self.cold.cpu > 0
+    }
+
+    pub fn warm_cpus(&self) -> u64 {
+        self.warm.cpu.div_ceil(UNIT)
     }
 
     /// What could be recalled from the node.
@@ -305,7 +346,12 @@ impl Fleet {
 /// Each node prefers itself, and then the others in an order of its own, so that small jobs spread out.
 fn standing(me: NodeId, node: NodeId, seat: &Seat) -> Option<Standing> {
     let preference = if node == me { 0 } else { scramble((me, node)) };
-    (!seat.is_suspect && !seat.is_broken).then(|| Standing { fill: seat.fill(), preference, node })
+    (!seat.is_suspect && !seat.is_broken).then(|| Standing {
+        fill: seat.fill(),
+        is_cold: !seat.is_warm,
+        preference,
+        node,
+    })
 }
 
 fn scramble(value: impl Hash) -> u64 {

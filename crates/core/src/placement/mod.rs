@@ -8,10 +8,12 @@
 //! |---|---|
 //! | `ready` | which task goes next |
 //! | `fleet` | which node has room for it |
+//! | `footprint` | whether it is worth a new worker |
 //! | `lanes` | the attempts that are outstanding on a node |
 //! | `paces` | how long tasks take, and which nodes are slow |
 
 mod fleet;
+mod footprint;
 mod lanes;
 mod paces;
 mod ready;
@@ -21,11 +23,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fleet::{Fleet, Request};
+use footprint::Footprint;
 pub(crate) use lanes::Ended;
 use lanes::{FIRST_RECALL_AFTER, Lanes, Recall};
 use paces::Paces;
-use ready::Ready;
 pub(crate) use ready::Ticket;
+use ready::{Line, Ready};
 
 use crate::context::Context;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
@@ -51,6 +54,7 @@ const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct Placement {
     ready: Ready,
     fleet: Fleet,
+    footprint: Footprint,
     /// Only the nodes with attempts outstanding.
     outstanding: BTreeMap<NodeId, Lanes>,
     defined: Map<NodeId, Defined>,
@@ -71,6 +75,7 @@ impl Placement {
         Self {
             ready: Ready::default(),
             fleet: Fleet::new(me),
+            footprint: Footprint::default(),
             outstanding: BTreeMap::new(),
             defined: Map::default(),
             draining: Set::default(),
@@ -90,6 +95,14 @@ impl Placement {
         self.ready.push(ticket, template, now);
     }
 
+    /// Call it before each round of choosing.
+    pub fn advance(&mut self, now: Time) {
+        if self.outstanding.is_empty() {
+            self.footprint.on_idle();
+        }
+        self.footprint.advance(now, self.fleet.warm_cpus());
+    }
+
     /// `links` counts the tasks that wait in a chain behind one.
     pub fn put_long_chains_first(&mut self, links: impl FnMut(&Ticket) -> usize) {
         self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.cpus(), links);
@@ -97,12 +110,12 @@ impl Placement {
 
     /// The kinds of task that are waiting and that some node has room for, the most urgent first.
     pub fn kinds(&self) -> Vec<Resources> {
-        self.ready.kinds(|template| self.fleet.best(self.request(template)).is_some())
+        self.ready.kinds(|line| self.best(line).is_some())
     }
 
     /// The next task with these needs and a node with room for it, if there are both.
     pub fn next(&mut self, needs: &Resources) -> Option<(Ticket, NodeId)> {
-        let node = self.fleet.best(self.request(&self.ready.lines.get(needs)?.template))?;
+        let node = self.best(self.ready.lines.get(needs)?)?;
         Some((self.ready.pop(needs)?, node))
     }
 
@@ -152,6 +165,7 @@ impl Placement {
             lanes.follow(leader, attempt.id, attempt.task, template.id);
         } else {
             lanes.start(attempt.id, attempt.task, template.clone());
+            self.footprint.on_sent(self.paces.lane_us(template.id), cx.now);
             let is_told = template.job.driver == self.me && self.fleet.is_contended(node);
             let runners = self.fleet.runners() as u32;
             self.fleet.update(node, |seat| {
@@ -160,6 +174,7 @@ impl Placement {
                 if is_told && cpu_us > 0 {
                     cx.send(node, Message::Served { cpu_us, runners });
                 }
+                seat.is_warm = true;
                 seat.mine.cpu += template.needs.weight();
                 seat.mine.add_named(&template.needs);
             });
@@ -195,6 +210,9 @@ impl Placement {
         let (ended, template, finished) = lanes.end(attempt, ran_us)?;
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
+        }
+        if !matches!(outcome, Outcome::HandedBack) {
+            self.footprint.on_progress(now);
         }
         let is_slow = took_us.map(|took_us| self.paces.on_attempt(node, template, took_us.into(), now));
         if let Some(seat) = self.fleet.seat(node).filter(|_| ran_us > 0) {
@@ -250,6 +268,10 @@ impl Placement {
         self.fleet.update(node, |seat| seat.load = reported);
     }
 
+    pub fn on_cooled(&mut self, node: NodeId) {
+        self.fleet.update(node, |seat| seat.is_warm = false);
+    }
+
     pub fn set_suspect(&mut self, node: NodeId, is_suspect: bool) {
         self.fleet.update(node, |seat| seat.is_suspect = is_suspect);
     }
@@ -271,7 +293,7 @@ impl Placement {
             self.fleet.update(node, |seat| seat.is_slow = false);
         }
         let busy = self.paces.slow().filter(|node| self.outstanding.contains_key(node));
-        busy.filter(|_| self.fleet.free_cpu(1) > 0).collect()
+        busy.filter(|_| self.fleet.free_cpu(1, true) > 0).collect()
     }
 
     /// The attempts on a suspect or a straggler that should now be made elsewhere. They stay outstanding.
@@ -324,7 +346,16 @@ impl Placement {
 
     /// Recalls work that has waited while a CPU is free elsewhere. Says when to be called again.
     pub fn rebalance(&mut self, cx: &mut Context) -> Option<Time> {
-        if self.outstanding.is_empty() || self.fleet.free_cpu(1) == 0 {
+        if self.outstanding.is_empty() {
+            return None;
+        }
+        let may_be_cold = self.footprint.should_move(self.fleet.warm_cpus());
+        let patience = self.footprint.deadline().filter(|_| self.fleet.has_cold());
+        self.recall(may_be_cold, cx).into_iter().chain(patience).min()
+    }
+
+    fn recall(&mut self, may_be_cold: bool, cx: &mut Context) -> Option<Time> {
+        if self.fleet.free_cpu(1, may_be_cold) == 0 {
             return None;
         }
         if cx.now < self.next_recalls {
@@ -332,8 +363,9 @@ impl Placement {
         }
         self.next_recalls = cx.now + FIRST_RECALL_AFTER;
         let (mut spoken_for, mut wake) = (0, None::<Time>);
-        let all_free =
-            self.fleet.free_cpu(self.outstanding.keys().map(|&node| self.fleet.excess(node)).sum());
+        let all_free = self
+            .fleet
+            .free_cpu(self.outstanding.keys().map(|&node| self.fleet.excess(node)).sum(), may_be_cold);
         for (&node, lanes) in &mut self.outstanding {
             let excess = self.fleet.excess(node);
             if excess == 0 {
@@ -381,11 +413,23 @@ impl Placement {
         vec![("ready tasks", self.ready.len()), ("attempts", self.outstanding.values().map(Lanes::len).sum())]
     }
 
+    fn best(&self, Line { template, tickets, .. }: &Line) -> Option<NodeId> {
+        let (request, lane_us) = (self.request(template), self.paces.lane_us(template.id));
+        let is_choosy = template.spread || !template.needs.named.is_empty();
+        if is_choosy || self.footprint.should_grow(lane_us, tickets.len(), self.fleet.warm_cpus()) {
+            return self.fleet.best(request);
+        }
+        let warm = self.fleet.best(Request { may_be_cold: false, ..request });
+        // With nothing outstanding every window is open, so no warm node can fit it.
+        warm.or_else(|| self.outstanding.is_empty().then(|| self.fleet.best(request))?)
+    }
+
     fn request<'a>(&self, template: &'a Template) -> Request<'a> {
         let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
         Request {
             needs: &template.needs,
             backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
+            may_be_cold: true,
         }
     }
 }

@@ -58,8 +58,8 @@ impl Ready {
     }
 
     /// The needs of the lines that `can_move`, the one with the most urgent task first.
-    pub fn kinds(&self, can_move: impl Fn(&Template) -> bool) -> Vec<Resources> {
-        let mut lines: Vec<_> = self.lines.iter().filter(|(_, line)| can_move(&line.template)).collect();
+    pub fn kinds(&self, can_move: impl Fn(&Line) -> bool) -> Vec<Resources> {
+        let mut lines: Vec<_> = self.lines.iter().filter(|(_, line)| can_move(line)).collect();
         lines.sort_by_key(|(_, line)| Reverse(line.tickets.peek().copied()));
         lines.into_iter().map(|(needs, _)| needs.clone()).collect()
     }

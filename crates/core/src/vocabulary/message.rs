@@ -73,6 +73,8 @@ pub enum Message {
         cpu: u64,
     },
     Load(Load),
+    /// To a driver: its job has no worker here any more.
+    Cooled,
 
     // An owner and a store
     Copied(CopyId),
