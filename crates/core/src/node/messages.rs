@@ -66,9 +66,9 @@ impl Node {
             Message::Promote { attempt, depth } => {
                 self.runner.on_promote(slot(attempt), depth, services.cx.now)
             }
-            Message::Served { cpu_us, runners } => self.runner.on_served(from, cpu_us, runners),
+            Message::Served { cpu_us, claim } => self.runner.on_served(from, cpu_us, claim),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
-            Message::Load(load) => services.placement.on_load(from, load),
+            Message::Load(load) => services.placement.on_load(from, load, &mut services.cx),
             Message::Cooled => services.placement.on_cooled(from),
 
             // Copies

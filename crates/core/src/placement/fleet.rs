@@ -23,6 +23,8 @@ pub(super) struct Fleet {
     broken: BTreeSet<NodeId>,
     warm: Ranking,
     cold: Ranking,
+    /// Empty if every node is one.
+    homes: Vec<NodeId>,
     offering: Map<String, BTreeSet<NodeId>>,
     cpu: u64,
     /// Where the last task that takes turns went.
@@ -30,7 +32,7 @@ pub(super) struct Fleet {
     last_heir: NodeId,
 }
 
-/// Suspects and the broken are left out.
+/// Suspects and the broken are left out, and so are contended nodes that are not homes.
 #[derive(Clone, Debug, Default)]
 struct Ranking {
     by_room: BTreeSet<Standing>,
@@ -56,6 +58,9 @@ pub(super) struct Seat {
     pub is_slow: bool,
     /// How much of the CPU that this node's driver has had the runner knows of.
     pub served_cpu_us: u64,
+    /// The claim that the runner was last told, while the driver has had to queue there.
+    pub claim: u64,
+    is_home: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,10 +101,17 @@ impl Seat {
         (self.active() + self.load.others).saturating_sub(self.cpus()).min(self.active())
     }
 
+    /// Whether other submitters alone would keep it busy.
+    pub fn is_contended(&self) -> bool {
+        self.load.others >= self.cpus()
+    }
+
     /// The CPU that this node can count on. A node that others keep busy still gets some work, or a
-    /// newcomer could never claim its fair share.
+    /// newcomer could never claim its fair share. Once that is known it gets twice that, to be able to catch up.
     fn share(&self) -> u64 {
-        self.cpus().saturating_sub(self.load.others).max(self.cpus().div_ceil(2))
+        let deserved = (self.cpus() * self.claim).checked_div(self.load.rivalry).filter(|_| self.claim > 0);
+        let least = deserved.map_or(self.cpus().div_ceil(2), |cpu| (2 * cpu).max(UNIT).min(self.cpus()));
+        self.cpus().saturating_sub(self.load.others).max(least)
     }
 
     fn fill(&self) -> u64 {
@@ -108,6 +120,10 @@ impl Seat {
             8.. if self.has_no_backlog() => u64::MAX,
             eighths => 1 + eighths,
         }
+    }
+
+    fn is_usable(&self) -> bool {
+        !self.is_suspect && !self.is_broken
     }
 
     fn has_no_backlog(&self) -> bool {
@@ -141,6 +157,7 @@ impl Fleet {
             broken: BTreeSet::new(),
             warm: Ranking::default(),
             cold: Ranking::default(),
+            homes: Vec::new(),
             offering: Map::default(),
             cpu: 0,
             turn: me,
@@ -165,10 +182,15 @@ impl Fleet {
             is_stuck: false,
             is_slow: false,
             served_cpu_us: 0,
+            claim: 0,
+            is_home: self.homes.is_empty(),
         };
         self.rerank(None, standing(self.me, node, &seat), seat.cpus());
         self.cpu += seat.cpus();
         self.nodes.insert(node, seat);
+        if self.homes.last().is_some_and(|&last| preference(self.me, node) < preference(self.me, last)) {
+            self.set_homes(self.homes.len());
+        }
     }
 
     pub fn remove(&mut self, node: NodeId) {
@@ -176,6 +198,9 @@ impl Fleet {
         let Some(seat) = self.nodes.remove(&node) else { return };
         self.cpu -= seat.cpus();
         self.broken.remove(&node);
+        if self.homes.contains(&node) {
+            self.set_homes(self.homes.len());
+        }
         for name in seat.profile.resources.named.keys() {
             let nodes = self.offering.get_mut(name).expect("it was added");
             nodes.remove(&node);
@@ -247,7 +272,38 @@ impl Fleet {
                 .take_while(|each| each.fill == 0 || self.nodes[&each.node].has_window(request));
             open.find(|each| self.nodes[&each.node].takes(request))
         });
-        firsts.min().map(|first| first.node)
+        firsts.min().map(|first| first.node).or_else(|| self.best_away(request))
+    }
+
+    /// A task that no home can run must queue somewhere else.
+    fn best_away(&self, request: Request) -> Option<NodeId> {
+        let can_run = |seat: &Seat| seat.is_usable() && seat.profile.resources.can_run(request.needs);
+        if self.homes.is_empty() || self.homes.iter().any(|home| can_run(&self.nodes[home])) {
+            return None;
+        }
+        let takers = self.nodes.iter().filter(|(_, seat)| seat.takes(request));
+        takers.min_by_key(|(_, seat)| seat.fill()).map(|(&node, _)| node)
+    }
+
+    /// Makes homes of about this many nodes, or of all. Every move costs a worker, so small changes are ignored.
+    pub fn keep_homes(&mut self, wanted: Option<usize>) {
+        let wanted = wanted.map_or(self.nodes.len(), |wanted| wanted.min(self.nodes.len()));
+        if wanted.abs_diff(self.homes()) > self.homes() / 4 {
+            self.set_homes(wanted);
+        }
+    }
+
+    fn set_homes(&mut self, count: usize) {
+        let mut nodes: Vec<_> = self.nodes.keys().copied().collect();
+        nodes.sort_by_cached_key(|&node| preference(self.me, node));
+        for (index, &node) in nodes.iter().enumerate() {
+            self.update(node, |seat| seat.is_home = index < count);
+        }
+        self.homes = if count < nodes.len() { nodes[..count].to_vec() } else { Vec::new() };
+    }
+
+    pub fn homes(&self) -> usize {
+        if self.homes.is_empty() { self.nodes.len() } else { self.homes.len() }
     }
 
     /// Whether the task would start on `node` about as soon as on `best`.
@@ -305,10 +361,6 @@ impl Fleet {
         self.nodes.get(&node).is_some_and(|seat| seat.takes(request))
     }
 
-    pub fn runners(&self) -> usize {
-        self.nodes.len()
-    }
-
     pub fn cpus(&self) -> usize {
         self.cpu.div_ceil(UNIT) as usize
     }
@@ -326,9 +378,8 @@ impl Fleet {
         self.nodes.get(&node).filter(|seat| !seat.is_suspect).map_or(0, Seat::excess)
     }
 
-    /// Whether other submitters alone would keep the node busy.
     pub fn is_contended(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|seat| seat.load.others >= seat.cpus())
+        self.nodes.get(&node).is_some_and(Seat::is_contended)
     }
 
     pub fn seat(&self, node: NodeId) -> Option<&Seat> {
@@ -343,15 +394,19 @@ impl Fleet {
     }
 }
 
-/// Each node prefers itself, and then the others in an order of its own, so that small jobs spread out.
 fn standing(me: NodeId, node: NodeId, seat: &Seat) -> Option<Standing> {
-    let preference = if node == me { 0 } else { scramble((me, node)) };
-    (!seat.is_suspect && !seat.is_broken).then(|| Standing {
+    let preference = preference(me, node);
+    (seat.is_usable() && (seat.is_home || !seat.is_contended())).then(|| Standing {
         fill: seat.fill(),
         is_cold: !seat.is_warm,
         preference,
         node,
     })
+}
+
+/// Each node prefers itself, and then the others in an order of its own, so that small jobs spread out.
+fn preference(me: NodeId, node: NodeId) -> u64 {
+    if node == me { 0 } else { scramble((me, node)) }
 }
 
 fn scramble(value: impl Hash) -> u64 {

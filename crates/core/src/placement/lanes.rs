@@ -48,6 +48,8 @@ pub(super) struct Lane {
     /// That of its first attempt. All of them have the same needs.
     pub template: Arc<Template>,
     pub ran_us: u64,
+    /// Whether it counts toward the share of this node's driver.
+    pub is_charged: bool,
     len: u32,
     last: AttemptId,
     is_abandoned: bool,
@@ -84,10 +86,11 @@ impl Recall {
 }
 
 impl Lanes {
-    pub fn start(&mut self, id: AttemptId, task: ResultId, template: Arc<Template>) {
+    pub fn start(&mut self, id: AttemptId, task: ResultId, template: Arc<Template>, is_charged: bool) {
         self.attempts
             .insert(id, Placed { task, template: template.id, lane: id, follower: None, is_void: false });
-        self.lanes.insert(id, Lane { template, ran_us: 0, len: 1, last: id, is_abandoned: false });
+        self.lanes
+            .insert(id, Lane { template, ran_us: 0, is_charged, len: 1, last: id, is_abandoned: false });
     }
 
     pub fn can_follow(&self, leader: AttemptId, template: &Template) -> bool {

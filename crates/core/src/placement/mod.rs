@@ -9,6 +9,7 @@
 //! | `ready` | which task goes next |
 //! | `fleet` | which node has room for it |
 //! | `footprint` | whether it is worth a new worker |
+//! | `share` | where to queue behind other jobs |
 //! | `lanes` | the attempts that are outstanding on a node |
 //! | `paces` | how long tasks take, and which nodes are slow |
 
@@ -17,6 +18,7 @@ mod footprint;
 mod lanes;
 mod paces;
 mod ready;
+mod share;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +31,7 @@ use lanes::{FIRST_RECALL_AFTER, Lanes, Recall};
 use paces::Paces;
 pub(crate) use ready::Ticket;
 use ready::{Line, Ready};
+use share::Share;
 
 use crate::context::Context;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
@@ -66,8 +69,7 @@ pub(crate) struct Placement {
     next_roll_call: Time,
     forgive_at: Option<Time>,
     me: NodeId,
-    /// All the CPU that this node's driver has had.
-    served_cpu_us: u64,
+    share: Share,
 }
 
 impl Placement {
@@ -85,7 +87,7 @@ impl Placement {
             next_roll_call: Time::default(),
             forgive_at: None,
             me,
-            served_cpu_us: 0,
+            share: Share::default(),
         }
     }
 
@@ -164,19 +166,19 @@ impl Placement {
         if let Some(leader) = attempt.follows {
             lanes.follow(leader, attempt.id, attempt.task, template.id);
         } else {
-            lanes.start(attempt.id, attempt.task, template.clone());
+            let is_drivers = template.job.driver == self.me;
+            lanes.start(attempt.id, attempt.task, template.clone(), is_drivers && self.share.has_rivals());
+            if is_drivers {
+                self.share.adopt(&template.job, self.fleet.homes());
+            }
             self.footprint.on_sent(self.paces.lane_us(template.id), cx.now);
-            let is_told = template.job.driver == self.me && self.fleet.is_contended(node);
-            let runners = self.fleet.runners() as u32;
             self.fleet.update(node, |seat| {
-                let cpu_us =
-                    self.served_cpu_us - std::mem::replace(&mut seat.served_cpu_us, self.served_cpu_us);
-                if is_told && cpu_us > 0 {
-                    cx.send(node, Message::Served { cpu_us, runners });
-                }
                 seat.is_warm = true;
                 seat.mine.cpu += template.needs.weight();
                 seat.mine.add_named(&template.needs);
+                if is_drivers {
+                    self.share.report(node, seat, cx);
+                }
             });
         }
         let definition = self.defined.entry(node).or_default().add(template);
@@ -222,9 +224,8 @@ impl Placement {
             }
         }
         if let Some(lane) = finished {
-            let is_drivers = lane.template.job.driver == self.me;
-            let cpu_us = if is_drivers { lane.ran_us * lane.template.needs.weight() } else { 0 };
-            self.served_cpu_us += cpu_us;
+            let cpu_us = if lane.is_charged { lane.ran_us * lane.template.needs.weight() } else { 0 };
+            self.share.served_cpu_us += cpu_us;
             self.fleet.update(node, |seat| {
                 seat.served_cpu_us += cpu_us;
                 seat.mine.cpu -= lane.template.needs.weight();
@@ -264,8 +265,13 @@ impl Placement {
         self.fleet.next_heir()
     }
 
-    pub fn on_load(&mut self, node: NodeId, reported: Load) {
-        self.fleet.update(node, |seat| seat.load = reported);
+    pub fn on_load(&mut self, node: NodeId, reported: Load, cx: &mut Context) {
+        self.fleet.update(node, |seat| {
+            seat.load = reported;
+            if seat.claim == 0 && seat.excess() > 0 {
+                self.share.report(node, seat, cx);
+            }
+        });
     }
 
     pub fn on_cooled(&mut self, node: NodeId) {
@@ -343,6 +349,13 @@ impl Placement {
     }
 
     // Clocks
+
+    pub fn review_homes(&mut self) {
+        if !self.outstanding.is_empty() {
+            let rivalry = |&node| self.fleet.seat(node).map_or(0, |seat| seat.load.rivalry);
+            self.fleet.keep_homes(self.share.review(self.outstanding.keys().map(rivalry)));
+        }
+    }
 
     /// Recalls work that has waited while a CPU is free elsewhere. Says when to be called again.
     pub fn rebalance(&mut self, cx: &mut Context) -> Option<Time> {

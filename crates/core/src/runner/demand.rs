@@ -29,6 +29,7 @@ pub(super) struct Demand {
     cpus: u64,
     submitters: BTreeMap<NodeId, Submitter>,
     active: u64,
+    rivalry: u64,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
     warned: BTreeSet<NodeId>,
@@ -46,7 +47,7 @@ struct Submitter {
 impl Demand {
     pub fn new(cpus: u64) -> Self {
         let (submitters, changed, warned, last_invited) = Default::default();
-        Self { cpus, submitters, active: 0, changed, warned, last_invited }
+        Self { cpus, submitters, active: 0, rivalry: 0, changed, warned, last_invited }
     }
 
     pub fn shift(&mut self, node: NodeId, cpu: u64, from: Activity, to: Activity) {
@@ -60,6 +61,15 @@ impl Demand {
         }
         self.active += submitter.active;
         self.changed.insert(node);
+    }
+
+    /// Every submitter is told, so small changes are ignored.
+    pub fn set_rivalry(&mut self, rivalry: u64) {
+        if rivalry.abs_diff(self.rivalry) > self.rivalry / 4 {
+            self.rivalry = rivalry;
+            self.changed
+                .extend(self.submitters.iter().filter(|(_, it)| it.active > 0).map(|(&node, _)| node));
+        }
     }
 
     /// The node's next incarnation will know nothing of what this one was told.
@@ -86,6 +96,7 @@ impl Demand {
                 others,
                 blocked: submitter.blocked,
                 fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
+                rivalry: if others > 0 { self.rivalry } else { 0 },
             };
             if std::mem::replace(&mut submitter.told, load) != load {
                 cx.send(node, Message::Load(load));

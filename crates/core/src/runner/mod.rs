@@ -102,8 +102,8 @@ impl Runner {
         self.slots.unsettled.settle(id, services);
     }
 
-    pub fn on_served(&mut self, job: NodeId, cpu_us: u64, runners: u32) {
-        self.slots.queue.charge(job, cpu_us, runners);
+    pub fn on_served(&mut self, job: NodeId, cpu_us: u64, claim: u64) {
+        self.slots.queue.charge(job, cpu_us, claim);
     }
 
     /// Hands back what is furthest from starting, and first what could run on any node.
@@ -187,6 +187,7 @@ impl Runner {
             self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
+        self.slots.demand.set_rivalry(self.slots.queue.rivalry());
         self.slots.recent.age();
         self.pool.surplus(now)
     }

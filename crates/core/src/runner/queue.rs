@@ -11,15 +11,14 @@ use std::time::Duration;
 use super::SlotId;
 use crate::{Job, NodeId, Rank, Resources, Template, Time, UNIT};
 
-/// A running task is charged this much in advance, so that several free CPUs go to several jobs.
-const ADVANCE_US: u64 = 5_000;
+/// A job's tasks are at first taken to be this long.
+const FIRST_PACE_US: u64 = 5_000;
 
 /// With more jobs than a node keeps workers for, each runs about this long for every process that it starts.
 const QUANTUM_US: u64 = 200_000;
 
-/// However much a job has had elsewhere, it waits here only until the others have each had this much for every
-/// runner. It may have a turn on all of them at once, and must repay that, but not its head start on an idle fleet.
-const DEBT_PER_RUNNER_US: u64 = 125_000;
+/// However much a job has had elsewhere, it waits here only until the others have each had this much, since it
+/// may have a task that can run nowhere else.
 const DEBT_LIMIT_US: u64 = 10_000_000;
 
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
@@ -47,7 +46,12 @@ struct Share {
     lines: Vec<(Resources, BTreeMap<Place, Time>)>,
     len: usize,
     weight: u64,
+    /// Zero until its driver has stated one.
+    claim: u64,
     running_cpu: u64,
+    /// How long its tasks have lately taken. Each that is running is charged this much in advance, or the job
+    /// would take every CPU that came free until the first had run for a while.
+    pace_us: u64,
     /// Its CPU time over its weight, up to `since`.
     had: u128,
     since: Time,
@@ -98,7 +102,7 @@ impl Queue {
     ) -> Vec<Place> {
         let mut heads = Vec::new();
         for (&job, share) in self.jobs.iter().filter(|(_, share)| share.len > 0) {
-            let had = share.had_by(now + Duration::from_micros(ADVANCE_US))
+            let had = share.had_by(now + Duration::from_micros(share.pace_us))
                 + if is_cold(job) { u128::from(QUANTUM_US * UNIT) } else { 0 };
             heads.extend(
                 share.heads().filter(|(needs, _)| is_eligible(job, needs)).map(|(_, place)| (had, place)),
@@ -140,13 +144,25 @@ impl Queue {
     }
 
     /// Counts CPU that the job has had elsewhere. A job that was forgotten starts from the floor anyway.
-    pub fn charge(&mut self, job: NodeId, cpu_us: u64, runners: u32) {
+    pub fn charge(&mut self, job: NodeId, cpu_us: u64, claim: u64) {
         if let Some(share) = self.jobs.get_mut(&job) {
-            let debt_us = DEBT_LIMIT_US.min(DEBT_PER_RUNNER_US * u64::from(runners));
-            let limit = share.had.max(self.floor + u128::from(debt_us * UNIT));
+            share.claim = claim;
+            let limit = share.had.max(self.floor + u128::from(DEBT_LIMIT_US * UNIT));
             share.had =
                 limit.min(share.had + u128::from(cpu_us) * u128::from(UNIT) / u128::from(share.weight));
         }
+    }
+
+    pub fn note_task(&mut self, job: NodeId, took_us: u32) {
+        if let Some(share) = self.jobs.get_mut(&job) {
+            share.pace_us = (3 * share.pace_us + QUANTUM_US.min(took_us.into())) / 4;
+        }
+    }
+
+    /// See [`Load::rivalry`](crate::Load::rivalry).
+    pub fn rivalry(&self) -> u64 {
+        let waiting = self.jobs.values().filter(|share| share.len > 0);
+        if self.jobs.len() > 1 { waiting.map(|share| share.claim).sum() } else { 0 }
     }
 
     pub fn stop_charging(&mut self, job: &Job, cpu: u64, now: Time) {
@@ -170,7 +186,9 @@ impl Queue {
             lines: Vec::new(),
             len: 0,
             weight: job.weight.max(1),
+            claim: 0,
             running_cpu: 0,
+            pace_us: FIRST_PACE_US,
             had: 0,
             since: now,
         };

@@ -62,11 +62,11 @@ pub enum Message {
         depth: u16,
     },
     /// The sender's driver has had this much CPU on other nodes since it last sent work here, in `UNIT`s times
-    /// microseconds. It is said only to a node that is contended.
+    /// microseconds. It is said only to a node where it must queue behind others.
     Served {
         cpu_us: u64,
-        /// How many nodes it could have had that on.
-        runners: u32,
+        /// Its weight, divided among the nodes on which it is prepared to queue.
+        claim: u64,
     },
     /// Hand back this much CPU's worth of attempts that have not started.
     Recall {
@@ -132,6 +132,9 @@ pub struct Load {
     /// How much of its own is blocked in reads, and how much is waiting for inputs.
     pub blocked: u64,
     pub fetching: u64,
+    /// The sum of the claims of the jobs that queue there, or zero if there is no contest. It is a sample of
+    /// how much weight competes for each node of the fleet.
+    pub rivalry: u64,
 }
 
 /// Why an owner's node will not list a holder or locate a result.
