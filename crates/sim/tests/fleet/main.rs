@@ -5,6 +5,7 @@
 mod driver;
 mod references;
 mod shares;
+mod starts;
 mod worker;
 mod world;
 
