@@ -3,6 +3,7 @@
 //! Nothing is numbered or resent here: when a connection breaks, the two cores start again at `Hello`.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_core::{Event, FromHead, ToHead};
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::debug;
@@ -41,35 +42,75 @@ pub struct HeadError {
 }
 
 /// Makes a connection whenever the node has none, until the sender of `stop` is dropped.
-pub(crate) async fn stay_connected(router: Arc<Router>, mut stop: oneshot::Receiver<()>) {
-    let Router { credentials, heads, post, .. } = &*router;
+/// The node sets `is_late`, and any word from the head clears it.
+pub(crate) async fn stay_connected(
+    router: Arc<Router>,
+    is_late: watch::Sender<bool>,
+    mut stop: oneshot::Receiver<()>,
+) {
     // A silent head never answers a goodbye, so the search for the next does not wait for one.
     let mut goodbyes = JoinSet::new();
+    let mut successor = None;
     loop {
-        let searching = async {
-            let mut search = Search::begin(heads, credentials);
-            loop {
-                match search.next().await {
-                    Ok(wire) => return wire,
-                    Err(cause) => {
-                        post.send(Inbound::HeadMissed(HeadError { heads: heads.clone(), cause })).await
-                    }
-                }
-            }
-        };
-        let wire = tokio::select! {
-            biased;
-            _ = &mut stop => return drop(goodbyes.join_all().await),
-            wire = searching => wire,
+        let wire = match successor.take() {
+            Some(wire) => wire,
+            None => tokio::select! {
+                biased;
+                _ = &mut stop => return drop(goodbyes.join_all().await),
+                wire = find_leader(&router) => wire,
+            },
         };
         let (sender, outgoing) = mpsc::channel::<ToHead>(QUEUE_MESSAGES);
-        post.send(Inbound::HeadConnected(sender)).await;
+        is_late.send_replace(false);
+        router.post.send(Inbound::HeadConnected(sender)).await;
         while goodbyes.try_join_next().is_some() {}
-        match converse(wire, outgoing, |word| post.event(Event::FromHead(word))).await {
-            Ok(open) => goodbyes.extend(open.map(Wire::close)),
-            Err(error) => debug!("the connection to the head broke: {error}"),
+        let deliver = |word| {
+            is_late.send_if_modified(std::mem::take);
+            router.post.event(Event::FromHead(word))
+        };
+        let seeking = find_successor(wire.far_end(), is_late.subscribe(), &router);
+        tokio::select! {
+            biased;
+            ending = converse(wire, outgoing, deliver) => {
+                match ending {
+                    Ok(open) => goodbyes.extend(open.map(Wire::close)),
+                    Err(error) => debug!("the connection to the head broke: {error}"),
+                }
+                sleep(PAUSE_BEFORE_REDIAL).await;
+            }
+            wire = seeking => successor = Some(wire),
         }
-        sleep(PAUSE_BEFORE_REDIAL).await;
+    }
+}
+
+async fn find_leader(Router { credentials, heads, post, .. }: &Router) -> Wire {
+    let mut search = Search::begin(heads, credentials);
+    loop {
+        match search.next().await {
+            Ok(wire) => return wire,
+            Err(cause) => post.send(Inbound::HeadMissed(HeadError { heads: heads.clone(), cause })).await,
+        }
+    }
+}
+
+/// Calls the other heads whenever the present one is late, until one takes the call.
+async fn find_successor(
+    present: Option<SocketAddr>,
+    mut is_late: watch::Receiver<bool>,
+    router: &Router,
+) -> Wire {
+    loop {
+        drop(is_late.wait_for(|&is_late| is_late).await);
+        let mut search = Search::begin_except(present, &router.heads, &router.credentials);
+        loop {
+            tokio::select! {
+                biased;
+                _ = is_late.wait_for(|&is_late| !is_late) => break,
+                found = search.next() => if let Ok(wire) = found {
+                    return wire;
+                },
+            }
+        }
     }
 }
 

@@ -72,6 +72,7 @@ pub struct Network {
 
 struct HeadLine {
     sender: Option<mpsc::Sender<ToHead>>,
+    is_late: watch::Sender<bool>,
     trouble: Option<String>,
     ever_connected: bool,
     task: JoinHandle<()>,
@@ -101,8 +102,8 @@ impl Network {
         background.handle().spawn(listener.serve(credentials.clone(), PORCH_PLACES, answer, |_| async {}));
 
         let router = Arc::new(Router { credentials, heads, relays: watch::Sender::default(), post });
-        let (_stop, stopped) = oneshot::channel();
-        let task = tokio::spawn(head::stay_connected(router.clone(), stopped));
+        let ((_stop, stopped), is_late) = (oneshot::channel(), watch::Sender::default());
+        let task = tokio::spawn(head::stay_connected(router.clone(), is_late.clone(), stopped));
         Ok(Self {
             id,
             address,
@@ -112,7 +113,7 @@ impl Network {
             links: Links::new(address, router.clone()),
             downloads: Downloads::new(background.handle().clone(), router.clone(), arena),
             uploads: FxHashMap::default(),
-            head: HeadLine { sender: None, trouble: None, ever_connected: false, task, _stop },
+            head: HeadLine { sender: None, is_late, trouble: None, ever_connected: false, task, _stop },
             router,
             _background: background,
         })
@@ -139,6 +140,10 @@ impl Network {
     pub fn to_head(&mut self, message: ToHead) {
         // A head that has read nothing for so long is better dialled again than given a gap.
         self.head.sender.take_if(|sender| sender.try_send(message).is_err());
+    }
+
+    pub fn seek_head(&mut self) {
+        self.head.is_late.send_replace(true);
     }
 
     pub fn redial_head(&mut self) {

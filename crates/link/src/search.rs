@@ -4,6 +4,7 @@
 //! so that the nodes are already there when it comes to lead. Each address is dialled again at its own
 //! pace, so a paused head holds up no other.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::net::lookup_host;
@@ -22,6 +23,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 pub(crate) struct Search {
     credentials: Credentials,
     heads: Vec<Candidate>,
+    except: Option<SocketAddr>,
     dials: JoinSet<(usize, Result<Wire, DialError>)>,
 }
 
@@ -34,10 +36,14 @@ struct Candidate {
 
 impl Search {
     pub(crate) fn begin(heads: &Heads, credentials: &Credentials) -> Self {
+        Self::begin_except(None, heads, credentials)
+    }
+
+    pub(crate) fn begin_except(except: Option<SocketAddr>, heads: &Heads, credentials: &Credentials) -> Self {
         let candidate =
             |name: &str| Candidate { name: name.to_owned(), pause: Duration::ZERO, failure: None };
         let heads = heads.iter().map(candidate).collect();
-        let mut search = Self { credentials: credentials.clone(), heads, dials: JoinSet::new() };
+        let mut search = Self { credentials: credentials.clone(), heads, except, dials: JoinSet::new() };
         (0..search.heads.len()).for_each(|index| search.dial(index));
         search
     }
@@ -65,7 +71,7 @@ impl Search {
         let Candidate { name, pause, .. } = &self.heads[index];
         // A whole fleet loses its head at the same moment, and should not come back in step.
         let pause = pause.mul_f32(0.5 + fastrand::f32() / 2.0);
-        let dial = dial_named(name.clone(), Purpose::Head, self.credentials.clone());
+        let dial = dial_named(name.clone(), self.except, Purpose::Head, self.credentials.clone());
         self.dials.spawn(async move {
             if !pause.is_zero() {
                 sleep(pause).await;
@@ -77,12 +83,18 @@ impl Search {
 
 /// For what a standby can do as well as the leader.
 pub(crate) async fn dial_any(heads: &Heads, purpose: Purpose, us: &Credentials) -> Result<Wire, DialError> {
-    let dials = heads.iter().map(|name| dial_named(name.to_owned(), purpose, us.clone()));
+    let dials = heads.iter().map(|name| dial_named(name.to_owned(), None, purpose, us.clone()));
     dial::first_of(dials.collect::<Vec<_>>()).await
 }
 
-async fn dial_named(name: String, purpose: Purpose, us: Credentials) -> Result<Wire, DialError> {
-    let addresses = lookup_host(name).await.map_err(DialError::Unreachable)?;
+async fn dial_named(
+    name: String,
+    except: Option<SocketAddr>,
+    purpose: Purpose,
+    us: Credentials,
+) -> Result<Wire, DialError> {
+    let addresses =
+        lookup_host(name).await.map_err(DialError::Unreachable)?.filter(|&address| Some(address) != except);
     let dial = |address, us: Credentials| async move { dial::direct(address, purpose, &us).await };
     dial::first_of(addresses.map(|address| dial(address, us.clone())).collect::<Vec<_>>()).await
 }

@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice, Write};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -81,6 +82,14 @@ impl Wire {
     /// Lets this machine's other packets, heartbeats among them, leave ahead of this wire's.
     pub(crate) fn give_way(&self) -> io::Result<()> {
         self.stream.get_ref().0.give_way()
+    }
+
+    /// `None` through a tunnel, or once it has broken.
+    pub(crate) fn far_end(&self) -> Option<SocketAddr> {
+        match self.stream.get_ref().0 {
+            Transport::Direct(socket) => socket.get_ref().peer_addr().ok(),
+            Transport::Tunnel(_) => None,
+        }
     }
 
     pub(crate) fn is_tunnelled(&self) -> bool {

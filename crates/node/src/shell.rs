@@ -235,6 +235,7 @@ impl Shell {
             Effect::Send { from, to, messages } => self.network.send(from, to, &messages),
             Effect::Forget(dead) => self.network.forget(dead),
             Effect::ToHead(message) => self.network.to_head(message),
+            Effect::SeekHead => self.network.seek_head(),
             Effect::RedialHead => self.network.redial_head(),
             Effect::Joined(incarnation) => {
                 tracing::info!(node = %incarnation.node, incarnation = incarnation.number, "joined the cluster");

@@ -247,7 +247,8 @@ impl<'plan> World<'plan> {
             Effect::Forget(incarnation) => self.network.close(node, Some(incarnation), env),
             Effect::ToHead(message) => self.head.send(node, message, env),
             Effect::RedialHead => self.head.redial(node, env),
-            Effect::Log(..) => {}
+            // There is one head here. `tests/election` has several.
+            Effect::SeekHead | Effect::Log(..) => {}
             Effect::Joined(incarnation) => {
                 env.announce(Site::Node(node), format_args!("joins as incarnation {}", incarnation.number));
                 oracle.history.joined(incarnation, env.now());

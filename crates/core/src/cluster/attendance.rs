@@ -10,8 +10,13 @@ use std::time::Duration;
 use crate::timing::{HEARTBEAT, OWN_PAUSE, VERDICT_AFTER};
 use crate::{ConnectionId, Incarnation, NodeId, Peer, Time, Unheard, Usage};
 
-/// A node that has been silent this long is quiet. If all are, the head is the one that is cut off.
-const QUIET_AFTER: Duration = HEARTBEAT.saturating_mul(3);
+/// A node that has been silent this long has missed a heartbeat, and is quiet.
+const QUIET_AFTER: Duration = HEARTBEAT.saturating_mul(2);
+
+/// A head that has heard nobody for this long is the one that is cut off.
+const DEAF_AFTER: Duration = HEARTBEAT.saturating_mul(3);
+
+const PROBE_INTERVAL: Duration = HEARTBEAT.saturating_mul(3);
 
 /// Up to this much of the time with no head counts against a node, if a peer lost touch with it meanwhile.
 const WITNESSED_LIMIT: Duration = Duration::from_secs(2);
@@ -106,6 +111,13 @@ impl Attendance {
         Some(&mut life.usage)
     }
 
+    /// Its welcome is no news of it, since its `Hello` may have waited for the head to catch up.
+    pub fn seat(&mut self, sender: Incarnation, connection: ConnectionId) {
+        if let Some(life) = self.life(sender) {
+            life.contact = Contact::Connected(connection);
+        }
+    }
+
     pub fn hang_up(&mut self, sender: Incarnation, connection: ConnectionId) {
         if let Some(life) = self.life(sender).filter(|life| life.contact == Contact::Connected(connection)) {
             life.contact = Contact::Lost;
@@ -113,9 +125,11 @@ impl Attendance {
         }
     }
 
-    pub fn hear_of(&mut self, Unheard { by_head, by_node, outage }: Unheard) {
+    pub fn hear_of(&mut self, sender: Incarnation, Unheard { by_head, by_node, outage }: Unheard) {
         // A node that only reconnects brings back this head's own count, which must not be added to itself.
-        if outage <= self.heard_anybody - self.started {
+        // One that has never called was told by the last head, which may have outlasted this one's start.
+        let is_first_call = self.life(sender).is_some_and(|life| matches!(life.contact, Contact::Awaited(_)));
+        if !is_first_call && outage <= self.heard_anybody - self.started {
             return;
         }
         for (incarnation, silence) in by_head {
@@ -134,7 +148,7 @@ impl Attendance {
     /// Advances the clocks, and returns those who have been silent for too long.
     pub fn tick(&mut self, now: Time) -> Vec<Incarnation> {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
-        let is_deaf = now - self.heard_anybody >= QUIET_AFTER && self.lives.len() > 1;
+        let is_deaf = now - self.heard_anybody >= DEAF_AFTER && self.lives.len() > 1;
         if elapsed < OWN_PAUSE {
             self.awake += elapsed;
             self.listened += if is_deaf { Duration::ZERO } else { elapsed };
@@ -152,7 +166,7 @@ impl Attendance {
     pub fn take_probes(&mut self, now: Time) -> impl Iterator<Item = Peer> {
         self.lives.values_mut().filter_map(move |life| {
             let is_due = !matches!(life.contact, Contact::Connected(_))
-                && life.probed.is_none_or(|probed| now - probed >= QUIET_AFTER);
+                && life.probed.is_none_or(|probed| now - probed >= PROBE_INTERVAL);
             is_due.then(|| {
                 life.probed = Some(now);
                 life.peer
@@ -167,7 +181,7 @@ impl Attendance {
     }
 
     pub fn hears_most(&self, now: Time) -> bool {
-        self.awake < GATHERING_TAKES || now - self.heard_anybody < QUIET_AFTER && !self.misses_most
+        now - self.heard_anybody < QUIET_AFTER && (self.awake < GATHERING_TAKES || !self.misses_most)
     }
 
     pub fn has_everybody_reported(&self) -> bool {

@@ -218,8 +218,8 @@ impl Head {
         buried.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
         self.roster.raise(horizon);
 
+        self.attendance.hear_of(sender, unheard);
         self.attendance.hear(sender, connection);
-        self.attendance.hear_of(unheard);
         self.listeners.insert(connection, sender);
         let mut lacks = Vec::new();
         for line in self.roster.members() {
@@ -240,7 +240,7 @@ impl Head {
                 Member { peer: Peer { incarnation, ..member.peer }, verdict: Some(Verdict::Silent), ..member }
             } else {
                 self.learn(member);
-                self.attendance.hear(sender, connection);
+                self.attendance.seat(sender, connection);
                 self.roster.get(sender.node).expect("it has just been merged").clone()
             };
             let lines = self.roster.lines(lacks).chain([own_line]).collect();

@@ -112,6 +112,10 @@ impl Membership {
             self.connection = None;
             return cx.effects.push(Effect::RedialHead);
         }
+        // This stirs the standbys early, and costs nothing if the head is only slow.
+        if connection.unanswered > 1 {
+            cx.effects.push(Effect::SeekHead);
+        }
         connection.beat = cx.now;
         let unknown = cx.unsent().filter(|&node| cx.roster.get(node).is_none());
         let strangers = unknown.chain(cx.roster.unconfirmed()).map(|node| (node, cx.roster.peer(node)));

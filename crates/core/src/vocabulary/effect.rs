@@ -102,6 +102,8 @@ pub enum Effect {
     Forget(Incarnation),
     /// Dropped if there is no connection.
     ToHead(ToHead),
+    /// The head is late. Until it speaks, call the other heads too, and change to any that takes the call.
+    SeekHead,
     /// Drop the connection to the head, and make another.
     RedialHead,
     /// The head has admitted this incarnation of the node.

@@ -1,12 +1,14 @@
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use tenure_core::{Event, FromHead, Peer, ToHead};
 use tenure_link::{Credentials, DialError, Listener, Notice, is_gone, raise_descriptor_limit, serve_as_head};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
-use crate::harness::{NOWHERE, Node, credentials, member, numbered};
+use crate::harness::{NOWHERE, Node, credentials, member, numbered, until};
 use crate::proxy::{Fault, Proxy};
 
 const ACK: FromHead = FromHead::Ack { vouches: true, quiet: Vec::new() };
@@ -59,6 +61,41 @@ async fn a_node_finds_the_live_head_and_keeps_coming_back() {
             node.effect(|network| network.redial_head());
         }
     }
+}
+
+#[tokio::test]
+async fn a_node_whose_head_is_late_calls_only_the_others_and_changes_to_one_that_answers() {
+    let (first, second) = (Proxy::to(start_head()).await, Proxy::to(start_head()).await);
+    second.drop_dials();
+    let mut node =
+        Node::start_with(format!("{},{}", first.address, second.address).parse().unwrap(), member());
+    assert_eq!(node.event().await, Event::HeadConnected);
+    second.take_dials();
+    node.effect(|network| network.seek_head());
+    assert_eq!(node.event().await, Event::HeadConnected);
+    until(|| first.open() == 0).await;
+    node.effect(|network| network.to_head(ToHead::Status));
+    assert_eq!(node.event().await, Event::FromHead(ACK));
+    assert_eq!((first.accepted(), second.open()), (1, 1));
+}
+
+#[tokio::test]
+async fn a_node_stops_calling_the_standbys_when_its_late_head_speaks() {
+    let listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), 0).unwrap();
+    let standby = Proxy::to(listener.address()).await;
+    tokio::spawn(serve_as_head(listener, member(), |call| call.decline(), |_| async {}));
+    let mut node =
+        Node::start_with(format!("{},{}", start_head(), standby.address).parse().unwrap(), member());
+    assert_eq!(node.event().await, Event::HeadConnected);
+    let calls = standby.accepted();
+    node.effect(|network| network.seek_head());
+    until(|| standby.accepted() > calls + 1).await;
+
+    node.effect(|network| network.to_head(ToHead::Status));
+    assert_eq!(node.event().await, Event::FromHead(ACK));
+    let calls = standby.accepted();
+    sleep(Duration::from_secs(1)).await;
+    assert!(standby.accepted() <= calls + 1, "only one call can have been on its way");
 }
 
 #[tokio::test]

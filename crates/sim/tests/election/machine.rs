@@ -23,6 +23,7 @@ pub struct Line {
     pub id: ConnectionId,
     pub head: usize,
     pub term: Revision,
+    is_late: bool,
     pub to_head: Vec<ToHead>,
     pub to_node: Vec<FromHead>,
 }
@@ -44,17 +45,19 @@ impl Machine {
         Self { core: Node::new(config, now), is_paused: false, line, calls, buried, joined }
     }
 
-    pub fn is_calling(&self, _head: usize) -> bool {
-        self.line.is_none()
+    pub fn is_calling(&self, head: usize) -> bool {
+        self.line.as_ref().is_none_or(|line| line.is_late && line.head != head)
     }
 
     pub fn connect(&mut self, id: ConnectionId, head: usize, term: Revision, now: Time) {
-        self.line = Some(Line { id, head, term, to_head: Vec::new(), to_node: Vec::new() });
+        self.line = Some(Line { id, head, term, is_late: false, to_head: Vec::new(), to_node: Vec::new() });
         self.core.handle(now, Event::HeadConnected);
     }
 
     pub fn listen(&mut self, now: Time) {
-        for message in self.line.iter_mut().flat_map(|line| line.to_node.drain(..)) {
+        let Some(line) = &mut self.line else { return };
+        for message in line.to_node.drain(..) {
+            line.is_late = false;
             self.core.handle(now, Event::FromHead(message));
         }
     }
@@ -66,6 +69,7 @@ impl Machine {
             match (effect, &mut self.line) {
                 (Effect::Forget(dead), _) => drop(self.buried.insert(dead)),
                 (Effect::Joined(incarnation), _) => self.joined = Some(incarnation),
+                (Effect::SeekHead, Some(line)) => line.is_late = true,
                 (Effect::RedialHead, line) => *line = None,
                 (Effect::ToHead(message), Some(line)) => line.to_head.push(message),
                 _ => {}

@@ -19,15 +19,23 @@ use world::{Fault, HEADS, World};
 /// A way of losing a head, given which it is and how many nodes there are.
 type Loss = fn(usize, usize) -> Vec<Fault>;
 
-const LOSSES: [(&str, Loss); 7] = [
+const LOSSES: [(&str, Loss); 5] = [
     ("killed", |head, _| vec![Fault::Killed(head)]),
     ("paused", |head, _| vec![Fault::Paused(head)]),
-    ("stuck", |head, _| vec![Fault::Stuck(head)]),
     ("cut from etcd", |head, _| vec![Fault::CutFromEtcd(head)]),
     ("cut from the nodes", |head, nodes| cuts(head, nodes).collect()),
-    ("cut from most nodes", |head, nodes| cuts(head, if nodes > 3 { nodes - 1 } else { nodes }).collect()),
     ("unplugged", |head, nodes| cuts(head, nodes).chain([Fault::CutFromEtcd(head)]).collect()),
 ];
+
+/// These look like overload, so the leader is given longer.
+const AILMENTS: [(&str, Loss); 2] = [
+    ("stuck", |head, _| vec![Fault::Stuck(head)]),
+    ("cut from most nodes", |head, nodes| cuts(head, if nodes > 3 { nodes - 1 } else { nodes }).collect()),
+];
+
+/// `docs/guarantees.md` adds these up.
+const VERDICT_THROUGH_A_LOSS: Duration = Duration::from_millis(8_700);
+const VERDICT_THROUGH_AN_AILMENT: Duration = Duration::from_millis(9_900);
 
 fn cuts(head: usize, nodes: usize) -> impl Iterator<Item = Fault> {
     (0..nodes).map(move |node| Fault::Cut { head, node })
@@ -70,8 +78,9 @@ fn time_to_verdict(world: &mut World, loss: Loss) -> Duration {
 }
 
 /// Runs the scenario with each way of losing a head, and checks the longest time that it gives.
-fn check_each_loss(limit: Duration, scenario: fn(&mut World, Loss) -> Duration) {
-    let worst = LOSSES.map(|(name, loss)| (name, for_each_seed(|rng| scenario(&mut calm(rng), loss))));
+fn check_each(losses: &[(&str, Loss)], limit: Duration, scenario: fn(&mut World, Loss) -> Duration) {
+    let worst_of = |loss| for_each_seed(|rng| scenario(&mut calm(rng), loss));
+    let worst: Vec<_> = losses.iter().map(|&(name, loss)| (name, worst_of(loss))).collect();
     println!("{worst:.2?}");
     assert!(worst.iter().all(|(_, time)| *time <= limit), "{worst:.2?}");
 }
@@ -112,12 +121,12 @@ fn no_storm_gives_two_leaders_or_revives_the_dead_and_one_head_leads_soon_after_
         recovery
     });
     println!("{recovery:.2?}");
-    assert!(recovery <= seconds(15.0), "{recovery:?}");
+    assert!(recovery <= seconds(8.0), "{recovery:?}");
 }
 
 #[test]
 fn a_standby_takes_over_in_time() {
-    check_each_loss(seconds(4.0), |world, loss| {
+    check_each(&[&LOSSES[..], &AILMENTS].concat(), seconds(2.8), |world, loss| {
         let lost = world.leader();
         lose_leader(world, loss);
         world.wait_until(|world| world.leader() != lost)
@@ -126,18 +135,21 @@ fn a_standby_takes_over_in_time() {
 
 #[test]
 fn a_verdict_comes_in_time_through_a_takeover() {
-    check_each_loss(seconds(11.5), time_to_verdict);
+    check_each(&LOSSES, VERDICT_THROUGH_A_LOSS, time_to_verdict);
+    check_each(&AILMENTS, VERDICT_THROUGH_AN_AILMENT, time_to_verdict);
 }
 
 #[test]
 fn a_verdict_comes_in_time_through_a_second_takeover() {
-    check_each_loss(seconds(11.5), |world, loss| {
+    let scenario = |world: &mut World, loss| {
         let lost = world.leader();
         world.inflict(Fault::Paused(lost));
         world.wait_until(|world| world.leader() != lost && world.is_whole());
-        world.heal(|_, _| true);
+        world.pass_up_to(seconds(1.0));
         time_to_verdict(world, loss)
-    });
+    };
+    check_each(&LOSSES, VERDICT_THROUGH_A_LOSS, scenario);
+    check_each(&AILMENTS, VERDICT_THROUGH_AN_AILMENT, scenario);
 }
 
 #[test]

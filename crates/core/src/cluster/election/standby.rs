@@ -6,10 +6,14 @@ use std::time::Duration;
 
 use super::turnover::Turnover;
 use super::{Answer, Change, Guard, Leader, PAUSE, Revision, Sight, Step, TermName, Transaction};
+use crate::timing::HEAD_SILENCE;
 use crate::{Origin, Time};
 
 /// A caller that stays stranded, though the leader answers, costs etcd one challenge in this long.
 const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// But at first each follows at once, since a leader that is cut off takes up to this long to notice.
+const INSISTENCE: Duration = HEAD_SILENCE;
 
 /// A head between its terms. It is polled only while it has stranded callers, and never while it leads.
 #[derive(Clone, Debug)]
@@ -19,6 +23,7 @@ pub struct Standby {
     next: Transaction,
     due: Time,
     challenge: Option<Challenge>,
+    vigil: Option<Vigil>,
     turnover: Turnover,
 }
 
@@ -29,11 +34,25 @@ struct Challenge {
     first_seen: Time,
 }
 
+/// A run of looks with no rest between them.
+#[derive(Clone, Copy, Debug)]
+struct Vigil {
+    began: Time,
+    last_look: Time,
+}
+
 impl Standby {
     /// `head` must be drawn at random.
     pub fn new(head: u128, now: Time) -> Self {
         let name = TermName { head, claim: 0 };
-        Self { name, next: Transaction::LOOK, due: now, challenge: None, turnover: Turnover::default() }
+        Self {
+            name,
+            next: Transaction::LOOK,
+            due: now,
+            challenge: None,
+            vigil: None,
+            turnover: Turnover::default(),
+        }
     }
 
     pub fn poll(&self, now: Time) -> Step {
@@ -64,8 +83,12 @@ impl Standby {
     fn consider(&mut self, sight: Sight, now: Time) -> Option<Change> {
         let Some(term) = sight.term else { return Some(self.claim()) };
         self.turnover.see(term, now);
+        let vigil = self.vigil.filter(|vigil| now - vigil.last_look < CHALLENGE_INTERVAL);
+        let began = vigil.map_or(now, |vigil| vigil.began);
+        self.vigil = Some(Vigil { began, last_look: now });
+        let interval = if now - began < INSISTENCE { Duration::ZERO } else { CHALLENGE_INTERVAL };
         match (sight.challenge, self.challenge) {
-            (None, Some(last)) if now - last.first_seen < CHALLENGE_INTERVAL => None,
+            (None, Some(last)) if now - last.first_seen < interval => None,
             (None, _) => Some(Change::Challenge),
             (Some(made_at), Some(last)) if last.made_at == made_at => {
                 (now - last.first_seen >= self.turnover.patience()).then(|| self.claim())

@@ -1,7 +1,8 @@
 //! How long a leader is given to remove a challenge.
 //!
 //! A takeover brings the whole fleet to the new leader at once, which is the hardest work that a head
-//! does. If overload was the reason for it, the next would follow. So each recent term doubles the wait.
+//! does. If overload was the reason for it, the next would follow. Two close together may be chance, but
+//! each further one doubles the wait.
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ impl Turnover {
     }
 
     pub(super) fn patience(&self) -> Duration {
-        LEAST_PATIENCE * (1 << self.terms.len().saturating_sub(1).min(MOST_DOUBLINGS))
+        LEAST_PATIENCE * (1 << self.terms.len().saturating_sub(2).min(MOST_DOUBLINGS))
     }
 }
 
@@ -40,7 +41,10 @@ mod tests {
             turnover.see(Revision(term), time);
             turnover.patience().as_millis()
         };
-        assert_eq!([1, 1, 2, 3, 4, 5].map(|term| after(term, start)), [500, 500, 1000, 2000, 4000, 4000]);
-        assert_eq!(after(5, start + RECENT), 500);
+        assert_eq!(
+            [1, 1, 2, 3, 4, 5, 6].map(|term| after(term, start)),
+            [500, 500, 500, 1000, 2000, 4000, 4000]
+        );
+        assert_eq!(after(6, start + RECENT), 500);
     }
 }
