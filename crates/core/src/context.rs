@@ -101,7 +101,11 @@ impl Services {
     /// Fits an answer to the node that will act on it.
     pub fn route(&mut self, mut answer: Answer, reader: NodeId) -> Answer {
         if let Answer::Stored(location) = &mut answer {
-            self.trees.route(location, reader, &self.cx);
+            let is_shunned = |node| self.placement.is_shunned(node);
+            if location.hops == 0 {
+                location.sources.sort_by_key(|&source| is_shunned(source));
+            }
+            self.trees.route(location, reader, is_shunned, &self.cx);
         }
         answer
     }

@@ -29,6 +29,12 @@ pub const PING_AFTER: Duration = millis(250);
 /// ...and suspected after this much.
 pub const SUSPECT_AFTER: Duration = millis(1_200);
 
+/// Work is done again elsewhere only when a node has taken this many times as long over it as others do...
+pub const FAR_SLOWER: u32 = 10;
+
+/// ...and this much more, which any busy machine may lose now and then.
+pub const HICCUP: Duration = millis(1_000);
+
 /// The head's verdict comes after this much silence. It is most of promise 4's 10 seconds.
 pub const VERDICT_AFTER: Duration = millis(6_000);
 

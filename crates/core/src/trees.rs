@@ -57,7 +57,13 @@ impl Trees {
     }
 
     /// Puts first among the sources the one that `reader` should download from.
-    pub fn route(&mut self, location: &mut Location, reader: NodeId, cx: &Context) {
+    pub fn route(
+        &mut self,
+        location: &mut Location,
+        reader: NodeId,
+        is_slow: impl Fn(NodeId) -> bool,
+        cx: &Context,
+    ) {
         if location.size < WORTH_A_TREE_BYTES {
             return;
         }
@@ -83,7 +89,7 @@ impl Trees {
                     tree.add(root, machine, None);
                 }
             }
-            let is_fit = |node| !cx.suspicion.is_suspect(node) && !cx.roster.is_dead(node);
+            let is_fit = |node| !is_slow(node) && !cx.suspicion.is_suspect(node) && !cx.roster.is_dead(node);
             let near = tree.local.get_mut(&machine).and_then(|openings| openings.take(is_fit));
             let source = near.or_else(|| tree.remote.take(is_fit));
             tree.add(reader, machine, source);

@@ -76,6 +76,12 @@ impl Node {
             Message::Dropped(copy) => self.on_dropped(from, copy),
             Message::Free(copy) => self.on_free(from, copy),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
+            Message::Crawling(crawl) => {
+                if let Some(owner) = self.owners.get_mut(crawl.copy.result.owner) {
+                    owner.on_crawling(from, crawl, services);
+                }
+            }
+            Message::Divert { copy, to } => services.store.divert(copy, to, &mut services.cx),
             Message::Audit(round, copies) => self.on_audit(from, round, copies),
             Message::Denied(round, copies) => services.store.on_denied(round, copies),
             Message::OwnerGone(gone) => {

@@ -6,8 +6,6 @@
 
 use std::sync::Arc;
 
-use smallvec::smallvec;
-
 use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
@@ -250,8 +248,6 @@ fn copies(task: ResultId, outputs: &[Output]) -> impl Iterator<Item = CopyId> {
 fn value(output: &Output, runner: NodeId) -> Value {
     match output.body {
         Body::Inline(ref bytes) => Value::Inline(bytes.clone()),
-        Body::Stored { checksum, size } => {
-            Value::Stored(Stored { checksum, size, copies: smallvec![runner], is_irreplaceable: false })
-        }
+        Body::Stored { checksum, size } => Value::Stored(Stored::on(runner, checksum, size)),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::context::Context;
 use crate::{Blob, Checksum, Digest, Failure, NodeId, ResultId, SiteId};
@@ -45,6 +45,8 @@ pub(super) struct Stored {
     pub copies: SmallVec<[NodeId; 2]>,
     /// A rebuild has not matched, so if these copies are on suspects, wait to see what becomes of them.
     pub is_irreplaceable: bool,
+    /// It has been rebuilt for a slow reader. If that gave no second copy, nor would another try.
+    pub is_hedged: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +69,17 @@ pub(super) struct Inner {
     pub is_holding: bool,
     /// Whether it is known for good that no other owner's result can be reached from here.
     pub is_self_contained: bool,
+}
+
+impl Stored {
+    pub fn on(node: NodeId, checksum: Checksum, size: u64) -> Self {
+        Self { checksum, size, copies: smallvec![node], is_irreplaceable: false, is_hedged: false }
+    }
+
+    /// A value that no task makes.
+    pub fn kept_on(node: NodeId, checksum: Checksum, size: u64) -> Self {
+        Self { is_irreplaceable: true, ..Self::on(node, checksum, size) }
+    }
 }
 
 impl Entry {

@@ -6,6 +6,7 @@
 //! | `books` | its tables, which the other files work on |
 //! | `entry`, `results` | its results: holds, values and copies |
 //! | `copies` | what is done when a copy appears, must move, or is lost |
+//! | `hedging` | what is done when a copy is slow to read |
 //! | `holders` | the nodes that are listed for them |
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `waiters` | who waits for which result |
@@ -22,6 +23,7 @@ mod ending;
 mod entry;
 mod estates;
 mod failing;
+mod hedging;
 mod holders;
 mod lineage;
 mod packs;

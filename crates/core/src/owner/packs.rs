@@ -8,7 +8,6 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use smallvec::smallvec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::books::Books;
@@ -113,11 +112,11 @@ fn write(
     let templates: Map<_, _> = history.recipes.iter().map(template).collect();
     packs.all.insert(seq, Pack { task, templates: templates.into_values().cloned().collect() });
 
-    let (copy, copies) = (results.copy(seq, checksum), smallvec![results.owner.node]);
+    let copy = results.copy(seq, checksum);
     services.store.insert(copy, extent, results.job);
     services.store.park(copy, &mut services.cx);
     results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None, tasks.task(task).site) });
-    let stored = Stored { checksum, size, copies, is_irreplaceable: true };
+    let stored = Stored::kept_on(results.owner.node, checksum, size);
     results.set(seq, Value::Stored(stored), &mut services.cx);
     // Nothing retains the ancestors after this, so they go by themselves.
     tasks.replace_handles(task, vec![copy.result], frontier, results);

@@ -5,8 +5,6 @@
 //! then on the input is. While it is on its way, outputs wait for it rather than be kept as well. So it
 //! never costs more than twice the better of the two.
 
-use smallvec::smallvec;
-
 use super::books::Books;
 use super::entry::{Entry, Stage, Stored, Value};
 use crate::context::Services;
@@ -139,8 +137,7 @@ fn stand_in(books: &mut Books, answer: Answer, site: SiteId, services: &mut Serv
             books.stand_ins.spent.insert(copy, PAID);
             books.stand_ins.by_copy.insert(copy, seq);
             books.stand_ins.by_seq.insert(seq, copy);
-            let copies = smallvec![services.cx.me.node];
-            Value::Stored(Stored { checksum: copy.checksum, size, copies, is_irreplaceable: true })
+            Value::Stored(Stored::kept_on(services.cx.me.node, copy.checksum, size))
         }
         other => unreachable!("{other:?} is not a value"),
     };

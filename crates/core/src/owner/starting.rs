@@ -66,7 +66,7 @@ pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
     }
 }
 
-fn rebuild(books: &mut Books, task: Seq, services: &mut Services) {
+pub(super) fn rebuild(books: &mut Books, task: Seq, services: &mut Services) {
     books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
     books.tally.rebuilt += 1;
     books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
@@ -290,6 +290,7 @@ fn send(
     books.attempts_outstanding += 1;
     let run = books.tasks.run(seq);
     run.phase = Phase::Placed(node, id);
+    let is_second = !run.attempts.is_empty();
     run.attempts.push((node, id));
     let task = books.tasks.get(seq).expect("it has a run");
     let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(books, leader, task));
@@ -316,7 +317,7 @@ fn send(
         rank: task.rank(),
     };
     services.cx.note(attempt.task, Happening::SentTo(node));
-    services.placement.send(node, attempt, &task.template, &mut services.cx);
+    services.placement.send(node, attempt, &task.template, is_second, &mut services.cx);
 }
 
 fn is_sole_reader(books: &Books, leader: Seq, follower: &Task) -> bool {

@@ -5,8 +5,6 @@
 
 use std::sync::Arc;
 
-use smallvec::smallvec;
-
 use super::books::{Books, Tally};
 use super::entry::{Entry, Stage, Stored, Value};
 use super::estates::Estate;
@@ -14,13 +12,14 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, lineage, packs, starting};
+use super::{copies, ending, failing, hedging, lineage, packs, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::{Keeping, Unavailable};
 use crate::{
-    Answer, AttemptId, Blob, Call, Cancellation, CopyId, Extent, Happening, Message, Need, NodeId, Outcome,
-    OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes, Stop, Template,
+    Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, Message, Need, NodeId,
+    Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes, Stop,
+    Template,
 };
 
 /// A chain is measured no further than this.
@@ -69,9 +68,8 @@ impl Owner {
         let value = match sealed.payload {
             Payload::Bytes(bytes) => Value::Inline(bytes),
             Payload::Written(extent) => {
-                let (checksum, copies) = (sealed.checksum, smallvec![results.owner.node]);
-                services.store.insert(results.copy(seq, checksum), extent, results.job);
-                Value::Stored(Stored { checksum, size: extent.len, copies, is_irreplaceable: true })
+                services.store.insert(results.copy(seq, sealed.checksum), extent, results.job);
+                Value::Stored(Stored::kept_on(results.owner.node, sealed.checksum, extent.len))
             }
         };
         results.insert(seq, Entry { stage: Stage::Finished(Some(sealed.digest)), ..Entry::new(None, site) });
@@ -245,6 +243,10 @@ impl Owner {
 
     pub fn on_copied(&mut self, node: NodeId, copy: CopyId, cx: &mut Context) {
         copies::on_copied(&mut self.books, node, copy, cx);
+    }
+
+    pub fn on_crawling(&mut self, reader: NodeId, crawl: Crawl, services: &mut Services) {
+        hedging::on_crawling(&mut self.books, reader, crawl, services);
     }
 
     pub fn find_heir(&mut self, copy: CopyId, services: &mut Services) {

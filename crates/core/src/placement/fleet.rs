@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::{Load, Map, NodeId, Profile, Resources, UNIT};
+use crate::{Load, Map, NodeId, Profile, Resources, Time, UNIT};
 
 /// A named resource that more nodes than this offer does not narrow the search.
 const RARE: usize = 32;
@@ -21,6 +21,8 @@ pub(super) struct Fleet {
     me: NodeId,
     nodes: BTreeMap<NodeId, Seat>,
     broken: BTreeSet<NodeId>,
+    /// Each with when a reader last named it.
+    shunned: BTreeMap<NodeId, Time>,
     warm: Ranking,
     cold: Ranking,
     /// Empty if every node is one.
@@ -32,7 +34,7 @@ pub(super) struct Fleet {
     last_heir: NodeId,
 }
 
-/// Suspects and the broken are left out, and so are contended nodes that are not homes.
+/// Suspects, the broken and the shunned are left out, and so are contended nodes that are not homes.
 #[derive(Clone, Debug, Default)]
 struct Ranking {
     by_room: BTreeSet<Standing>,
@@ -56,6 +58,10 @@ pub(super) struct Seat {
     pub is_stuck: bool,
     /// It gets work only while no other node has a free CPU.
     pub is_slow: bool,
+    /// What it makes is slow to fetch, so it gets only work that no other node could do.
+    is_shunned: bool,
+    /// It has ended an attempt whose time was a fair sample.
+    pub has_been_timed: bool,
     /// How much of the CPU that this node's driver has had the runner knows of.
     pub served_cpu_us: u64,
     /// The claim that the runner was last told, while the driver has had to queue there.
@@ -106,6 +112,20 @@ impl Seat {
         self.load.others >= self.cpus()
     }
 
+    /// Whether work should be moved here from a node that is not.
+    pub fn is_well(&self) -> bool {
+        self.is_usable() && !self.is_slow
+    }
+
+    /// Whether this node's lanes there may be waiting for something that is no fault of the runner's.
+    pub fn has_excuse(&self) -> bool {
+        self.load.blocked > 0 || (self.load.others > 0 && self.excess() > 0)
+    }
+
+    pub fn is_oversubscribed(&self) -> bool {
+        self.mine.cpu > self.cpus()
+    }
+
     /// The CPU that this node can count on. A node that others keep busy still gets some work, or a
     /// newcomer could never claim its fair share. Once that is known it gets twice that, to be able to catch up.
     fn share(&self) -> u64 {
@@ -123,7 +143,7 @@ impl Seat {
     }
 
     fn is_usable(&self) -> bool {
-        !self.is_suspect && !self.is_broken
+        !self.is_suspect && !self.is_broken && !self.is_shunned
     }
 
     fn has_no_backlog(&self) -> bool {
@@ -136,7 +156,7 @@ impl Seat {
     }
 
     fn takes(&self, request: Request) -> bool {
-        !self.is_broken && self.has_room(request)
+        self.is_usable() && self.has_room(request)
     }
 
     /// Named resources get no backlog: nobody would know to recall it.
@@ -155,6 +175,7 @@ impl Fleet {
             me,
             nodes: BTreeMap::new(),
             broken: BTreeSet::new(),
+            shunned: BTreeMap::new(),
             warm: Ranking::default(),
             cold: Ranking::default(),
             homes: Vec::new(),
@@ -181,6 +202,8 @@ impl Fleet {
             is_warm: false,
             is_stuck: false,
             is_slow: false,
+            is_shunned: false,
+            has_been_timed: false,
             served_cpu_us: 0,
             claim: 0,
             is_home: self.homes.is_empty(),
@@ -197,6 +220,7 @@ impl Fleet {
         self.update(node, |seat| seat.is_suspect = true);
         let Some(seat) = self.nodes.remove(&node) else { return };
         self.cpu -= seat.cpus();
+        self.shunned.remove(&node);
         self.broken.remove(&node);
         if self.homes.contains(&node) {
             self.set_homes(self.homes.len());
@@ -220,6 +244,16 @@ impl Fleet {
         }
     }
 
+    /// The node has run an attempt to its end. `is_slow` is `None` if the attempt was no fair sample.
+    pub fn on_returned(&mut self, node: NodeId, is_slow: Option<bool>) {
+        let Some(seat) = self.nodes.get_mut(&node) else { return };
+        seat.has_been_timed |= is_slow.is_some();
+        let is_slow = is_slow.unwrap_or(seat.is_slow);
+        if seat.is_stuck || seat.is_slow != is_slow {
+            self.update(node, |seat| (seat.is_stuck, seat.is_slow) = (false, is_slow));
+        }
+    }
+
     pub fn set_broken(&mut self, node: NodeId, is_broken: bool) {
         let has_changed = match is_broken {
             true => self.nodes.contains_key(&node) && self.broken.insert(node),
@@ -238,6 +272,28 @@ impl Fleet {
 
     pub fn has_sound_node_for(&self, needs: &Resources) -> bool {
         self.can_run(needs, |seat| !seat.is_broken)
+    }
+
+    /// However many nodes are named, only the latest few are shunned.
+    pub fn shun(&mut self, node: NodeId, now: Time) {
+        if !self.nodes.contains_key(&node) || self.shunned.insert(node, now).is_some() {
+            return;
+        }
+        self.update(node, |seat| seat.is_shunned = true);
+        let others = self.shunned.iter().filter(|(other, _)| **other != node);
+        let stalest = others.min_by_key(|(_, named)| **named).map(|(&other, _)| other);
+        if let Some(stalest) = stalest.filter(|_| self.shunned.len() > self.most_laggards()) {
+            self.pardon(stalest);
+        }
+    }
+
+    pub fn pardon(&mut self, node: NodeId) {
+        self.shunned.remove(&node);
+        self.update(node, |seat| seat.is_shunned = false);
+    }
+
+    pub fn shunned(&self) -> &BTreeMap<NodeId, Time> {
+        &self.shunned
     }
 
     fn rerank(&mut self, before: Option<Standing>, after: Option<Standing>, cpu: u64) {
@@ -261,6 +317,12 @@ impl Fleet {
     pub fn best(&self, request: Request) -> Option<NodeId> {
         if !self.broken.is_empty() && !self.has_sound_node_for(request.needs) {
             return self.broken.iter().copied().find(|node| self.nodes[node].has_room(request));
+        }
+        if !self.shunned.is_empty()
+            && !self.can_run(request.needs, |seat| !seat.is_broken && !seat.is_shunned)
+        {
+            let mut sound = self.shunned.keys().copied().filter(|node| !self.broken.contains(node));
+            return sound.find(|node| self.nodes[node].has_room(request));
         }
         if let Some(rare) = self.rare(request.needs) {
             let takers = rare.filter(|node| self.nodes[node].takes(request));
@@ -355,6 +417,22 @@ impl Fleet {
             }
         }
         total
+    }
+
+    /// How many CPUs of other nodes have nothing to run, if only because their tasks wait for inputs.
+    pub fn idle_cpus_besides(&self, node: NodeId, enough: usize) -> usize {
+        let roomy = self.rankings(true).flat_map(|ranking| {
+            let others = ranking.iter().filter(|each| each.node != node).map(|each| &self.nodes[&each.node]);
+            others.take_while(|seat| seat.active() < seat.share()).filter(|seat| !seat.is_slow)
+        });
+        let idle =
+            roomy.take(enough).map(|seat| seat.cpus().saturating_sub(seat.active() + seat.load.others));
+        idle.sum::<u64>().div_ceil(UNIT) as usize
+    }
+
+    /// How many nodes can lag before it is no longer they that are at fault, but the tasks or the network.
+    pub fn most_laggards(&self) -> usize {
+        self.nodes.len().div_ceil(8)
     }
 
     pub fn takes(&self, node: NodeId, request: Request) -> bool {

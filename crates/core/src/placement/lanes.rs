@@ -3,6 +3,7 @@
 //! An attempt may follow another there, and wait for its outputs. Such a line of attempts is a *lane*.
 //! It runs one attempt at a time, so it takes one place in the window however long it is.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,11 @@ pub(super) struct Lanes {
     attempts: Map<AttemptId, Placed>,
     /// By their first attempts.
     lanes: Map<AttemptId, Lane>,
+    /// The lanes that came when no CPU was free. The oldest is taken to start when another lane ends.
+    queued: BTreeSet<AttemptId>,
     pub recall: Option<Recall>,
+    /// When the node last ran one of them to its end, or had an excuse not to.
+    pub progressed: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,9 +55,20 @@ pub(super) struct Lane {
     pub ran_us: u64,
     /// Whether it counts toward the share of this node's driver.
     pub is_charged: bool,
+    /// The template of the attempt at its front, and since when that has been there.
+    pub front: (TemplateId, Time),
+    /// It began while another attempt of its task was still out.
+    pub is_second: bool,
     len: u32,
     last: AttemptId,
     is_abandoned: bool,
+}
+
+/// How long an attempt was at the front of its lane. `None` if the lane had been given up.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Turn {
+    pub template: TemplateId,
+    pub lasted: Option<Duration>,
 }
 
 /// An attempt that is no longer outstanding.
@@ -86,11 +102,26 @@ impl Recall {
 }
 
 impl Lanes {
-    pub fn start(&mut self, id: AttemptId, task: ResultId, template: Arc<Template>, is_charged: bool) {
+    pub fn start(
+        &mut self,
+        id: AttemptId,
+        task: ResultId,
+        template: Arc<Template>,
+        is_charged: bool,
+        is_second: bool,
+        now: Time,
+    ) {
         self.attempts
             .insert(id, Placed { task, template: template.id, lane: id, follower: None, is_void: false });
-        self.lanes
-            .insert(id, Lane { template, ran_us: 0, is_charged, len: 1, last: id, is_abandoned: false });
+        let front = (template.id, now);
+        self.lanes.insert(
+            id,
+            Lane { template, ran_us: 0, is_charged, front, is_second, len: 1, last: id, is_abandoned: false },
+        );
+    }
+
+    pub fn note_queued(&mut self, lane: AttemptId) {
+        self.queued.insert(lane);
     }
 
     pub fn can_follow(&self, leader: AttemptId, template: &Template) -> bool {
@@ -111,18 +142,33 @@ impl Lanes {
         self.attempts.insert(id, placed);
     }
 
-    /// Also returns its template, and the lane if that was the last of it.
-    pub fn end(&mut self, id: AttemptId, ran_us: u32) -> Option<(Ended, TemplateId, Option<Lane>)> {
+    /// Also returns its turn, and the lane if that was the last of it.
+    pub fn end(&mut self, id: AttemptId, ran_us: u32, now: Time) -> Option<(Ended, Turn, Option<Lane>)> {
         let Placed { task, template, lane: first, follower, is_void } = self.attempts.remove(&id)?;
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
         if let Some(recall) = &mut self.recall {
             recall.has_progressed |= ran_us > 0;
         }
+        let turn = Turn { template, lasted: (!lane.is_abandoned).then(|| now - lane.front.1) };
+        if ran_us > 0 {
+            self.progressed = now;
+        }
+        let next = follower.and_then(|follower| self.attempts.get(&follower));
+        lane.front = (next.map_or(lane.front.0, |placed| placed.template), now);
         lane.len -= 1;
         lane.ran_us += u64::from(ran_us);
         let last = self.attempts.get(&lane.last).filter(|_| lane.len == LANE_LIMIT / 2);
         let ended = Ended { id, task, is_void, follower, extend: last.map(|placed| placed.task) };
-        Some((ended, template, if lane.len == 0 { self.lanes.remove(&first) } else { None }))
+        Some((ended, turn, (lane.len == 0).then(|| self.finish(first, now))))
+    }
+
+    fn finish(&mut self, lane: AttemptId, now: Time) -> Lane {
+        if !self.queued.remove(&lane)
+            && let Some(next) = self.queued.pop_first()
+        {
+            self.lanes.get_mut(&next).expect("it is queued").front.1 = now;
+        }
+        self.lanes.remove(&lane).expect("a lane ends once")
     }
 
     /// Voids an attempt and all that follow it, and returns those that were not void already.
@@ -157,6 +203,11 @@ impl Lanes {
     /// Oldest first.
     pub fn attempts(&self) -> Vec<(AttemptId, ResultId)> {
         sorted(self.attempts.iter().map(|(&id, placed)| (id, placed.task)))
+    }
+
+    /// The lanes that should have a CPU.
+    pub fn running(&self) -> impl Iterator<Item = &Lane> {
+        self.lanes.iter().filter(|(first, _)| !self.queued.contains(first)).map(|(_, lane)| lane)
     }
 
     pub fn len(&self) -> usize {

@@ -12,6 +12,7 @@
 //! | `share` | where to queue behind other jobs |
 //! | `lanes` | the attempts that are outstanding on a node |
 //! | `paces` | how long tasks take, and which nodes are slow |
+//! | `stalls` | which nodes are so slow that nothing of theirs ends |
 
 mod fleet;
 mod footprint;
@@ -19,19 +20,21 @@ mod lanes;
 mod paces;
 mod ready;
 mod share;
+mod stalls;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fleet::{Fleet, Request};
+use fleet::{Fleet, Request, Seat};
 use footprint::Footprint;
 pub(crate) use lanes::Ended;
 use lanes::{FIRST_RECALL_AFTER, Lanes, Recall};
-use paces::Paces;
+use paces::{Paces, SCORE_LASTS};
 pub(crate) use ready::Ticket;
 use ready::{Line, Ready};
 use share::Share;
+use stalls::Stalls;
 
 use crate::context::Context;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
@@ -64,6 +67,7 @@ pub(crate) struct Placement {
     /// They are not in the fleet, though they may have attempts outstanding.
     draining: Set<NodeId>,
     paces: Paces,
+    stalls: Stalls,
     next_attempt: u64,
     next_recalls: Time,
     next_roll_call: Time,
@@ -82,6 +86,7 @@ impl Placement {
             defined: Map::default(),
             draining: Set::default(),
             paces: Paces::default(),
+            stalls: Stalls::default(),
             next_attempt: 0,
             next_recalls: Time::default(),
             next_roll_call: Time::default(),
@@ -161,13 +166,22 @@ impl Placement {
         AttemptId(self.next_attempt)
     }
 
-    pub fn send(&mut self, node: NodeId, attempt: Attempt, template: &Arc<Template>, cx: &mut Context) {
+    /// `is_second` if another attempt of the task is still out.
+    pub fn send(
+        &mut self,
+        node: NodeId,
+        attempt: Attempt,
+        template: &Arc<Template>,
+        is_second: bool,
+        cx: &mut Context,
+    ) {
         let lanes = self.outstanding.entry(node).or_default();
         if let Some(leader) = attempt.follows {
             lanes.follow(leader, attempt.id, attempt.task, template.id);
         } else {
             let is_drivers = template.job.driver == self.me;
-            lanes.start(attempt.id, attempt.task, template.clone(), is_drivers && self.share.has_rivals());
+            let is_charged = is_drivers && self.share.has_rivals();
+            lanes.start(attempt.id, attempt.task, template.clone(), is_charged, is_second, cx.now);
             if is_drivers {
                 self.share.adopt(&template.job, self.fleet.homes());
             }
@@ -176,6 +190,9 @@ impl Placement {
                 seat.is_warm = true;
                 seat.mine.cpu += template.needs.weight();
                 seat.mine.add_named(&template.needs);
+                if seat.is_oversubscribed() {
+                    lanes.note_queued(attempt.id);
+                }
                 if is_drivers {
                     self.share.report(node, seat, cx);
                 }
@@ -209,19 +226,18 @@ impl Placement {
             self.fleet.set_broken(node, false);
         }
         let lanes = self.outstanding.get_mut(&node)?;
-        let (ended, template, finished) = lanes.end(attempt, ran_us)?;
+        let (ended, turn, finished) = lanes.end(attempt, ran_us, now)?;
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
         }
         if !matches!(outcome, Outcome::HandedBack) {
             self.footprint.on_progress(now);
         }
-        let is_slow = took_us.map(|took_us| self.paces.on_attempt(node, template, took_us.into(), now));
-        if let Some(seat) = self.fleet.seat(node).filter(|_| ran_us > 0) {
-            let is_slow = is_slow.unwrap_or(seat.is_slow);
-            if seat.is_stuck || seat.is_slow != is_slow {
-                self.fleet.update(node, |seat| (seat.is_stuck, seat.is_slow) = (false, is_slow));
-            }
+        if ran_us > 0 {
+            self.stalls.on_returned(turn, ran_us.into(), now);
+            let is_slow =
+                took_us.map(|took_us| self.paces.on_attempt(node, turn.template, took_us.into(), now));
+            self.fleet.on_returned(node, is_slow);
         }
         if let Some(lane) = finished {
             let cpu_us = if lane.is_charged { lane.ran_us * lane.template.needs.weight() } else { 0 };
@@ -266,6 +282,9 @@ impl Placement {
     }
 
     pub fn on_load(&mut self, node: NodeId, reported: Load, cx: &mut Context) {
+        if self.fleet.seat(node).is_some_and(Seat::has_excuse) {
+            self.outstanding.entry(node).and_modify(|lanes| lanes.progressed = cx.now);
+        }
         self.fleet.update(node, |seat| {
             seat.load = reported;
             if seat.claim == 0 && seat.excess() > 0 {
@@ -298,15 +317,42 @@ impl Placement {
         for node in self.paces.lapse(now) {
             self.fleet.update(node, |seat| seat.is_slow = false);
         }
-        let busy = self.paces.slow().filter(|node| self.outstanding.contains_key(node));
-        busy.filter(|_| self.fleet.free_cpu(1, true) > 0).collect()
+        let lapsed = self.fleet.shunned().iter().filter(|(_, named)| now - **named >= SCORE_LASTS);
+        for node in lapsed.map(|(&node, _)| node).collect::<Vec<_>>() {
+            self.fleet.pardon(node);
+        }
+        if self.fleet.free_cpu(1, true) == 0 {
+            return Vec::new();
+        }
+        for node in self.stalls.find(&self.outstanding, &self.fleet, now) {
+            self.paces.condemn(node, now);
+            self.fleet.update(node, |seat| seat.is_slow = true);
+        }
+        let laggards = self.paces.slow().chain(self.fleet.shunned().keys().copied());
+        laggards.filter(|node| self.outstanding.contains_key(node)).collect()
+    }
+
+    /// Leaves out for a while a node whose outputs are slow to fetch.
+    pub fn shun(&mut self, node: NodeId, now: Time) {
+        self.fleet.shun(node, now);
+    }
+
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.fleet.shunned().contains_key(&node)
+    }
+
+    pub fn idle_cpus_besides(&self, node: NodeId, enough: usize) -> usize {
+        self.fleet.idle_cpus_besides(node, enough)
+    }
+
+    /// How long such a task would take, if a node that is well could run it.
+    pub fn time_elsewhere(&self, template: &Template) -> Option<Duration> {
+        self.stalls.mean(template.id).filter(|_| self.fleet.can_run(&template.needs, Seat::is_well))
     }
 
     /// The attempts on a suspect or a straggler that should now be made elsewhere. They stay outstanding.
     pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, ResultId)> {
-        let can_move = |template: &Template| {
-            self.fleet.can_run(&template.needs, |seat| !seat.is_suspect && !seat.is_slow)
-        };
+        let can_move = |template: &Template| self.fleet.can_run(&template.needs, Seat::is_well);
         self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
     }
 

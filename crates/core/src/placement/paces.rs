@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::timing::{FAR_SLOWER, HICCUP};
 use crate::{Map, NodeId, TemplateId, Time};
 
 const ESTIMATES_LIMIT: usize = 4096;
@@ -14,10 +15,6 @@ const ESTIMATES_LIMIT: usize = 4096;
 const LATE_FACTOR: u64 = 3;
 const NOISE_US: u64 = 10_000;
 
-/// An attempt is very late if it takes this many times the mean, and this much besides.
-const VERY_LATE_FACTOR: u64 = 10;
-const VERY_LATE_US: u64 = 1_000_000;
-
 /// What a late attempt adds to its node's score. One that is on time takes one off.
 const LATE_SCORE: u8 = 2;
 const VERY_LATE_SCORE: u8 = 4;
@@ -25,7 +22,7 @@ const SLOW_SCORE: u8 = 8;
 const SCORE_LIMIT: u8 = 16;
 
 /// A slow node gets little work with which to clear its name, so its score lapses.
-const SCORE_LASTS: Duration = Duration::from_secs(20);
+pub(super) const SCORE_LASTS: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Paces {
@@ -46,7 +43,7 @@ struct Usual {
 
 impl Paces {
     pub fn lane_us(&self, template: TemplateId) -> Option<u64> {
-        self.lane_us.0.get(&template).copied()
+        self.lane_us.get(template).copied()
     }
 
     /// A first lane that happens to be short must not open the window wide, so the mean starts high.
@@ -73,6 +70,11 @@ impl Paces {
         }
     }
 
+    /// Takes a node to be slow on other evidence than its attempts' ends.
+    pub fn condemn(&mut self, node: NodeId, now: Time) {
+        self.scores.insert(node, (SLOW_SCORE, now));
+    }
+
     pub fn slow(&self) -> impl Iterator<Item = NodeId> {
         self.scores.iter().filter(|(_, (score, _))| *score >= SLOW_SCORE).map(|(&node, _)| node)
     }
@@ -93,8 +95,8 @@ impl Paces {
 impl Usual {
     /// What the attempt adds to its node's score, if it is late.
     fn judge(&mut self, node: NodeId, took_us: u64, now: Time) -> Option<u8> {
-        let limit_us = LATE_FACTOR * self.mean_us + NOISE_US;
-        let is_very_late = took_us > VERY_LATE_FACTOR * self.mean_us + VERY_LATE_US;
+        let limit_us = late_after_us(self.mean_us);
+        let is_very_late = took_us > very_late_after_us(self.mean_us);
         self.mean_us = (31 * self.mean_us + took_us.min(limit_us)) / 32;
         if took_us <= limit_us {
             self.last_on_time = (node, now);
@@ -108,9 +110,17 @@ impl Usual {
     }
 }
 
+pub(super) fn late_after_us(mean_us: u64) -> u64 {
+    LATE_FACTOR * mean_us + NOISE_US
+}
+
+pub(super) fn very_late_after_us(mean_us: u64) -> u64 {
+    u64::from(FAR_SLOWER) * mean_us + HICCUP.as_micros() as u64
+}
+
 /// One for each template. They start again when there are too many.
 #[derive(Clone, Debug)]
-struct Estimates<T>(Map<TemplateId, T>);
+pub(super) struct Estimates<T>(Map<TemplateId, T>);
 
 impl<T> Default for Estimates<T> {
     fn default() -> Self {
@@ -119,7 +129,11 @@ impl<T> Default for Estimates<T> {
 }
 
 impl<T> Estimates<T> {
-    fn of(&mut self, template: TemplateId, at_first: T) -> &mut T {
+    pub fn get(&self, template: TemplateId) -> Option<&T> {
+        self.0.get(&template)
+    }
+
+    pub fn of(&mut self, template: TemplateId, at_first: T) -> &mut T {
         if self.0.len() >= ESTIMATES_LIMIT {
             self.0.clear();
         }

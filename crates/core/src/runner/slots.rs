@@ -206,7 +206,8 @@ impl Slots {
         let size = |input: &Input| if let Input::Stored(location) = input { location.size } else { 0 };
         let allowed_us = slot.attempt.inputs.iter().map(size).sum::<u64>() / SLOW_LINK_BYTES_PER_US;
         let delay_us = ((services.cx.now - since).as_micros() as u64).saturating_sub(allowed_us);
-        slot.delay_us = Some(delay_us.try_into().unwrap_or(u32::MAX));
+        let is_fair = !services.store.has_had_slow_source(since);
+        slot.delay_us = is_fair.then(|| delay_us.try_into().unwrap_or(u32::MAX));
         self.queue.push(slot.place(id), &slot.template, services.cx.now);
         self.set_activity(id, Activity::Active);
     }

@@ -3,6 +3,7 @@
 //! However many want a copy, it crosses to this node once. A download tries each source that the owner
 //! named, passing over suspects, and each goes on from where the last stopped. So bytes that have arrived
 //! are never written again, and can be forwarded. If no source serves, the takers must ask the owner again.
+//! The owner is told of a source that crawls, and may name a better.
 
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -10,19 +11,25 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::copies::Kind;
+use super::meters::Meters;
 use super::room::{Applicant, Purpose, Room};
 use super::shelf::{Lookup, Shelf};
 use super::sources::Sources;
 use super::{Taker, Unavailable};
 use crate::context::{Context, Signal};
+use crate::timing::TICK;
 use crate::trees::WORTH_A_TREE_BYTES;
 use crate::{
-    CopyId, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Sizes, Time, TransferId,
+    CopyId, Crawl, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Sizes, Time,
+    TransferId,
 };
 
 /// An unfinished source that sends nothing for this long, and this much more for each hop, is given up. So
 /// of all those below a slow node, the nearest leaves it first, and the rest stay where they are.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Owners are told of this many crawling downloads a tick, from each source. More take turns.
+const REPORTS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Arrivals {
@@ -30,6 +37,10 @@ pub(super) struct Arrivals {
     downloads: Map<TransferId, Running>,
     /// Of small copies only, since others may be waiting for a large one to be forwarded.
     turns: Sources,
+    /// Of finished sources only, since one that forwards is no faster than its own source.
+    meters: Meters,
+    /// When a source was last found to crawl.
+    pub crawled: Option<Time>,
     next_transfer: u64,
     /// These are told at the next tick, so that asking again does not spin.
     disappointed: Vec<Taker>,
@@ -47,6 +58,9 @@ struct Arrival {
     /// Where it is going, while it has a download, and how much is there.
     into: Option<Extent>,
     filled: u64,
+    /// The download that may be given up for a better source. That is done only once, so that it ends.
+    divertible: Option<TransferId>,
+    is_diverted: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -54,11 +68,22 @@ struct Running {
     copy: CopyId,
     from: NodeId,
     progressed: Time,
+    next_report: Time,
 }
 
 impl Arrival {
     fn new(size: u64, job: NodeId) -> Self {
-        Self { size, job, sources: SmallVec::new(), takers: SmallVec::new(), hops: 0, into: None, filled: 0 }
+        Self {
+            size,
+            job,
+            sources: SmallVec::new(),
+            takers: SmallVec::new(),
+            hops: 0,
+            into: None,
+            filled: 0,
+            divertible: None,
+            is_diverted: false,
+        }
     }
 }
 
@@ -118,7 +143,7 @@ impl Arrivals {
 
     /// Downloads the rest from the next source that seems alive.
     fn download(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
-        let Arrival { sources, hops, filled, size, .. } =
+        let Arrival { sources, hops, filled, size, divertible, is_diverted, .. } =
             self.pending.get_mut(&copy).expect("an arrival outlasts its download");
         let from = loop {
             let Some(node) = sources.pop() else {
@@ -129,22 +154,45 @@ impl Arrivals {
                 Some(from) => break from,
                 None => *hops = 0,
             }
+            // A clogged link loses pings too, and the owner may hear from the source though this node does not.
+            let wait = cx.suspicion.silence(node, cx.now);
+            if sources.is_empty() && self.meters.is_far_too_long(wait, node, *size) {
+                cx.send(copy.result.owner.node, Message::Crawling(Crawl { copy, source: node, wait }));
+            }
         };
         if *size < WORTH_A_TREE_BYTES && !self.turns.enter(from.incarnation.node, copy) {
             return sources.push(from.incarnation.node);
         }
         let (filled, hops, transfer) = (*filled, *hops, TransferId(self.next_transfer));
         self.next_transfer += 1;
-        self.downloads.insert(transfer, Running { copy, from: from.incarnation.node, progressed: cx.now });
-        cx.expect(from.incarnation.node);
+        let (source, now) = (from.incarnation.node, cx.now);
+        self.downloads.insert(transfer, Running { copy, from: source, progressed: now, next_report: now });
+        *divertible = (hops == 0 && !*is_diverted).then_some(transfer);
+        if hops == 0 {
+            self.meters.on_asked(source, *size - filled, now);
+        }
+        cx.expect(source);
         cx.effects.push(Effect::Download(Download { transfer, from, copy, into, filled, hops }));
     }
 
     pub fn on_progressed(&mut self, transfer: TransferId, filled: u64, now: Time) {
         let running = self.downloads.get_mut(&transfer).expect("only a running download progresses");
         running.progressed = now;
-        let copy = running.copy;
-        self.arrival(copy).filled = filled;
+        let arrival = self.pending.get_mut(&running.copy).expect("an arrival outlasts its download");
+        let more = filled - std::mem::replace(&mut arrival.filled, filled);
+        if arrival.hops == 0 {
+            self.meters.on_delivered(running.from, more, now);
+        }
+    }
+
+    /// Leaves a source that crawls for another. It remains as the next to try.
+    pub fn divert(&mut self, copy: CopyId, to: NodeId, cx: &mut Context) {
+        let Some(arrival) = self.pending.get_mut(&copy) else { return };
+        let Some(transfer) = arrival.divertible.take() else { return };
+        arrival.is_diverted = true;
+        arrival.sources.push(self.downloads[&transfer].from);
+        arrival.sources.extend((to != cx.me.node).then_some(to));
+        cx.effects.push(Effect::Abort(transfer));
     }
 
     pub fn on_downloaded(
@@ -158,8 +206,15 @@ impl Arrivals {
         let Running { copy, from, .. } = self.downloads.remove(&transfer).expect("a download ends once");
         let arrival = self.arrival(copy);
         let into = arrival.into.expect("a download has room");
-        arrival.hops = 0;
-        if arrival.size < WORTH_A_TREE_BYTES {
+        arrival.divertible = None;
+        let (hops, size, rest) =
+            (std::mem::take(&mut arrival.hops), arrival.size, arrival.size - arrival.filled);
+        match result {
+            _ if hops > 0 => {}
+            Ok(()) => self.meters.on_delivered(from, rest, cx.now),
+            Err(_) => self.meters.on_broken(from, rest),
+        }
+        if size < WORTH_A_TREE_BYTES {
             self.end_turn(from, shelf, cx);
         }
         if result.is_ok() {
@@ -168,15 +223,28 @@ impl Arrivals {
         }
         match result {
             Ok(()) => self.on_arrived(copy, into, shelf, cx),
-            Err(DownloadError::Missing | DownloadError::Broken) => self.download(copy, into, shelf, cx),
             Err(DownloadError::Corrupt) => {
-                // Uploads may still be reading the extent, so the next try gets another.
-                self.arrival(copy).into = None;
-                shelf.extents.unpin(into);
                 cx.send(from, Message::Doubt(copy));
-                self.advance(copy, shelf, room, cx);
+                self.start_over(copy, into, shelf, room, cx);
             }
+            // It has been rebuilt here meanwhile.
+            Err(_) if shelf.copies.get(copy).is_some() => self.start_over(copy, into, shelf, room, cx),
+            Err(DownloadError::Missing | DownloadError::Broken) => self.download(copy, into, shelf, cx),
         }
+    }
+
+    /// Uploads may still be reading the extent, so the next try gets another.
+    fn start_over(
+        &mut self,
+        copy: CopyId,
+        into: Extent,
+        shelf: &mut Shelf,
+        room: &mut Room,
+        cx: &mut Context,
+    ) {
+        self.arrival(copy).into = None;
+        shelf.extents.unpin(into);
+        self.advance(copy, shelf, room, cx);
     }
 
     fn end_turn(&mut self, source: NodeId, shelf: &mut Shelf, cx: &mut Context) {
@@ -219,6 +287,30 @@ impl Arrivals {
             let hops = u32::from(self.pending[&running.copy].hops);
             if hops > 0 && cx.now - running.progressed >= PATIENCE * (1 + hops) {
                 cx.effects.push(Effect::Abort(transfer));
+            }
+        }
+        self.report_crawls(cx);
+    }
+
+    /// A source serves its downloads in order, so each must wait for those before it.
+    fn report_crawls(&mut self, cx: &mut Context) {
+        for (source, rate) in self.meters.crawling(cx.now) {
+            self.crawled = Some(cx.now);
+            let mut queue: Vec<_> =
+                self.downloads.iter_mut().filter(|(_, running)| running.from == source).collect();
+            queue.sort_unstable_by_key(|(transfer, _)| transfer.0);
+            let (round, mut ahead) = (TICK * queue.len().div_ceil(REPORTS_AT_ONCE) as u32, 0);
+            let mut reports = 0;
+            for (_, running) in queue {
+                let (copy, arrival) = (running.copy, &self.pending[&running.copy]);
+                ahead += arrival.size - arrival.filled;
+                if arrival.divertible.is_some() && cx.now >= running.next_report && reports < REPORTS_AT_ONCE
+                {
+                    reports += 1;
+                    running.next_report = cx.now + round;
+                    let crawl = Crawl { copy, source, wait: rate.time_for(ahead) };
+                    cx.send(copy.result.owner.node, Message::Crawling(crawl));
+                }
             }
         }
     }

@@ -9,6 +9,7 @@
 //! | `copies`, `shelf` | what is in those ranges, and the disk work that moves or checks it |
 //! | `room` | who gets shared memory, and at whose expense |
 //! | `arrivals`, `sources`, `forwarding` | downloads, and uploads of what is still arriving |
+//! | `meters` | which sources are slow |
 //! | `handover` | emptying a node that is draining |
 //! | `audit` | the backstop against leaks |
 
@@ -18,6 +19,7 @@ mod copies;
 mod extents;
 mod forwarding;
 mod handover;
+mod meters;
 mod room;
 mod shelf;
 mod sources;
@@ -36,7 +38,7 @@ use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::{
     AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, Message, NodeId, OwnerId,
-    ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, TransferId, Usage, Wanted,
+    ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, Time, TransferId, Usage, Wanted,
 };
 
 /// Who wants a copy pinned on this node.
@@ -293,6 +295,10 @@ impl Store {
         self.arrivals.on_downloaded(transfer, result, &mut self.shelf, &mut self.room, cx);
     }
 
+    pub fn divert(&mut self, copy: CopyId, to: NodeId, cx: &mut Context) {
+        self.arrivals.divert(copy, to, cx);
+    }
+
     pub fn abort_downloads(&self, is_lost: impl FnMut(NodeId) -> bool, cx: &mut Context) {
         self.arrivals.abort_from(is_lost, cx);
     }
@@ -345,6 +351,11 @@ impl Store {
 
     pub fn has(&self, copy: CopyId) -> bool {
         self.shelf.copies.get(copy).is_some()
+    }
+
+    /// Whether a wait that began then may be some other node's fault.
+    pub fn has_had_slow_source(&self, since: Time) -> bool {
+        self.arrivals.crawled.is_some_and(|crawled| crawled > since)
     }
 
     /// Whether producers should wait for the disk to catch up.

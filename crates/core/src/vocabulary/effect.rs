@@ -7,6 +7,9 @@ use crate::{
     ProcessId, Reply, Request, ToHead, TransferId,
 };
 
+/// About the most that can have come from one source without [`Event::Progressed`] saying so.
+pub const UNREPORTED_BYTES: u64 = 32 << 20;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     /// `to` is the incarnation of this node that the sender meant.

@@ -1,6 +1,7 @@
 //! What nodes say to each other. Between two incarnations, messages arrive in order, exactly once.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -82,6 +83,13 @@ pub enum Message {
     Free(CopyId),
     /// To a source: what it sent failed the checksum.
     Doubt(CopyId),
+    /// To an owner, again and again while it lasts. It may be answered by `Divert`.
+    Crawling(Crawl),
+    /// Download the rest from this node, which may be the receiver itself.
+    Divert {
+        copy: CopyId,
+        to: NodeId,
+    },
     /// The sender has these copies. Those that are not listed come back in `Denied`.
     Audit(Round, Vec<CopyId>),
     Denied(Round, Vec<CopyId>),
@@ -122,6 +130,15 @@ pub enum Message {
         task: String,
         needs: Resources,
     },
+}
+
+/// A download whose source is far slower than its reader's other sources.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Crawl {
+    pub copy: CopyId,
+    pub source: NodeId,
+    /// How much longer it is likely to take.
+    pub wait: Duration,
 }
 
 /// What a submitter cannot work out for itself about a runner's CPUs.
@@ -202,7 +219,7 @@ pub enum Outcome {
         /// By its worker's clock, so a worker's start and a busy machine's delays do not make it seem long.
         ran_us: u32,
         /// How long it took, counting an undue wait for inputs. `None` if that says nothing of its node,
-        /// because it had to load its code or waited for other tasks.
+        /// because it had to load its code or waited for other tasks or a slow source.
         took_us: Option<u32>,
     },
     Raised {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
-use tenure_core::{BLOCK_BYTES, Checksum, CopyId, Download, DownloadError, Event, Extent};
+use tenure_core::{BLOCK_BYTES, Checksum, CopyId, Download, DownloadError, Event, Extent, UNREPORTED_BYTES};
 use tenure_store::Arena;
 use tokio::sync::oneshot;
 use tracing::warn;
@@ -21,6 +21,7 @@ const SMALL_BYTES: u64 = 512 * 1024;
 const PIECE_BYTES: u64 = 4 << 20;
 /// Each lane has its next piece asked for while it fetches one.
 const PIECES_AT_ONCE: usize = 2 * WIDE_LANES;
+const _: () = assert!(PIECES_AT_ONCE as u64 * PIECE_BYTES <= UNREPORTED_BYTES);
 
 type Outcome = Result<(), DownloadError>;
 

@@ -1,0 +1,81 @@
+//! What an owner does for a reader whose download crawls.
+//!
+//! It names another copy if there is one, and otherwise has one made, if that would be sooner. Such a *hedge* is
+//! an ordinary rebuild of a value that is not lost. The download goes on meanwhile, and the value stands
+//! whatever becomes of the rebuild, so a wrong guess costs only CPU.
+
+use std::time::Duration;
+
+use super::books::Books;
+use super::entry::{Entry, Value};
+use super::{packs, starting};
+use crate::context::Services;
+use crate::timing::PING_AFTER;
+use crate::{Crawl, Message, NodeId, Seq, Set};
+
+/// A value that would take more tasks than this to make again is waited for.
+const TASKS_LIMIT: usize = 256;
+
+pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, services: &mut Services) {
+    let Crawl { copy, source, wait } = crawl;
+    let Services { cx, placement, .. } = services;
+    // Every source seems slow to a reader whose own link is.
+    let Some(stored) = books.results.stored_as(copy).filter(|_| !placement.is_shunned(reader)) else {
+        return;
+    };
+    let idle_cpus = placement.idle_cpus_besides(source, TASKS_LIMIT);
+    // While every CPU is busy a wait costs nothing. And a node that has stopped is for suspicion to deal with.
+    let is_answering = cx.suspicion.silence(source, cx.now) < 2 * PING_AFTER;
+    let is_laggard = (idle_cpus > 0 && is_answering) || placement.is_shunned(source);
+    if is_laggard {
+        placement.shun(source, cx.now);
+    }
+    let is_fit = |node| node != source && !placement.is_shunned(node) && !cx.suspicion.is_suspect(node);
+    let others = stored.copies.iter().copied().filter(|&node| is_fit(node));
+    if let Some(to) = others.min_by_key(|&node| node != reader) {
+        cx.send(reader, Message::Divert { copy, to });
+    } else if is_laggard && !stored.is_hedged && !stored.is_irreplaceable {
+        hedge(books, copy.result.seq, wait, idle_cpus.max(1), services);
+    }
+}
+
+fn hedge(books: &mut Books, seq: Seq, wait: Duration, cpus: usize, services: &mut Services) {
+    let Some(task) = books.results.task_of(seq).filter(|&task| books.tasks.phase(task).is_none()) else {
+        return;
+    };
+    if time_to_rebuild(books, task, cpus, services).is_some_and(|time| time <= wait) {
+        books.results.entry(seq).stored_mut().expect("it is being read").is_hedged = true;
+        starting::rebuild(books, task, services);
+    }
+}
+
+/// About how long the task would take, with the ancestors that it would need and that are not running already.
+/// An input that is only on a shunned node counts as needed, since it will be hedged in its turn.
+fn time_to_rebuild(books: &Books, task: Seq, cpus: usize, services: &Services) -> Option<Duration> {
+    let Services { cx, placement, .. } = services;
+    let is_at_hand = |entry: &Entry| match &entry.value {
+        Value::Stored(stored) => {
+            stored.copies.iter().any(|&node| !placement.is_shunned(node) && !cx.suspicion.is_suspect(node))
+        }
+        Value::Inline(_) => true,
+        Value::Absent | Value::Failed(_) => false,
+    };
+    // Each with the time of the tasks that come after it, one upon another.
+    let (mut needed, mut seen) = (vec![(task, Duration::ZERO)], Set::default());
+    let (mut total, mut longest) = (Duration::ZERO, Duration::ZERO);
+    while let Some((seq, after)) = needed.pop() {
+        let task = books.tasks.get(seq).expect("a result depends on it");
+        if task.run.is_some() || !seen.insert(seq) {
+            continue;
+        }
+        let time = placement.time_elsewhere(&task.template).filter(|_| seen.len() <= TASKS_LIMIT)?;
+        (total, longest) = (total + time, longest.max(after + time));
+        for &input in task.inputs() {
+            // Nobody knows what the recipes in a pack would cost.
+            if !is_at_hand(books.results.own(input).filter(|_| !packs::is_pack(input.seq))?) {
+                needed.push((books.results.task_of(input.seq)?, after + time));
+            }
+        }
+    }
+    Some(longest.max(total / cpus as u32))
+}
