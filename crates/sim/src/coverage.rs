@@ -33,6 +33,8 @@ impl Coverage {
                 "message: of a stand-in"
             }
             Message::Doubt(_) => "message: doubt",
+            Message::Crawling(_) => "message: crawling",
+            Message::Divert { .. } => "message: divert",
             Message::OwnerGone(_) => "message: owner gone",
             _ => "message: other",
         });

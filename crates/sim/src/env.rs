@@ -4,11 +4,12 @@ use std::fmt;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tenure_core::Time;
+use tenure_core::{NodeId, Time};
 
 use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
-use crate::plan::Pace;
+use crate::drags::Drags;
+use crate::plan::{Pace, Part};
 use crate::story::Story;
 use crate::troubles::{Site, Troubles};
 
@@ -17,6 +18,7 @@ pub struct Env {
     pub rng: Rng,
     pub pace: Pace,
     pub troubles: Troubles,
+    pub drags: Drags,
     pub coverage: Coverage,
     /// Only a replay pays for one.
     pub story: Option<Story>,
@@ -41,6 +43,11 @@ impl Env {
     pub fn soon(&mut self, usual: Duration, action: Action) {
         let delay = self.jitter(usual);
         self.agenda.after(delay, action);
+    }
+
+    /// How much longer than `usual` this takes, because the node is slow.
+    pub fn drag(&mut self, node: NodeId, part: Part, usual: Duration) -> Duration {
+        self.drags.delay(node, part, usual, self.agenda.now())
     }
 
     pub fn chance(&mut self, probability: f32) -> bool {

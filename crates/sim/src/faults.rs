@@ -12,7 +12,7 @@ use crate::violation::Checked;
 use crate::world::World;
 
 pub fn inject(fault: Fault, world: &mut World) -> Checked {
-    world.oracle.history.has_been_shaken |= !matches!(fault, Fault::Drain { .. });
+    world.oracle.history.has_been_shaken |= !matches!(fault, Fault::Drain { .. } | Fault::Slow { .. });
     match fault {
         Fault::CrashWorker(slot) => {
             strike(slot, "fault: worker crash", world).map(|node| crash_worker(node, world))
@@ -46,6 +46,8 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             .running_in(slot)
             .map(|node| begin(Trouble::DiskFull(node), "fault: full disk", span, world)),
         Fault::MemoryLow(slot) => strike(slot, "fault: low memory", world).map(|node| run_low(node, world)),
+        Fault::Slow { slot, part, factor, span } => strike(slot, "fault: slow node", world)
+            .map(|node| world.env.drags.add(node, part, factor, world.env.agenda.now() + span)),
     };
     Ok(())
 }

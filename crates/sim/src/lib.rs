@@ -12,6 +12,7 @@
 
 mod agenda;
 mod coverage;
+mod drags;
 mod env;
 mod faults;
 mod oracle;

@@ -31,6 +31,8 @@ const MOST_ACTIONS: u32 = 2_000_000;
 pub struct Report {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
+    /// How long the drivers took to come to the end of their programs.
+    pub took: Duration,
     /// The most workers that any node had at once.
     pub most_workers: usize,
     /// The most nodes that downloaded from any one node.
@@ -66,6 +68,7 @@ fn conduct(mut world: World) -> Report {
     Report {
         violation,
         coverage,
+        took: world.oracle.history.finished_at - Time::default(),
         most_workers: world.oracle.history.most_workers,
         widest_fan_out: world.transfers.widest_fan_out(),
         explanation,
@@ -82,6 +85,7 @@ fn phases(world: &mut World) -> Checked {
     }
     heal(world);
     finish_work(world)?;
+    world.oracle.history.finished_at = world.oracle.history.last_driver_step;
     if world.env.rng.u8(..4) == 0 {
         // Long enough for an audit of what was dropped while other handles are still held.
         (0..32).try_for_each(|_| pass(Duration::from_secs(1), world))?;

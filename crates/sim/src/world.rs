@@ -8,6 +8,7 @@ use tenure_core::{Blob, Effect, Event, Job, NodeId, OwnerId, Peer, ProcessId, Re
 
 use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
+use crate::drags::Drags;
 use crate::env::Env;
 use crate::oracle::Oracle;
 use crate::plan::{Fault, Folder, Manner, Plan, Slot};
@@ -45,7 +46,7 @@ impl<'plan> World<'plan> {
         let (rng, troubles, coverage) = (Rng::with_seed(plan.seed), Troubles::default(), Coverage::default());
         Self {
             plan,
-            env: Env { agenda, rng, pace: plan.pace, troubles, coverage, story },
+            env: Env { agenda, rng, pace: plan.pace, troubles, drags: Drags::default(), coverage, story },
             oracle,
             machines: Machines::default(),
             head: HeadServer::default(),

@@ -49,6 +49,9 @@ pub struct History {
     pub failed_spawns: u32,
     pub smallest_store: u64,
     pub most_workers: usize,
+    pub last_driver_step: Time,
+    /// When the drivers came to the end of their programs.
+    pub finished_at: Time,
 }
 
 impl History {

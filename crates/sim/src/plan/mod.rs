@@ -128,6 +128,21 @@ pub enum Fault {
     Reconnect(Slot),
     FillDisk(Slot, Duration),
     MemoryLow(Slot),
+    /// That part of the node takes `factor` times as long over everything.
+    Slow {
+        slot: Slot,
+        part: Part,
+        factor: u32,
+        span: Duration,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Cpu,
+    Disk,
+    /// Its bulk transfers, in either direction.
+    Link,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,7 +167,10 @@ impl Fault {
         match self {
             Self::CrashNode { restart_after, .. } | Self::CrashHead { restart_after, .. } => restart_after,
             Self::Drain { restart_after, .. } => DRAIN_TIMEOUT + restart_after,
-            Self::Pause(_, span) | Self::Cut { span, .. } | Self::FillDisk(_, span) => span,
+            Self::Pause(_, span)
+            | Self::Cut { span, .. }
+            | Self::FillDisk(_, span)
+            | Self::Slow { span, .. } => span,
             Self::CrashWorker(_) | Self::Reconnect(_) | Self::MemoryLow(_) => Duration::ZERO,
         }
     }

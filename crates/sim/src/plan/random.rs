@@ -9,7 +9,7 @@ use fastrand::Rng;
 use tenure_core::{Resources, UNIT};
 
 use super::workload::Workload;
-use super::{Fault, Folder, Manner, NodePlan, Pace, Place, Plan, Slot};
+use super::{Fault, Folder, Manner, NodePlan, Pace, Part, Place, Plan, Slot};
 
 /// The named resource that some nodes offer and some tasks need.
 pub(super) const LICENCE: &str = "licence";
@@ -41,7 +41,26 @@ impl Plan {
             1 if rng.u8(..3) == 0 => plan.add_broadcast(&mut rng, &workload, drivers),
             _ => {}
         }
+        if rng.u8(..6) == 0 {
+            plan.add_laggards(&mut rng, &workload, drivers, span);
+        }
         plan
+    }
+
+    /// Adds slow nodes, and work that is regular enough for them to stand out.
+    fn add_laggards(&mut self, rng: &mut Rng, workload: &Workload, drivers: usize, span: Duration) {
+        self.nodes.extend((0..rng.usize(1..=3)).map(|_| node(rng, false)));
+        for program in self.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
+            *program = [&[workload.rounds(rng)], &program[..]].concat().into();
+        }
+        for _ in 0..rng.usize(1..=3) {
+            let slot = rng.usize(drivers - 1..self.nodes.len());
+            let part = one_of(rng, &[Part::Cpu, Part::Disk, Part::Link, Part::Link]);
+            let factor = one_of(rng, &[3, 30, 1_000, 30_000]);
+            let at = if rng.bool() { Duration::from_millis(1) } else { up_to(rng, span / 2) };
+            let span = Duration::from_secs(rng.u64(2..40));
+            self.faults.push((at, Fault::Slow { slot, part, factor, span }));
+        }
     }
 
     /// Adds nodes enough for a tree, and faults that strike while a value flows down it.

@@ -112,6 +112,29 @@ impl Workload {
         Step::Fork(Vec::new(), steps.into())
     }
 
+    /// A thread that runs rounds of like tasks, each on the outputs of the round before, and reads the last.
+    pub fn rounds(&self, rng: &mut Rng) -> Step {
+        let (width, rounds, reach) = (rng.usize(6..16), rng.usize(1..=4), rng.usize(1..=2));
+        let output = Contents { size: one_of(rng, &[3_000, 100_000, 600_000]), inner: Vec::new() };
+        let takes = Duration::from_millis(one_of(rng, &[5, 100]));
+        let row = |round: usize| (0..width).map(move |index| Pick::At(round * width + index));
+        let mut steps = vec![Step::Sleep(Duration::from_millis(2500))];
+        for round in 0..rounds {
+            for index in 0..width {
+                let mut task = Task::new([Step::Sleep(takes)], vec![output.clone()]);
+                if chance(rng, self.odd_natures) {
+                    task.nature = one_of(rng, &[Nature::UnstableBytes, Nature::Random]);
+                }
+                let before = round.checked_sub(1).into_iter().flat_map(row);
+                let inputs = before.cycle().skip(index).take(reach).collect();
+                steps.push(Step::Submit { task: Arc::new(task), inputs, carried: Vec::new() });
+            }
+            steps.extend(round.checked_sub(1).into_iter().flat_map(row).map(Step::Drop));
+        }
+        steps.push(Step::Get(row(rounds - 1).collect()));
+        Step::Fork(Vec::new(), steps.into())
+    }
+
     /// A history that the driver owns, or else a worker, to whom the latest handle is a borrowed input.
     pub fn history(&self, rng: &mut Rng) -> Vec<Step> {
         let mut steps = self.chain(rng);

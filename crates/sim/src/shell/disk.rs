@@ -8,6 +8,7 @@ use super::store::{Bytes, Store};
 use crate::agenda::Action;
 use crate::env::Env;
 use crate::oracle::Oracle;
+use crate::plan::Part;
 use crate::troubles::Trouble;
 use crate::violation::Checked;
 
@@ -27,7 +28,7 @@ impl Disk {
             store.lock(from)?;
         }
         if self.queue.is_empty() {
-            env.soon(env.pace.disk, Action::Disk(self.node));
+            self.begin_next(env);
         }
         self.queue.push_back(op);
         Ok(())
@@ -42,7 +43,7 @@ impl Disk {
     ) -> Checked<Option<Event>> {
         let op = self.queue.pop_front().expect("the disk was busy");
         if !self.queue.is_empty() {
-            env.soon(env.pace.disk, Action::Disk(self.node));
+            self.begin_next(env);
         }
         let (to, bytes) = match op {
             DiskOp::Trim(extent) => return store.trim(extent).map(|()| None),
@@ -71,6 +72,11 @@ impl Disk {
             oracle.active_at = env.now();
         }
         Ok(Some(Event::DiskDone { ok }))
+    }
+
+    fn begin_next(&self, env: &mut Env) {
+        let takes = env.jitter(env.pace.disk) + env.drag(self.node, Part::Disk, env.pace.disk);
+        env.agenda.after(takes, Action::Disk(self.node));
     }
 
     fn has_room(&self, extent: Extent, store: &Store, env: &Env) -> bool {

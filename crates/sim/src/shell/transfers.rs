@@ -12,6 +12,7 @@ use tenure_core::{CopyId, Download, DownloadError, Event, Extent, NodeId, Time, 
 use super::{Bytes, Machine, Machines};
 use crate::agenda::Action;
 use crate::env::Env;
+use crate::plan::Part;
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
@@ -97,7 +98,10 @@ impl Transfers {
         }
         transfer.source = Source::Sending(sent);
         let mib = sent.map_or(0.0, |_| (transfer.end() - transfer.download.filled) as f32 / (1 << 20) as f32);
-        env.soon(env.pace.link + env.pace.transfer_per_mib.mul_f32(mib), Action::Transfer(upload.0 as usize));
+        let usual = env.pace.transfer_per_mib.mul_f32(mib);
+        let drag = env.drag(transfer.from, Part::Link, usual).max(env.drag(transfer.to, Part::Link, usual));
+        let takes = env.jitter(env.pace.link + usual) + drag;
+        env.agenda.after(takes, Action::Transfer(upload.0 as usize));
         Ok(())
     }
 

@@ -5,6 +5,7 @@ mod background;
 mod covers;
 mod drains;
 mod found;
+mod laggards;
 mod packs;
 mod script;
 mod seeds;

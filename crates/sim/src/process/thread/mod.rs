@@ -18,7 +18,7 @@ use super::{Scene, ThreadId};
 use crate::agenda::Action;
 use crate::env::Env;
 use crate::oracle::{Call, Submission, Value};
-use crate::plan::{Program, Step};
+use crate::plan::{Part, Program, Step};
 use crate::violation::Checked;
 
 pub enum Progress {
@@ -156,6 +156,9 @@ impl Thread {
         let program = self.program.clone();
         while !self.is_waiting() {
             scene.oracle.progress_at = scene.env.now();
+            if matches!(self.role, Role::Main) {
+                scene.oracle.history.last_driver_step = scene.env.now();
+            }
             let Some(step) = program.get(self.next_step) else { return Ok(self.end(client, scene)) };
             self.next_step += 1;
             if let Some(progress) = self.step(step, client, scene) {
@@ -173,6 +176,10 @@ impl Thread {
         let earlier_runs = self.attempt().map_or(u32::MAX, |attempt| attempt.earlier_runs);
         match *step {
             Step::Sleep(span) if span.is_zero() => {}
+            Step::Sleep(span) if self.attempt().is_some() => {
+                let drag = scene.env.drag(client.id.node, Part::Cpu, span);
+                self.set_alarm(Some(span + drag), scene.env);
+            }
             Step::Sleep(span) => self.set_alarm(Some(span), scene.env),
             Step::Submit { ref task, ref inputs, ref carried } => {
                 let (inputs, carried) = (self.row.results(inputs), self.row.results(carried));

@@ -1,0 +1,145 @@
+//! Nodes that are merely slow, and jobs that only look as if they had one.
+
+use std::time::Duration;
+
+use tenure_core::Resources;
+use tenure_sim::Report;
+use tenure_sim::plan::{Fault, Nature, Part, Pick, Place, Step, Task};
+
+use crate::script::*;
+
+const NODES: usize = 5;
+const WIDTH: usize = 40;
+const MIB: u64 = 1 << 20;
+
+fn anywhere(seconds: f32, size: u64) -> Task {
+    Task::new([sleep(seconds)], vec![value(size, &[])])
+}
+
+/// Each task reads `reach` of the round before, which is then dropped. The driver reads the last round.
+fn rounds(count: usize, reach: usize, task: &Task) -> Vec<Step> {
+    let mut steps = vec![sleep(2.0)];
+    steps.extend(vec![submit(task.clone(), &[], &[]); WIDTH]);
+    for first in (0..count - 1).map(|round| round * WIDTH) {
+        for index in 0..WIDTH {
+            let inputs: Vec<_> = (index..index + reach).map(|index| first + index % WIDTH).collect();
+            steps.push(submit(task.clone(), &inputs, &[]));
+        }
+        steps.extend((first..first + WIDTH).map(release));
+    }
+    steps.push(Step::Get((0..WIDTH).map(|index| Pick::At((count - 1) * WIDTH + index)).collect()));
+    steps
+}
+
+fn slow(slot: usize, part: Part, factor: u32) -> Fault {
+    Fault::Slow { slot, part, factor, span: Duration::from_secs(100) }
+}
+
+fn with_cpus(cpus: u64, mut script: Script) -> Script {
+    script.0.nodes[1..].iter_mut().for_each(|node| node.resources = Resources::cpus(cpus));
+    script
+}
+
+#[track_caller]
+fn took_under(seconds: f32, report: &Report) {
+    assert!(report.took.as_secs_f32() - 2.0 < seconds, "{:?}\n{}", report.took, report.coverage);
+}
+
+fn ran_once(report: &Report) {
+    saw(report, "task: run again", 0..=0);
+}
+
+// Without the slow node these jobs would take 6 s.
+
+#[test]
+fn a_very_slow_cpu_does_not_set_the_finish_time() {
+    for (reach, from) in [(1, 0.5), (2, 0.5), (1, 4.0), (2, 4.0)] {
+        let script = Script::new(NODES, rounds(12, reach, &anywhere(0.1, MIB)));
+        script.at(from, slow(1, Part::Cpu, 300)).check(|report| {
+            took_under(7.5, report);
+            saw(report, "task: run again", 1..=4);
+        });
+    }
+}
+
+#[test]
+fn nor_does_it_in_a_job_of_one_wave_on_nodes_of_one_cpu() {
+    let script = with_cpus(1, Script::new(WIDTH, rounds(1, 1, &anywhere(0.1, SMALL))));
+    script.at(0.5, slow(1, Part::Cpu, 300)).at(0.5, slow(2, Part::Cpu, 300)).check(|report| {
+        took_under(2.5, report);
+        saw(report, "task: run again", 2..=2);
+    });
+}
+
+#[test]
+fn a_very_slow_link_does_not_set_the_finish_time() {
+    // In the last, each value that is stranded there has dozens of ancestors to be made again.
+    for (reach, from, limit) in [(1, 0.5, 6.5), (2, 0.5, 8.5), (1, 4.0, 6.5), (2, 4.0, 11.0)] {
+        let script = Script::new(NODES, rounds(12, reach, &anywhere(0.1, MIB)));
+        script.at(from, slow(1, Part::Link, 10_000)).check(|report| took_under(limit, report));
+    }
+}
+
+#[test]
+fn nor_does_a_very_slow_disk() {
+    let mut script = Script::new(NODES, rounds(12, 1, &anywhere(0.1, MIB)));
+    script.0.nodes[1].store_bytes = 6 * MIB;
+    script.at(0.5, slow(1, Part::Disk, 10_000)).check(|report| took_under(6.5, report));
+}
+
+#[test]
+fn nor_does_a_source_that_its_owner_can_hear_and_its_reader_cannot() {
+    let reader = task_on(1, [], value(SMALL, &[]));
+    let inputs: Vec<_> = (0..WIDTH).collect();
+    let made = [vec![sleep(2.0)], vec![submit(anywhere(0.1, MIB), &[], &[]); WIDTH]].concat();
+    let steps = [made, vec![submit(reader, &inputs, &[]), get(WIDTH)]].concat();
+    let cut =
+        Fault::Cut { from: Some(Place::Node(2)), to: Some(Place::Node(1)), span: Duration::from_secs(30) };
+    Script::new(NODES, steps).at(2.0, cut).check(|report| took_under(2.5, report));
+}
+
+#[test]
+fn a_value_that_is_dearer_to_make_than_to_fetch_is_waited_for() {
+    let script = Script::new(NODES, rounds(1, 1, &anywhere(20.0, MIB)));
+    script.at(0.5, slow(1, Part::Link, 2_000)).check(|report| {
+        assert!(report.took.as_secs() >= 84, "it has not waited");
+        saw(report, "task: rebuilt", 0..=0);
+    });
+}
+
+#[test]
+fn a_value_that_comes_out_differently_is_made_again_only_once() {
+    for nature in [Nature::UnstableBytes, Nature::Random] {
+        let script = Script::new(NODES, rounds(1, 1, &Task { nature, ..anywhere(0.1, MIB) }));
+        script.at(0.5, slow(1, Part::Link, 2_000)).check(|report| {
+            saw(report, "task: rebuilt", 1..=10);
+            saw(report, "error", 0..=0);
+        });
+    }
+}
+
+#[test]
+fn nothing_runs_twice_when_every_link_is_slow() {
+    let script = Script::new(NODES, rounds(4, 1, &anywhere(0.1, MIB)));
+    (1..=NODES).fold(script, |script, slot| script.at(0.5, slow(slot, Part::Link, 2_000))).check(ran_once);
+}
+
+#[test]
+fn nor_when_the_readers_own_link_is() {
+    Script::new(NODES, rounds(4, 1, &anywhere(0.1, MIB))).at(0.5, slow(0, Part::Link, 500)).check(ran_once);
+}
+
+#[test]
+fn nor_when_every_cpu_slows_down_at_once() {
+    let script = Script::new(NODES, rounds(12, 1, &anywhere(0.1, MIB)));
+    (1..=NODES).fold(script, |script, slot| script.at(6.0, slow(slot, Part::Cpu, 50))).check(ran_once);
+}
+
+#[test]
+fn nor_when_some_tasks_are_far_longer_than_the_rest() {
+    let task = |index: usize| submit(anywhere(if index % 97 == 60 { 5.0 } else { 0.02 }, SMALL), &[], &[]);
+    let steps: Vec<_> = [sleep(2.0)].into_iter().chain((0..400).map(task)).collect();
+    for cpus in [1, 2] {
+        with_cpus(cpus, Script::new(NODES, steps.clone())).check(ran_once);
+    }
+}
