@@ -217,12 +217,20 @@ impl<'plan> World<'plan> {
 
     /// A rebuild is judged as it begins, so that neither it nor anything later can be its excuse.
     fn check_rebuilds(&mut self, node: NodeId) -> Checked {
-        let history = &self.oracle.history;
+        let history = &mut self.oracle.history;
         // The `Free` for an output that was not accepted may hit the same bytes from the next run on that node.
         if self.plan.is_calm() && !history.has_been_shaken && !history.a_node_ran_a_task_twice {
             let rebuilt = running(&mut self.machines, node).core.usage().tasks_rebuilt_total;
+            // Jitter alone can hold up a download for seconds, and a value may be made again rather than waited for.
+            if rebuilt > 0
+                && !history.have_hedged.contains(&node)
+                && self.transfers.has_kept_a_reader_waiting(node, self.env.now())
+            {
+                history.have_hedged.push(node);
+                self.env.coverage.count("task: rebuilt for a reader that only jitter held up");
+            }
             ensure!(
-                rebuilt == 0,
+                rebuilt == 0 || history.have_hedged.contains(&node),
                 NoNeedlessRebuild,
                 None,
                 "{node:?} rebuilds, though nothing has gone wrong"

@@ -43,6 +43,8 @@ pub struct History {
     /// A fault, a crash or a cancellation: anything that gives the core a reason to kill a worker.
     pub has_been_shaken: bool,
     pub a_node_ran_a_task_twice: bool,
+    /// The nodes that have rebuilt a value in a calm run, because it was slow to come.
+    pub have_hedged: Vec<NodeId>,
     pub with_full_disks: FxHashSet<NodeId>,
     pub a_driver_fell_silent: bool,
     /// Workers that died before they ran anything. A task cannot wait for ever for one that starts.

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tenure_core::timing::HICCUP;
 use tenure_core::{CopyId, Download, DownloadError, Event, Extent, NodeId, Time, TransferId, Wanted};
 
 use super::{Bytes, Machine, Machines};
@@ -37,6 +38,9 @@ struct Transfer {
     download: Download,
     source: Source,
     sink: Sink,
+    /// When its download began, and when that ended.
+    began: Time,
+    ended: Option<Time>,
     gives_up: Time,
 }
 
@@ -64,14 +68,23 @@ impl Transfers {
             env.coverage.count("download: resumed");
         }
         env.coverage.add("download: from an unfinished copy", u64::from(hops > 0));
-        self.start(machine.id, download, env);
+        self.start(machine.id, download, env.now(), env);
         Ok(())
     }
 
-    fn start(&mut self, to: NodeId, download: Download, env: &mut Env) {
+    fn start(&mut self, to: NodeId, download: Download, began: Time, env: &mut Env) {
         env.soon(env.pace.link, Action::Transfer(self.0.len()));
         let (from, gives_up) = (download.from.incarnation.node, env.now() + TIMEOUT);
-        self.0.push(Transfer { from, to, download, source: Source::Unasked, sink: Sink::Writing, gives_up });
+        self.0.push(Transfer {
+            from,
+            to,
+            download,
+            source: Source::Unasked,
+            sink: Sink::Writing,
+            began,
+            ended: None,
+            gives_up,
+        });
     }
 
     /// The most nodes that any one node was asked for bytes by.
@@ -81,6 +94,15 @@ impl Transfers {
             readers.entry(transfer.from).or_default().insert(transfer.to);
         }
         readers.values().map(BTreeSet::len).max().unwrap_or(0)
+    }
+
+    /// Whether a download of a value that is owned on this node is taking more than a hiccup, or has just done so.
+    pub fn has_kept_a_reader_waiting(&self, owner: NodeId, now: Time) -> bool {
+        let latest = self.0.iter().filter(|transfer| !matches!(transfer.sink, Sink::Continued(_)));
+        latest.filter(|transfer| transfer.download.copy.result.owner.node == owner).any(|transfer| {
+            let until = transfer.ended.unwrap_or(now);
+            until - transfer.began >= HICCUP && now - until < HICCUP
+        })
     }
 
     pub fn upload(&mut self, upload: TransferId, sent: Option<(Extent, Bytes)>, env: &mut Env) -> Checked {
@@ -154,7 +176,7 @@ impl Transfers {
     fn land(&mut self, index: usize, bytes: Bytes, machines: &mut Machines, env: &mut Env) {
         let next = self.0.len();
         let transfer = &mut self.0[index];
-        let Transfer { to, download: download @ Download { copy, into, .. }, .. } = *transfer;
+        let Transfer { to, began, download: download @ Download { copy, into, .. }, .. } = *transfer;
         let Some(machine) = machines.get_mut(to).filter(|_| transfer.sink == Sink::Writing) else { return };
         let is_spoilt = |bytes| matches!(bytes, Bytes::Rotten(_) | Bytes::Half { is_sound: false, .. });
         let is_sound = !is_spoilt(bytes)
@@ -172,7 +194,7 @@ impl Transfers {
         machine.store.write(into, Bytes::Half { of: copy.checksum, is_sound });
         // At once, since it must not be overtaken by the download's end.
         machine.tell(Event::Progressed(download.transfer, filled), env);
-        self.start(to, Download { filled, ..download }, env);
+        self.start(to, Download { filled, ..download }, began, env);
     }
 }
 
@@ -194,7 +216,7 @@ impl Transfer {
         if self.sink != Sink::Writing {
             return;
         }
-        self.sink = Sink::Ended;
+        (self.sink, self.ended) = (Sink::Ended, Some(env.now()));
         let Download { transfer: download, copy, into, .. } = self.download;
         let Some(machine) = machines.get_mut(self.to) else { return };
         match outcome {
