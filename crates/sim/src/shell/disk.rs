@@ -24,7 +24,7 @@ impl Disk {
     }
 
     pub fn start(&mut self, op: DiskOp, store: &mut Store, env: &mut Env) -> Checked {
-        if let DiskOp::Spill { from, .. } = op {
+        if let DiskOp::Spill { from, .. } | DiskOp::Verify(from, _) = op {
             store.lock(from)?;
         }
         if self.queue.is_empty() {
@@ -48,6 +48,7 @@ impl Disk {
         let (to, bytes) = match op {
             DiskOp::Trim(extent) => return store.trim(extent).map(|()| None),
             DiskOp::Verify(extent, checksum) => {
+                store.unlock(extent);
                 let ok = store.peek(extent) == Some(Bytes::Value(checksum));
                 if store.peek(extent) == Some(Bytes::Rotten(checksum)) {
                     oracle.found_rotten(self.node, checksum);
