@@ -89,6 +89,7 @@ Seeds from 20,000,000 on were run on whatever the code then was, while it was ch
 | Seed | Fault |
 |---|---|
 | 20196129 | A store asked about a copy, was told to free it, fetched it again and asked again, all behind a cut. The denial of the first question then removed the second copy. A flag on the copy could not tell the two questions apart, so rounds are now numbered. |
+| 21346489 | The oracle's. A node was cut off for 5 s, the head was then paused for 13 s, and the node was cut off again before it woke. The head added the silences, which is a listed limit, but the oracle looked back only 10 s by the clock. It now looks back 10 s of the head's listening. Starting the count again after each pause would instead let a head that keeps stalling give no verdict at all. |
 
 One breach of promise 2 came from reading the oracle, and from no seed. A driver that came back retained its loans only
 until each borrower had registered again. But a borrower may meanwhile have passed the handle to a third, which could not

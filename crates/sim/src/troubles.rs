@@ -71,6 +71,10 @@ impl Troubles {
         self.all.iter().filter(|entry| matches(entry.0)).map(|entry| entry.2).max().unwrap_or_default()
     }
 
+    pub fn is_on(&self, at: Time, matches: impl Fn(Trouble) -> bool) -> bool {
+        self.all.iter().any(|&(trouble, start, end)| matches(trouble) && (start..end).contains(&at))
+    }
+
     /// When the way will be clear, if it is not now.
     pub fn blocked_until(&self, from: Site, to: Site, now: Time) -> Option<Time> {
         if now >= self.all_over {

@@ -11,8 +11,10 @@ use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
 /// A node may be declared dead only if it and the head were apart this long, in the window before.
+/// The time in which no head was listening takes up none of the window.
 const LEAST_SILENCE: Duration = Duration::from_secs(3);
 const SILENCE_WINDOW: Duration = Duration::from_secs(10);
+const GRAIN: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub struct Life {
@@ -116,9 +118,7 @@ impl History {
         env.coverage.count(if has_driver { "verdict: live driver" } else { "verdict: live node" });
         self.sentences.push(Sentence { incarnation, rejoined: None });
 
-        let since = env.ago(SILENCE_WINDOW);
-        let is_its_own = |trouble| !matches!(trouble, Trouble::HeadDown | Trouble::Paused(Site::Head));
-        let silence = env.troubles.total(since, env.now(), |it| is_its_own(it) && it.parts(site, Site::Head));
+        let silence = silence_of(site, env);
         let is_fair = verdict == Verdict::Silent && silence >= LEAST_SILENCE;
         ensure!(is_fair, NoFalseDeath, None, "{site} is declared {verdict:?} after {silence:?} of trouble");
         Ok(())
@@ -147,4 +147,17 @@ impl History {
     pub fn has_looked_dead(&self, process: OwnerId) -> bool {
         self.is_dead(process) || self.outlawed_until(process.node).is_some()
     }
+}
+
+/// How long the node has lately been kept from the head, by troubles that were not the head's own.
+fn silence_of(site: Site, env: &Env) -> Duration {
+    let is_the_heads = |trouble| matches!(trouble, Trouble::HeadDown | Trouble::Paused(Site::Head));
+    let is_its_own = |trouble| !is_the_heads(trouble) && Trouble::parts(trouble, site, Site::Head);
+    let since = env.ago(SILENCE_WINDOW);
+    let moments =
+        (0..env.now().micros).rev().step_by(GRAIN.as_micros() as usize).map(|micros| Time { micros });
+    let listening = moments.filter(|&at| !env.troubles.is_on(at, is_the_heads));
+    let window = listening.take(SILENCE_WINDOW.div_duration_f64(GRAIN) as usize);
+    let earlier = window.filter(|&at| at < since && env.troubles.is_on(at, is_its_own));
+    env.troubles.total(since, env.now(), is_its_own) + GRAIN * earlier.count() as u32
 }

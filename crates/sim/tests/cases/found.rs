@@ -231,3 +231,14 @@ fn a_handle_that_was_unpacked_while_its_driver_seemed_dead_can_come_home() {
         .at(13.0, Fault::Cut { from, to, span: SLACK + Duration::from_secs(5) })
         .check(|report| saw(report, "get: values", 3..=3));
 }
+
+#[test]
+fn two_silences_add_up_only_if_the_head_was_not_listening_between_them() {
+    let cut =
+        |seconds| Fault::Cut { from: Some(Place::Node(1)), to: None, span: Duration::from_secs(seconds) };
+    let twice = || Script::new(2, [sleep(30.0)]).at(3.0, cut(5)).at(19.5, cut(4));
+    twice().check(|report| saw(report, "verdict: live", ..1));
+    twice()
+        .at(7.9, Fault::Pause(Place::Head, Duration::from_secs(12)))
+        .check(|report| saw(report, "verdict: live", 1..=1));
+}
