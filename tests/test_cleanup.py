@@ -59,7 +59,8 @@ def test_a_local_driver_leaves_nothing(script, tmp_path, ending):
 @pytest.mark.parametrize("has_child", [False, True])
 def test_a_driver_that_is_killed_before_its_first_task_leaves_nothing_and_says_nothing(script, has_child):
     driver = script(f"""
-        import os, signal, tenure
+        import os, signal, warnings, tenure
+        warnings.filterwarnings("ignore", "This process .* is multi-threaded")  # from Python 3.12 on
         tenure.init(num_cpus=1)
         if {has_child} and os.fork() == 0:  # it keeps the driver's sockets open
             signal.pause()
