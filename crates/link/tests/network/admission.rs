@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use crate::harness::{NOWHERE, Node, credentials, member, numbered, until};
-use crate::proxy::{Fault, Proxy};
+use crate::proxy::{Fault, Proxy, can_drop_dials};
 
 const ACK: FromHead = FromHead::Ack { vouches: true, quiet: Vec::new() };
 
@@ -65,6 +65,9 @@ async fn a_node_finds_the_live_head_and_keeps_coming_back() {
 
 #[tokio::test]
 async fn a_node_whose_head_is_late_calls_only_the_others_and_changes_to_one_that_answers() {
+    if !can_drop_dials() {
+        return;
+    }
     let (first, second) = (Proxy::to(start_head()).await, Proxy::to(start_head()).await);
     second.drop_dials();
     let mut node =

@@ -9,7 +9,7 @@ use tenure_link::Notice;
 use tenure_store::checksum;
 
 use crate::harness::{ARENA, NOWHERE, Node};
-use crate::proxy::{Fault, Proxy};
+use crate::proxy::{Fault, Proxy, can_drop_dials};
 
 const LARGE: u64 = (40 << 20) + 17;
 
@@ -171,6 +171,9 @@ async fn a_download_outlives_its_connections_and_leaves_nothing_pinned() {
 
 #[tokio::test]
 async fn a_download_goes_round_a_cut() {
+    if !can_drop_dials() {
+        return;
+    }
     let (mut source, mut sink, relay) = (Node::start(), Node::start(), Node::start());
     let (front, to_relay) = (Proxy::to(source.peer.address).await, Proxy::to(relay.peer.address).await);
     let stored = store(&source, 0, 3 << 20);

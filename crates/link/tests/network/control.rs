@@ -5,7 +5,7 @@ use tenure_core::{Event, Incarnation, Message, Peer, Resources};
 use tenure_link::{Listener, Notice, serve_as_head};
 
 use crate::harness::{NOWHERE, Node, member, numbered, until};
-use crate::proxy::{Fault, Proxy};
+use crate::proxy::{Fault, Proxy, can_drop_dials};
 
 #[tokio::test]
 async fn dials_that_cross_lose_and_repeat_nothing() {
@@ -105,6 +105,9 @@ async fn send_across_a_cut(a: &mut Node, b: &mut Node, relays: Vec<Peer>) {
 
 #[tokio::test]
 async fn a_link_goes_round_a_cut_and_comes_back_when_it_heals() {
+    if !can_drop_dials() {
+        return;
+    }
     let (mut a, mut b, relay) = (Node::start(), Node::start(), Node::start());
     let to_relay = Proxy::to(relay.peer.address).await;
     let dead_relay = Peer { address: NOWHERE.into(), ..relay.peer };
@@ -117,6 +120,9 @@ async fn a_link_goes_round_a_cut_and_comes_back_when_it_heals() {
 
 #[tokio::test]
 async fn the_head_is_the_relay_of_last_resort() {
+    if !can_drop_dials() {
+        return;
+    }
     let listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), 0).unwrap();
     let to_head = Proxy::to(listener.address()).await;
     tokio::spawn(serve_as_head(

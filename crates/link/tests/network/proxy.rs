@@ -1,6 +1,8 @@
 //! Stands in front of a port, and fails in the ways that a network does.
 
+use std::env;
 use std::future::pending;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -13,6 +15,19 @@ use tokio::sync::watch;
 
 /// A classic BPF program of one instruction: return 0, which drops the packet.
 const DROP_ALL: [SockFilter; 1] = [SockFilter::new(0x06, 0, 0, 0)];
+
+/// Some kernels let only root filter a TCP socket. A test that must is then skipped, except in CI.
+pub fn can_drop_dials() -> bool {
+    let probe = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    match SockRef::from(&probe).attach_filter(&DROP_ALL) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied && env::var_os("CI").is_none() => {
+            // Not through `eprintln!`, which a passing test does not show.
+            writeln!(io::stderr(), "SKIPPED: needs root, to filter a socket").unwrap();
+            false
+        }
+        _ => true,
+    }
+}
 
 #[derive(Clone, Copy)]
 pub enum Fault {
