@@ -7,6 +7,7 @@ import gc
 import os
 import pickle
 import signal
+import sys
 import time
 from dataclasses import dataclass
 
@@ -66,6 +67,15 @@ def test_a_futures_callback_may_call_the_runtime(trace):
     future.add_done_callback(lambda done: answer.set_result(get(echo.remote(done.result()))))
     trace.open("gate")
     assert answer.result(PATIENCE_S) == 1
+
+
+def test_a_callback_that_exits_leaves_other_futures_to_be_resolved(trace):
+    first, second = (gated.remote(trace, gate, gate).future() for gate in ("first", "second"))
+    first.add_done_callback(sys.exit)
+    trace.open("first")
+    first.result(PATIENCE_S)
+    trace.open("second")
+    assert second.result(PATIENCE_S) == "second"
 
 
 def test_awaiting_a_handle_leaves_the_event_loop_running(trace):

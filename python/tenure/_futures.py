@@ -1,6 +1,7 @@
 """Handles as futures. However many there are, one thread resolves them, and it ends with the last."""
 
 import contextlib
+import logging
 import threading
 from collections.abc import Generator
 from concurrent.futures import Future, InvalidStateError
@@ -34,7 +35,10 @@ class _Resolver:
 
     def _run(self) -> None:
         while True:
-            self._resolve_next()
+            try:
+                self._resolve_next()
+            except BaseException:  # A future lets `SystemExit` out of its callbacks, and others still wait.
+                logging.getLogger("concurrent.futures").exception("exception calling a future's callback")
             with self._lock:  # Only now, since a future's callback may well have made another.
                 if not self._pending:
                     self._is_running = False
