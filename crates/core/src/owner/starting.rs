@@ -17,7 +17,8 @@ use crate::context::Services;
 use crate::locator::Asker;
 use crate::placement::Ticket;
 use crate::{
-    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, ResultId, Seq,
+    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Refusal, ResultId,
+    Seq,
 };
 
 /// Smaller inputs are as cheap to fetch as to go to.
@@ -232,6 +233,10 @@ fn readiness(books: &Books, seq: Seq, from: usize, leader: Option<Seq>, services
             Some(_) if leader.is_some() && books.results.task_of(input.seq) == leader => None,
             Some(_) => return Readiness::Missing { input: index },
             None => match task.run.as_ref().and_then(|run| run.borrowed.get(&input)?.as_ref()) {
+                // The answer may be old, and the handles inside a dead owner's value may have been freed.
+                Some(_) if services.cx.roster.is_dead(input.owner.node) => {
+                    Some(Refusal::OwnerLost.into_failure(input))
+                }
                 Some(answer) => failure_of(answer, input),
                 None => return Readiness::Missing { input: index },
             },

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 use tenure_core::{OwnerId, ResultId, Time};
 
 use super::holds::Hold;
-use super::{Oracle, Read};
+use super::{Call, Oracle, Read};
 use crate::env::Env;
 use crate::is_driver;
 use crate::shell::{Machine, Machines};
@@ -66,7 +66,8 @@ impl Oracle {
         if holder == owner {
             return !is_driver(owner) && was_outlawed(owner);
         }
-        let may_be_late = !is_driver(holder) && self.may_be_late(owner, hold, env);
+        let was_unpacked_late = self.results[&result].unpacked_late.is_some_and(|at| at <= hold.since);
+        let may_be_late = !is_driver(holder) && (was_unpacked_late || self.may_be_late(owner, hold, env));
         // What borrowers were told was lost may have lapsed for good, though its owner came back.
         let may_have_lapsed =
             self.history.outlawed_until(owner.node) >= self.results[&result].announced.or(Some(env.now()));
@@ -89,6 +90,20 @@ impl Oracle {
                     || came_late && self.history.has_looked_dead(submitter)
                     || !is_driver(submitter) && were_apart(submitter, owner, Time::default())
             })
+    }
+
+    /// A task may wait for longer than the slack between locating an input and starting.
+    pub(super) fn note_late_inputs(&mut self, call: &Call, now: Time) {
+        let is_long_dead = |owner: OwnerId| {
+            self.history.life(owner).died.is_some_and(|died| now - died >= TOO_LONG)
+                || owner != call.id.owner
+                    && self.history.outlawed_until(owner.node) >= self.results[&call.id].announced
+        };
+        let late = call.inputs.iter().filter(|input| is_long_dead(input.owner));
+        let values = late.flat_map(|input| &self.results[input].values);
+        for result in values.flat_map(|value| value.inner.clone()).collect::<Vec<_>>() {
+            self.results.entry(result).or_default().unpacked_late.get_or_insert(now);
+        }
     }
 
     /// Promise 4: a read does not outlast its result's owner by more than the limit.

@@ -107,3 +107,30 @@ fn a_driver_that_is_too_late_for_the_handle_inside_a_value_is_never_given_it() {
         .at(3.0, crash(2, Plain))
         .check(|report| saw(report, "hold: driver refused", 1..=1));
 }
+
+/// A task has located an input of a worker's, which is all that holds the driver's handle inside it. The worker
+/// then dies so, and the task's other input is not ready until long after the slack.
+fn waits_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
+    let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[0]);
+    let slow = submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
+    let late = submit(task_on(3, [get(0)], value(SMALL, &[])), &[2, 3], &[]);
+    let steps =
+        [put(LARGE, &[]), wrap, get(1), slow, late, release(0), release(1), release(2), get(4), release(4)];
+    Script::new(3, steps).at(2.0, death)
+}
+
+#[test]
+fn a_task_is_not_sent_with_an_input_whose_owner_is_known_to_be_dead() {
+    waits_past_the_death_of_an_inputs_owner(crash(1, Plain)).check(|report| {
+        saw(report, "error: owner lost", 1..=1);
+        saw(report, "process: killed", ..1);
+    });
+}
+
+#[test]
+fn a_worker_that_is_given_a_long_dead_owners_value_never_sees_the_gap_inside_it() {
+    waits_past_the_death_of_an_inputs_owner(Fault::CrashWorker(1)).check(|report| {
+        saw(report, "message: holder killed as too late", 1..=1);
+        saw(report, "error: owner lost", 1..=1);
+    });
+}
