@@ -1,7 +1,7 @@
 //! `get` and `wait`. Each result of a read is located, then fetched, and located again if that fails.
 //!
 //! A read is answered exactly once. Until then it owns the pins on what it has fetched. A `get` that waits
-//! with some of its results in hand keeps asking after their owners, since it must fail if one dies.
+//! with results in hand or on their way keeps asking after their owners, since it must fail if one dies.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -46,7 +46,7 @@ pub(crate) enum Mode {
 pub(crate) struct Reads {
     open: Map<ReadId, Read>,
     expiring: VecDeque<(Time, ReadId)>,
-    /// When each `get` of several borrowed results next asks after their owners.
+    /// When each `get` of borrowed results next asks after their owners.
     confirming: VecDeque<(Time, ReadId)>,
 }
 
@@ -57,7 +57,7 @@ struct Read {
     /// How many more must be ready.
     short: usize,
     not_before: Time,
-    /// For each owner to be asked after, one of its results that is ready. `None` if there will be none.
+    /// For each owner to be asked after, one of its results that has been located. `None` if there will be none.
     witnesses: Option<Map<OwnerId, u32>>,
 }
 
@@ -88,8 +88,7 @@ impl Reads {
     ) {
         let items = Vec::with_capacity(results.len());
         let reader = OwnerId { node: services.cx.me.node, process: id.process };
-        let may_outlast_owner =
-            mode == Mode::Get && results.len() > 1 && results.iter().any(|result| result.owner != reader);
+        let may_outlast_owner = mode == Mode::Get && results.iter().any(|result| result.owner != reader);
         let witnesses = may_outlast_owner.then(Map::default);
         let mut read = Read { mode, items, short: enough, not_before: services.cx.now, witnesses };
         let mut unknown = Vec::new();
@@ -211,7 +210,9 @@ impl Read {
     /// An error ends the whole read.
     fn on_answer(&mut self, item: Item, answer: Answer, services: &mut Services) -> Result<(), Arc<Failure>> {
         let (result, progress) = &mut self.items[item.index as usize];
-        if let Progress::Ready(_) = progress {
+        let is_confirmation =
+            !matches!(progress, Progress::Locating) || self.mode == Mode::Get && answer == Answer::Finished;
+        if is_confirmation {
             if answer == Answer::Refused(Refusal::OwnerLost) {
                 return Err(Refusal::OwnerLost.into_failure(*result));
             }
@@ -226,6 +227,9 @@ impl Read {
             Answer::Stored(location) => {
                 *progress = Progress::Fetching;
                 let extent = services.store.acquire(&location, Taker::Read(item), &mut services.cx);
+                if extent.is_none() {
+                    self.note_witness(item);
+                }
                 return extent.map_or(Ok(()), |extent| self.on_fetched(item, Ok(extent), services));
             }
         };
@@ -272,7 +276,7 @@ impl Read {
     }
 
     fn note_witness(&mut self, Item { index, .. }: Item) {
-        if let Some(witnesses) = &mut self.witnesses {
+        if let Some(witnesses) = self.witnesses.as_mut().filter(|_| self.short > 0) {
             witnesses.insert(self.items[index as usize].0.owner, index);
         }
     }

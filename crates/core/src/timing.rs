@@ -41,7 +41,7 @@ pub const VERDICT_AFTER: Duration = millis(6_000);
 /// With no head to give a verdict, a driver gives up on an owner after this much silence.
 pub const PRESUME_LOST_AFTER: Duration = millis(8_000);
 
-/// A `get` that waits with some results in hand asks this often whether their owners live. With
+/// A `get` that waits with results in hand or on their way asks this often whether their owners live. With
 /// [`PRESUME_LOST_AFTER`], it must fit in promise 4's 10 seconds.
 pub const CONFIRM_OWNERS_EVERY: Duration = millis(1_000);
 

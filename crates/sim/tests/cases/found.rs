@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tenure_core::timing::{DORMANCY, SLACK};
 use tenure_sim::plan::Manner::{Plain, Silent};
-use tenure_sim::plan::{Fault, Folder, Nature, Pick, Place, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Nature, Part, Pick, Place, Step, Task};
 
 use crate::script::*;
 
@@ -241,4 +241,17 @@ fn two_silences_add_up_only_if_the_head_was_not_listening_between_them() {
     twice()
         .at(7.9, Fault::Pause(Place::Head, Duration::from_secs(12)))
         .check(|report| saw(report, "verdict: live", 1..=1));
+}
+
+#[test]
+fn a_slow_download_does_not_delay_word_of_a_lost_owner() {
+    let slow = Fault::Slow { slot: 1, part: Part::Link, factor: 200_000, span: Duration::from_secs(60) };
+    let lend = [submit(task_on(1, [], value(10 * LARGE, &[])), &[], &[]), publish(0), sleep(30.0)];
+    for manner in [Plain, Silent] {
+        Script::new(1, [sleep(1.0), Step::Load(0), get(0), release(0)])
+            .driver(lend.clone())
+            .at(0.5, slow)
+            .at(1.2, crash(2, manner))
+            .check(|report| saw(report, "error: owner lost", 1..=1));
+    }
 }
