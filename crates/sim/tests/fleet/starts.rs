@@ -32,6 +32,8 @@ fn after_single_calls(length: Duration, rng: &mut fastrand::Rng) -> (World<Erran
 #[test]
 fn hundreds_of_jobs_with_bursts_of_empty_tasks_stop_forking() {
     let ((mut world, mut drivers), mut rng) = (fleet(32, 4, DRIVERS), fastrand::Rng::with_seed(1));
+    // So long did a start take on a machine that was swamped by them.
+    world.fork = Duration::from_millis(40);
     let harmonic: f64 = (1..=DRIVERS).map(|rank| 1.0 / rank as f64).sum();
     let mut offer = |millis: std::ops::Range<usize>| {
         for milli in millis {
@@ -50,7 +52,7 @@ fn hundreds_of_jobs_with_bursts_of_empty_tasks_stop_forking() {
     let steady = offer(3000..5000);
     let (tasks, forks) = (steady.waits.len() as u64, steady.forks);
     println!("{tasks} tasks and {forks} forks");
-    assert!(tasks > 59_000 && forks < tasks / 500);
+    assert!(tasks > 59_000 && forks < tasks / 100);
 }
 
 #[test]

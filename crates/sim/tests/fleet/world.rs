@@ -49,6 +49,8 @@ pub struct Tally {
 pub struct World<P> {
     pub now: Time,
     pub tally: Tally,
+    /// How long a worker takes to start.
+    pub fork: Duration,
     pub workers: FxHashMap<OwnerId, Worker<P>>,
     /// While it is present, this node is polled after every event, and its turns are recorded.
     pub recording: Option<(NodeId, Vec<Turn>)>,
@@ -63,7 +65,17 @@ impl<P: Program> World<P> {
     pub fn new() -> Self {
         let (now, tally, cores, has_driver, workers, agenda) = Default::default();
         let head = Head::new(HeadConfig { origin: Origin::Founder, remembrance: timing::REMEMBRANCE }, now);
-        Self { now, tally, recording: None, head: (head, now), cores, has_driver, workers, agenda }
+        Self {
+            now,
+            tally,
+            fork: FORK,
+            recording: None,
+            head: (head, now),
+            cores,
+            has_driver,
+            workers,
+            agenda,
+        }
     }
 
     /// A node with no CPUs has a driver.
@@ -228,7 +240,7 @@ impl<P: Program> World<P> {
             }
             Effect::Spawn(process, _) => {
                 self.tally.forks += 1;
-                self.after(FORK, Step::Node(node, Event::Spawned(process)));
+                self.after(self.fork, Step::Node(node, Event::Spawned(process)));
             }
             Effect::Reply(ProcessId::DRIVER, reply) => panic!("a driver asks nothing, and hears {reply:?}"),
             Effect::Reply(process, Reply::Run(assignment)) => {
