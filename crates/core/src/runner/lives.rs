@@ -34,7 +34,6 @@ impl Runner {
         let (id, took_us) = worker.finish(ending.followable(), services);
         let children = std::mem::take(&mut worker.children);
         worker.reads.clear();
-        self.slots.queue.note_task(worker.job.driver, took_us);
         self.pool.take_cpu(process, &mut self.slots.queue, services.cx.now);
         let slot = self.slots.slot(id);
         let stint = Stint::new(&slot.attempt, process, began, services.cx.now, (&ending).into());

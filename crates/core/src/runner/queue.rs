@@ -11,8 +11,8 @@ use std::time::Duration;
 use super::SlotId;
 use crate::{Job, NodeId, Rank, Resources, Template, Time, UNIT};
 
-/// A job's tasks are at first taken to be this long.
-const FIRST_PACE_US: u64 = 5_000;
+/// A running task is charged this much in advance, so that several free CPUs go to several jobs.
+const ADVANCE_US: u64 = 5_000;
 
 /// With more jobs than a node keeps workers for, each runs about this long for every process that it starts.
 const QUANTUM_US: u64 = 200_000;
@@ -49,9 +49,6 @@ struct Share {
     /// Zero until its driver has stated one.
     claim: u64,
     running_cpu: u64,
-    /// How long its tasks have lately taken. Each that is running is charged this much in advance, or the job
-    /// would take every CPU that came free until the first had run for a while.
-    pace_us: u64,
     /// Its CPU time over its weight, up to `since`.
     had: u128,
     since: Time,
@@ -102,7 +99,7 @@ impl Queue {
     ) -> Vec<Place> {
         let mut heads = Vec::new();
         for (&job, share) in self.jobs.iter().filter(|(_, share)| share.len > 0) {
-            let had = share.had_by(now + Duration::from_micros(share.pace_us))
+            let had = share.had_by(now + Duration::from_micros(ADVANCE_US))
                 + if is_cold(job) { u128::from(QUANTUM_US * UNIT) } else { 0 };
             heads.extend(
                 share.heads().filter(|(needs, _)| is_eligible(job, needs)).map(|(_, place)| (had, place)),
@@ -153,12 +150,6 @@ impl Queue {
         }
     }
 
-    pub fn note_task(&mut self, job: NodeId, took_us: u32) {
-        if let Some(share) = self.jobs.get_mut(&job) {
-            share.pace_us = (3 * share.pace_us + QUANTUM_US.min(took_us.into())) / 4;
-        }
-    }
-
     /// See [`Load::rivalry`](crate::Load::rivalry).
     pub fn rivalry(&self) -> u64 {
         let waiting = self.jobs.values().filter(|share| share.len > 0);
@@ -188,7 +179,6 @@ impl Queue {
             weight: job.weight.max(1),
             claim: 0,
             running_cpu: 0,
-            pace_us: FIRST_PACE_US,
             had: 0,
             since: now,
         };
