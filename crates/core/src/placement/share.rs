@@ -10,8 +10,8 @@ use crate::{Job, Message, NodeId};
 
 /// Homes are random, so they must overlap well for every job to find its share in its own, and for no node
 /// to be left to jobs that deserve less than it has.
-const LEAST_HOMES: u64 = 4;
-const HOMES_PER_NODE_DESERVED: u64 = 8;
+const LEAST_HOMES: u64 = 3;
+const HOMES_PER_NODE_DESERVED: u64 = 6;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Share {

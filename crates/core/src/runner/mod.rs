@@ -187,6 +187,7 @@ impl Runner {
             self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
+        self.slots.queue.forgive(self.pool.offer.cpu, now);
         self.slots.demand.set_rivalry(self.slots.queue.rivalry());
         self.slots.recent.age();
         self.pool.surplus(now)

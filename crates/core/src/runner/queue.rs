@@ -17,9 +17,11 @@ const ADVANCE_US: u64 = 5_000;
 /// With more jobs than a node keeps workers for, each runs about this long for every process that it starts.
 const QUANTUM_US: u64 = 200_000;
 
-/// However much a job has had elsewhere, it waits here only until the others have each had this much, since it
-/// may have a task that can run nowhere else.
-const DEBT_LIMIT_US: u64 = 10_000_000;
+/// However much a job has had elsewhere, it may have a task that can run only here. So that is forgiven once it
+/// has waited while each job here could have had this much CPU, and this many tasks. A limit on the debt itself
+/// would have to grow with the fleet.
+const FORGIVE_AFTER_CPU: Duration = Duration::from_secs(10);
+const FORGIVE_AFTER_STARTS: u64 = 16;
 
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
@@ -38,6 +40,7 @@ pub(super) struct Queue {
     len: usize,
     /// What the job that was last served had had. A job that has been idle starts from here.
     floor: u128,
+    starts: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -52,6 +55,17 @@ struct Share {
     /// Its CPU time over its weight, up to `since`.
     had: u128,
     since: Time,
+    wait: Wait,
+}
+
+/// Since a job last started a task here.
+#[derive(Clone, Debug)]
+struct Wait {
+    since: Time,
+    /// How many the node had started by then.
+    starts: u64,
+    /// What it has been charged meanwhile for CPU elsewhere.
+    charged: u128,
 }
 
 impl Share {
@@ -131,8 +145,10 @@ impl Queue {
     }
 
     pub fn start_charging(&mut self, job: &Job, cpu: u64, now: Time) {
+        self.starts += 1;
+        let wait = Wait { since: now, starts: self.starts, charged: 0 };
         let share = self.share(job, now);
-        share.running_cpu += cpu;
+        (share.running_cpu, share.wait) = (share.running_cpu + cpu, wait);
         let had = share.had;
         // It may have gone ahead of jobs that have no worker here, which must not set newcomers back.
         let waiting = self.jobs.values().filter(|share| share.len > 0).map(|share| share.had);
@@ -144,9 +160,19 @@ impl Queue {
     pub fn charge(&mut self, job: NodeId, cpu_us: u64, claim: u64) {
         if let Some(share) = self.jobs.get_mut(&job) {
             share.claim = claim;
-            let limit = share.had.max(self.floor + u128::from(DEBT_LIMIT_US * UNIT));
-            share.had =
-                limit.min(share.had + u128::from(cpu_us) * u128::from(UNIT) / u128::from(share.weight));
+            let charge = u128::from(cpu_us) * u128::from(UNIT) / u128::from(share.weight);
+            share.had += charge;
+            share.wait.charged += charge;
+        }
+    }
+
+    pub fn forgive(&mut self, cpu: u64, now: Time) {
+        let jobs = self.jobs.len() as u64;
+        let patience = FORGIVE_AFTER_CPU.mul_f64((jobs * UNIT) as f64 / cpu.max(1) as f64);
+        for Share { had, wait, .. } in self.jobs.values_mut() {
+            if now - wait.since >= patience && self.starts - wait.starts >= FORGIVE_AFTER_STARTS * jobs {
+                *had -= std::mem::take(&mut wait.charged).min(had.saturating_sub(self.floor));
+            }
         }
     }
 
@@ -181,6 +207,7 @@ impl Queue {
             running_cpu: 0,
             had: 0,
             since: now,
+            wait: Wait { since: now, starts: self.starts, charged: 0 },
         };
         let share = self.jobs.entry(job.driver).or_insert_with(new);
         (share.had, share.since) = (share.had_by(now), now);
@@ -216,6 +243,7 @@ mod tests {
             queue.push(place(job, 0, 0), job, at_ms(100 * turns.start));
         }
         for turn in turns {
+            queue.forgive(UNIT, at_ms(100 * turn));
             let next = queue.heads(at_ms(100 * turn), |_| false, |_, _| true)[0];
             let index = jobs.iter().position(|job| job.job.driver == next.slot.submitter).unwrap();
             queue.start_charging(&jobs[index].job, UNIT, at_ms(100 * turn));
@@ -238,6 +266,16 @@ mod tests {
         let (mut queue, early, late) = (Queue::default(), job(1, 1), job(2, 1));
         serve(&mut queue, [&early], 0..100);
         assert_eq!(serve(&mut queue, [&early, &late], 100..120), [10, 10]);
+    }
+
+    #[test]
+    fn a_job_waits_for_what_it_had_elsewhere_but_not_for_ever() {
+        let (mut queue, broad, narrow) = (Queue::default(), job(1, 1), job(2, 1));
+        serve(&mut queue, [&broad, &narrow], 0..10);
+        queue.charge(broad.job.driver, 3_600_000_000 * UNIT, 1);
+        assert_eq!(serve(&mut queue, [&broad, &narrow], 10..200), [0, 190]);
+        serve(&mut queue, [&broad, &narrow], 200..220);
+        assert_eq!(serve(&mut queue, [&broad, &narrow], 220..300), [40, 40]);
     }
 
     #[test]

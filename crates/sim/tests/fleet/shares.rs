@@ -49,6 +49,11 @@ fn a_heavy_job_gets_most_of_each_node() {
 }
 
 #[test]
+fn a_few_jobs_share_by_weight_though_each_has_minutes_of_cpu_at_a_time() {
+    check(Case { runners: 128, cpus: 1, drivers: 3, length: Duration::from_secs(2), ..USUAL });
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn shares_are_fair_on_other_fleets() {
     for (runners, cpus) in [(4, 32), (16, 16), (32, 4), (128, 1), (512, 1)] {
