@@ -82,8 +82,10 @@ impl Queue {
     pub fn push(&mut self, place: Place, template: &Template, now: Time) {
         let floor = self.floor;
         let share = self.share(&template.job, now);
-        if share.len == 0 && share.running_cpu == 0 {
-            share.had = share.had.max(floor);
+        if share.len == 0 {
+            // A job saves nothing up while it has all that it asks for, beyond the rest of its turn.
+            let credit = if share.running_cpu > 0 { u128::from(QUANTUM_US * UNIT) } else { 0 };
+            share.had = share.had.max(floor.saturating_sub(credit));
         }
         let index = share.lines.iter().position(|(needs, _)| *needs == template.needs).unwrap_or_else(|| {
             share.lines.push((template.needs.clone(), BTreeMap::new()));
@@ -266,6 +268,14 @@ mod tests {
         let (mut queue, early, late) = (Queue::default(), job(1, 1), job(2, 1));
         serve(&mut queue, [&early], 0..100);
         assert_eq!(serve(&mut queue, [&early, &late], 100..120), [10, 10]);
+    }
+
+    #[test]
+    fn a_job_gets_no_credit_for_having_run_only_a_little() {
+        let (mut queue, early, modest) = (Queue::default(), job(1, 1), job(2, 1));
+        queue.start_charging(&modest.job, UNIT / 100, at_ms(0));
+        serve(&mut queue, [&early], 0..100);
+        assert_eq!(serve(&mut queue, [&early, &modest], 100..120), [9, 11]);
     }
 
     #[test]
