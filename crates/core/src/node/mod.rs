@@ -291,7 +291,7 @@ impl Node {
             store.audit(cx);
         }
         placement.forgive_broken_if_due(now);
-        placement.review_homes();
+        placement.review_homes(cx);
         placement.warn(
             |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
             cx,

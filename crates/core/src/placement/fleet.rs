@@ -142,6 +142,10 @@ impl Seat {
         }
     }
 
+    fn is_avoided(&self) -> bool {
+        !self.is_home && self.is_contended()
+    }
+
     fn is_usable(&self) -> bool {
         !self.is_suspect && !self.is_broken && !self.is_shunned
     }
@@ -364,6 +368,10 @@ impl Fleet {
         self.homes = if count < nodes.len() { nodes[..count].to_vec() } else { Vec::new() };
     }
 
+    pub fn is_avoided(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(Seat::is_avoided)
+    }
+
     pub fn homes(&self) -> usize {
         if self.homes.is_empty() { self.nodes.len() } else { self.homes.len() }
     }
@@ -474,7 +482,7 @@ impl Fleet {
 
 fn standing(me: NodeId, node: NodeId, seat: &Seat) -> Option<Standing> {
     let preference = preference(me, node);
-    (seat.is_usable() && (seat.is_home || !seat.is_contended())).then(|| Standing {
+    (seat.is_usable() && !seat.is_avoided()).then(|| Standing {
         fill: seat.fill(),
         is_cold: !seat.is_warm,
         preference,

@@ -396,10 +396,18 @@ impl Placement {
 
     // Clocks
 
-    pub fn review_homes(&mut self) {
-        if !self.outstanding.is_empty() {
-            let rivalry = |&node| self.fleet.seat(node).map_or(0, |seat| seat.load.rivalry);
-            self.fleet.keep_homes(self.share.review(self.outstanding.keys().map(rivalry)));
+    pub fn review_homes(&mut self, cx: &mut Context) {
+        if self.outstanding.is_empty() {
+            return;
+        }
+        let homes_before = self.fleet.homes();
+        let rivalry = |&node| self.fleet.seat(node).map_or(0, |seat| seat.load.rivalry);
+        self.fleet.keep_homes(self.share.review(self.outstanding.keys().map(rivalry)));
+        // What it has queued on the nodes that it gives up would all run soon, and leave it deep in debt.
+        if self.fleet.homes() < homes_before {
+            for &node in self.outstanding.keys().filter(|&&node| self.fleet.is_avoided(node)) {
+                cx.send(node, Message::Recall { cpu: self.fleet.excess(node) });
+            }
         }
     }
 

@@ -16,6 +16,8 @@ struct Case {
     length: Duration,
     /// How long the first driver has the fleet to itself.
     head_start: Duration,
+    /// How long the others then take to come, one after another.
+    arrivals: Duration,
 }
 
 const USUAL: Case = Case {
@@ -24,6 +26,7 @@ const USUAL: Case = Case {
     drivers: DRIVERS,
     length: Duration::from_millis(50),
     head_start: Duration::ZERO,
+    arrivals: Duration::ZERO,
 };
 
 #[test]
@@ -39,6 +42,11 @@ fn shares_are_fair_though_a_long_backlog_could_reach_more_nodes() {
 #[test]
 fn a_job_that_had_the_fleet_to_itself_neither_keeps_it_nor_repays_it() {
     check(Case { runners: 32, cpus: 4, head_start: Duration::from_secs(3), ..USUAL });
+}
+
+#[test]
+fn the_first_jobs_of_a_crowd_do_not_starve_for_having_come_early() {
+    check(Case { runners: 384, cpus: 1, arrivals: Duration::from_secs(1), ..USUAL });
 }
 
 #[test]
@@ -91,7 +99,9 @@ fn check(case: Case) {
     };
     let lengths = 200.max(80_000 / all_cpus);
     keep_backlogs(case.head_start, 1);
-    let (before, forks_before) = keep_backlogs(300 * case.length, case.drivers);
+    let beats = (case.arrivals.as_micros() / BEAT.as_micros()) as usize;
+    (0..beats).for_each(|beat| _ = keep_backlogs(BEAT, 1 + case.drivers * beat / beats));
+    let (before, forks_before) = keep_backlogs(300 * case.length - case.arrivals, case.drivers);
     let (after, forks) = keep_backlogs(lengths as u32 * case.length, case.drivers);
 
     let had: Vec<_> = after.iter().zip(before).map(|(after, before)| (after - before) as f64).collect();
