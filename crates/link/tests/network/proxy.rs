@@ -17,11 +17,11 @@ use tokio::sync::watch;
 const DROP_ALL: [SockFilter; 1] = [SockFilter::new(0x06, 0, 0, 0)];
 
 /// Some kernels let only root filter a TCP socket. A test that must is then skipped, except in CI.
+#[expect(clippy::explicit_write, reason = "a passing test does not show what `eprintln!` prints")]
 pub fn can_drop_dials() -> bool {
     let probe = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     match SockRef::from(&probe).attach_filter(&DROP_ALL) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied && env::var_os("CI").is_none() => {
-            // Not through `eprintln!`, which a passing test does not show.
             writeln!(io::stderr(), "SKIPPED: needs root, to filter a socket").unwrap();
             false
         }
