@@ -58,8 +58,6 @@ median, so the second row shows only that there was no large change.
   *Listed* is said of both holders and copies. `Node::explain` serves the simulator, not `tenure explain`.
 - A few boolean parameters remain: `commit`'s `are_kept`, `Shelf::spill`'s `for_room`, `Gate::Reply`'s
   `by_name`. `Lanes::end` returns a triple.
-- The shell decides when memory is low, and blames a `SIGKILL` on the kernel (`workers/pressure.rs`). Both
-  rest on reading `/proc`, and the core chooses the victim, so they stayed.
 
 # Everything round the core
 

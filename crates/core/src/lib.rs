@@ -13,6 +13,7 @@
 //! | `store` | what is in shared memory, and what on disk |
 //! | `trees` | who downloads a popular value from whom |
 //! | `prints` | how much of its tasks' output a driver is sent |
+//! | `pressure` | when memory is low, and whether the kernel killed a worker for it |
 //! | `cluster` | who is suspected, who is dead, and which head says so |
 //! | `processes` | nothing: it records what each local process has, to take it back at its exit |
 //! | `context` | when messages are sent; the parts share it, and signal each other through it |
@@ -32,6 +33,7 @@ mod memoirs;
 mod node;
 mod owner;
 mod placement;
+mod pressure;
 mod prints;
 mod processes;
 mod reads;
@@ -43,6 +45,7 @@ mod vocabulary;
 
 pub use cluster::{Head, HeadConfig, HeadEffect, HeadEvent, Origin, election};
 pub use node::{Node, NodeConfig};
+pub use pressure::{MemoryReading, Pressure};
 pub use vocabulary::*;
 
 // These hash without a random key, so a seed always replays the same way.

@@ -3,12 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Reading {
-    pub total_bytes: u64,
-    /// What is free, or only caches files.
-    pub available_bytes: u64,
-}
+use tenure_core::MemoryReading;
 
 #[derive(Debug)]
 pub struct Memory {
@@ -72,25 +67,25 @@ impl Memory {
     }
 
     /// One reading for the machine, and one for each limit within it.
-    pub fn readings(&self) -> impl Iterator<Item = Reading> {
-        machine().into_iter().chain(self.groups.iter().filter_map(Group::read))
+    pub fn readings(&self) -> Vec<MemoryReading> {
+        machine().into_iter().chain(self.groups.iter().filter_map(Group::read)).collect()
     }
 
     /// The tightest limit.
     pub fn total_bytes(&self) -> io::Result<u64> {
-        let limits = self.readings().map(|reading| reading.total_bytes);
+        let limits = self.readings().into_iter().map(|reading| reading.total_bytes);
         limits.min().ok_or_else(|| io::Error::other("/proc/meminfo is unreadable"))
     }
 }
 
 impl Group {
-    fn read(&self) -> Option<Reading> {
+    fn read(&self) -> Option<MemoryReading> {
         let number = |file| fs::read_to_string(self.path.join(file)).ok()?.trim().parse::<u64>().ok();
         let total_bytes = number(self.layout.limit)?;
         let stat = fs::read_to_string(self.path.join("memory.stat")).ok()?;
         let cached: u64 = self.layout.caches.iter().filter_map(|name| field(&stat, name)).sum();
         let used = number(self.layout.usage)?.saturating_sub(cached);
-        Some(Reading { total_bytes, available_bytes: total_bytes.saturating_sub(used) })
+        Some(MemoryReading { total_bytes, available_bytes: total_bytes.saturating_sub(used) })
     }
 }
 
@@ -99,10 +94,10 @@ pub fn private_bytes(pid: u32) -> Option<u64> {
     Some(field(&fs::read_to_string(format!("/proc/{pid}/status")).ok()?, "RssAnon:")? * 1024)
 }
 
-fn machine() -> Option<Reading> {
+fn machine() -> Option<MemoryReading> {
     let info = fs::read_to_string("/proc/meminfo").ok()?;
     let bytes = |name| Some(field(&info, name)? * 1024);
-    Some(Reading { total_bytes: bytes("MemTotal:")?, available_bytes: bytes("MemAvailable:")? })
+    Some(MemoryReading { total_bytes: bytes("MemTotal:")?, available_bytes: bytes("MemAvailable:")? })
 }
 
 /// A limit may be on any ancestor. In a container only the top one is mounted, which this finds too.
@@ -131,7 +126,7 @@ fn field(text: &str, name: &str) -> Option<u64> {
 mod tests {
     use super::*;
 
-    fn readings(memberships: &str, files: &[(&str, &str)]) -> Vec<Reading> {
+    fn readings(memberships: &str, files: &[(&str, &str)]) -> Vec<MemoryReading> {
         let mount = tempfile::tempdir().unwrap();
         for (name, text) in files {
             let path = mount.path().join(name);
@@ -149,7 +144,10 @@ mod tests {
             ("pod/memory.current", "900\n"),
             ("pod/memory.stat", "anon 600\ninactive_file 200\nactive_file 100\n"),
         ];
-        assert_eq!(readings("0::/pod/app\n", &files), [Reading { total_bytes: 1000, available_bytes: 400 }]);
+        assert_eq!(
+            readings("0::/pod/app\n", &files),
+            [MemoryReading { total_bytes: 1000, available_bytes: 400 }]
+        );
     }
 
     #[test]
@@ -160,7 +158,7 @@ mod tests {
             ("memory/memory.stat", "total_inactive_file 50\n"),
         ];
         let found = readings("5:cpu,cpuacct:/docker/a\n4:memory:/docker/a\n", &files);
-        assert_eq!(found, [Reading { total_bytes: 1000, available_bytes: 550 }]);
+        assert_eq!(found, [MemoryReading { total_bytes: 1000, available_bytes: 550 }]);
     }
 
     #[test]

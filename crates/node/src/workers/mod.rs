@@ -27,7 +27,7 @@ pub use self::nursery::Launch;
 use self::nursery::{News, Nursery};
 use self::pressure::PressureWatch;
 use self::worker::Worker;
-use crate::memory::{self, Memory};
+use crate::memory::Memory;
 
 /// Dropping it kills them all.
 pub struct Workers {
@@ -99,8 +99,8 @@ impl Workers {
                 self.hear(News::Ended(process, Exit::Unknown), events);
             }
         }
-        if !self.live.is_empty() && self.pressure.is_low(now) {
-            events.extend(self.memory_low());
+        if !self.live.is_empty() {
+            events.extend(self.pressure.poll(now, &self.live));
         }
     }
 
@@ -135,18 +135,6 @@ impl Workers {
                 None => events.push(never_ran(process, Exit::Unknown)),
             },
         }
-    }
-
-    fn memory_low(&self) -> Option<Event> {
-        // A dying worker's memory is on its way back, and to raise the alarm again would cost another.
-        if self.live.values().any(Worker::is_dying) {
-            return None;
-        }
-        let measure =
-            |(&process, worker): (_, &Worker)| Some((process, memory::private_bytes(worker.pid())?));
-        // One that the kernel has killed can no longer be measured, or has shrunk and ended the shortage.
-        let usage = self.live.iter().map(measure).collect::<Option<_>>()?;
-        (self.pressure.headroom_bytes() == 0).then_some(Event::MemoryLow(usage))
     }
 }
 

@@ -1,60 +1,40 @@
-//! Notices that memory is nearly gone while there is still time to choose what to kill.
-//!
-//! A task can outrun any reading. The kernel then prefers a worker to the node, and that is noticed too.
+//! Takes the readings that the core's [`Pressure`] asks for.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use rustix::process::Signal;
-use tenure_core::Exit;
+use rustc_hash::FxHashMap;
+use tenure_core::{Event, Exit, Pressure, ProcessId, Time};
 
-use crate::memory::{Memory, Reading};
-
-/// Memory is low when less than this share of it is available.
-const RESERVE_PERCENT: u64 = 5;
-/// The next reading comes before workers that grow this fast could reach the reserve, within these bounds.
-const GROWTH_BYTES_PER_SECOND: f64 = 16e9;
-const SHORTEST_GAP: Duration = Duration::from_millis(100);
-const LONGEST_GAP: Duration = Duration::from_secs(1);
+use super::worker::Worker;
+use crate::memory::{self, Memory};
 
 pub struct PressureWatch {
+    core: Pressure,
     memory: Memory,
-    deadline: Instant,
-    /// Those that are accounted for.
-    kernel_kills: u64,
+    started: Instant,
 }
 
 impl PressureWatch {
     pub fn new(memory: Memory) -> Self {
-        Self { kernel_kills: memory.kernel_kills(), memory, deadline: Instant::now() }
+        Self { core: Pressure::new(memory.kernel_kills(), Time::default()), memory, started: Instant::now() }
     }
 
-    /// The kernel does not say whom it has killed, so each of its kills explains the next `SIGKILL`.
     pub fn explain(&mut self, exit: Exit) -> Exit {
-        if exit != Exit::Signal(Signal::KILL.as_raw()) || self.memory.kernel_kills() <= self.kernel_kills {
-            return exit;
-        }
-        self.kernel_kills += 1;
-        Exit::OutOfMemory
+        self.core.explain(exit, self.memory.kernel_kills())
     }
 
     pub fn deadline(&self) -> Instant {
-        self.deadline
+        self.started + (self.core.read_at() - Time::default())
     }
 
-    /// Takes a reading if one is due.
-    pub fn is_low(&mut self, now: Instant) -> bool {
-        if now < self.deadline {
-            return false;
+    /// Takes readings if they are due.
+    pub fn poll(&mut self, now: Instant, workers: &FxHashMap<ProcessId, Worker>) -> Option<Event> {
+        let now = Time::default() + (now - self.started);
+        if now < self.core.read_at() || !self.core.on_readings(now, &self.memory.readings()) {
+            return None;
         }
-        let headroom_bytes = self.headroom_bytes();
-        let gap = Duration::from_secs_f64(headroom_bytes as f64 / GROWTH_BYTES_PER_SECOND);
-        self.deadline = now + gap.clamp(SHORTEST_GAP, LONGEST_GAP);
-        headroom_bytes == 0
-    }
-
-    /// What is available now beyond the reserve, under the tightest limit.
-    pub fn headroom_bytes(&self) -> u64 {
-        let spare = |it: Reading| it.available_bytes.saturating_sub(it.total_bytes / 100 * RESERVE_PERCENT);
-        self.memory.readings().map(spare).fold(u64::MAX, u64::min)
+        let measure = |worker: &Worker| memory::private_bytes(worker.pid()).filter(|_| !worker.is_dying());
+        let usage: Vec<_> = workers.iter().map(|(&process, worker)| (process, measure(worker))).collect();
+        Pressure::alarm(&usage, &self.memory.readings())
     }
 }
