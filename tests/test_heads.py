@@ -59,6 +59,12 @@ def test_the_limits_hold_through_the_loss_of_the_leading_head(play, fault, head_
 
 
 @pytest.mark.privileged
+@pytest.mark.parametrize("fault", ["pause", "cut_from_nodes"])
+def test_the_limits_hold_through_a_second_takeover(play, fault):
+    play("limits", fault, "head", 5.4, True)
+
+
+@pytest.mark.privileged
 def test_the_limits_hold_when_etcds_leader_goes_with_the_head(play):
     play("limits", "unplug", "head_and_etcd_leader", 0)
 

@@ -139,7 +139,7 @@ def hold_for_ever(handles: list) -> None:
     threading.Thread(target=lambda: handles and threading.Event().wait(), daemon=True).start()
 
 
-def limits(fault: str, target: str, head_lasts_s: float) -> str:
+def limits(fault: str, target: str, head_lasts_s: float, is_second: bool = False) -> str:
     """A machine falls silent, and the head goes too, just as it does or just before its verdict."""
     site, trace = Site(), Trace(scratch())
     victim, reader, _ = site.nodes
@@ -156,6 +156,9 @@ def limits(fault: str, target: str, head_lasts_s: float) -> str:
     eventually(holds_it, "the borrowed value to be reported")
     time.sleep(GLANCE_S)
     assert holds_it()
+    if is_second:
+        site.leading_head().pause()
+        eventually(holds_it, "the first takeover")
     struck = TARGETS[target](site)
     with load():
         died = time.monotonic()
