@@ -7,7 +7,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [holding](holding.md) | Register on a tick, ask the owner on every read, and keep outputs that contain handles. |
 | [borrowed-inputs](borrowed-inputs.md) | Keep a task's outputs until they have cost as much as its borrowed input, and then the input. |
 | [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
-| [standby-heads](standby-heads.md) | Elect a head through etcd without leases, and forget the dead without reviving them. |
+| [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
 | [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
 
 | Memory | |

@@ -24,6 +24,58 @@ and no node hears of a line that was not written. The price: with no etcd there 
 
 The client is one call to etcd's JSON gateway, through `ureq`. `etcd-client` needs `protoc` to build.
 
+## The election is in the core
+
+It was first written in the shell, where only real processes could test it. Now `cluster/election/` has a `Standby` and a
+`Leader`, which say which transaction to send, guard included, and the shell only translates. They are two types rather
+than one machine with states, so that the loop of a term that is over has nothing of the next term's to write through.
+
+`crates/sim/tests/election` runs them with the real head and idle nodes, against an etcd that delays, loses and goes
+down, with heads that are killed, paused, stuck or cut off and whose clocks run from half to double speed. No write may
+come from a term that is over, no verdict be told before etcd has it, no dead incarnation be revived, and no unharmed node
+be condemned. 3,000 storms passed. Seven planted bugs are found within the 200 seeds of `make test`. An eighth, one name
+for all of a head's terms, took 249 and is not in the list. An etcd that loses its data is tested only on real processes.
+
+It found three faults. A head whose loop was stuck still took calls, so nodes came back to it and no standby was ever
+stirred. A new head's `Welcome` counted as hearing the node, up to 1 s after its `Hello`. And a count of silence was
+dropped if the old head had told it just after the new one began.
+
+## More slack
+
+The worst case was 6 s to the verdict, 2 for nodes to give up on the head, 0.65 to take over and 1 to catch up. The
+simulation showed another path that was worse still: a silence too short to have been passed on starts again from nothing.
+Here is the longest time from a node's silence until all have the verdict, simulated, over 600 to 3,000 seeds. These nodes
+are idle, so none is a witness.
+
+| The leader is | Paused | Cut from etcd | Cut from the nodes | The same, in a second takeover | Stuck |
+|---|---|---|---|---|---|
+| Before | 10.0 s | 9.6 s | 10.0 s | 11.4 s | never |
+| Nodes call the standbys after one unanswered heartbeat, and keep their connection | 9.0 s | 8.5 s | 10.1 s | 11.4 s | 11.2 s |
+| And the rest, below | 8.5 s | 8.6 s | 8.5 s | 8.4 s | 9.8 s |
+
+The rest: a node is quiet after 1 s, not 1.5, so shorter silences are passed on and a leader that is cut off knows it
+sooner. A standby repeats a dismissed challenge at once for its first 2 s. A new leader that hears nobody at all is not
+excused. The wait doubles from the third takeover in 30 s, not the second. And the three faults above.
+
+The 6 s, the catching up and the last chance are as they were. The price is that a leader whose whole process stalls is
+replaced after 1.1 to 1.6 s rather than 2.1 to 2.6, which costs every node a `Hello`.
+
+| Not done (reasoned) | Why |
+|---|---|
+| Hanging up on the head sooner | A head that is only slow would get the whole fleet's `Hello`s, even with no standbys. |
+| Counting the wait in the lobby as catching up | It gains 0.25 s, and weakens the guard against an etcd restored from a backup. |
+| Replacing a stuck loop sooner than after 2 s | It looks the same as a loop that is busy with a thousand `Hello`s. |
+
+On real processes, two runs of the 16 cases in `tests/test_heads.py`, at loads of about 280 and 40, each gave at worst 8.0 s
+to `OwnerLostError` and 18.6 s to reclaim. Just before the change the worst was 9.1 s, at a load of 50. With 1,000 nodes
+starting on the one machine at a load of about 300, one run each: before, one needless takeover, then 2.2 s to replace a
+paused head and 8.2 s to all of 50 verdicts; after, none, 1.2 s and 7.2 s. No live node was lost. A second takeover
+gave 7.7 and 7.8 s.
+
+Losing etcd's leader alone now caused a needless takeover in 4 runs of 6, against 2 of 9 before. The limit of 2 s without
+word from etcd has not changed, but it is now exact, where it used to be noticed up to a tick late. The runs are too few to
+say whether that is the cause. A longer limit would keep nodes longer with a head that has been replaced, so it stayed.
+
 ## Not restarting the clock
 
 A node's suspicions are too little: it has none of a node that it has no business with. So each tick the head tells
@@ -44,6 +96,7 @@ cluster at the same address has the same effect. The random simulations leave ou
 
 ## Measured
 
+These figures are from before [the slack was widened](#more-slack).
 Real processes in network namespaces, three heads and three etcd members, with a job running. The 32 cores were
 shared with other work, at a load of 70 to 140. Each figure is from three runs of `tests/test_heads.py`.
 
