@@ -278,14 +278,16 @@ impl Arrivals {
         cx.effects.extend(stuck.map(|(&transfer, _)| Effect::Abort(transfer)));
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, shelf: &Shelf, cx: &mut Context) {
         for taker in self.disappointed.drain(..) {
             cx.signal(Signal::Acquired { taker, extent: Err(Unavailable::NoSource) });
         }
         for (&transfer, running) in &self.downloads {
             cx.expect(running.from);
             let hops = u32::from(self.pending[&running.copy].hops);
-            if hops > 0 && cx.now - running.progressed >= PATIENCE * (1 + hops) {
+            let is_stalled = hops > 0 && cx.now - running.progressed >= PATIENCE * (1 + hops);
+            // If it has been rebuilt here meanwhile, its source may be among those who wait for it.
+            if is_stalled || shelf.copies.get(running.copy).is_some() {
                 cx.effects.push(Effect::Abort(transfer));
             }
         }

@@ -325,7 +325,7 @@ impl Store {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.arrivals.tick(cx);
+        self.arrivals.tick(&self.shelf, cx);
         self.shelf.extents.trim(self.room.budget, cx);
     }
 
@@ -416,5 +416,40 @@ impl Store {
             ("copies that the audit found leaked", self.audit.repairs as usize),
         ]);
         sizes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Checksum, Incarnation, Member, Peer, Seq, Time};
+
+    /// Two nodes that each did so would wait for each other for ever.
+    #[test]
+    fn an_upload_does_not_wait_for_a_download_of_a_copy_that_has_since_been_made_here() {
+        let [me, other] = [1, 2].map(|node| Incarnation { node: NodeId(node), number: 0 });
+        let (mut store, cx) = (Store::new(1 << 20), &mut Context::new(me, Time::default()));
+        let peer = Peer { incarnation: other, address: ([127, 0, 0, 1], 1).into() };
+        cx.roster.merge(Member { peer, profile: None, verdict: None });
+        let result = OwnerId { node: other.node, process: ProcessId::DRIVER }.result(Seq(0));
+        let (copy, size, job) = (CopyId { result, checksum: Checksum(0) }, 4096, other.node);
+        let sources = [other.node].into_iter().collect();
+        store.acquire(&Location { copy, size, job, sources, hops: 0 }, Taker::Nobody, cx);
+
+        // On disk it must be checked before it is read, and so it is not at hand.
+        let extent = store.write(vec![0; size as usize].into(), cx).unwrap();
+        store.insert(copy, extent, job);
+        store.park(copy, cx);
+        store.on_disk_done(true, cx);
+        store.on_upload_wanted(TransferId(7), Wanted { copy, end: size, hops: 0 }, cx);
+
+        store.tick(cx);
+        assert!(cx.effects.iter().any(|effect| matches!(effect, Effect::Abort(TransferId(0)))));
+        store.on_downloaded(TransferId(0), Err(DownloadError::Broken), cx);
+        store.on_disk_done(true, cx);
+        let served = |signal: &Signal| {
+            matches!(signal, Signal::Acquired { taker: Taker::Upload(TransferId(7)), extent: Ok(_) })
+        };
+        assert!(cx.signals.iter().any(served));
     }
 }
