@@ -138,7 +138,7 @@ Four ran side by side, with the judge narrowed as below. None was run twice, and
 | `test_laggards.py` makes a worker's first run quick | Looser, and allowed. Nothing is promised of slow nodes, and the gap is in [their journal](draining-and-slow-nodes.md). |
 | 3be8b85: the times of faults in the cases for trees | Stricter. They now assert that a download was hit. |
 | 0d635f0: Dask's node dies before its successor starts | Stricter. More is lost, and the assertions are the same. |
-| dea9489: the fairness test's warm-up went from 15 s to 45 s | **Wrongly looser.** It is 15 s again, and the system is fixed for the fleets that it tests. A larger one [still misses](fleet.md). |
+| dea9489: the fairness test's warm-up went from 15 s to 45 s | **Wrongly looser.** It is 15 s again, and the system is fixed for the fleets that it tests. A larger one missed, until [later](many-drivers.md). |
 | 26504b0: a name is owed only to a hold that was there at the asking | Looser, and allowed: a name keeps nothing alive. |
 | 26504b0: a silent node of unknown kind counts as a driver | Allowed. Tables may last the hour, but promise 3's check is the same. |
 | 26504b0: a driver may be told that its own result is lost, if its name was loaded in doubt | Within the listed limit for a handle that has come home. **Wrongly looser** for one that the driver never let go, and now narrowed. |

@@ -9,7 +9,6 @@ What was shown, what was missed, and what broke on the way. The benchmarks are `
 |---|---|
 | CPU per task does not double from 8 to 1,000 nodes | It grows 20 times, with the job and the cores fixed. See below. |
 | `bench.py nightly --nodes 1000` on 32 cores, `share_of_limit` 0.6 | **Not shown.** Its one run was cut off at 200 s, reference and start included. That was before the handshake was fixed (5, below), and it has not been run since. |
-| 300 drivers offering 30,000 tasks a second | 6,400 a second, on 32 nodes of 4 CPUs on 32 cores, also before that fix. Nodes were at their limit of workers (1,947 of 2,048), so probably the CPU went on forking: a worker serves one job, and a small job that finds its node busy moves to another. A later run on 128 nodes, on a busy machine, did not end within 45 s. |
 
 ## On real machines (measured)
 
@@ -56,9 +55,8 @@ cores, and read by one. It took 1.4 GiB, and no node was declared dead (`fleet.p
   76 ms, as on a fresh node (80 and 95), where it took 17. Not to import NumPy there would cost every worker that
   much. While a driver stays, its last workers keep the node over 20 MB for 5 idle minutes, so that a person
   who pauses does not pay for their imports again. (`uss` counts none of what a fork server shares with a worker.)
-- 300 backlogged drivers with weights of 1, 2 and 4, on 8 nodes of 4 CPUs, had 0.83 to 1.16 of their fair shares
-  over 30 s. The means by weight were 0.97, 0.99 and 1.02. Their tasks sleep (`fleet.py shares`).
-- `bench.py neighbour` had a p99 of 31 ms, but that was on 2 nodes of 2 CPUs, on 5 cores.
+- 300 drivers had the 30,000 tasks a second that they offered, and fair shares when backlogged. See
+  [many-drivers](many-drivers.md).
 
 ### CPU per task
 
@@ -94,11 +92,9 @@ roster, so this says nothing of the memory that a whole roster takes. All that w
 The head has 4 messages a second for each node, whatever the tasks do, and sends each node each line of the
 roster 1.04 to 1.08 times. The second and third rows are from before changes 6 and 7.
 
-Backlogged drivers had 0.94 to 1.18 of their shares on 8 nodes, and 0.89 to 1.14 on 32, after 15 s. The test
-failed at first, with 0.65 on 32 nodes, as the longest backlogs repaid what every node gave them at the start. We
-lengthened its warm-up to 45 s, and [the audit](audit.md) put it back and limited the debt instead: to 125 ms for
-each node, and 10 s at most. That figure was fitted to these two fleets. On 32 nodes, half of it let the longest
-backlogs have 1.70. **On 64 nodes of 2 CPUs the target is missed** after 15 s, with 0.47 to 1.18.
+The test of fair shares failed at first, with 0.65 on 32 nodes. We lengthened its warm-up to 45 s, and
+[the audit](audit.md) put it back and limited a job's debt instead, by a figure that was fitted to two fleets.
+[many-drivers](many-drivers.md) has what replaced that. With it, the last row has 5.9 messages a task.
 
 ## What broke, and what was done
 
@@ -122,4 +118,4 @@ backlogs have 1.70. **On 64 nodes of 2 CPUs the target is missed** after 15 s, w
    2 s, so its death may be suspected that much later.
 
 Still open: false verdicts when a machine has far too little CPU. 300 drivers and the head on 5 cores lost
-hundreds of nodes, before 5 was fixed. A backlogged driver still opens a link to every node that it queues on.
+hundreds of nodes, before 5 was fixed.

@@ -55,7 +55,7 @@ def init(
             modules reach them without it.
         ignore_reinit_error: Do nothing if there is a session already, rather than raise.
         log_to_driver: Whether what tasks print is shown here. `tenure logs` has it either way.
-        weight: This job's share of contended nodes, relative to other jobs.
+        weight: This job's share of a busy cluster, relative to other jobs.
         ignored: Those of Ray's options that mean nothing here, such as `include_dashboard`.
 
     Raises:
