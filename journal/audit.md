@@ -185,3 +185,6 @@ It was made by somebody who had written none of it. Every excuse was read agains
 | Promise 3 is judged only after 30 s with no work and no cut | Weaker than the promise. A leak that lasts is found, and a delay under load is left to the runs on real processes. |
 
 Apart from the stray thread and the handle that came home, no narrowing made the core fail.
+
+That reader then made the oracle **looser** twice, each time after a seed had failed: f6c1ef8, on silences that add up, and
+be12210, on a worker that is given a long-dead owner's value. [The simulator's journal](simulator.md) gives the reasons.

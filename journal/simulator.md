@@ -119,29 +119,38 @@ that ends after 2.2 s.
 
 ## Planted bugs
 
-Each is planted alone, and seeds run from 0. Three are too narrow for 12,000 seeds, and only a script finds them.
+All 45 of `crates/core/planted/bugs.toml` were planted on commit 61485fe, each alone, and all are found. Seeds run from 0.
+16 name the scripted case or the election's test that must find them, and are not in the table. 5 others are too narrow
+for 12,000 seeds. Two of those were missed when first tried, and their scripts were written for that reason.
 
-| Planted bug | Seeds to find it | Rule broken |
+| Planted bug | Seeds to find it | Found by |
 |---|---|---|
 | A runner sends its outcome without waiting to be listed | 2 | ErrorsHaveCause |
-| A reader lets go of a value before it is listed for the handles inside | not in 12000 | the case `covers::a_value_is_held_until_its_reader_is_listed_for_the_handle_inside` |
-| A result is ready before its owner's node is listed for the handles inside | 18 | NeverFreedWhileHeld |
-| A dead owner's covers end at once | 83 | NeverFreedWhileHeld |
-| A dead node's holds get no slack | not in 12000 | the case `covers::a_holder_that_is_listed_within_the_slack_reads_the_value` |
-| A dead node's holds get 40 s of slack | 6 | Reclaimed |
-| A silent driver's loans are not retained | 1415 | ErrorsHaveCause |
-| Borrowers do not register again with a driver that is back | not in 12000 | the case `covers::a_loan_stands_if_its_driver_is_back_within_the_slack` |
-| A message from a dead incarnation is accepted | 29 | NoPanic |
-| A message for an earlier incarnation is accepted | 20 | NoPanic |
-| A dead driver's workers are not killed | 23 | NoLeftovers |
-| A rebuild's digest is not checked | 49 | RunsWithOneValue |
-| A follower counts though its leader's output was not accepted | 127 | RunsWithOneValue |
-| An output with a borrowed input is not kept | 5 | NoPanic |
-| An output is not kept though its task could reach a borrowed handle | 858 | ReadsRight |
-| A lost node uses up a retry | 41 | ErrorsHaveCause |
-| A store does not report a download | 2 | Reclaimed |
-| A spilled copy is read without being checked | 18 | ReadsRight |
-| An upload does not pin its extent | 5 | MemorySafety |
-| A head counts its own pause as the nodes' silence | 15 | NoFalseDeath |
-| A driver with no head waits for ever for a dead owner | 650 | OwnerLossIsReported |
+| A result is ready before its owner's node is listed for the handles inside | 3 | NeverFreedWhileHeld |
+| A dead owner's covers end at once | 2312 | NeverFreedWhileHeld |
+| A dead node's holds get no slack | 45 | NeverFreedWhileHeld |
+| A dead node's holds get 40 s of slack | 64 | Reclaimed |
+| A silent driver's loans are not retained | 189 | NeverFreedWhileHeld |
+| Borrowers do not register again with a driver that is back | 3108 | ErrorsHaveCause |
+| A message from a dead incarnation is accepted | 23 | NoPanic |
+| A message for an earlier incarnation is accepted | 15 | NoPanic |
+| A dead driver's workers are not killed | 23 | ErrorsHaveCause |
+| A rebuild's digest is not checked | 16 | RunsWithOneValue |
+| A follower counts though its leader's output was not accepted | 69 | RunsWithOneValue |
+| An output with a borrowed input is not kept | 3 | NoPanic |
+| An output is not kept though its task could reach a borrowed handle | 946 | ReadsRight |
+| A lost node uses up a retry | 71 | ErrorsHaveCause |
+| A store does not report a download | 2 | NoLeftovers |
+| A spilled copy is read without being checked | 167 | ReadsRight |
+| An upload does not pin its extent | 8 | MemorySafety |
+| A head counts its own pause as the nodes' silence | 2 | NoFalseDeath |
+| A driver with no head waits for ever for a dead owner | 5922 | OwnerLossIsReported |
 | A pack forgets that a value was seen | 2000 | RunsWithOneValue |
+| A worker that is refused a handle is not killed | 45 | NeverFreedWhileHeld |
+| A dead submitter's outputs are never settled | 23 | NoLeftovers |
+| A pack takes a recipe that another task descends from | 3 | PackedOnce |
+| A reader lets go of a value before it is listed for the handles inside | not in 12000 | `covers::a_value_is_held_until_its_reader_is_listed_for_the_handle_inside` |
+| An attempt that died with its node gets no slack | not in 12000 | `covers::an_attempt_that_dies_unlisted_still_covers_those_to_whom_it_lent` |
+| Word of a rejoin is not passed on | not in 12000 | `found::an_owner_on_a_node_that_has_rejoined_is_not_taken_for_lost` |
+| A name is granted while its owner seems dead | not in 12000 | `covers::a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed` |
+| A late answer to a ping counts as fresh | not in 12000 | `found::an_answer_that_a_cut_held_up_does_not_delay_word_of_a_lost_owner` |

@@ -134,3 +134,14 @@ fn a_worker_that_is_given_a_long_dead_owners_value_never_sees_the_gap_inside_it(
         saw(report, "error: owner lost", 1..=1);
     });
 }
+
+#[test]
+fn a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed() {
+    // The owner is back and lets go, before it could hear of any hold.
+    let (from, to) = (Some(Place::Node(0)), Some(Place::Node(2)));
+    Script::new(1, [sleep(10.0), Step::Load(0), sleep(30.0), get(0)])
+        .driver([put(LARGE, &[]), publish(0), sleep(15.0), release(0), sleep(60.0)])
+        .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs(12)))
+        .at(13.0, Fault::Cut { from, to, span: Duration::from_secs(5) })
+        .check(|report| saw(report, "hold: name's owner lost", 1..=1));
+}
