@@ -59,6 +59,11 @@ impl DialError {
             && !self.is_standby()
     }
 
+    /// Whether what was dialled is plainly not there.
+    pub(crate) fn shows_absence(&self) -> bool {
+        matches!(self, Self::Refused) || self.is_mismatch()
+    }
+
     pub(crate) fn is_standby(&self) -> bool {
         matches!(self, Self::Rebuffed(Rebuff::StandsBy))
     }
@@ -146,7 +151,7 @@ pub async fn is_gone(peer: Peer, credentials: &Credentials) -> bool {
             Ok(_) => return false,
             // A dying process resets the calls that it had not yet taken, and refuses the next.
             Err(DialError::Broke(_)) => sleep(PROBE_PAUSE).await,
-            Err(error) => return matches!(error, DialError::Refused) || error.is_mismatch(),
+            Err(error) => return error.shows_absence(),
         }
     }
     false

@@ -236,7 +236,9 @@ impl Link {
             Ok(wire) => self.adopt(wire, rank),
             Err(error) => {
                 debug!(peer = %self.peer.address, "cannot open a link: {error}");
-                if !matches!(error, DialError::Silent | DialError::Unreachable(_)) {
+                // A busy peer drops calls too. A dying one refuses the next.
+                self.broke = matches!(error, DialError::Broke(_)) && self.connection.is_none();
+                if error.shows_absence() {
                     self.router.post.event(Event::LinkBroke(self.peer.incarnation)).await;
                 }
             }

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use tenure_core::{Event, Incarnation, Message, Peer, Resources};
 use tenure_link::{Listener, Notice, serve_as_head};
+use tokio::net::TcpListener;
 
 use crate::harness::{NOWHERE, Node, member, numbered, until};
 use crate::proxy::{Fault, Proxy, can_drop_dials};
@@ -144,6 +145,22 @@ async fn the_head_is_the_relay_of_last_resort() {
 async fn a_refusal_is_reported() {
     let (mut a, b) = (Node::start(), Node::start());
     a.send(Peer { address: NOWHERE.into(), ..b.peer }, numbered(0));
+    assert_eq!(a.event().await, Event::LinkBroke(b.peer.incarnation));
+}
+
+#[tokio::test]
+async fn a_dropped_call_is_made_again_and_only_a_refusal_is_reported() {
+    let (mut a, b) = (Node::start(), Node::start());
+    let busy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    a.send(Peer { address: busy.local_addr().unwrap(), ..b.peer }, numbered(0));
+    for _ in 0..3 {
+        tokio::select! {
+            biased;
+            event = a.event() => panic!("{event:?}"),
+            call = busy.accept() => drop(call),
+        }
+    }
+    drop(busy);
     assert_eq!(a.event().await, Event::LinkBroke(b.peer.incarnation));
 }
 
