@@ -4,7 +4,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -18,9 +17,8 @@ use tracing::debug;
 
 use crate::dial::DialError;
 use crate::greeting::{Purpose, Rebuff};
-use crate::inbox::Inbound;
+use crate::inbox::{Inbound, Post};
 use crate::listener::Call;
-use crate::route::Router;
 use crate::search::Search;
 use crate::wire::{Gauge, Turn, Wire};
 use crate::{Credentials, Heads, Listener, frame, tunnel};
@@ -41,10 +39,17 @@ pub struct HeadError {
     pub cause: DialError,
 }
 
+/// The node that calls the head.
+pub(crate) struct Caller {
+    pub(crate) credentials: Credentials,
+    pub(crate) heads: Heads,
+    pub(crate) post: Post,
+}
+
 /// Makes a connection whenever the node has none, until the sender of `stop` is dropped.
 /// The node sets `is_late`, and any word from the head clears it.
 pub(crate) async fn stay_connected(
-    router: Arc<Router>,
+    caller: Caller,
     is_late: watch::Sender<bool>,
     mut stop: oneshot::Receiver<()>,
 ) {
@@ -57,18 +62,18 @@ pub(crate) async fn stay_connected(
             None => tokio::select! {
                 biased;
                 _ = &mut stop => return drop(goodbyes.join_all().await),
-                wire = find_leader(&router) => wire,
+                wire = find_leader(&caller) => wire,
             },
         };
         let (sender, outgoing) = mpsc::channel::<ToHead>(QUEUE_MESSAGES);
         is_late.send_replace(false);
-        router.post.send(Inbound::HeadConnected(sender)).await;
+        caller.post.send(Inbound::HeadConnected(sender)).await;
         while goodbyes.try_join_next().is_some() {}
         let deliver = |word| {
             is_late.send_if_modified(std::mem::take);
-            router.post.event(Event::FromHead(word))
+            caller.post.event(Event::FromHead(word))
         };
-        let seeking = find_successor(wire.far_end(), is_late.subscribe(), &router);
+        let seeking = find_successor(wire.far_end(), is_late.subscribe(), &caller);
         tokio::select! {
             biased;
             ending = converse(wire, outgoing, deliver) => {
@@ -83,7 +88,7 @@ pub(crate) async fn stay_connected(
     }
 }
 
-async fn find_leader(Router { credentials, heads, post, .. }: &Router) -> Wire {
+async fn find_leader(Caller { credentials, heads, post, .. }: &Caller) -> Wire {
     let mut search = Search::begin(heads, credentials);
     loop {
         match search.next().await {
@@ -97,11 +102,11 @@ async fn find_leader(Router { credentials, heads, post, .. }: &Router) -> Wire {
 async fn find_successor(
     present: Option<SocketAddr>,
     mut is_late: watch::Receiver<bool>,
-    router: &Router,
+    caller: &Caller,
 ) -> Wire {
     loop {
         drop(is_late.wait_for(|&is_late| is_late).await);
-        let mut search = Search::begin_except(present, &router.heads, &router.credentials);
+        let mut search = Search::begin_except(present, &caller.heads, &caller.credentials);
         loop {
             tokio::select! {
                 biased;

@@ -70,7 +70,10 @@ pub struct Network {
     _background: Background,
 }
 
+/// It has a thread and an inbox of its own, so that no backlog on the links makes either end seem silent.
 struct HeadLine {
+    inbox: mpsc::Receiver<Inbound>,
+    _thread: Background,
     sender: Option<mpsc::Sender<ToHead>>,
     is_late: watch::Sender<bool>,
     trouble: Option<String>,
@@ -89,7 +92,8 @@ impl Network {
                 heads.facing_host().map_err(|error| BindError::NoRoute { heads: heads.clone(), error })?
             }
         };
-        let background = Background::start().map_err(BindError::Threads)?;
+        let cores = thread::available_parallelism().map_err(BindError::Threads)?.get();
+        let background = Background::start("tenure-bulk", (cores / 4).clamp(2, 6))?;
         let listener = {
             let _within = background.handle().enter();
             Listener::bind(host.unwrap_or(advertised), port)?
@@ -101,9 +105,8 @@ impl Network {
         let answer = move |call| answer(call, id, uploader.clone(), calls.clone());
         background.handle().spawn(listener.serve(credentials.clone(), PORCH_PLACES, answer, |_| async {}));
 
+        let head = HeadLine::open(credentials.clone(), heads.clone())?;
         let router = Arc::new(Router { credentials, heads, relays: watch::Sender::default(), post });
-        let ((_stop, stopped), is_late) = (oneshot::channel(), watch::Sender::default());
-        let task = tokio::spawn(head::stay_connected(router.clone(), is_late.clone(), stopped));
         Ok(Self {
             id,
             address,
@@ -113,7 +116,7 @@ impl Network {
             links: Links::new(address, router.clone()),
             downloads: Downloads::new(background.handle().clone(), router.clone(), arena),
             uploads: FxHashMap::default(),
-            head: HeadLine { sender: None, is_late, trouble: None, ever_connected: false, task, _stop },
+            head,
             router,
             _background: background,
         })
@@ -184,7 +187,11 @@ impl Network {
             return Notice::Event(event);
         }
         loop {
-            let inbound = self.inbox.recv().await.expect("the router holds a sender");
+            let inbound = tokio::select! {
+                biased;
+                Some(inbound) = self.head.inbox.recv() => inbound,
+                inbound = self.inbox.recv() => inbound.expect("the router holds a sender"),
+            };
             if let Some(notice) = self.sort(inbound) {
                 return notice;
             }
@@ -196,7 +203,7 @@ impl Network {
             return Some(Notice::Event(event));
         }
         loop {
-            let inbound = self.inbox.try_recv().ok()?;
+            let inbound = self.head.inbox.try_recv().or_else(|_| self.inbox.try_recv()).ok()?;
             if let Some(notice) = self.sort(inbound) {
                 return Some(notice);
             }
@@ -205,8 +212,8 @@ impl Network {
 
     /// Gives what has been sent a moment to go out, and then stops.
     pub async fn close(self) {
-        let Self { links, inbox, head: HeadLine { task, sender, _stop, .. }, .. } = self;
-        drop((inbox, sender, _stop));
+        let Self { links, inbox, head: HeadLine { inbox: from_head, task, sender, _stop, .. }, .. } = self;
+        drop((inbox, from_head, sender, _stop));
         let mut tasks = links.close();
         tasks.push(task);
         let finishing = async {
@@ -250,6 +257,23 @@ impl Network {
 }
 
 impl HeadLine {
+    fn open(credentials: Credentials, heads: Heads) -> Result<Self, BindError> {
+        let (thread, (post, inbox)) = (Background::start("tenure-pulse", 1)?, inbox::channel());
+        let ((_stop, stopped), is_late) = (oneshot::channel(), watch::Sender::default());
+        let caller = head::Caller { credentials, heads, post };
+        let task = thread.handle().spawn(head::stay_connected(caller, is_late.clone(), stopped));
+        Ok(Self {
+            inbox,
+            _thread: thread,
+            sender: None,
+            is_late,
+            trouble: None,
+            ever_connected: false,
+            task,
+            _stop,
+        })
+    }
+
     fn connected(&mut self, sender: mpsc::Sender<ToHead>) -> Event {
         if self.trouble.take().is_some() {
             info!("reached the head");
@@ -293,11 +317,10 @@ async fn answer(call: Call, us: NodeId, uploader: Uploader, post: Post) {
 struct Background(Option<Runtime>);
 
 impl Background {
-    fn start() -> std::io::Result<Self> {
-        let cores = thread::available_parallelism()?.get();
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads((cores / 4).clamp(2, 6)).thread_name("tenure-bulk").enable_all();
-        Ok(Self(Some(builder.build()?)))
+    fn start(name: &str, threads: usize) -> Result<Self, BindError> {
+        let runtime =
+            Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build();
+        Ok(Self(Some(runtime.map_err(BindError::Threads)?)))
     }
 
     fn handle(&self) -> &Handle {
