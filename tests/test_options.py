@@ -3,6 +3,7 @@
 import os
 import time
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
@@ -247,3 +248,17 @@ def test_the_runtime_context_names_the_job_the_node_and_the_task(pair):
         assert (its_job, its_node) == (job, entry_of(node)["NodeID"])
         tasks.add(task)
     assert len(tasks - {None}) == 4
+
+
+@pytest.mark.usefixtures("pair")
+def test_workers_give_way_to_every_other_process_of_the_machine():
+    def niceness():
+        """This process's, and its session's if the kernel shares CPU among sessions first."""
+        group = Path("/proc/self/autogroup")
+        return os.nice(0), int(group.read_text().split()[-1]) if group.exists() else None
+
+    (mine, my_sessions), (its, its_sessions) = niceness(), get(tenure.remote(niceness).remote())
+    assert its > mine or mine == 19
+    # The kernel lets only root do this more than ten times a second.
+    if my_sessions is not None and os.geteuid() == 0:
+        assert its_sessions > my_sessions

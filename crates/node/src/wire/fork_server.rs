@@ -12,8 +12,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitOptions, getpid, getppid, kill_process, kill_process_group, nice,
-    pidfd_open, set_parent_process_death_signal, setpgid, waitpid,
+    Pid, PidfdFlags, Signal, WaitOptions, getpgid, getpid, getppid, kill_process, kill_process_group, nice,
+    pidfd_open, set_parent_process_death_signal, setpgid, setsid, waitpid,
 };
 use tenure_core::{Exit, ProcessId};
 use tenure_store::{Arena, Turnstile};
@@ -94,6 +94,7 @@ impl ForkServer {
         rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
         // A fork server that was paused along with its node must wake up to see it die.
         set_parent_process_death_signal(Some(Signal::CONT))?;
+        let _ = give_way_as_a_session();
         match pidfd_open(socket_peercred(&socket)?.pid, PidfdFlags::empty()) {
             Err(Errno::SRCH) => Ok(None),
             node => Ok(Some(Self { socket, node: node?, children: Vec::new() })),
@@ -184,6 +185,15 @@ impl Newborn {
             turnstile: self.turnstile,
         })
     }
+}
+
+/// Where the kernel shares CPU among sessions first (`sched_autogroup`), a worker's niceness counts only within its
+/// own. Then a head, a driver or another node on the same machine would starve, unless the workers' session is nice.
+fn give_way_as_a_session() -> io::Result<()> {
+    // The leader of a process group cannot begin a session.
+    setpgid(None, Some(getpgid(getppid())?))?;
+    setsid()?;
+    fs::write("/proc/self/autogroup", WORKER_NICENESS.to_string())
 }
 
 /// Kills a worker and its process group. It has not been waited for, so its pid is still its own.
