@@ -12,6 +12,9 @@ pub const TICK: Duration = millis(50);
 /// A gap this long between ticks was the process's own pause, and is not counted as others' silence.
 pub const OWN_PAUSE: Duration = millis(800);
 
+/// While messages wait this long to be read, and for as long again, silence is not counted either.
+pub const LONG_BACKLOG: Duration = millis(500);
+
 pub const HEARTBEAT: Duration = millis(500);
 
 /// A connection on which the head has been silent this long is replaced, and the head counts as absent.

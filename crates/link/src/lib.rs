@@ -10,6 +10,7 @@
 
 mod address;
 mod alarm;
+mod arrears;
 pub mod bulk;
 pub mod control;
 mod credentials;
@@ -31,6 +32,7 @@ mod tunnel;
 mod wire;
 
 pub use address::{AddressError, Heads};
+pub use arrears::Arrears;
 pub use credentials::{Credentials, PythonVersion, Versions, ViewingKey};
 pub use dial::{DialError, is_gone};
 pub use head::{HeadError, NodeCall, serve_as_head};

@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use tenure_core::{Effect, Event, Inquiry, Node, NodeConfig, NodeId, ProcessId, Reply, Report, Time};
-use tenure_link::{Heads, Inquirer, Network, NetworkOptions, Notice};
+use tenure_link::{Arrears, Heads, Inquirer, Network, NetworkOptions, Notice};
 use tenure_store::Arena;
 use tokio::sync::mpsc;
 
@@ -29,9 +29,6 @@ use crate::{Driver, NodeOptions, Requests, StartError, Stopped, calendar};
 
 /// The most notices that one turn takes from the network. Each may be a batch of messages.
 const NETWORK_BITE: usize = 64;
-
-/// Notices that have been left over for this long are enough to make a peer seem silent.
-const LONG_BACKLOG: Duration = Duration::from_millis(600);
 
 /// About 400,000 recipes. Beyond this an owner keeps values or recipes on its disk.
 const RECIPE_BUDGET_BYTES: u64 = 128 << 20;
@@ -63,6 +60,7 @@ pub struct Shell {
     notice: Option<Notice>,
     /// When there were last no notices left over.
     caught_up: Instant,
+    arrears: Arrears,
     /// At most one for each inquirer.
     inquiries: VecDeque<(Inquiry, Inquirer)>,
     // These three are kept from turn to turn for their capacity.
@@ -115,6 +113,7 @@ impl Shell {
             patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
             notice: None,
             caught_up: Instant::now(),
+            arrears: Arrears::default(),
             events: Vec::new(),
             inquiries: VecDeque::new(),
             effects: Vec::new(),
@@ -183,9 +182,7 @@ impl Shell {
                 }
             }
         }
-        if now - self.caught_up >= LONG_BACKLOG {
-            self.core.note_backlog(self.time(now));
-        }
+        self.core.note_backlog(self.time(now), self.arrears.measure(now) + (now - self.caught_up));
         Ok(())
     }
 

@@ -1,13 +1,12 @@
 //! How long each live node has been silent to the head.
 //!
-//! Silence is measured on a clock that runs only while the head can hear, so a pause, an outage or a cut
-//! of the head counts against nobody. A new head carries on from its forerunner's count, which the nodes
-//! bring it.
+//! Silence is measured on a clock that runs only while the head can hear, so its own pause, outage, backlog
+//! or cut counts against nobody. A new head carries on from its forerunner's count, which the nodes bring it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::timing::{HEARTBEAT, OWN_PAUSE, VERDICT_AFTER};
+use crate::timing::{HEARTBEAT, LONG_BACKLOG, OWN_PAUSE, VERDICT_AFTER};
 use crate::{ConnectionId, Incarnation, NodeId, Peer, Time, Unheard, Usage};
 
 /// A node that has been silent this long has missed a heartbeat, and is quiet.
@@ -39,6 +38,8 @@ pub(super) struct Attendance {
     started: Time,
     ticked: Time,
     heard_anybody: Time,
+    /// Until then, heartbeats may be waiting unread.
+    behind_until: Time,
     /// Whether most nodes were quiet to this head at the last tick.
     misses_most: bool,
 }
@@ -83,6 +84,7 @@ impl Attendance {
             started: now,
             ticked: now,
             heard_anybody: now,
+            behind_until: now,
             misses_most: false,
         }
     }
@@ -95,6 +97,12 @@ impl Attendance {
 
     pub fn strike(&mut self, node: NodeId) {
         self.lives.remove(&node);
+    }
+
+    pub fn note_backlog(&mut self, backlog: Duration, now: Time) {
+        if backlog >= LONG_BACKLOG {
+            self.behind_until = now + LONG_BACKLOG;
+        }
     }
 
     /// Any message shows that the head is not cut off.
@@ -148,7 +156,8 @@ impl Attendance {
     /// Advances the clocks, and returns those who have been silent for too long.
     pub fn tick(&mut self, now: Time) -> Vec<Incarnation> {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
-        let is_deaf = now - self.heard_anybody >= DEAF_AFTER && self.lives.len() > 1;
+        let is_cut_off = now - self.heard_anybody >= DEAF_AFTER && self.lives.len() > 1;
+        let is_deaf = is_cut_off || now < self.behind_until;
         if elapsed < OWN_PAUSE {
             self.awake += elapsed;
             self.listened += if is_deaf { Duration::ZERO } else { elapsed };

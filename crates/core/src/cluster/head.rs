@@ -161,6 +161,11 @@ impl Head {
         }
     }
 
+    /// Messages may have been waiting this long to be read, so nodes may not be as silent as they seem.
+    pub fn note_backlog(&mut self, now: Time, backlog: Duration) {
+        self.attendance.note_backlog(backlog, now);
+    }
+
     /// If not, it may be the one that is cut off, and should yield to a standby that nodes can reach.
     pub fn hears_most(&self, now: Time) -> bool {
         self.attendance.hears_most(now)

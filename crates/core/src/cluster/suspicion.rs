@@ -9,17 +9,23 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::timing::{PING_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
+use crate::timing::{LONG_BACKLOG, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK, VERDICT_AFTER};
 use crate::{NodeId, Time};
 
 /// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
 const FRESH: Duration = PING_AFTER.saturating_mul(2);
 
+/// With no more late answers, most of the lag is forgotten in this long.
+const LAG_LASTS: Duration = Duration::from_secs(8);
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
     watches: BTreeMap<NodeId, Watch>,
-    /// Until then, an answer may be waiting unread, so a peer has as long as the head would give it.
-    lenient_until: Time,
+    /// Until then, an answer may be waiting unread, so silence does not count.
+    behind_until: Time,
+    /// About how long the slower answers to pings have lately taken. If peers or this node are short of CPU,
+    /// running their work again would only make it worse, so patience grows with this.
+    lag: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -65,6 +71,7 @@ impl Suspicion {
         else {
             return false;
         };
+        self.lag += (now - *at).min(VERDICT_AFTER).saturating_sub(self.lag) / 4;
         let is_stale = now - *at > FRESH;
         if is_stale {
             *unproven_since = std::mem::replace(at, now).max(*unproven_since);
@@ -124,27 +131,24 @@ impl Suspicion {
             .map(|(&node, _)| node)
     }
 
-    /// This node was not listening for a while, so that time counts against nobody.
-    pub fn excuse(&mut self, pause: Duration, now: Time) {
-        for watch in self.watches.values_mut() {
-            watch.silent_since = now.min(watch.silent_since + pause);
-            watch.unproven_since = now.min(watch.unproven_since + pause);
+    pub fn note_backlog(&mut self, backlog: Duration, now: Time) {
+        if backlog >= LONG_BACKLOG {
+            self.behind_until = now + LONG_BACKLOG;
         }
     }
 
-    pub fn on_backlog(&mut self, now: Time) {
-        self.lenient_until = now + SUSPECT_AFTER;
-    }
-
-    pub fn tick(&mut self, now: Time) -> Overdue {
-        let patience = if now < self.lenient_until { VERDICT_AFTER } else { SUSPECT_AFTER };
+    /// `gap` is the time since the last tick.
+    pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
+        self.excuse(gap, now);
+        self.lag = self.lag.saturating_sub(self.lag.mul_f64(gap.div_duration_f64(LAG_LASTS)));
+        let patience = SUSPECT_AFTER + 2 * self.lag;
         let mut overdue = Overdue::default();
         for (&node, watch) in &mut self.watches {
             let silence = now - watch.silent_since;
             match &mut watch.stage {
                 Stage::Waiting if silence >= PING_AFTER => {
                     // However late the ping is, it gets its full time to be answered.
-                    *watch = Watch::new(watch.silent_since + (silence - PING_AFTER));
+                    watch.silent_since = watch.silent_since + (silence - PING_AFTER);
                     watch.stage = Stage::Pinged { at: now, is_suspect: false };
                     overdue.to_ping.push(node);
                 }
@@ -161,6 +165,20 @@ impl Suspicion {
     pub fn is_watching(&self) -> bool {
         !self.watches.is_empty()
     }
+
+    /// Silence counts only while this node listens. Otherwise one that is short of CPU would run its peers' work
+    /// again, and fall further behind.
+    fn excuse(&mut self, gap: Duration, now: Time) {
+        let was_deaf = gap >= OWN_PAUSE || now < self.behind_until;
+        let missed = if was_deaf { gap } else { gap.saturating_sub(TICK) };
+        for watch in self.watches.values_mut() {
+            watch.silent_since = now.min(watch.silent_since + missed);
+            // This clock has a promise to keep, so it makes no allowance for ticks that are merely late.
+            if was_deaf {
+                watch.unproven_since = now.min(watch.unproven_since + missed);
+            }
+        }
+    }
 }
 
 impl Watch {
@@ -170,5 +188,35 @@ impl Watch {
 
     fn is_suspect(&self) -> bool {
         matches!(self.stage, Stage::Pinged { is_suspect: true, .. })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long a silent peer goes unsuspected, by a node that ticks every `gap` and is behind until `caught_up`.
+    fn patience(gap: Duration, caught_up: Duration) -> Duration {
+        let (mut suspicion, mut waited) = (Suspicion::default(), Duration::ZERO);
+        suspicion.expect(NodeId(1), Time::default());
+        while !suspicion.is_suspect(NodeId(1)) {
+            waited += gap;
+            let backlog = if waited < caught_up { LONG_BACKLOG } else { Duration::ZERO };
+            suspicion.note_backlog(backlog, Time::default() + waited);
+            suspicion.tick(gap, Time::default() + waited);
+        }
+        waited
+    }
+
+    #[test]
+    fn a_node_that_ticks_late_is_that_much_more_patient() {
+        assert_eq!(patience(TICK, Duration::ZERO), SUSPECT_AFTER);
+        assert_eq!(patience(10 * TICK, Duration::ZERO), 10 * SUSPECT_AFTER);
+    }
+
+    #[test]
+    fn nobody_is_suspected_while_messages_lie_unread() {
+        let caught_up = Duration::from_secs(60);
+        assert!(patience(TICK, caught_up) >= caught_up + SUSPECT_AFTER);
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Suspicion is enough to run work again. Only a verdict frees.
 
+use std::time::Duration;
+
 use super::Node;
 use crate::cluster::Overdue;
 use crate::context::Services;
@@ -13,14 +15,14 @@ use crate::{Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcom
 impl Node {
     // Suspicion
 
-    pub(super) fn watch_peers(&mut self) {
+    pub(super) fn watch_peers(&mut self, gap: Duration) {
         let Services { cx, borrows, locator, placement, .. } = &mut self.services;
         placement
             .awaited(cx.now)
             .chain(locator.awaited())
             .chain(borrows.awaited())
             .for_each(|node| cx.expect(node));
-        let overdue = cx.suspicion.tick(cx.now);
+        let overdue = cx.suspicion.tick(gap, cx.now);
         if !self.membership.head_vouches(cx.now) {
             for node in cx.suspicion.unproven_for(PRESUME_LOST_AFTER, cx.now).collect::<Vec<_>>() {
                 locator.presume_lost(node, cx);

@@ -16,6 +16,7 @@ mod signals;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::borrows::Borrows;
 use crate::cluster::Membership;
@@ -28,7 +29,7 @@ use crate::processes::Processes;
 use crate::reads::Reads;
 use crate::runner::Runner;
 use crate::store::Store;
-use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
+use crate::timing::{HEARTBEAT, TICK};
 use crate::trees::Trees;
 use crate::{
     Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes,
@@ -138,9 +139,9 @@ impl Node {
         next_batch.map_or(wake, |due| due.min(wake))
     }
 
-    /// Messages have long been coming faster than they are read, so peers are not as silent as they seem.
-    pub fn note_backlog(&mut self, now: Time) {
-        self.services.cx.suspicion.on_backlog(now);
+    /// Messages may have been waiting this long to be read, so peers may not be as silent as they seem.
+    pub fn note_backlog(&mut self, now: Time, backlog: Duration) {
+        self.services.cx.suspicion.note_backlog(backlog, now);
     }
 
     /// Says goodbye to the head and to peers, and ends the driver's tasks. Poll once more, then stop.
@@ -277,11 +278,8 @@ impl Node {
     pub fn tick(&mut self) {
         let now = self.services.cx.now;
         let gap = now - std::mem::replace(&mut self.ticked, now);
-        if gap >= OWN_PAUSE {
-            self.services.cx.suspicion.excuse(gap, now);
-        }
         self.has_had_events = false;
-        self.watch_peers();
+        self.watch_peers(gap);
         self.owners.tick(&mut self.services);
         let Services { cx, borrows, placement, store, trees, .. } = &mut self.services;
         borrows.flush(cx);

@@ -119,6 +119,14 @@ impl Cluster {
         (0..span.as_millis() / STEP.as_millis()).for_each(|_| self.step());
     }
 
+    /// As `pass`, with a head whose messages have been waiting for `backlog`.
+    pub fn pass_behind(&mut self, span: Duration, backlog: Duration) {
+        for _ in 0..span.as_millis() / STEP.as_millis() {
+            self.head.as_mut().expect("a head is running").note_backlog(self.now, backlog);
+            self.step();
+        }
+    }
+
     /// Returns how long it took.
     #[track_caller]
     pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
