@@ -9,23 +9,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::timing::{LONG_BACKLOG, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK, VERDICT_AFTER};
+use crate::timing::{LONG_BACKLOG, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
 use crate::{NodeId, Time};
 
 /// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
 const FRESH: Duration = PING_AFTER.saturating_mul(2);
-
-/// With no more late answers, most of the lag is forgotten in this long.
-const LAG_LASTS: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
     watches: BTreeMap<NodeId, Watch>,
     /// Until then, an answer may be waiting unread, so silence does not count.
     behind_until: Time,
-    /// About how long the slower answers to pings have lately taken. If peers or this node are short of CPU,
-    /// running their work again would only make it worse, so patience grows with this.
-    lag: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -71,7 +65,6 @@ impl Suspicion {
         else {
             return false;
         };
-        self.lag += (now - *at).min(VERDICT_AFTER).saturating_sub(self.lag) / 4;
         let is_stale = now - *at > FRESH;
         if is_stale {
             *unproven_since = std::mem::replace(at, now).max(*unproven_since);
@@ -140,8 +133,6 @@ impl Suspicion {
     /// `gap` is the time since the last tick.
     pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
         self.excuse(gap, now);
-        self.lag = self.lag.saturating_sub(self.lag.mul_f64(gap.div_duration_f64(LAG_LASTS)));
-        let patience = SUSPECT_AFTER + 2 * self.lag;
         let mut overdue = Overdue::default();
         for (&node, watch) in &mut self.watches {
             let silence = now - watch.silent_since;
@@ -152,7 +143,7 @@ impl Suspicion {
                     watch.stage = Stage::Pinged { at: now, is_suspect: false };
                     overdue.to_ping.push(node);
                 }
-                Stage::Pinged { is_suspect: is_suspect @ false, .. } if silence >= patience => {
+                Stage::Pinged { is_suspect: is_suspect @ false, .. } if silence >= SUSPECT_AFTER => {
                     *is_suspect = true;
                     overdue.suspected.push(node);
                 }
