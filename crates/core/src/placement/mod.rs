@@ -235,8 +235,9 @@ impl Placement {
         }
         if ran_us > 0 {
             self.stalls.on_returned(turn, ran_us.into(), now);
-            let is_slow =
-                took_us.map(|took_us| self.paces.on_attempt(node, turn.template, took_us.into(), now));
+            let is_slow = took_us.map(|took_us| {
+                self.paces.on_attempt(node, turn.template, ran_us.into(), took_us.into(), now)
+            });
             self.fleet.on_returned(node, is_slow);
         }
         if let Some(lane) = finished {

@@ -1,7 +1,7 @@
 //! How long tasks take, and which nodes take far longer over them than the rest do.
 //!
 //! One long task says nothing against its node, since tasks vary. A run of them does, if each was long for
-//! its kind while other nodes finished that kind on time.
+//! its kind, and far longer than any that other nodes have lately run, while they finished that kind on time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,6 +39,8 @@ struct Usual {
     last_on_time: (NodeId, Time),
     /// The node of the last attempt that was not on time.
     last_over: Option<NodeId>,
+    /// The longest runs of late, on two different nodes, the longer first. They fade with every attempt.
+    peaks: [(NodeId, u64); 2],
 }
 
 impl Paces {
@@ -53,10 +55,23 @@ impl Paces {
     }
 
     /// Returns whether the node is slow.
-    pub fn on_attempt(&mut self, node: NodeId, template: TemplateId, took_us: u64, now: Time) -> bool {
-        let at_first = Usual { mean_us: took_us, last_on_time: (node, now), last_over: None };
-        let penalty = self.attempts.of(template, at_first).judge(node, took_us, now);
+    pub fn on_attempt(
+        &mut self,
+        node: NodeId,
+        template: TemplateId,
+        ran_us: u64,
+        took_us: u64,
+        now: Time,
+    ) -> bool {
+        let at_first =
+            Usual { mean_us: took_us, last_on_time: (node, now), last_over: None, peaks: [(node, 0); 2] };
+        let usual = self.attempts.of(template, at_first);
+        let penalty = usual.judge(node, took_us, now);
         let score = self.scores.get(&node).map_or(0, |(score, _)| *score);
+        // Two slow nodes must not excuse each other.
+        if score < SLOW_SCORE / 2 {
+            usual.note_run(node, ran_us);
+        }
         match penalty.map_or(score.saturating_sub(1), |penalty| SCORE_LIMIT.min(score + penalty)) {
             0 if score == 0 => false,
             0 => {
@@ -106,8 +121,30 @@ impl Usual {
         // At the end of a job the others have nothing left to be on time with.
         let is_alone = self.last_over.replace(node).is_none_or(|last| last == node) && is_very_late;
         let is_late = other != node && (is_alone || now - when <= Duration::from_micros(took_us));
-        is_late.then_some(if is_very_late { VERY_LATE_SCORE } else { LATE_SCORE })
+        let stands_out =
+            self.peaks.iter().all(|&(other, peak_us)| other == node || took_us > LATE_FACTOR * peak_us);
+        is_late.then_some(match (stands_out, is_very_late) {
+            (false, _) => 0,
+            (true, false) => LATE_SCORE,
+            (true, true) => VERY_LATE_SCORE,
+        })
     }
+
+    fn note_run(&mut self, node: NodeId, ran_us: u64) {
+        self.peaks = self.peaks.map(|(node, peak_us)| (node, fade(peak_us)));
+        let rival = &mut self.peaks[usize::from(self.peaks[0].0 != node)];
+        if ran_us > rival.1 {
+            *rival = (node, ran_us);
+        }
+        if self.peaks[1].1 > self.peaks[0].1 {
+            self.peaks.swap(0, 1);
+        }
+    }
+}
+
+/// What is left of a peak after one more attempt. It lasts about as long as a sample does in a mean.
+pub(super) fn fade(peak_us: u64) -> u64 {
+    peak_us - peak_us / 32
 }
 
 pub(super) fn late_after_us(mean_us: u64) -> u64 {
@@ -153,7 +190,7 @@ mod tests {
     fn run(paces: &mut Paces, seconds: std::ops::Range<u64>, took_ms: [u64; 2]) {
         for second in seconds {
             for (node, took_ms) in NODES.into_iter().zip(took_ms) {
-                paces.on_attempt(node, KIND, took_ms * 1000, at_ms(second * 1000));
+                paces.on_attempt(node, KIND, took_ms * 1000, took_ms * 1000, at_ms(second * 1000));
             }
         }
     }

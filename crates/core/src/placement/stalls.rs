@@ -3,7 +3,7 @@
 //! An attempt that is far behind its kind may simply be long, and would be as long anywhere. So a node is
 //! stalled only if nothing speaks for it, and much against:
 //!
-//! - every lane that is running there is very late, and has lasted twice as long as any of its kind ever has;
+//! - every lane that is running there has lasted ten times the longest of its kind of late, and twice the longest ever;
 //! - since they fell behind it has ended nothing, while other nodes have ended tasks of those kinds;
 //! - two are running, or else the node has never been timed;
 //! - few other nodes are in the same state.
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::fleet::{Fleet, Seat};
 use super::lanes::{Lane, Lanes, Turn};
-use super::paces::{Estimates, late_after_us, very_late_after_us};
+use super::paces::{Estimates, fade, late_after_us, very_late_after_us};
 use crate::{NodeId, TemplateId, Time};
 
 /// For each node that is called stalled, this many attempts must have shown how long the kind takes.
@@ -29,6 +29,8 @@ pub(super) struct Stalls {
 struct Record {
     count: u64,
     mean_us: u64,
+    /// The longest run of late.
+    peak_us: u64,
     /// With the waits for inputs and a worker.
     longest: Duration,
     last_ended: Time,
@@ -37,11 +39,13 @@ struct Record {
 impl Stalls {
     pub fn on_returned(&mut self, turn: Turn, ran_us: u64, now: Time) {
         let Some(lasted) = turn.lasted else { return };
-        let record =
-            self.kinds.of(turn.template, Record { count: 0, mean_us: 0, longest: lasted, last_ended: now });
+        let record = self
+            .kinds
+            .of(turn.template, Record { count: 0, mean_us: 0, peak_us: 0, longest: lasted, last_ended: now });
         record.count += 1;
         let weight = record.count.min(32);
         record.mean_us = ((weight - 1) * record.mean_us + ran_us) / weight;
+        record.peak_us = fade(record.peak_us).max(ran_us);
         (record.longest, record.last_ended) = (record.longest.max(lasted), now);
     }
 
@@ -71,7 +75,7 @@ impl Stalls {
     fn far_behind(&self, lane: &Lane, progressed: Time, now: Time) -> Option<&Record> {
         let (template, since) = lane.front;
         let record = self.kinds.get(template)?;
-        let limit = Duration::from_micros(very_late_after_us(record.mean_us)).max(2 * record.longest);
+        let limit = Duration::from_micros(very_late_after_us(record.peak_us)).max(2 * record.longest);
         let was_late_by_then = progressed - since > Duration::from_micros(late_after_us(record.mean_us));
         (now - since > limit && !was_late_by_then && record.last_ended > since.max(progressed))
             .then_some(record)

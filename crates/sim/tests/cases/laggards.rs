@@ -63,12 +63,21 @@ fn a_very_slow_cpu_does_not_set_the_finish_time() {
 }
 
 #[test]
-fn nor_does_it_in_a_job_of_one_wave_on_nodes_of_one_cpu() {
+fn a_job_of_one_wave_leaves_slow_nodes_of_one_cpu_behind() {
     let script = with_cpus(1, Script::new(WIDTH, rounds(1, 1, &anywhere(0.1, SMALL))));
     script.at(0.5, slow(1, Part::Cpu, 300)).at(0.5, slow(2, Part::Cpu, 300)).check(|report| {
         took_under(2.5, report);
         saw(report, "task: run again", 2..=2);
     });
+}
+
+#[test]
+fn two_slow_nodes_do_not_hide_each_other() {
+    let script = Script::new(NODES + 1, rounds(12, 1, &anywhere(0.1, MIB)));
+    script
+        .at(0.5, slow(1, Part::Cpu, 10))
+        .at(0.5, slow(2, Part::Cpu, 10))
+        .check(|report| took_under(7.5, report));
 }
 
 #[test]
@@ -81,21 +90,24 @@ fn a_very_slow_link_does_not_set_the_finish_time() {
 }
 
 #[test]
-fn nor_does_a_very_slow_disk() {
+fn a_very_slow_disk_does_not_set_the_finish_time() {
     let mut script = Script::new(NODES, rounds(12, 1, &anywhere(0.1, MIB)));
     script.0.nodes[1].store_bytes = 6 * MIB;
     script.at(0.5, slow(1, Part::Disk, 10_000)).check(|report| took_under(6.5, report));
 }
 
 #[test]
-fn nor_does_a_source_that_its_owner_can_hear_and_its_reader_cannot() {
+fn a_source_that_its_owner_can_hear_and_its_reader_cannot_is_not_waited_for() {
     let reader = task_on(1, [], value(SMALL, &[]));
     let inputs: Vec<_> = (0..WIDTH).collect();
     let made = [vec![sleep(2.0)], vec![submit(anywhere(0.1, MIB), &[], &[]); WIDTH]].concat();
     let steps = [made, vec![submit(reader, &inputs, &[]), get(WIDTH)]].concat();
     let cut =
         Fault::Cut { from: Some(Place::Node(2)), to: Some(Place::Node(1)), span: Duration::from_secs(30) };
-    Script::new(NODES, steps).at(2.0, cut).check(|report| took_under(2.5, report));
+    // At this pace the reader suspects the source, and gives up, before it has measured it.
+    let mut script = Script::new(NODES, steps);
+    script.0.pace.transfer_per_mib = Duration::from_millis(30);
+    script.at(2.0, cut).check(|report| took_under(3.0, report));
 }
 
 #[test]
@@ -131,8 +143,9 @@ fn nor_when_the_readers_own_link_is() {
 
 #[test]
 fn nor_when_every_cpu_slows_down_at_once() {
-    let script = Script::new(NODES, rounds(12, 1, &anywhere(0.1, MIB)));
-    (1..=NODES).fold(script, |script, slot| script.at(6.0, slow(slot, Part::Cpu, 50))).check(ran_once);
+    // Some CPUs are idle, so there is somewhere to run them again.
+    let script = Script::new(WIDTH, rounds(12, 1, &anywhere(0.1, MIB)));
+    (1..=WIDTH).fold(script, |script, slot| script.at(2.65, slow(slot, Part::Cpu, 50))).check(ran_once);
 }
 
 #[test]
@@ -142,4 +155,12 @@ fn nor_when_some_tasks_are_far_longer_than_the_rest() {
     for cpus in [1, 2] {
         with_cpus(cpus, Script::new(NODES, steps.clone())).check(ran_once);
     }
+}
+
+#[test]
+fn nor_when_their_lengths_have_a_heavy_tail() {
+    let mut rng = fastrand::Rng::with_seed(0);
+    let task = |_| submit(anywhere((0.05 / rng.f32()).min(60.0), SMALL), &[], &[]);
+    let steps: Vec<_> = [sleep(2.0)].into_iter().chain((0..400).map(task)).collect();
+    with_cpus(8, Script::new(NODES, steps)).check(ran_once);
 }
