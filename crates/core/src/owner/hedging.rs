@@ -16,8 +16,14 @@ use crate::{Crawl, Message, NodeId, Seq, Set};
 /// A value that would take more tasks than this to make again is waited for.
 const TASKS_LIMIT: usize = 256;
 
+/// The time that some tasks take in all, and along their longest chain.
+struct Cost {
+    total: Duration,
+    longest: Duration,
+}
+
 pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, services: &mut Services) {
-    let Crawl { copy, source, wait } = crawl;
+    let Crawl { copy, source, .. } = crawl;
     let Services { cx, placement, .. } = services;
     // Every source seems slow to a reader whose own link is.
     let Some(stored) = books.results.stored_as(copy).filter(|_| !placement.is_shunned(reader)) else {
@@ -35,23 +41,27 @@ pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, servi
     if let Some(to) = others.min_by_key(|&node| node != reader) {
         cx.send(reader, Message::Divert { copy, to });
     } else if is_laggard && !stored.is_hedged && !stored.is_irreplaceable {
-        hedge(books, copy.result.seq, wait, idle_cpus.max(1), services);
+        hedge(books, crawl, idle_cpus.max(1), services);
     }
 }
 
-fn hedge(books: &mut Books, seq: Seq, wait: Duration, cpus: usize, services: &mut Services) {
+/// The rebuild must end before the download would, and these CPUs must make values faster than the source sends them.
+fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) {
+    let seq = crawl.copy.result.seq;
     let Some(task) = books.results.task_of(seq).filter(|&task| books.tasks.phase(task).is_none()) else {
         return;
     };
-    if time_to_rebuild(books, task, cpus, services).is_some_and(|time| time <= wait) {
+    if cost(books, task, services)
+        .is_some_and(|cost| cost.longest <= crawl.wait && cost.total / cpus as u32 <= crawl.own_wait)
+    {
         books.results.entry(seq).stored_mut().expect("it is being read").is_hedged = true;
         starting::rebuild(books, task, services);
     }
 }
 
-/// About how long the task would take, with the ancestors that it would need and that are not running already.
+/// What it would take to run the task, with the ancestors that it would need and that are not running already.
 /// An input that is only on a shunned node counts as needed, since it will be hedged in its turn.
-fn time_to_rebuild(books: &Books, task: Seq, cpus: usize, services: &Services) -> Option<Duration> {
+fn cost(books: &Books, task: Seq, services: &Services) -> Option<Cost> {
     let Services { cx, placement, .. } = services;
     let is_at_hand = |entry: &Entry| match &entry.value {
         Value::Stored(stored) => {
@@ -77,5 +87,5 @@ fn time_to_rebuild(books: &Books, task: Seq, cpus: usize, services: &Services) -
             }
         }
     }
-    Some(longest.max(total / cpus as u32))
+    Some(Cost { total, longest })
 }

@@ -1,7 +1,7 @@
 //! How long tasks take, and which nodes take far longer over them than the rest do.
 //!
 //! One long task says nothing against its node, since tasks vary. A run of them does, if each was long for
-//! its kind, and far longer than any that other nodes have lately run, while they finished that kind on time.
+//! its kind, and twice as long as any that other nodes have lately run, while they finished that kind on time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -121,8 +121,7 @@ impl Usual {
         // At the end of a job the others have nothing left to be on time with.
         let is_alone = self.last_over.replace(node).is_none_or(|last| last == node) && is_very_late;
         let is_late = other != node && (is_alone || now - when <= Duration::from_micros(took_us));
-        let stands_out =
-            self.peaks.iter().all(|&(other, peak_us)| other == node || took_us > LATE_FACTOR * peak_us);
+        let stands_out = self.peaks.iter().all(|&(other, peak_us)| other == node || took_us > 2 * peak_us);
         is_late.then_some(match (stands_out, is_very_late) {
             (false, _) => 0,
             (true, false) => LATE_SCORE,

@@ -157,7 +157,10 @@ impl Arrivals {
             // A clogged link loses pings too, and the owner may hear from the source though this node does not.
             let wait = cx.suspicion.silence(node, cx.now);
             if sources.is_empty() && self.meters.is_far_too_long(wait, node, *size) {
-                cx.send(copy.result.owner.node, Message::Crawling(Crawl { copy, source: node, wait }));
+                cx.send(
+                    copy.result.owner.node,
+                    Message::Crawling(Crawl { copy, source: node, wait, own_wait: wait }),
+                );
             }
         };
         if *size < WORTH_A_TREE_BYTES && !self.turns.enter(from.incarnation.node, copy) {
@@ -305,12 +308,14 @@ impl Arrivals {
             let mut reports = 0;
             for (_, running) in queue {
                 let (copy, arrival) = (running.copy, &self.pending[&running.copy]);
-                ahead += arrival.size - arrival.filled;
+                let rest = arrival.size - arrival.filled;
+                ahead += rest;
                 if arrival.divertible.is_some() && cx.now >= running.next_report && reports < REPORTS_AT_ONCE
                 {
                     reports += 1;
                     running.next_report = cx.now + round;
-                    let crawl = Crawl { copy, source, wait: rate.time_for(ahead) };
+                    let crawl =
+                        Crawl { copy, source, wait: rate.time_for(ahead), own_wait: rate.time_for(rest) };
                     cx.send(copy.result.owner.node, Message::Crawling(crawl));
                 }
             }

@@ -137,8 +137,9 @@ pub enum Message {
 pub struct Crawl {
     pub copy: CopyId,
     pub source: NodeId,
-    /// How much longer it is likely to take.
+    /// How much longer it is likely to take, and how much of that is its own bytes, not those ahead of it.
     pub wait: Duration,
+    pub own_wait: Duration,
 }
 
 /// What a submitter cannot work out for itself about a runner's CPUs.
