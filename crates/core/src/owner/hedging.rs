@@ -25,6 +25,9 @@ struct Cost {
 pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, services: &mut Services) {
     let Crawl { copy, source, .. } = crawl;
     let Services { cx, placement, .. } = services;
+    if !crawl.is_compared && !placement.is_shunned(source) {
+        return;
+    }
     // Every source seems slow to a reader whose own link is.
     let Some(stored) = books.results.stored_as(copy).filter(|_| !placement.is_shunned(reader)) else {
         return;

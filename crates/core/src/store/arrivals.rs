@@ -159,7 +159,7 @@ impl Arrivals {
             if sources.is_empty() && self.meters.is_far_too_long(wait, node, *size) {
                 cx.send(
                     copy.result.owner.node,
-                    Message::Crawling(Crawl { copy, source: node, wait, own_wait: wait }),
+                    Message::Crawling(Crawl { copy, source: node, wait, own_wait: wait, is_compared: true }),
                 );
             }
         };
@@ -299,8 +299,12 @@ impl Arrivals {
 
     /// A source serves its downloads in order, so each must wait for those before it.
     fn report_crawls(&mut self, cx: &mut Context) {
-        for (source, rate) in self.meters.crawling(cx.now) {
+        let crawling = self.meters.crawling(cx.now);
+        let is_compared = !crawling.is_empty();
+        if is_compared {
             self.crawled = Some(cx.now);
+        }
+        for (source, rate) in crawling.into_iter().chain(self.meters.only_source(cx.now)) {
             let mut queue: Vec<_> =
                 self.downloads.iter_mut().filter(|(_, running)| running.from == source).collect();
             queue.sort_unstable_by_key(|(transfer, _)| transfer.0);
@@ -314,8 +318,13 @@ impl Arrivals {
                 {
                     reports += 1;
                     running.next_report = cx.now + round;
-                    let crawl =
-                        Crawl { copy, source, wait: rate.time_for(ahead), own_wait: rate.time_for(rest) };
+                    let crawl = Crawl {
+                        copy,
+                        source,
+                        wait: rate.time_for(ahead),
+                        own_wait: rate.time_for(rest),
+                        is_compared,
+                    };
                     cx.send(copy.result.owner.node, Message::Crawling(crawl));
                 }
             }

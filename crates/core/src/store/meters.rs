@@ -99,6 +99,14 @@ impl Meters {
         if crawling.len() > others.count() { Vec::new() } else { crawling }
     }
 
+    /// A source that has delivered nothing for a while, if there has been no other to compare it with.
+    pub fn only_source(&self, now: Time) -> Option<(NodeId, Rate)> {
+        let (&source, stretch) = self.busy.first_key_value().filter(|_| self.busy.len() == 1)?;
+        let is_only = self.past.iter().all(|(node, _)| *node == source);
+        (is_only && stretch.delivered == 0 && now - stretch.since >= HICCUP)
+            .then(|| (source, stretch.rate(now)))
+    }
+
     /// Whether other sources would have delivered these bytes many times over during a wait for this one.
     pub fn is_far_too_long(&self, wait: Duration, source: NodeId, bytes: u64) -> bool {
         wait >= HICCUP && self.usual(source).is_some_and(|usual| wait > FAR_SLOWER * usual.time_for(bytes))

@@ -140,6 +140,8 @@ pub struct Crawl {
     /// How much longer it is likely to take, and how much of that is its own bytes, not those ahead of it.
     pub wait: Duration,
     pub own_wait: Duration,
+    /// If not, the reader has had no other source, and says only that it has waited.
+    pub is_compared: bool,
 }
 
 /// What a submitter cannot work out for itself about a runner's CPUs.

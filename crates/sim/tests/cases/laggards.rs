@@ -111,6 +111,18 @@ fn a_source_that_its_owner_can_hear_and_its_reader_cannot_is_not_waited_for() {
 }
 
 #[test]
+fn a_reader_with_no_other_source_gains_by_what_another_has_found() {
+    // The driver finds the link slow. Then a node that has never downloaded is sent for other values.
+    let mut steps = vec![sleep(2.0)];
+    steps.extend(vec![submit(anywhere(0.1, MIB), &[], &[]); WIDTH]);
+    steps.push(Step::Get((0..WIDTH / 2).map(Pick::At).collect()));
+    let reader = |index| submit(task_on(2, [], value(SMALL, &[])), &[index], &[]);
+    steps.extend((WIDTH / 2..WIDTH).map(reader));
+    steps.push(Step::Get((WIDTH..WIDTH + WIDTH / 2).map(Pick::At).collect()));
+    Script::new(2, steps).at(0.5, slow(1, Part::Link, 10_000)).check(|report| took_under(5.0, report));
+}
+
+#[test]
 fn a_value_that_is_dearer_to_make_than_to_fetch_is_waited_for() {
     let script = Script::new(NODES, rounds(1, 1, &anywhere(20.0, MIB)));
     script.at(0.5, slow(1, Part::Link, 2_000)).check(|report| {
