@@ -54,11 +54,66 @@ At most 5 of the 480 tasks ran twice in any run. There were three faults in `pla
 I guessed that a worker's first attempts went uncounted because they had blocked on a read, and wrote a fix that
 changed nothing. They are left out on purpose, since they may have imports to do.
 
+### Very slow nodes
+
+That left two cases. Traces showed what the job was waiting for at its end:
+
+- **A very slow CPU:** its first attempts, since a node was judged only by attempts that had ended.
+- **A very slow link:** outputs that its node had made on time, and that then crawled out one after another.
+
+`placement/stalls.rs` judges running attempts. One that is late may simply be long, so it asks for a whole node to be
+late. `store/meters.rs` has a reader compare its sources, which is how it knows which end is slow. The owner then
+shuns the source, and names another copy or rebuilds one beside the download (`owner/hedging.rs`).
+
+Seconds, on a machine that was busy with other work. Each figure is one run.
+
+| The fifth node | chains, before | after | stencil, before | after |
+|---|---|---|---|---|
+| Well | 4.9 | 5.0, 5.0 | 5.2 | 5.1, 5.1 |
+| Absent | 6.1 | 6.3, 6.3 | 6.3 | 6.4, 6.4 |
+| 2.5 times slower | 6.1 | 6.2, 6.2 | 6.6 | 6.4, 6.5 |
+| 10 times slower | 6.1 | 6.2, 6.2 | 6.1 | 6.3, 6.4 |
+| 100 times slower | 21.1 | 6.2, 6.2 | 21.3 | 6.3, 6.4 |
+| Stopped for 0.45 s in every 0.5 s | 6.2 | 6.3, 6.3 | 6.1 | 6.2, 6.7 |
+| A slow disk | 5.6 | 5.7, 5.7 | 7.9 | 6.5, 6.7 |
+| A link of 10 MB/s | 5.1 | 5.1, 5.2 | 6.5 | 6.2, 7.3 |
+| A link of 1 MB/s | 9.9 | 7.3 to 7.4 (six runs) | 45.3 | 6.5, 6.5 |
+| A link of 0.2 MB/s | 39.3 | 6.8, 7.2 | over 100 | 6.4, 6.8 |
+
+With all nodes well nothing ran twice. With a slow link, up to all that the node had run was run again.
+`bench.py nightly` gave 27.5, 20.8 and 23.1 million tasks an hour without these rules, and 25.8, 24.1 and 23.6 with
+them (the last two at `--scale 0.25`), which is within that machine's noise. `crates/sim/tests/cases/laggards.rs` guards
+both the gains and the absence of waste, in virtual time, and one random seed in six has slow nodes.
+
+Four things went wrong on the way:
+
+- **Readers gave up before they had measured.** A clogged link loses pings, so a reader suspected the source while
+  the owner did not, and was sent back to it for seconds on end (11 to 15 s in all). It now reports that wait too.
+- **A reader with no other source never reported,** which left `chains` at 10.1 s in three runs of six. Its word now
+  counts, against a node that is shunned already.
+- **Healthy nodes ran tasks twice, and had done so all along.** I simulated 3,000 jobs on healthy nodes, 744,000 tasks with
+  log-normal lengths (sigma 0.5, 1 and 2). With the old rule 1,770 ran twice, and with stalls added (dc27cc4) 1,936.
+  An attempt must now also be twice as long as the longest of late on other nodes, and it is 21, all at sigma 2.
+  Three times gave 18, but the node that stops and starts then cost 10 s and 110 to 185 extra runs. That was at a load
+  average of 300, and twice was tried only at 50, so the load may be to blame.
+- **What a hedge may cost** is a trade-off. Simulated `stencil`, with a link that slows down 2 s into the job, as the
+  mean of 24 timings in seconds, and the extra runs:
+
+  | Hedge when | 10 MB/s | 1 MB/s | 0.1 MB/s |
+  |---|---|---|---|
+  | never | 6.8, 0 | 25.5, 0 | 87.9, 0 |
+  | its CPU time is less than the wait | 7.5, 102 | 9.2, 138 | 9.5, 128 |
+  | the idle CPUs would end it first (dc27cc4) | 8.9, 230 | 8.8, 153 | 9.1, 145 |
+  | and they make values faster than the source sends them (chosen) | 8.2, 155 | 9.0, 152 | 9.1, 145 |
+
+  The second is better on a moderately slow link, but its worst timings on the others took 14.9 s, against 12.5.
+
 ### Not handled
 
-- **A slow link still sets the finish time.** The node is noticed if it fetches inputs, and then gets a sixth of its
-  share. But whatever it has made must still crawl out. The remedy would be to rebuild rather than download, which
-  needs to know which end of a transfer is slow. The same goes, more mildly, for a slow disk.
-- **A node is judged only by attempts that end**, so one that is 100 times slower costs two of its tasks' time, and
-  a task that hangs is never run elsewhere. Judging by running attempts would also double every honestly long task.
+- **A hedge can lose.** In the table's first column it does, since stranded values have dozens of ancestors to be made again.
+- **Some values are still waited for:** those with no recipe, with a packed one, or that are not yet secured.
+- **One late task on a node that has been on time is never run elsewhere,** so nor is one that hangs. A node of one CPU
+  that slows down in mid-job costs two of its tasks' time.
+- **Long tasks that happen to share a node** can still make it look slow.
+- **Two slow sources among a reader's last few** can hide each other, and at most an eighth of the nodes are shunned.
 - Each submitter judges for itself, so a job of a few tasks learns nothing.
