@@ -84,7 +84,7 @@ and the excuse is gone. The price is that such a handle stays lost when the driv
 
 On real processes, `chaos.py` passed on seeds 201 to 220, of 120 s each, on commit 5ef3b80. None was run twice.
 
-Seeds from 20,000,000 on were run on whatever the code then was, while it was changing.
+Seeds 20,000,000 to 22,499,999 were run on whatever the code then was, while it and the oracle were changing. Eight failed.
 
 | Seed | Fault |
 |---|---|
@@ -93,6 +93,7 @@ Seeds from 20,000,000 on were run on whatever the code then was, while it was ch
 | 21409751 | A task had located a borrowed input, and waited 36 s for another. Meanwhile that input's owner died, and a handle inside it was freed. The task was sent all the same, and its worker was killed for the gap. It now fails unsent if there is a verdict. The death of a lone worker is not announced, and an attempt may wait on its runner, so the kill can still happen: it is the design's answer to a late holder, and the oracle now knows this way of being late. Asking again about every old answer would avoid some kills, but would have a long backlog ask over and over. |
 | 21505580, 21511200, 21525805 | Found as soon as links could be slow. A `get` that had been told where a value was, and was downloading it from a third node, heard nothing of the owner's death until the download ended. It now asks after the owner each second, as one that has some results in hand does. |
 | 22094387 | A deadlock. Two nodes had each rebuilt a value onto disk while downloading it from the other. A copy on disk is checked before it is served, and each check waited behind that node's own download. A download now ends once the copy is here. A unit test of the store pins it. |
+| 22488942 | A rebuild raised eight times and then lost its worker once, and its reader was told of nine deaths. The two are now counted apart. |
 
 One breach of promise 2 came from reading the oracle, and from no seed. A driver that came back retained its loans only
 until each borrower had registered again. But a borrower may meanwhile have passed the handle to a third, which could not

@@ -45,8 +45,11 @@ pub(super) fn on_setback(
     let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
     let times = run.failures + 1;
     let (cause, count, limit) = match outcome {
-        Outcome::Raised { exception, retry } => {
-            (Cause::Raised(exception), &mut run.failures, if retry { max_retries } else { least })
+        Outcome::Raised { exception, retry: true } => {
+            (Cause::Raised(exception), &mut run.failures, max_retries)
+        }
+        Outcome::Raised { exception, retry: false } => {
+            (Cause::Raised(exception), &mut run.times_raised, least)
         }
         Outcome::WorkerDied(exit) => (Cause::WorkerDied { times, exit }, &mut run.failures, max_retries),
         Outcome::NoWorker(exit) => (Cause::NoWorker(exit), &mut run.times_no_worker, NO_WORKER_RETRIES),

@@ -58,6 +58,8 @@ pub(super) struct Run {
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
     pub times_no_worker: u32,
+    /// The exceptions that were not to be retried. A rebuild tries again all the same.
+    pub times_raised: u32,
     pub times_no_room: u32,
     pub times_too_late: u8,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
@@ -233,6 +235,7 @@ impl Tasks {
             is_rebuild: kind == RunKind::Rebuild,
             failures: 0,
             times_no_worker: 0,
+            times_raised: 0,
             times_no_room: 0,
             times_too_late: 0,
             attempts: SmallVec::new(),

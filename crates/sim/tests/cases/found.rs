@@ -255,3 +255,19 @@ fn a_slow_download_does_not_delay_word_of_a_lost_owner() {
             .check(|report| saw(report, "error: owner lost", 1..=1));
     }
 }
+
+#[test]
+fn a_rebuilds_exceptions_are_not_counted_as_its_workers_deaths() {
+    let random = Task { nature: Nature::Random, ..leaf(2) };
+    let reader = task_on(1, [sleep(1.0), get(0)], value(LARGE, &[]));
+    let make = [submit(random, &[], &[]), submit(reader, &[], &[0]), finish(1), release(0)];
+    // Every try raises after a second, and the worker dies under what would have been the last.
+    Script::new(2, [&make[..], &[sleep(10.0), get(1), release(1)]].concat())
+        .at(5.0, crash(1, Plain))
+        .at(5.0, crash(2, Plain))
+        .at(19.5, Fault::CrashWorker(1))
+        .check(|report| {
+            saw(report, "process: crashed", 1..=1);
+            saw(report, "error: raised", 1..=1);
+        });
+}
