@@ -9,4 +9,5 @@ mod laggards;
 mod packs;
 mod script;
 mod seeds;
+mod spares;
 mod trees;
