@@ -75,7 +75,6 @@ impl Node {
             Message::Copied(copy) => self.on_copied(from, copy),
             Message::Dropped(copy) => self.on_dropped(from, copy),
             Message::Free(copy) => self.on_free(from, copy),
-            Message::Spare(location) => services.store.take_spare(&location, &mut services.cx),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
             Message::Crawling(crawl) => {
                 if let Some(owner) = self.owners.get_mut(crawl.copy.result.owner) {

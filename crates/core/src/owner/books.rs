@@ -24,8 +24,6 @@ pub(super) struct Books {
     pub stirred: VecDeque<Seq>,
     /// Results whose rebuild has failed, and when each may be tried again.
     pub failed_rebuilds: Timers<Seq>,
-    /// Results that get a spare if they last until then.
-    pub to_spare: Timers<Seq>,
     pub attempts_outstanding: usize,
     pub tally: Tally,
     pub sites: Sites,
@@ -49,7 +47,6 @@ impl Books {
             waiters: Waiters::default(),
             stirred: VecDeque::new(),
             failed_rebuilds: Timers::default(),
-            to_spare: Timers::default(),
             attempts_outstanding: 0,
             tally: Tally::default(),
             sites: Sites::default(),

@@ -10,7 +10,7 @@ use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{failing, lineage, securing, spares, starting};
+use super::{failing, lineage, securing, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::Taker;
@@ -40,12 +40,11 @@ pub(super) fn on_ended(
     }
     let mut can_be_followed = false;
     match outcome {
-        Outcome::Returned { outputs, reach, ran_us, .. } => {
+        Outcome::Returned { outputs, reach, .. } => {
             if ended.is_void || matches!(phase, None | Some(Phase::Securing { .. })) {
                 discard(books, runner, ended, &outputs, &mut services.cx);
             } else {
                 accept(books, runner, ended, &outputs, reach, services);
-                spares::on_made(books, seq, ran_us, services);
             }
             can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, &outputs);
         }

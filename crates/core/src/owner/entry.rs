@@ -24,8 +24,6 @@ pub(super) struct Entry {
     pub inner: Option<Box<Inner>>,
     /// About how many bytes of recipe would go if it were kept.
     pub lineage_bytes: u32,
-    /// About how much work would be lost with it, that has not yet paid for a spare.
-    pub work_us: u32,
     pub site: SiteId,
 }
 
@@ -97,7 +95,6 @@ impl Entry {
             is_seen: false,
             inner: None,
             lineage_bytes: 0,
-            work_us: 0,
             site,
         }
     }

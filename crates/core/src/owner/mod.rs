@@ -7,7 +7,6 @@
 //! | `entry`, `results` | its results: holds, values and copies |
 //! | `copies` | what is done when a copy appears, must move, or is lost |
 //! | `hedging` | what is done when a copy is slow to read |
-//! | `spares` | which values get a second copy |
 //! | `holders` | the nodes that are listed for them |
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `waiters` | who waits for which result |
@@ -31,7 +30,6 @@ mod packs;
 mod results;
 mod securing;
 mod seq_map;
-mod spares;
 mod stand_ins;
 mod starting;
 mod table;

@@ -12,7 +12,7 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, spares, starting};
+use super::{copies, ending, failing, hedging, lineage, packs, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::{Keeping, Unavailable};
@@ -343,7 +343,6 @@ impl Owner {
         books.tasks.tick(&mut books.results, services);
         books.results.park(services);
         lineage::scan(books, self.next_seq, services);
-        spares::tick(books, services);
         failing::expire(books, services.cx.now);
     }
 

@@ -395,11 +395,6 @@ impl Fleet {
         Some(next)
     }
 
-    pub fn neighbour(&self, of: NodeId) -> Option<NodeId> {
-        self.round_from(of)
-            .find(|&node| node != of && !self.nodes[&node].is_suspect && !self.shunned().contains_key(&node))
-    }
-
     fn round_from(&self, last: NodeId) -> impl Iterator<Item = NodeId> {
         let later = self.nodes.range((Bound::Excluded(last), Bound::Unbounded));
         later.chain(self.nodes.range(..=last)).map(|(&node, _)| node)

@@ -282,11 +282,6 @@ impl Placement {
         self.fleet.next_heir()
     }
 
-    /// Where a node's spares go. It is nearly always the same one, so that they need few connections.
-    pub fn neighbour(&self, node: NodeId) -> Option<NodeId> {
-        self.fleet.neighbour(node)
-    }
-
     pub fn on_load(&mut self, node: NodeId, reported: Load, cx: &mut Context) {
         if self.fleet.seat(node).is_some_and(Seat::has_excuse) {
             self.outstanding.entry(node).and_modify(|lanes| lanes.progressed = cx.now);

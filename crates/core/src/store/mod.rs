@@ -180,14 +180,6 @@ impl Store {
         extent
     }
 
-    /// A spare is a precaution, so it is fetched only into a store that it leaves half empty.
-    pub fn take_spare(&mut self, location: &Location, cx: &mut Context) {
-        if self.shelf.extents.memory_bytes() + location.size <= self.room.budget / 2 {
-            let extent = self.acquire(location, Taker::Nobody, cx);
-            self.unpin_if_acquired(extent.ok_or(()));
-        }
-    }
-
     pub fn pin(&mut self, extent: Extent) {
         self.shelf.extents.pin(extent);
     }

@@ -111,8 +111,6 @@ pub enum Message {
     /// From an owner: fetch this, and do not drop it for lack of room. Answered by `Adopted`, if it works.
     Adopt(Location),
     Adopted(CopyId),
-    /// From an owner: fetch this if there is plenty of room, and drop it as any cached copy.
-    Spare(Location),
 
     // Anybody
     /// These nodes have outlived a verdict. It goes ahead of any handle that their new workers have made,

@@ -9,5 +9,4 @@ mod laggards;
 mod packs;
 mod script;
 mod seeds;
-mod spares;
 mod trees;
