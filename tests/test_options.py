@@ -262,3 +262,8 @@ def test_workers_give_way_to_every_other_process_of_the_machine():
     # The kernel lets only root do this more than ten times a second.
     if my_sessions is not None and os.geteuid() == 0:
         assert its_sessions > my_sessions
+
+
+def test_workers_stay_in_a_session_that_their_node_shares(local):
+    if os.getsid(0) != os.getpid():
+        assert get(tenure.remote(lambda: os.getsid(0)).remote()) == os.getsid(0)

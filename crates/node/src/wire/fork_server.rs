@@ -12,7 +12,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitOptions, getpgid, getpid, getppid, kill_process, kill_process_group, nice,
+    Pid, PidfdFlags, Signal, WaitOptions, getpid, getppid, getsid, kill_process, kill_process_group, nice,
     pidfd_open, set_parent_process_death_signal, setpgid, setsid, waitpid,
 };
 use tenure_core::{Exit, ProcessId};
@@ -188,10 +188,15 @@ impl Newborn {
 }
 
 /// Where the kernel shares CPU among sessions first (`sched_autogroup`), a worker's niceness counts only within its
-/// own. Then a head, a driver or another node on the same machine would starve, unless the workers' session is nice.
+/// own. So if the node has a session to itself, a head or a driver beside it would starve, unless the workers have a
+/// nice one. If it shares a session, they stay: hundreds of nice sessions would outweigh the one that has all the nodes.
 fn give_way_as_a_session() -> io::Result<()> {
+    let node = getppid();
+    if Some(getsid(None)?) != node {
+        return Ok(());
+    }
     // The leader of a process group cannot begin a session.
-    setpgid(None, Some(getpgid(getppid())?))?;
+    setpgid(None, node)?;
     setsid()?;
     fs::write("/proc/self/autogroup", WORKER_NICENESS.to_string())
 }
