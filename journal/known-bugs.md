@@ -21,6 +21,8 @@ Three in a row counted as a death under the task. A node that could start none a
 the retry back to itself. Now the attempt ends in `NoWorker`, and its owner's node sends that runner only what no
 other could run. If there is no other, the fourth such ending is a `WorkerStartError`, whatever `max_retries` says.
 Waiting with a warning, as for a task that fits nowhere, would hang a job whose own `runtime_env` is at fault.
+Of several such nodes, only the one that failed longest ago is tried: [the audit](audit.md#the-third-audit) found tasks
+failing on one that was broken for good, beside one that had recovered.
 
 ## A `get` of several could outlast an owner
 

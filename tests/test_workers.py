@@ -1,6 +1,7 @@
 """Workers that cannot start, and what a node keeps once it has none."""
 
 import os
+import time
 
 import psutil
 import pytest
@@ -28,11 +29,12 @@ os.register_at_fork(after_in_child=die)
 def add_broken_node(cluster, tmp_path):
     """Adds a node whose first few workers, or all, exit as soon as they are forked."""
 
-    def add(times: float = 1e9):
+    def add(times: float = 1e9, cpus: int = 2):
         folder = tmp_path / f"broken{len(cluster.nodes)}"
         folder.mkdir()
         (folder / "sitecustomize.py").write_text(DYING.format(count=str(folder / "count"), times=times))
-        return cluster.start(prefix=["env", f"PYTHONPATH={folder}:{os.environ['PYTHONPATH']}"])[0]
+        prefix = ["env", f"PYTHONPATH={folder}:{os.environ['PYTHONPATH']}"]
+        return cluster.start(cpus=cpus, prefix=prefix)[0]
 
     return add
 
@@ -49,6 +51,13 @@ def test_tasks_go_past_any_number_of_nodes_whose_workers_cannot_start(cluster, a
     task = where.options(max_retries=0)
     assert get(task.remote()) == sound.name
     assert set(get([task.remote() for _ in range(200)])) == {sound.name}
+
+
+def test_tasks_wait_for_a_node_that_has_recovered_rather_than_fail_on_one_that_has_not(add_broken_node):
+    add_broken_node()
+    add_broken_node(times=3, cpus=1)
+    nap = tenure.remote(lambda seconds: time.sleep(seconds))
+    assert get([nap.remote(0.5) for _ in range(8)]) == [None] * 8
 
 
 @pytest.mark.parametrize("max_retries", [0, -1])

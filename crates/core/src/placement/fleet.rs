@@ -20,7 +20,8 @@ const RARE: usize = 32;
 pub(super) struct Fleet {
     me: NodeId,
     nodes: BTreeMap<NodeId, Seat>,
-    broken: BTreeSet<NodeId>,
+    /// In the order of their latest failures.
+    broken: Vec<NodeId>,
     /// Each with when a reader last named it.
     shunned: BTreeMap<NodeId, Time>,
     warm: Ranking,
@@ -178,7 +179,7 @@ impl Fleet {
         Self {
             me,
             nodes: BTreeMap::new(),
-            broken: BTreeSet::new(),
+            broken: Vec::new(),
             shunned: BTreeMap::new(),
             warm: Ranking::default(),
             cold: Ranking::default(),
@@ -225,7 +226,7 @@ impl Fleet {
         let Some(seat) = self.nodes.remove(&node) else { return };
         self.cpu -= seat.cpus();
         self.shunned.remove(&node);
-        self.broken.remove(&node);
+        self.broken.retain(|&other| other != node);
         if self.homes.contains(&node) {
             self.set_homes(self.homes.len());
         }
@@ -259,18 +260,16 @@ impl Fleet {
     }
 
     pub fn set_broken(&mut self, node: NodeId, is_broken: bool) {
-        let has_changed = match is_broken {
-            true => self.nodes.contains_key(&node) && self.broken.insert(node),
-            false => self.broken.remove(&node),
-        };
-        if has_changed {
+        if self.nodes.get(&node).is_some_and(|seat| is_broken || seat.is_broken) {
+            self.broken.retain(|&other| other != node);
+            self.broken.extend(is_broken.then_some(node));
             self.update(node, |seat| seat.is_broken = is_broken);
         }
     }
 
     pub fn forgive_broken(&mut self) {
-        while let Some(&node) = self.broken.first() {
-            self.set_broken(node, false);
+        for node in std::mem::take(&mut self.broken) {
+            self.update(node, |seat| seat.is_broken = false);
         }
     }
 
@@ -320,12 +319,15 @@ impl Fleet {
     /// The node with the most room for this task, if any has room.
     pub fn best(&self, request: Request) -> Option<NodeId> {
         if !self.broken.is_empty() && !self.has_sound_node_for(request.needs) {
-            return self.broken.iter().copied().find(|node| self.nodes[node].has_room(request));
+            // The one that failed longest ago may have recovered. The others would only use up the task's tries.
+            let fits = |seat: &Seat| !seat.is_suspect && seat.profile.resources.can_run(request.needs);
+            let likeliest = self.broken.iter().copied().find(|node| fits(&self.nodes[node]));
+            return likeliest.filter(|node| self.nodes[node].has_room(request));
         }
         if !self.shunned.is_empty()
             && !self.can_run(request.needs, |seat| !seat.is_broken && !seat.is_shunned)
         {
-            let mut sound = self.shunned.keys().copied().filter(|node| !self.broken.contains(node));
+            let mut sound = self.shunned.keys().copied().filter(|node| !self.nodes[node].is_broken);
             return sound.find(|node| self.nodes[node].has_room(request));
         }
         if let Some(rare) = self.rare(request.needs) {
