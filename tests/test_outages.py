@@ -11,8 +11,8 @@ import pytest
 from harness import sandbox
 
 import tenure
-from support import MIB
-from support.tasks import finish, get
+from support import MIB, OWNER_LOST_LIMIT_S
+from support.tasks import finish, get, lend
 
 OUTAGE_S = 60
 SATURATION_S = 300
@@ -62,3 +62,22 @@ def test_no_live_node_is_declared_dead_under_full_cores_and_large_transfers(clus
     assert {(m["id"], m["incarnation"], m["alive"]) for m in cluster.members()} == before
     assert (trace.count("burn"), cluster.total("tasks_rebuilt_total")) == (len(burners), 0)
     print(f"{13 * (number + 1)} transfers of {TRANSFER_BYTES} bytes")
+
+
+@pytest.mark.saturation
+def test_a_driver_that_has_no_head_and_is_flooded_with_output_gives_up_on_an_owner_in_time(cluster):
+    @tenure.remote(resources={"talker": 1})
+    def talk():
+        while True:
+            print("." * 50)
+
+    [victim] = cluster.start(1)
+    cluster.start(4, cpus=3, resources={"talker": 3})
+    _, lent = get(lend.options(**victim.pin).remote())
+    for _ in range(12):
+        talk.remote()
+    time.sleep(3)  # for the backlog to build up
+    cluster.head.kill()
+    victim.pause()
+    with pytest.raises(tenure.exceptions.OwnerLostError):
+        tenure.get(lent, timeout=OWNER_LOST_LIMIT_S)

@@ -26,6 +26,8 @@ pub(crate) struct Suspicion {
 struct Watch {
     silent_since: Time,
     unproven_since: Time,
+    /// Until then, more of its messages may be waiting unread, ahead of its answer.
+    talking_until: Time,
     stage: Stage,
 }
 
@@ -50,12 +52,12 @@ impl Suspicion {
     /// A message has come from the node. Returns whether it was a suspect.
     pub fn on_heard(&mut self, node: NodeId, now: Time) -> bool {
         self.reassure(node);
-        let Some(Watch { silent_since, stage: Stage::Pinged { is_suspect, .. }, .. }) =
+        let Some(Watch { silent_since, talking_until, stage: Stage::Pinged { is_suspect, .. }, .. }) =
             self.watches.get_mut(&node)
         else {
             return false;
         };
-        *silent_since = now;
+        (*silent_since, *talking_until) = (now, now + LONG_BACKLOG);
         std::mem::take(is_suspect)
     }
 
@@ -116,11 +118,13 @@ impl Suspicion {
         self.watches.get(&node).map_or(Duration::ZERO, |watch| now - watch.silent_since)
     }
 
-    /// Those that may have been dead for this long, whatever has been heard from them since.
+    /// Those that may have been dead for this long, whatever has been heard from them since. A node that is behind
+    /// first reads on through what a peer has sent.
     pub fn unproven_for(&self, span: Duration, now: Time) -> impl Iterator<Item = NodeId> {
         self.watches
             .iter()
             .filter(move |(_, watch)| now - watch.unproven_since >= span)
+            .filter(move |(_, watch)| now >= self.behind_until.min(watch.talking_until))
             .map(|(&node, _)| node)
     }
 
@@ -164,8 +168,8 @@ impl Suspicion {
         let missed = if was_deaf { gap } else { gap.saturating_sub(TICK) };
         for watch in self.watches.values_mut() {
             watch.silent_since = now.min(watch.silent_since + missed);
-            // This clock has a promise to keep, so it makes no allowance for ticks that are merely late.
-            if was_deaf {
+            // This clock has a promise to keep, and a backlog may last for ever, so only a pause stops it.
+            if gap >= OWN_PAUSE {
                 watch.unproven_since = now.min(watch.unproven_since + missed);
             }
         }
@@ -174,7 +178,7 @@ impl Suspicion {
 
 impl Watch {
     fn new(since: Time) -> Self {
-        Self { silent_since: since, unproven_since: since, stage: Stage::Waiting }
+        Self { silent_since: since, unproven_since: since, talking_until: since, stage: Stage::Waiting }
     }
 
     fn is_suspect(&self) -> bool {
@@ -185,6 +189,7 @@ impl Watch {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::timing::PRESUME_LOST_AFTER;
 
     /// How long a silent peer goes unsuspected, by a node that ticks every `gap` and is behind until `caught_up`.
     fn patience(gap: Duration, caught_up: Duration) -> Duration {
@@ -203,6 +208,29 @@ mod tests {
     fn a_node_that_ticks_late_is_that_much_more_patient() {
         assert_eq!(patience(TICK, Duration::ZERO), SUSPECT_AFTER);
         assert_eq!(patience(10 * TICK, Duration::ZERO), 10 * SUSPECT_AFTER);
+    }
+
+    /// How long a node that is always behind takes to give up on a peer, whose messages last it this long.
+    fn gives_up_after(messages_last: Duration) -> Duration {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default());
+        suspicion.suspect(NodeId(1), start);
+        let mut ticks = (1..2000).map(|count| start + TICK * count);
+        let given_up = ticks.find(|&now| {
+            if now - start <= messages_last {
+                suspicion.on_heard(NodeId(1), now);
+            }
+            suspicion.note_backlog(LONG_BACKLOG, now);
+            suspicion.tick(TICK, now);
+            suspicion.unproven_for(PRESUME_LOST_AFTER, now).next().is_some()
+        });
+        given_up.expect("it gives up") - start
+    }
+
+    #[test]
+    fn a_backlog_delays_giving_up_on_a_peer_only_while_its_own_messages_are_being_read() {
+        assert_eq!(gives_up_after(Duration::ZERO), PRESUME_LOST_AFTER);
+        assert_eq!(gives_up_after(PRESUME_LOST_AFTER / 2), PRESUME_LOST_AFTER);
+        assert_eq!(gives_up_after(2 * PRESUME_LOST_AFTER), 2 * PRESUME_LOST_AFTER + LONG_BACKLOG);
     }
 
     #[test]
