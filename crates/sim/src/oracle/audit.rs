@@ -66,7 +66,7 @@ impl Oracle {
         if holder == owner {
             return !is_driver(owner) && was_outlawed(owner);
         }
-        let was_unpacked_late = self.results[&result].unpacked_late.is_some_and(|at| at <= hold.since);
+        let was_unpacked_late = self.history.life(holder).unpacked_late.contains(&result);
         let may_be_late = !is_driver(holder) && (was_unpacked_late || self.may_be_late(owner, hold, env));
         // What borrowers were told was lost may have lapsed for good, though its owner came back.
         let may_have_lapsed =
@@ -93,7 +93,7 @@ impl Oracle {
     }
 
     /// A task may wait for longer than the slack between locating an input and starting.
-    pub(super) fn note_late_inputs(&mut self, call: &Call, now: Time) {
+    pub(super) fn note_late_inputs(&mut self, worker: OwnerId, call: &Call, now: Time) {
         let is_long_dead = |owner: OwnerId| {
             self.history.life(owner).died.is_some_and(|died| now - died >= TOO_LONG)
                 || owner != call.id.owner
@@ -101,9 +101,10 @@ impl Oracle {
         };
         let late = call.inputs.iter().filter(|input| is_long_dead(input.owner));
         let values = late.flat_map(|input| &self.results[input].values);
-        for result in values.flat_map(|value| value.inner.clone()).collect::<Vec<_>>() {
-            self.results.entry(result).or_default().unpacked_late.get_or_insert(now);
-        }
+        let mut handles: Vec<_> = values.flat_map(|value| value.inner.clone()).collect();
+        handles.extend(&self.history.life(call.id.owner).unpacked_late);
+        handles.retain(|handle| !self.history.life(worker).unpacked_late.contains(handle));
+        self.history.life_mut(worker).unpacked_late.extend(handles);
     }
 
     /// Promise 4: a read does not outlast its result's owner by more than the limit.

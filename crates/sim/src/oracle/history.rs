@@ -27,6 +27,8 @@ pub struct Life {
     /// When its node learnt of its death.
     pub mourned: Option<Time>,
     pub ran: Vec<ResultId>,
+    /// Handles that it, or a submitter of its tasks, took out of an input whose owner had died too long before.
+    pub unpacked_late: Vec<ResultId>,
 }
 
 #[derive(Debug)]
@@ -66,7 +68,15 @@ impl History {
     pub fn born(&mut self, process: OwnerId, job: NodeId) {
         self.lives.insert(
             process,
-            Life { job, died: None, is_doomed: false, was_retired: false, mourned: None, ran: Vec::new() },
+            Life {
+                job,
+                died: None,
+                is_doomed: false,
+                was_retired: false,
+                mourned: None,
+                ran: Vec::new(),
+                unpacked_late: Vec::new(),
+            },
         );
     }
 

@@ -75,8 +75,6 @@ struct Entry {
     /// Set once a reader has seen its value, or a value that was made from it.
     handed_out: Option<Digest>,
     rotten_on: Vec<NodeId>,
-    /// When a task first began with it inside an input whose owner had died too long before to cover it.
-    unpacked_late: Option<Time>,
 }
 
 struct Read {
@@ -169,7 +167,7 @@ impl Oracle {
         self.history.a_node_ran_a_task_twice |= call.fate.get().last_ran_on == Some(worker.node);
         self.update(task, |fate| fate.last_ran_on = Some(worker.node));
         self.history.life_mut(worker).ran.push(task);
-        self.note_late_inputs(&call, env.now());
+        self.note_late_inputs(worker, &call, env.now());
         self.running += 1;
         call
     }
