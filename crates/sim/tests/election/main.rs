@@ -141,15 +141,25 @@ fn a_verdict_comes_in_time_through_a_takeover() {
 
 #[test]
 fn a_verdict_comes_in_time_through_a_second_takeover() {
-    let scenario = |world: &mut World, loss| {
+    fn take_over(world: &mut World) {
         let lost = world.leader();
         world.inflict(Fault::Paused(lost));
         world.wait_until(|world| world.leader() != lost && world.is_whole());
+    }
+    let first_stays_away = |world: &mut World, loss| {
+        take_over(world);
         world.pass_up_to(seconds(1.0));
         time_to_verdict(world, loss)
     };
-    check_each(&LOSSES, VERDICT_THROUGH_A_LOSS, scenario);
-    check_each(&AILMENTS, VERDICT_THROUGH_AN_AILMENT, scenario);
+    let first_is_back = |world: &mut World, loss| {
+        take_over(world);
+        world.heal(|_, _| true);
+        time_to_verdict(world, loss)
+    };
+    for scenario in [first_stays_away, first_is_back] {
+        check_each(&LOSSES, VERDICT_THROUGH_A_LOSS, scenario);
+        check_each(&AILMENTS, VERDICT_THROUGH_AN_AILMENT, scenario);
+    }
 }
 
 #[test]
