@@ -1,6 +1,6 @@
 """An audit of the promises, written apart from the code and from chaos.py. journal/audit.md lists them.
 
-    python audit.py [--seed N] [--seconds 75] [--without NAME ...]
+    python audit.py [--seed N] [--seconds 75] [--standbys] [--without NAME ...]
     python audit.py --judge FOLDER
 
 Drivers on hosts of their own lend to each other, while drivers, nodes, workers, disks and the head fail
@@ -37,6 +37,7 @@ def main() -> int:
     parser.add_argument(
         "--seconds", type=float, default=75, help="of faults; the ending takes up to a minute"
     )
+    parser.add_argument("--standbys", action="store_true", help="three heads, and an etcd")
     parser.add_argument(
         "--without", nargs="+", default=[], choices=[*client.MOVES, *nemesis.FAULTS], metavar="NAME"
     )
@@ -48,7 +49,7 @@ def main() -> int:
 
     folder = Path(tempfile.mkdtemp(prefix="audit"))
     os.environ["AUDIT_FOLDER"] = str(folder)
-    arguments = [options.seed, options.seconds, options.without]
+    arguments = [options.seed, options.seconds, options.without, options.standbys]
     ending = sandbox.run("auditing.site:run", arguments, "tenure", options.seconds + AFTERMATH_S)
     print(f"seed {options.seed}: {ending.detail}")
     if report(folder) and ending.passed:

@@ -7,6 +7,7 @@ import itertools
 import os
 import pickle
 import random
+import subprocess
 import sys
 import threading
 import time
@@ -18,6 +19,7 @@ import tenure
 from auditing import tasks
 from auditing.record import folder, note, now
 from auditing.tasks import submit, tag_from
+from cluster import wait_until
 
 KIB = 1 << 10
 SIZES = [64] * 3 + [2 * KIB] * 3 + [96 * KIB] * 3 + [1024 * KIB] * 2 + [3072 * KIB]
@@ -25,10 +27,12 @@ THREADS = 5
 POOL = 60
 PATIENCE_S = 90
 OFFER_S = 3
+NODES = ["n0", "n1", "n2", "n3"]
 MOVES = {
     "put": 4, "blend": 12, "split": 5, "chain": 0.5, "delegate": 5, "close_over": 4, "carry": 3, "sublet": 4,
     "box": 3, "lend": 6, "borrow": 12, "keep": 2, "forget": 3, "cancel": 2, "fragile": 2, "fail": 1, "gamble": 1,
     "read": 16, "gather": 3, "view": 2, "fork": 0.3,
+    "toil": 3, "storm": 0.4, "chatter": 0.15, "brood": 1, "stray": 0.5, "visit": 0.3,
 }  # fmt: skip
 
 
@@ -40,8 +44,8 @@ class Item:
 
 
 class Client:
-    def __init__(self, name: str, seed: int, without: list[str]):
-        self.name, self.random = name, random.Random(f"{seed} {name}")
+    def __init__(self, name: str, address: str, seed: int, without: list[str]):
+        self.name, self.address, self.random = name, address, random.Random(f"{seed} {name}")
         self.moves = {move: weight for move, weight in MOVES.items() if move not in without}
         self.lock = threading.Lock()
         self.pool: list[Item] = []
@@ -66,6 +70,11 @@ class Client:
             list(threads.map(self.check, self.pool))
         while self.views:
             self.check_view()
+        # However much was printed while this driver was away, what is printed now must be shown.
+        for node in NODES:
+            line = f"{node} greets {self.name}"
+            tenure.get(submit(_say, line, options={"resources": {node: 1}}), timeout=PATIENCE_S)
+            note("printed", job=self.name, line=line)
 
     def draw(self) -> tuple[int, int]:
         return self.random.getrandbits(48), self.random.choice(SIZES)
@@ -237,9 +246,46 @@ class Client:
         self.check(self.made(submit(tasks.blend, salt, size, item.handle), None, 0, [item], raises=True))
 
     def gamble(self):
-        item = self.made(submit(tasks.gamble, 96 * KIB), None, 96 * KIB, gamble=True)
+        item = self.made(submit(tasks.gamble, 96 * KIB, self.random.choice([0, 0.1])), None, 96 * KIB, gamble=True)
         submit(tasks.keep, "worker", self.name, [item.handle], 0)
         self.hold(item)
+
+    def toil(self):
+        """A chain of slow steps, so that a slow node has something to stand out by."""
+        (salt, _), handles, tags = self.draw(), [], []
+        step = tenure.remote(tasks.blend).options(max_retries=-1)
+        for _ in range(5):
+            handles, tags = [step.remote(salt, 96 * KIB, *handles, seconds=0.02)], [tag_from(salt, *tags)]
+        self.hold(self.made(handles[0], tags[0], 96 * KIB))
+
+    def storm(self):
+        """Keeps this driver's node, and the others, behind with their messages."""
+        (salt, _), step = self.draw(), tenure.remote(abs).options(max_retries=-1)
+        numbers = range(salt, salt + 30_000)
+        values = tenure.get([step.remote(-number) for number in numbers], timeout=PATIENCE_S)
+        note("stormed", job=self.name, is_right=values == list(numbers))
+
+    def chatter(self):
+        """Prints more than a node will have on its way to a driver."""
+        tenure.get(submit(tasks.chatter, 1500), timeout=PATIENCE_S)
+
+    def brood(self):
+        """If the cancellation misses the child, a store will never empty."""
+        salt, _ = self.draw()
+        ballast = tenure.put(tasks.value(salt, 96 * KIB))
+        parent = self.made(submit(tasks.brood, [ballast]), None, 0, raises=True)
+        with contextlib.suppress(TimeoutError):
+            wait_until((folder() / f"lingering-{salt}").exists, 3, "the child")
+        note("cancelled", job=self.name, id=parent.handle.hex(), force=False)
+        tenure.cancel(parent.handle)
+        self.check(parent)
+
+    def stray(self):
+        submit(tasks.stray, self.name, self.draw()[0])
+
+    def visit(self):
+        visitor = [sys.executable, "-m", "auditing.visitor", self.name, self.address, str(self.draw()[0])]
+        subprocess.run(visitor, check=True, timeout=PATIENCE_S)
 
     def read(self):
         with self.lock:
@@ -294,10 +340,14 @@ def _describe(array):
     return tasks.tag_of(array), array.nbytes
 
 
+def _say(line):
+    print(line)
+
+
 def main(name: str, address: str, seed: str, *without: str) -> None:
-    tenure.init(address=address, object_store_memory=32 << 20, log_to_driver=False)
+    tenure.init(address=address, object_store_memory=32 << 20)
     note("joined", job=name)
-    client = Client(name, int(seed), list(without))
+    client = Client(name, address, int(seed), list(without))
     with ThreadPoolExecutor(THREADS) as threads:
         list(threads.map(Client.play, itertools.repeat(client, THREADS)))
     client.finish()

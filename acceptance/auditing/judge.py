@@ -7,10 +7,11 @@ from typing import NamedTuple
 
 from auditing.record import Event
 
-VERDICT_S, OWNER_LOST_S, RECLAIM_S = 6, 10, 30
+VERDICT_S, OWNER_LOST_S, RECLAIM_S, FAILED_REBUILD_S = 6, 10, 30, 10
 LEAST_SILENCE_S = 4.5  # The verdict takes "about 6 seconds".
 HEARSAY_S = 2  # A new head takes this much of a silence on the word of a node, which may be the deaf one.
 REJOIN_S = 5  # After a cut has healed, until the victim is heard again.
+TAKEOVER_S = 3
 SILENCES = {"pause", "unplug", "deafen", "mute"}
 
 
@@ -67,7 +68,12 @@ class Judge:
                 it for it in self.of["healed"] if (it.victim, it.fault) == (fault.victim, fault.fault)
             )
             end = next((it.at for it in healings if it.at > fault.at), math.inf)
-            self.outages[fault.victim].append(Outage(fault.fault, fault.at, end))
+            if fault.fault == "besiege":
+                continue  # It excuses nothing.
+            if str(fault.victim).startswith("standby"):
+                self.outages["head"].append(Outage("takeover", fault.at, fault.at + TAKEOVER_S))
+            else:
+                self.outages[fault.victim].append(Outage(fault.fault, fault.at, end))
         self.ready = {it.id: it.at for it in self.of["made"] if hasattr(it, "ready")}
         self.values = defaultdict(set)
         for read in self.of["read"]:
@@ -85,14 +91,20 @@ class Judge:
             Finding("P5", f"{id} had {len(it)} values") for id, it in self.values.items() if len(it) > 1
         )
         yield from (Finding("views", str(it)) for it in self.of["viewed"] if not it.is_right)
+        yield from (Finding("P1", str(it)) for it in self.of["stormed"] if not it.is_right)
+        yield from (Finding("output", str(it)) for it in self.of["shown"] if not it.is_right)
+        yield from (Finding("leaves nothing", str(it)) for it in self.of["ended"] if it.left)
+        for it in self.of["strayed"]:
+            if not it.is_right and not self.lacked_means(_error(it), it.start, it.at):
+                yield Finding("P1", f"at {it.at - self.origin:.1f} s: {it}")
         yield from (Finding("secret", f"{it.door}: {it.leaked}") for it in self.of["door"] if it.leaked)
         yield from (Finding("carries on", str(it)) for it in self.of["drained"] if it.code != 0)
         for it in self.of["refused"]:
-            if not (it.error == "ObjectStoreFullError" and self.a_disk_was_full(it.at - 30, it.at)):
+            if not self.lacked_means(it.error, it.at - 30, it.at):
                 yield Finding("carries on", f"at {it.at - self.origin:.1f} s: {it}")
         ran, survivors = {it.salt for it in self.of["ran"]}, {it.job for it in self.of["let_go"]}
         for it in self.of["forgotten"]:
-            if it.job in survivors and it.salt not in ran:
+            if it.job in survivors and it.salt not in ran and not self.had_no_sound_node(it.at, it.at + 90):
                 yield Finding("P5", f"{it.job}'s task of {it.at - self.origin:.1f} s never ran")
         yield from self.judge_ending()
 
@@ -137,7 +149,7 @@ class Judge:
             return True
         if error == "NondeterministicTaskError":
             return hasattr(made, "gamble")
-        if error == "ObjectStoreFullError" and self.a_disk_was_full(read.start, read.at):
+        if self.lacked_means(error, read.start, read.at):
             return True
         if self.ready.get(made.id, math.inf) < read.start:
             return False
@@ -145,15 +157,15 @@ class Judge:
             case "ZeroDivisionError":
                 return hasattr(made, "raises") and "TaskError" in read.error
             case "WorkerCrashedError":
-                kills = [it.at for it in self.of["fault"] if it.fault == "kill_lender"]
+                kills = [it.at for it in self.of["fault"] if it.fault in ("kill_lender", "kill_fork_server")]
                 return hasattr(made, "fragile") and any(made.at - 1 < at < read.at for at in kills)
             case "TaskCancelledError":
                 return any(
                     self.was_cancelled(it.id) for it in [made, *(it for _, it in self.unsecured(made))]
                 )
-            case "ObjectStoreFullError":
+            case "ObjectStoreFullError" | "WorkerStartError":
                 tasks = [made, *(it for _, it in self.unsecured(made))]
-                return any(self.a_disk_was_full(it.at, read.at) for it in tasks)
+                return any(self.lacked_means(error, it.at, read.at) for it in tasks)
             case "OwnerLostError":
                 return any(
                     self.may_seem_lost(it, task.job, True, read.at) for task, it in self.unsecured(made)
@@ -219,10 +231,29 @@ class Judge:
                 previous_end = it.end
             is_kill = it.fault.startswith(("kill", "restart"))
             restarts = (head for head in self.outages["head"] if head.fault.startswith("restart"))
-            has_new_head = any(abs(head.end - it.start) < HEARSAY_S for head in restarts)
+            has_new_head = any(abs(head.end - it.start) < HEARSAY_S for head in restarts) or any(
+                head.fault == "takeover" and head.start < it.end and it.start < head.end
+                for head in self.outages["head"]
+            )
             least_s = VERDICT_S - HEARSAY_S - 0.1 if has_new_head else LEAST_SILENCE_S
             is_long = it.fault in SILENCES and unheard_s > least_s
             if (is_kill or is_long) and it.start < until and it.end + REJOIN_S > since:
+                return True
+        return False
+
+    def lacked_means(self, error: str | None, since: float, until: float) -> bool:
+        if error == "WorkerStartError":
+            return self.had_no_sound_node(since - FAILED_REBUILD_S, until)
+        return error == "ObjectStoreFullError" and self.a_disk_was_full(since, until)
+
+    def had_no_sound_node(self, since: float, until: float) -> bool:
+        """Whether a node that could start no worker may have been the first back, after all had been killed."""
+        outages = [it for each in self.outages.values() for it in each]
+        for gap in (it for it in outages if it.fault == "restart_all"):
+            waits = (it.end for it in self.outages["head"] if it.start < gap.end + 1)
+            back = max([gap.end, *waits]) + REJOIN_S
+            is_poisoned = any(it.fault == "poison" and it.start < back and it.end > gap.end for it in outages)
+            if is_poisoned and gap.end < until and since < back:
                 return True
         return False
 

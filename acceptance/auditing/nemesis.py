@@ -5,23 +5,46 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import threading
 import time
 
+import psutil
+
+from auditing import stranger
 from auditing.record import folder, note
 from cluster import wait_until
+from spreading import port_of, throttle
 
 # On both sides of suspicion, of the verdict, and of the slack after it.
 OUTAGES_S = [1, 2, 5, 5.8, 6.3, 7, 9, 14, 18, 24]
+RESTARTS = ["restart", "restart_empty", "restart_all", "restart_alone", "restart_by_ctrl_c"]
+TAKEOVERS = ["restart", "pause", "unplug", "deafen", "mute"]
+THROTTLED_BYTES_PER_S = 2_000_000
 LANES = {
     "drivers": (4, ["pause", "unplug", "deafen", "mute"]),
-    "nodes": (3, ["restart", "restart_empty", "restart_all", "drain", "pause", "unplug", "deafen", "mute"]),
+    "nodes": (3, [*RESTARTS, "drain", "pause", "unplug", "deafen", "mute"]),
+    "drags": (3, ["crawl", "throttle", "kill_fork_server", "poison"]),
     "disks": (5, ["fill_disk"]),
     "heads": (12, ["restart", "restart_empty", "pause"]),
+    "strangers": (10, ["besiege"]),
     "links": (8, ["cut_one_way"]),
     "workers": (5, ["kill_lender"]),
 }
 FAULTS = [*LANES, "kill_driver", *sorted({fault for _, faults in LANES.values() for fault in faults})]
+
+
+def _is_running(process: psutil.Process) -> bool:
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def _signal_each(processes: list[psutil.Process], number: int) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
 
 
 class Nemesis:
@@ -48,8 +71,10 @@ class Nemesis:
     def run_lane(self, lane: str) -> None:
         choices, (gap_s, faults) = random.Random(f"{self.seed} {lane}"), LANES[lane]
         site = self.site
-        victims = {"drivers": site.drivers, "heads": [site.cluster.head], "nodes": site.nodes}
+        victims = {"drivers": site.drivers, "nodes": site.nodes, "drags": site.nodes}
         victims = victims.get(lane, site.drivers + site.nodes)
+        if lane == "heads" and len(site.heads.hosts) > 1:
+            faults = TAKEOVERS
         while not self.calm.wait(gap_s * choices.uniform(0.3, 1.7)):
             fault, victim, seconds = (
                 choices.choice(faults),
@@ -57,6 +82,8 @@ class Nemesis:
                 choices.choice(OUTAGES_S),
             )
             other = choices.choice([it for it in site.drivers + site.nodes if it is not victim])
+            if lane in ("heads", "strangers"):
+                victim = site.heads.leader()
             if fault in self.without:
                 continue
             if fault == "kill_lender":
@@ -65,7 +92,7 @@ class Nemesis:
             if lane in ("nodes", "heads") and victim.process.poll() is not None:
                 note("refused", job=victim.name, error="exited by itself", text=victim.log.read_text()[-400:])
             with self.strike(fault, victim, other):
-                self.calm.wait(seconds / 3 if fault.startswith("restart") else seconds)
+                self.calm.wait({"restart": seconds / 3, "kill": 0}.get(fault.split("_")[0], seconds))
 
     @contextlib.contextmanager
     def strike(self, fault: str, victim, other):
@@ -99,6 +126,71 @@ class Nemesis:
     def restart_empty(self, victim, other):
         with self.restart(victim, other):
             shutil.rmtree(victim.folder, ignore_errors=True)
+            yield
+
+    def restart_alone(self, victim, _):
+        return self.end_alone(victim, signal.SIGKILL)
+
+    def restart_by_ctrl_c(self, victim, _):
+        return self.end_alone(victim, signal.SIGINT)
+
+    @contextlib.contextmanager
+    def end_alone(self, victim, number: int):
+        """Only the node gets the signal. All that it has started must go with it."""
+        family = victim.processes()
+        victim.process.send_signal(number)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not any(map(_is_running, family)), 5, "its processes to end")
+        note("killed", victim=victim.name)
+        note("ended", victim=victim.name, left=[it.pid for it in family if _is_running(it)])
+        victim.kill()
+        yield
+        victim.start()
+
+    @contextlib.contextmanager
+    def crawl(self, victim, _):
+        """Its workers run for a twentieth of the time, while the node itself answers promptly."""
+        healed = threading.Event()
+
+        def stutter():
+            while not healed.wait(0.025):
+                workers = victim.processes()[2:]
+                _signal_each(workers, signal.SIGSTOP)
+                healed.wait(0.475)
+                _signal_each(workers, signal.SIGCONT)
+
+        (thread := threading.Thread(target=stutter)).start()
+        yield
+        healed.set()
+        thread.join()
+
+    @contextlib.contextmanager
+    def throttle(self, victim, _):
+        throttle(host := self.site.hosts[victim], THROTTLED_BYTES_PER_S)
+        yield
+        for prefix, device in [(host.prefix, "eth0"), ((), port_of(host))]:
+            subprocess.run([*prefix, "tc", "qdisc", "delete", "dev", device, "root"], check=True)
+
+    @contextlib.contextmanager
+    def kill_fork_server(self, victim, _):
+        if servers := victim.processes()[1:2]:
+            _signal_each(servers, signal.SIGKILL)
+            note("killed", victim=victim.name)
+        yield
+
+    @contextlib.contextmanager
+    def poison(self, victim, other):
+        """Its workers die, and each new one dies as it starts."""
+        (flag := folder() / f"poisoned-{victim.name}").touch()
+        with self.strike("kill_fork_server", victim, other):
+            pass
+        yield
+        flag.unlink()
+
+    @contextlib.contextmanager
+    def besiege(self, victim, _):
+        address = self.site.hosts[victim].address, self.site.heads.port
+        with stranger.siege(address):
             yield
 
     @contextlib.contextmanager

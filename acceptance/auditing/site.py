@@ -1,5 +1,6 @@
 """One run, inside the sandbox: builds the cluster, lets the nemesis loose, and watches the memory come back."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -9,6 +10,7 @@ import time
 
 from auditing import stranger
 from auditing.client import PATIENCE_S
+from auditing.heads import Heads
 from auditing.nemesis import Nemesis
 from auditing.record import folder, load, note, now
 from cluster import MIB, Cluster, Machine, wait_until
@@ -19,16 +21,26 @@ STORES_MIB = [8, 12, 24, 64]  # The largest result has 3.
 DISK_BYTES = 2048 * MIB
 WATCH_S = 60
 TOTALS = ["store_objects", "repairs_total", "spilled_bytes_total", "tasks_rebuilt_total"]
+POISON = """
+import os
+
+flag = "{AUDIT_FOLDER}/poisoned-{ACCEPTANCE_NODE}".format(**os.environ)
+os.register_at_fork(after_in_child=lambda: os.path.exists(flag) and os._exit(7))
+"""
 
 
 class Site:
-    def __init__(self, network: Network, cluster: Cluster):
+    def __init__(self, network: Network, cluster: Cluster, has_standbys: bool):
         self.network, self.cluster, self.nodes = network, cluster, cluster.nodes
-        self.hosts, self.drivers = {}, []
+        self.heads = Heads(network, cluster, has_standbys)
+        self.hosts, self.drivers = dict(self.heads.hosts), []
+        (folder() / "hooks" / "sitecustomize.py").write_text(POISON)
+        hooked = ["env", f"PYTHONPATH={folder() / 'hooks'}:{os.environ['PYTHONPATH']}"]
         for index, store_mib in enumerate(STORES_MIB):
             host = network.add_host()
             self.mount_disk(f"n{index}")
-            self.hosts[cluster.add_node(2, store_mib * MIB, host=host.address, prefix=host.prefix)] = host
+            node = cluster.add_node(2, store_mib * MIB, host=host.address, prefix=[*host.prefix, *hooked])
+            self.hosts[node] = host
         cluster.wait_for_nodes()
 
     def mount_disk(self, name: str):
@@ -71,21 +83,28 @@ class Site:
             time.sleep(0.5)
         (folder() / "status.log").write_text("\n".join(map(str, members)))
 
+    def note_what_was_shown(self) -> None:
+        logs = {driver.name: driver.log for driver in self.drivers}
+        for it in (event for event in load(folder()) if event.kind == "printed"):
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda it=it: it.line in logs[it.job].read_text(), 5, "it to be shown")
+            note("shown", line=it.line, is_right=it.line in logs[it.job].read_text())
 
-def run(seed: int, seconds: float, without: list[str]) -> str:
+
+def run(seed: int, seconds: float, without: list[str], has_standbys: bool) -> str:
     os.environ["ACCEPTANCE_ISOLATED"] = "1"
-    for name in ("record", "offers", "lenders"):
+    for name in ("record", "offers", "lenders", "hooks"):
         (folder() / name).mkdir()
     with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
         try:
-            return _run(Site(network, cluster), seed, seconds, without)
+            return _run(Site(network, cluster, has_standbys), seed, seconds, without)
         finally:
             for log in cluster.folder.glob("*.log"):
                 shutil.copy(log, folder())
 
 
 def _run(site: Site, seed: int, seconds: float, without: list[str]) -> str:
-    key = stranger.viewing_key(site.cluster)
+    key = stranger.viewing_key(site)
     site.start_drivers(seed, without)
     knocking = threading.Thread(target=stranger.try_every_door, args=[site, key])
     knocking.start()
@@ -96,12 +115,13 @@ def _run(site: Site, seed: int, seconds: float, without: list[str]) -> str:
         site.drivers.append(site.doomed)
 
     def have_let_go():
-        for machine in [site.cluster.head, *site.nodes, *site.drivers]:
+        for machine in [*site.heads.hosts, *site.nodes, *site.drivers]:
             machine.check_running()
         return all((folder() / f"{driver.name}.done").exists() for driver in site.drivers)
 
     wait_until(have_let_go, 2 * PATIENCE_S, "the drivers to finish")
     site.watch_reclaiming()
+    site.note_what_was_shown()
     knocking.join()
     stranger.try_every_door(site, key)
     return "ran to its end"

@@ -1,11 +1,15 @@
 """Somebody on the network, and another user on the machine, neither of whom has the secret."""
 
 import contextlib
+import itertools
 import json
 import os
 import socket
 import ssl
+import struct
 import subprocess
+import sys
+from collections import deque
 from pathlib import Path
 
 from auditing.record import note
@@ -16,11 +20,11 @@ TLS_ALERT = b"\x15"
 AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 
 
-def viewing_key(cluster) -> str:
+def viewing_key(site) -> str:
     """Also shows that `_ask` gets in when it has the key, and that the key is no use as the secret."""
-    options = [f"--address={cluster.address}", "--json"]
+    options = [f"--address={site.cluster.address}", "--json"]
     key = json.loads(subprocess.check_output([program("tenure"), "dashboard", *options]))["key"]
-    assert _is_let_in(_ask((cluster.host, cluster.port), "/metrics", key, secure=False))
+    assert _is_let_in(_ask(site.heads.address(), "/metrics", key, secure=False))
     environment = os.environ | {"TENURE_TOKEN": key}
     status = subprocess.run([program("tenure"), "status", *options], env=environment, capture_output=True)
     note("door", door="the viewing key as the secret", leaked=status.stdout.decode() or None)
@@ -31,7 +35,7 @@ def try_every_door(site, key: str) -> None:
     guesses = ["", key[:-1], key + "0", "0" * len(key)]
     requests = [(f"/{page}", guess) for page in PAGES for guess in guesses]
     requests += [(f"/{guess}/{page}", "") for page in PAGES for guess in guesses]
-    machines = [(site.cluster.head, site.network.hub), *site.hosts.items()]
+    machines = list(site.hosts.items())
     for machine, host in machines:
         for kind, address in _listening(host):
             if kind != "tcp":
@@ -46,6 +50,33 @@ def try_every_door(site, key: str) -> None:
             _look_around(machine)
 
 
+@contextlib.contextmanager
+def siege(address: tuple[str, int]):
+    """Begins handshakes as fast as it can, and leaves them open. A head that falls behind gives no verdicts."""
+    besieger = subprocess.Popen([sys.executable, "-m", "auditing.stranger", *map(str, address)])
+    yield
+    besieger.kill()
+    besieger.wait()
+
+
+def _besiege(address: tuple[str, int]) -> None:
+    sent, calls = ssl.MemoryBIO(), deque(maxlen=900)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        _any_server().wrap_bio(ssl.MemoryBIO(), sent).do_handshake()
+    for opening in itertools.cycle([sent.read(), b"GET / HTTP/1.1\r\n"]):
+        with contextlib.suppress(OSError):
+            calls.append(call := socket.create_connection(address, timeout=0.1))
+            # Closed with a reset, so that no port is left waiting.
+            call.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            call.send(opening)
+
+
+def _any_server() -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    return context
+
+
 def _is_let_in(answer: bytes) -> bool:
     return bool(answer) and not answer.startswith((b"HTTP/1.1 403", TLS_ALERT))
 
@@ -56,11 +87,9 @@ def _listening(host) -> list[tuple[str, str]]:
 
 
 def _ask(address: tuple[str, int], path: str, bearer: str, secure: bool) -> bytes:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     answer = b""
     with contextlib.suppress(OSError), socket.create_connection(address, timeout=0.5) as plain:
-        with context.wrap_socket(plain) if secure else plain as stream:
+        with _any_server().wrap_socket(plain) if secure else plain as stream:
             stream.sendall(
                 f"GET {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {bearer}\r\n\r\n".encode()
             )
@@ -91,3 +120,7 @@ def _look_around(machine) -> None:
     found = subprocess.run(search, cwd=machine.folder, capture_output=True, text=True).stdout.split()
     found = [path for path in found if machine.name != "head" and (machine.folder / path).stat().st_size]
     note("door", door=f"{machine.name}'s files", leaked=", ".join(found) or None)
+
+
+if __name__ == "__main__":
+    _besiege((sys.argv[1], int(sys.argv[2])))

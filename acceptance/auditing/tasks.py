@@ -3,16 +3,18 @@
 So a driver knows what a handle must read as without making the value.
 """
 
+import functools
 import hashlib
 import os
 import secrets
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 import tenure
-from auditing.record import note
+from auditing.record import folder, note
 
 GARBLED = -1
 
@@ -87,8 +89,39 @@ def fail(salt):
     raise ZeroDivisionError(salt)
 
 
-def gamble(size):
+def gamble(size, seconds):
+    time.sleep(seconds)
     return value(secrets.randbits(48), size)
+
+
+def chatter(lines):
+    for _ in range(lines):
+        print("." * 60_000)
+
+
+def brood(ballast):
+    """Waits for a child that a thread submitted. It holds the ballast for ever, unless it is cancelled."""
+    with ThreadPoolExecutor(1) as thread:
+        child = thread.submit(submit, _linger, ballast[0], options={"num_cpus": 0})
+    tenure.get(child.result())
+
+
+def _linger(ballast):
+    (folder() / f"lingering-{tag_of(ballast)}").touch()
+    while True:
+        time.sleep(1)
+
+
+def stray(job, salt):
+    """Leaves a thread that calls while later tasks of its worker are being cancelled."""
+
+    def call():
+        for turn in range(salt, salt + 10):
+            start, handle = time.monotonic(), submit(blend, turn, 64, seconds=0.2, options={"num_cpus": 0})
+            outcome = outcome_of(functools.partial(tenure.get, handle))
+            note("strayed", job=job, start=start, is_right=outcome.get("tag") == tag_from(turn), **outcome)
+
+    threading.Thread(target=call).start()
 
 
 def mark(salt, *_inputs):
