@@ -17,7 +17,7 @@ use super::shelf::{Lookup, Shelf};
 use super::sources::Sources;
 use super::{Taker, Unavailable};
 use crate::context::{Context, Signal};
-use crate::timing::TICK;
+use crate::timing::{HICCUP, TICK};
 use crate::trees::WORTH_A_TREE_BYTES;
 use crate::{
     CopyId, Crawl, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Sizes, Time,
@@ -67,6 +67,7 @@ struct Arrival {
 struct Running {
     copy: CopyId,
     from: NodeId,
+    began: Time,
     progressed: Time,
     next_report: Time,
 }
@@ -169,7 +170,8 @@ impl Arrivals {
         let (filled, hops, transfer) = (*filled, *hops, TransferId(self.next_transfer));
         self.next_transfer += 1;
         let (source, now) = (from.incarnation.node, cx.now);
-        self.downloads.insert(transfer, Running { copy, from: source, progressed: now, next_report: now });
+        self.downloads
+            .insert(transfer, Running { copy, from: source, began: now, progressed: now, next_report: now });
         *divertible = (hops == 0 && !*is_diverted).then_some(transfer);
         if hops == 0 {
             self.meters.on_asked(source, *size - filled, now);
@@ -314,7 +316,12 @@ impl Arrivals {
                 let (copy, arrival) = (running.copy, &self.pending[&running.copy]);
                 let rest = arrival.size - arrival.filled;
                 ahead += rest;
-                if arrival.divertible.is_some() && cx.now >= running.next_report && reports < REPORTS_AT_ONCE
+                // One that has just begun and will soon end is not worth making again.
+                let is_late = (cx.now - running.began).max(rate.time_for(ahead)) >= HICCUP;
+                if is_late
+                    && arrival.divertible.is_some()
+                    && cx.now >= running.next_report
+                    && reports < REPORTS_AT_ONCE
                 {
                     reports += 1;
                     running.next_report = cx.now + round;

@@ -422,7 +422,42 @@ impl Store {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixtures::at_ms;
     use crate::{Checksum, Incarnation, Member, Peer, Seq, Time};
+
+    #[test]
+    fn a_download_that_has_just_begun_and_will_soon_end_is_not_reported_though_its_source_crawls() {
+        let me = Incarnation { node: NodeId(9), number: 0 };
+        let (mut store, cx) = (Store::new(1 << 30), &mut Context::new(me, Time::default()));
+        let mut seqs = (0..).map(Seq);
+        let mut fetch = |store: &mut Store, from: u64, size: u64, cx: &mut Context| {
+            let (job, address) = (NodeId(from), ([127, 0, 0, 1], 1).into());
+            let peer = Peer { incarnation: Incarnation { node: job, number: 0 }, address };
+            cx.roster.merge(Member { peer, profile: None, verdict: None });
+            let result = OwnerId { node: job, process: ProcessId::DRIVER }.result(seqs.next().unwrap());
+            let (copy, sources) = (CopyId { result, checksum: Checksum(0) }, [job].into_iter().collect());
+            store.acquire(&Location { copy, size, job, sources, hops: 0 }, Taker::Nobody, cx);
+        };
+        let is_reported_at = |store: &mut Store, millis: u64, cx: &mut Context| {
+            cx.now = at_ms(millis);
+            store.tick(cx);
+            cx.flush();
+            let is_report = |message: &Message| matches!(message, Message::Crawling(_));
+            cx.effects
+                .drain(..)
+                .any(|it| matches!(it, Effect::Send { messages, .. } if messages.iter().any(is_report)))
+        };
+        fetch(&mut store, 1, 1 << 20, cx);
+        fetch(&mut store, 2, 1 << 20, cx);
+        cx.now = at_ms(1);
+        store.on_downloaded(TransferId(0), Ok(()), cx);
+        cx.now = at_ms(2000);
+        fetch(&mut store, 2, 1 << 16, cx);
+        store.on_downloaded(TransferId(1), Ok(()), cx);
+
+        assert!(!is_reported_at(&mut store, 2100, cx));
+        assert!(is_reported_at(&mut store, 3100, cx));
+    }
 
     /// Two nodes that each did so would wait for each other for ever.
     #[test]
