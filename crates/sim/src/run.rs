@@ -115,7 +115,7 @@ fn pass(span: Duration, world: &mut World) -> Checked {
     if !has_room_for_every_task(world) {
         world.oracle.active_at = end;
     }
-    world.oracle.audit(&world.machines, &mut world.env)
+    world.oracle.audit(&world.machines, &world.transfers, &mut world.env)
 }
 
 /// If not, tasks may be pending with nothing to show for it.

@@ -9,7 +9,7 @@ use super::holds::Hold;
 use super::{Call, Oracle, Read};
 use crate::env::Env;
 use crate::is_driver;
-use crate::shell::{Machine, Machines};
+use crate::shell::{Machine, Machines, Transfers};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
@@ -23,10 +23,11 @@ const AFTERMATH: Duration = Duration::from_secs(10);
 const TOO_LONG: Duration = Duration::from_secs(8);
 
 impl Oracle {
-    pub fn audit(&mut self, machines: &Machines, env: &mut Env) -> Checked {
+    pub fn audit(&mut self, machines: &Machines, transfers: &Transfers, env: &mut Env) -> Checked {
         self.holds.held().try_for_each(|result| self.check_held(result, machines, env))?;
         self.reads.iter().try_for_each(|(&(reader, _), read)| self.check_deadline(reader, read, env))?;
-        if self.running > 0 || !self.reads.is_empty() {
+        // A pending task may be waiting for a download, and a slow link can make that last any time.
+        if self.running > 0 || !self.reads.is_empty() || transfers.is_any_under_way(machines) {
             self.active_at = env.now();
         }
         self.check_reclaimed(machines, env)

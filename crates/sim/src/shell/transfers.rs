@@ -87,6 +87,11 @@ impl Transfers {
         });
     }
 
+    /// Whether a running node is still downloading anything.
+    pub fn is_any_under_way(&self, machines: &Machines) -> bool {
+        self.0.iter().rev().any(|transfer| transfer.sink == Sink::Writing && machines.is_running(transfer.to))
+    }
+
     /// The most nodes that any one node was asked for bytes by.
     pub fn widest_fan_out(&self) -> usize {
         let mut readers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();

@@ -271,3 +271,11 @@ fn a_rebuilds_exceptions_are_not_counted_as_its_workers_deaths() {
             saw(report, "error: raised", 1..=1);
         });
 }
+
+#[test]
+fn a_task_that_waits_on_a_slow_link_for_over_30_s_still_holds_its_input() {
+    let container = task_on(1, [put(SMALL, &[])], value(10 * LARGE, &[0]));
+    let steps = [sleep(1.0), submit(container, &[], &[]), submit(leaf(1), &[0], &[]), release(0), release(1)];
+    let slow = Fault::Slow { slot: 1, part: Part::Link, factor: 100_000, span: Duration::from_secs(38) };
+    Script::new(1, steps).at(0.5, slow).check(|report| saw(report, "error", ..1));
+}
