@@ -69,7 +69,7 @@ def test_a_driver_that_has_no_head_and_is_flooded_with_output_gives_up_on_an_own
     @tenure.remote(resources={"talker": 1})
     def talk():
         while True:
-            print("." * 50)
+            print("x" * 50)
 
     [victim] = cluster.start(1)
     cluster.start(4, cpus=3, resources={"talker": 3})

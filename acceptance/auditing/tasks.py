@@ -96,7 +96,7 @@ def gamble(size, seconds):
 
 def chatter(lines):
     for _ in range(lines):
-        print("." * 60_000)
+        print("x" * 60_000)  # The driver only counts its repeats.
 
 
 def brood(ballast):
