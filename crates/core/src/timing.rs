@@ -32,7 +32,7 @@ pub const PING_AFTER: Duration = millis(250);
 /// ...and suspected after this much.
 pub const SUSPECT_AFTER: Duration = millis(1_200);
 
-/// Work is done again elsewhere only when a node has taken this many times as long over it as others do...
+/// A node or a source is plainly slow when it has taken this many times as long as others do...
 pub const FAR_SLOWER: u32 = 10;
 
 /// ...and this much more, which any busy machine may lose now and then.
