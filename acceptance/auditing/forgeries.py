@@ -70,6 +70,7 @@ FORGERIES = [
     ("carries on", Event(kind="drained", at=5, code=1)),
     ("carries on", _status(52, members=1)),
     ("carries on", Event(kind="refused", at=5, error="RuntimeError")),
+    ("carries on", Event(kind="refused", at=5, error="TaskError(ObjectStoreFullError)")),
 ]
 
 

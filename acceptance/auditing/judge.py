@@ -100,7 +100,8 @@ class Judge:
         yield from (Finding("secret", f"{it.door}: {it.leaked}") for it in self.of["door"] if it.leaked)
         yield from (Finding("carries on", str(it)) for it in self.of["drained"] if it.code != 0)
         for it in self.of["refused"]:
-            if not self.lacked_means(it.error, it.at - 30, it.at):
+            error = it.error.removeprefix("TaskError(").removesuffix(")")  # A task let it through.
+            if not self.lacked_means(error, it.at - 30, it.at):
                 yield Finding("carries on", f"at {it.at - self.origin:.1f} s: {it}")
         ran, survivors = {it.salt for it in self.of["ran"]}, {it.job for it in self.of["let_go"]}
         for it in self.of["forgotten"]:
