@@ -188,3 +188,89 @@ Apart from the stray thread and the handle that came home, no narrowing made the
 
 That reader then made the oracle **looser** twice, each time after a seed had failed: f6c1ef8, on silences that add up, and
 be12210, on a worker that is given a long-dead owner's value. [The simulator's journal](simulator.md) gives the reasons.
+
+## The third audit
+
+It was made by somebody who had written none of the runtime, and aimed at the 90 commits since f7d1193. The promises
+above were listed again from the contract, the README and the pages on guarantees, the protocol, the API, operating and
+observing. The judge now catches 28 forgeries, and these attacks are new.
+
+| Promise | Attack |
+|---|---|
+| The limits hold through a takeover | `--standbys` runs three heads on an etcd. The leader is killed, paused, unplugged, deafened or muted, which gives no read more time. |
+| Load, or a stranger, makes no verdict late or false | Drivers submit 30,000 empty tasks at once. A stranger begins handshakes with the head as fast as it can. Neither excuses anything. |
+| A slow node costs only time | Its workers run for a twentieth of the time, or its link is capped at 2 MB/s. Neither excuses anything. |
+| Workers that die as they start use up no retry | A node's fork server is killed, and for a while every new worker exits. |
+| Nothing outlives a node | The node alone gets SIGKILL or Ctrl-C, and its descendants must be gone in 5 s. |
+| A recursive cancel takes the children, and only them | A thread's child holds a value for ever, so a miss leaves a store full, as a trial with `recursive=False` showed. Stray threads call meanwhile. |
+| Views outlast `shutdown` | Short-lived drivers shut down twice while their threads read, with more viewed than their stores hold. |
+| What tasks print is shown | Tasks print 90 MB while drivers are silenced. At the end a line from every node must reach every driver. |
+
+Still not attacked: faults of etcd itself, and the rest of the first audit's list.
+
+The judge gives a worker's read more time whenever any node is in trouble. So promises 3 and 4 were also timed alone,
+once each, with the owner's machine paused under one kind of load. The times are in seconds.
+
+| Load | `OwnerLostError`, in a driver and a worker | Reclaimed | A driver with no head |
+|---|---|---|---|
+| Two threads of 200,000 empty tasks | 5.5 | 15.8 | 8.1 |
+| Eight workers that submit 50,000 each | 5.4 | 16.1 | |
+| 6,000 values of 128 KiB being fetched | | | 8.1 |
+| Eight strangers at the head | 5.4 to 5.8 | 15.9 to 16.8 | |
+| 32 readers of the dashboard | 5.5 | 15.9 | |
+| Twelve tasks that do nothing but print | 5.4 to 5.5 | 16.1 to 16.2 | **33.9**, and 8.1 once fixed |
+
+A driver of its own cluster was also ended by Ctrl-C, SIGQUIT, a hang-up and SIGKILL, stopped or not, and a cluster by
+`tenure down`. Nothing was left. Its ports, and that of `dashboard --serve`, let no stranger in.
+
+### Findings
+
+| Found by | What happened | Outcome |
+|---|---|---|
+| The timing above | A driver that was behind counted no silence at all, and a flood of output keeps it behind for ever. That broke promise 4. | **Fixed.** Only a pause stops that clock. Never waiting would fail a live owner whose answer is behind its own output, so the driver first reads on through that owner's messages. |
+| Reading | When every node had failed to start a worker, tasks went to whichever had room. They used up their tries on one that was broken for good, beside one that had recovered. | **Fixed.** They wait for the one that failed longest ago. |
+| Reading, and a node five times slower | The guarantees said that a node must be ten times slower for its work to run twice. Three times is enough, over four tasks. | The page is corrected. |
+| Killing a fork server | Its workers die, but the processes that their tasks started live on. | **Not fixed**, and listed. By then the group's number might be another's. |
+| Reading | A broken node that is the only one alive fails its tasks, though a sound one is restarting. A head that stays half a second behind gives no verdict, though no load here made it so. | **Not fixed**, and listed. |
+
+### Two failures under extreme load
+
+- **`test_spreading.py`, with a pause: 9.36 copies sent.** Stopping the source, or one more machine, for 1.5 s gives 6.7
+  and 6.1, against 3.1 with neither and 3.2 to 3.4 for 0.8 s. Readers that leave a source go to the finished copy, and no
+  new tree is made. That costs only time. It is **not fixed**, and is listed. That starvation did the same is inferred.
+- **`test_draining_under_load_runs_nothing_twice`: 14 or 28 steps ran twice.** That is the rest of one or two chains,
+  which is what abandoning a node's lanes runs again. Holding the gate for 1.5 or 4 s does not cause it. A node that is
+  starved into suspicion, or into being three times slower, still would. That is a listed limit. It was not reproduced.
+
+### Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| f6c1ef8: a verdict is judged over the time in which a head listened | Looser, and allowed. It is the listed limit that silences add up, and a case pins both sides. |
+| be12210: a handle inside a long-dead owner's input | The excuse is allowed. But it was **wrongly looser**, as it then covered every worker's hold on that handle. Narrowed to that worker, and those that run its tasks. |
+| c84f7b1: `WorkerStartError` | Stricter on the whole: failed starts had excused any crash. It does not ask that every node had failed, and so could not see the second finding. |
+| 03b0d1c: a calm seed may hedge | Looser, and allowed. It excuses that node's later rebuilds too, but in about one seed in 80,000, and touches no promise. |
+| 0461fb3: an open download puts off the check of promise 3 | Looser, and allowed. One that never ends is still caught as a leftover. |
+| 206040f: the simulator's driver waits by the real rule | Stricter. It waits less. |
+| e7af8ae: the election's limits | All are tighter. But the second takeover no longer had the first head back. Both ways are now run. |
+| 41e1b73, b63414b: the tests of etcd | As strict, and stricter. |
+| ed10bb9: shares | Stricter. The bounds and the warm-up are the same, with more fleets and a bound on idleness. |
+| b6f83e2: the model ignores footprints | As strict. Every task there needs a named resource, so no footprint is consulted. |
+| 5d97cf5: a warning is filtered | As strict. It is Python's, about the test's own fork. |
+| 966c9b2: skips without root | As strict. Only a refused socket filter skips, it says so, and never in CI. |
+
+Spares were taken out again before this audit, so they can have hidden no rebuild.
+
+### Runs
+
+| Commit | Seeds | Outcome |
+|---|---|---|
+| From 384d552 on, as the fixes were made | 301 to 318 | No findings in the system, in 108,874 reads and 991 faults. Four runs failed by the audit's own fault. |
+| **b5c02d1**, the final code | 321 to 338 | **No findings**, in 105,854 reads, 1,095 faults and 22,794 tries at a door. |
+
+Of the last 18, the even seeds up to 336 had standbys. Seeds 304, 313 and 338 had only slow nodes, strangers and one
+killed driver, and no random value was reported as differing there. Up to six ran side by side, and none was run twice.
+
+The audit was changed after those four. Seed 304: a short-lived driver's thread called after `shutdown`, which begins a
+new session, as the contract says. Seeds 309 and 311 were judged sound, but their logs filled the machine's disk. Seed
+316: a task let a full store's error through while that disk was full, and the judge did not know it under `TaskError`.
