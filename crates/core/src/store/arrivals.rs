@@ -20,7 +20,7 @@ use crate::context::{Context, Signal};
 use crate::timing::{HICCUP, TICK};
 use crate::trees::WORTH_A_TREE_BYTES;
 use crate::{
-    CopyId, Crawl, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Sizes, Time,
+    CopyId, Crawl, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Set, Sizes, Time,
     TransferId,
 };
 
@@ -311,13 +311,16 @@ impl Arrivals {
                 self.downloads.iter_mut().filter(|(_, running)| running.from == source).collect();
             queue.sort_unstable_by_key(|(transfer, _)| transfer.0);
             let (round, mut ahead) = (TICK * queue.len().div_ceil(REPORTS_AT_ONCE) as u32, 0);
-            let mut reports = 0;
+            // The rate may come from a few small downloads, so an owner is told only once one of its own is late.
+            let (mut reports, mut kept_waiting) = (0, Set::default());
             for (_, running) in queue {
                 let (copy, arrival) = (running.copy, &self.pending[&running.copy]);
                 let rest = arrival.size - arrival.filled;
                 ahead += rest;
-                // One that has just begun and will soon end is not worth making again.
-                let is_late = (cx.now - running.began).max(rate.time_for(ahead)) >= HICCUP;
+                if cx.now - running.began >= HICCUP {
+                    kept_waiting.insert(copy.result.owner.node);
+                }
+                let is_late = kept_waiting.contains(&copy.result.owner.node);
                 if is_late
                     && arrival.divertible.is_some()
                     && cx.now >= running.next_report

@@ -426,7 +426,7 @@ mod tests {
     use crate::{Checksum, Incarnation, Member, Peer, Seq, Time};
 
     #[test]
-    fn a_download_that_has_just_begun_and_will_soon_end_is_not_reported_though_its_source_crawls() {
+    fn a_download_that_has_just_begun_is_not_reported_though_its_source_crawls() {
         let me = Incarnation { node: NodeId(9), number: 0 };
         let (mut store, cx) = (Store::new(1 << 30), &mut Context::new(me, Time::default()));
         let mut seqs = (0..).map(Seq);
@@ -452,7 +452,7 @@ mod tests {
         cx.now = at_ms(1);
         store.on_downloaded(TransferId(0), Ok(()), cx);
         cx.now = at_ms(2000);
-        fetch(&mut store, 2, 1 << 16, cx);
+        fetch(&mut store, 2, 1 << 20, cx);
         store.on_downloaded(TransferId(1), Ok(()), cx);
 
         assert!(!is_reported_at(&mut store, 2100, cx));
