@@ -49,7 +49,11 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         1,
         "the roster's FORMAT has changed"
     );
-    let heartbeat = ToHead::Heartbeat { usage: Usage::default(), strangers: vec![(NODE, Some(peer()))] };
+    let heartbeat = ToHead::Heartbeat {
+        span: tenure_core::timing::HEARTBEAT,
+        usage: Usage::default(),
+        strangers: vec![(NODE, Some(peer()))],
+    };
     let status = FromHead::Status(vec![(member(), Usage::default())]);
     vec![
         ("greeting", greetings()),

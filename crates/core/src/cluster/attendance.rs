@@ -110,13 +110,22 @@ impl Attendance {
         self.heard_anybody = now;
     }
 
-    /// Returns where to note its usage, if it is alive.
-    pub fn hear(&mut self, sender: Incarnation, connection: ConnectionId) -> Option<&mut Option<Usage>> {
+    /// A `Hello` follows a handshake, so it is fresh.
+    pub fn hear_hello(&mut self, sender: Incarnation, connection: ConnectionId) {
         let listened = self.listened;
-        let life = self.life(sender)?;
-        life.heard = listened;
-        life.contact = Contact::Connected(connection);
-        Some(&mut life.usage)
+        if let Some(life) = self.life(sender) {
+            (life.heard, life.contact) = (listened, Contact::Connected(connection));
+        }
+    }
+
+    /// A heartbeat may have been held up, so it shows life only for its `span` beyond the last. It is given
+    /// a beat more, so that a node whose clock is slow, or has stopped for a while, catches up.
+    pub fn hear_beat(&mut self, sender: Incarnation, connection: ConnectionId, span: Duration, usage: Usage) {
+        let listened = self.listened;
+        if let Some(life) = self.life(sender) {
+            life.heard = listened.min(life.heard.saturating_add(span).saturating_add(HEARTBEAT));
+            (life.contact, life.usage) = (Contact::Connected(connection), Some(usage));
+        }
     }
 
     /// Its welcome is no news of it, since its `Hello` may have waited for the head to catch up.

@@ -188,10 +188,8 @@ impl Head {
                 self.listeners.remove(&connection);
                 self.condemn(sender, Verdict::Gone);
             }
-            (ToHead::Heartbeat { usage, strangers }, Some(sender)) => {
-                if let Some(noted) = self.attendance.hear(sender, connection) {
-                    *noted = Some(usage);
-                }
+            (ToHead::Heartbeat { span, usage, strangers }, Some(sender)) => {
+                self.attendance.hear_beat(sender, connection, span, usage);
                 if self.stage > Stage::Listening {
                     self.introduce(connection, strangers);
                 }
@@ -224,7 +222,7 @@ impl Head {
         self.roster.raise(horizon);
 
         self.attendance.hear_of(sender, unheard);
-        self.attendance.hear(sender, connection);
+        self.attendance.hear_hello(sender, connection);
         self.listeners.insert(connection, sender);
         let mut lacks = Vec::new();
         for line in self.roster.members() {

@@ -116,10 +116,10 @@ impl Membership {
         if connection.unanswered > 1 {
             cx.effects.push(Effect::SeekHead);
         }
-        connection.beat = cx.now;
+        let span = cx.now - std::mem::replace(&mut connection.beat, cx.now);
         let unknown = cx.unsent().filter(|&node| cx.roster.get(node).is_none());
         let strangers = unknown.chain(cx.roster.unconfirmed()).map(|node| (node, cx.roster.peer(node)));
-        let heartbeat = ToHead::Heartbeat { usage, strangers: strangers.collect() };
+        let heartbeat = ToHead::Heartbeat { span, usage, strangers: strangers.collect() };
         cx.effects.push(Effect::ToHead(heartbeat));
     }
 

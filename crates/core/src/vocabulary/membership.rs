@@ -150,6 +150,8 @@ pub enum ToHead {
     Hello(Hello),
     /// `strangers` are nodes that the sender has business with, and that the head has not told it of.
     Heartbeat {
+        /// The time since the sender's last heartbeat or `Hello`.
+        span: Duration,
         usage: Usage,
         strangers: Vec<(NodeId, Option<Peer>)>,
     },

@@ -279,3 +279,14 @@ fn a_task_that_waits_on_a_slow_link_for_over_30_s_still_holds_its_input() {
     let slow = Fault::Slow { slot: 1, part: Part::Link, factor: 100_000, span: Duration::from_secs(38) };
     Script::new(1, steps).at(0.5, slow).check(|report| saw(report, "error", ..1));
 }
+
+#[test]
+fn heartbeats_that_a_cut_held_up_do_not_delay_the_verdict() {
+    let (from, to) = (Some(Place::Node(2)), Some(Place::Head));
+    let reader = task_on(1, [Step::Load(0), sleep(1.5), get(0)], value(SMALL, &[]));
+    Script::new(1, [sleep(1.0), submit(reader, &[], &[]), finish(0), release(0)])
+        .driver([put(SMALL, &[]), publish(0), sleep(30.0)])
+        .at(1.6, Fault::Cut { from, to, span: Duration::from_millis(5_400) })
+        .at(2.3, crash(2, Silent))
+        .check(|report| saw(report, "error: owner lost", 1..));
+}
