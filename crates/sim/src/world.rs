@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tenure_core::{Blob, Effect, Event, Job, NodeId, OwnerId, Peer, ProcessId, Request, UNIT};
+use tenure_core::{Blob, Effect, Event, FromHead, Job, NodeId, OwnerId, Peer, ProcessId, Request, UNIT};
 
 use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
@@ -99,6 +99,9 @@ impl<'plan> World<'plan> {
             Action::ToHead(_, connection) => head.deliver_to_head(connection, env),
             Action::FromHead(node, connection) => {
                 let event = head.deliver_to_node(node, connection);
+                if let Some(Event::FromHead(FromHead::Welcome(lines) | FromHead::News(lines))) = &event {
+                    oracle.history.told(node, lines);
+                }
                 self.tell(node, event);
             }
             Action::PollHead => head.poll(machines, env, oracle)?,

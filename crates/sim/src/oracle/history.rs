@@ -51,6 +51,8 @@ pub struct History {
     pub have_hedged: Vec<NodeId>,
     pub with_full_disks: FxHashSet<NodeId>,
     pub a_driver_fell_silent: bool,
+    /// Each node, with each other one whose profile it has been told.
+    described: FxHashSet<(NodeId, NodeId)>,
     /// Workers that died before they ran anything. A task cannot wait for ever for one that starts.
     pub failed_spawns: u32,
     pub smallest_store: u64,
@@ -145,6 +147,16 @@ impl History {
 
     pub fn has_joined(&self, node: NodeId) -> bool {
         self.admitted.contains(&node)
+    }
+
+    /// A head that has forgotten a dead node gives it back as silent. One who never heard what it was must take it
+    /// for a driver.
+    pub fn told(&mut self, node: NodeId, lines: &[Member]) {
+        for Member { peer, profile, verdict } in lines {
+            let pair = (node, peer.incarnation.node);
+            self.described.extend(profile.is_some().then_some(pair));
+            self.a_driver_fell_silent |= *verdict == Some(Verdict::Silent) && !self.described.contains(&pair);
+        }
     }
 
     /// When the node last stopped counting as dead while it lived, which may be in the future.
