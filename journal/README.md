@@ -8,6 +8,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [borrowed-inputs](borrowed-inputs.md) | Keep a task's outputs until they have cost as much as its borrowed input, and then the input. |
 | [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
 | [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
+| [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
 | [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
 
 | Memory | |
@@ -22,6 +23,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [baseline](baseline.md) | The first working commit, the latest, and Ray, side by side. |
 | [main-job](main-job.md) | Each bottleneck of the nightly job in turn. |
+| [spares](spares.md) | Second copies of costly results cost as much as they saved, and were taken out. |
 | [scheduling](scheduling.md) | Owners push. Nodes pulling was built too, and tied. |
 | [other-shapes](other-shapes.md) | Fourteen other programs, against Ray. |
 | [filling-the-store](filling-the-store.md) | The cheapest way to write to pages that another process made warm. |

@@ -7,8 +7,8 @@ What was shown, what was missed, and what broke on the way. The benchmarks are `
 
 | Target | What happened |
 |---|---|
-| CPU per task does not double from 8 to 1,000 nodes | It grows 20 times, with the job and the cores fixed. See below. |
-| `bench.py nightly --nodes 1000` on 32 cores, `share_of_limit` 0.6 | **Not shown.** Its one run was cut off at 200 s, reference and start included. That was before the handshake was fixed (5, below), and it has not been run since. |
+| CPU per task does not double from 8 to 1,000 nodes | It grows 15 times, with the job and the cores fixed. See below. |
+| An idle node takes at most 20 MB | Only until it works for a driver that stays connected, and again 5 minutes later. See below. |
 
 ## On real machines (measured)
 
@@ -25,6 +25,10 @@ answer was right, and nothing leaked. Only the row for 2,000 nodes has the cheap
 | 200 machines, 2,000 nodes | | 165 | 48.0 | 0 |
 
     python fleet.py night --address HOST:PORT --nodes 1000 --scenarios 80000 --largest-mib 32 --seed 1
+
+Placement and failure detection have changed since, so two rows were run again on commit 0461fb3. On 100 machines it was
+**28.4** million an hour (27.1 to 29.1). On 200, with 5 losing power and 5 cut off 56 s in, it was **51.8**, in 153 s: exactly
+their 50 nodes were declared dead, and 24,464 tasks were rebuilt. The rest of this section is from the earlier build.
 
 - The driver took 63 to 76 µs of CPU a task. The last 20 s of each run, when desks gather states from all
   over the fleet, go at a third of the pace or less.
@@ -48,8 +52,10 @@ cores, and read by one. It took 1.4 GiB, and no node was declared dead (`fleet.p
 
 ## On one 32-core machine (measured)
 
-- `tenure up --nodes 1000` took 9.9 s. Idle, a node had 8.4 MB of its own and its template 8.5. All of them took
-  0.39 cores, and the head 0.26. On one 5-core virtual machine, 500 nodes took 89 s and 30 MB each; why is not known.
+- `bench.py nightly --nodes 1000 --cpus 1 --largest-mib 2 --task-ms 10` reached 0.77 and 0.80 of the limit, with no live
+  node declared dead. At first it never finished: see [starvation](starvation.md).
+- `tenure up --nodes 1000` took 4.1 s. Idle, a node had 8.6 MB of its own and its fork server 8.5. All of them took
+  0.77 cores, and the head 0.28. On one 5-core virtual machine, 500 nodes took 89 s and 30 MB each; why is not known.
 - One node had 16.2 MB when fresh, and kept 24.2 after a job, mostly because its fork server had imported NumPy. Now
   one that has had no worker for 30 s is replaced, which leaves 17.7 MB. The next job's first task then takes
   76 ms, as on a fresh node (80 and 95), where it took 17. Not to import NumPy there would cost every worker that
@@ -62,19 +68,28 @@ cores, and read by one. It took 1.4 GiB, and no node was declared dead (`fleet.p
 
 ![CPU per task against nodes](fleet-cpu.svg)
 
-Measured on six 5-core machines and a seventh for the driver, in place of one large one: the same 176,643 tasks,
-no faults. It counts the nodes' processes and the driver, and not workers or the head.
+Measured on four 8-core machines and a fifth for the driver, in place of one large one: the same 175,734 tasks,
+no faults, commit 5a3cb82. It counts the nodes' processes and the driver, and not workers or the head.
 
 | Nodes | Nodes' µs | Driver's µs | Seconds |
 |---|---|---|---|
-| 8, of 4 CPUs | 158 | 33 | 62 |
-| 64 | 380 | 65 | 60 |
-| 256 | 999 | 79 | 67 |
-| 1,000 | 3,653 | 223 | 100 |
+| 8, of 4 CPUs | 151 | 43 | 60 |
+| 64 | 388 | 60 | 60 |
+| 256 | 1,176 | 118 | 77 |
+| 1,000 | 2,758 | 242 | 81 |
 
-That is about 0.6 s for each node, and 1,000 nodes run only 177 tasks each. We have not profiled it. What each
-node pays however little it runs is the likely cause: 48 shared inputs, mostly from different sources and so
-over new connections, and 20 ticks a second. On 2,000 nodes with 1,100 tasks each, it was 1,636 µs.
+That is about 0.5 s for each node, and 1,000 nodes run only 176 tasks each. With 2,200 tasks each, on 200 machines, it was
+1,025 µs for nodes and 54 for the driver. A profile of 250 nodes on 8 cores shows two things that a node pays however
+little it runs:
+
+- **Two fifths is in the threads that download.** Each node opened 40 connections, since the job's 48 shared inputs are
+  made on as many nodes. Handshakes are the largest single item. Fetching all small popular values through one neighbour
+  would remove most of them.
+- **Three fifths is the loop,** whose profile is flat. We infer that it is wake-ups with cold caches: a node that shares its
+  core with 30 others ends three tasks a second, but ticks 20 times and is pinged. Exact deadlines in place of ticks would
+  remove most of those.
+
+Neither was built. We doubt that both together would keep it from doubling.
 
 ## In the simulator (simulated)
 
@@ -117,5 +132,5 @@ The test of fair shares failed at first, with 0.65 on 32 nodes. We lengthened it
 7. **Every driver pinged every node it queued on, four times a second.** A contended node is now asked after every
    2 s, so its death may be suspected that much later.
 
-Still open: false verdicts when a machine has far too little CPU. 300 drivers and the head on 5 cores lost
-hundreds of nodes, before 5 was fixed.
+False verdicts for want of CPU are in [starvation](starvation.md). 300 drivers and the head on 5 cores once lost
+hundreds of nodes, and that has not been tried again.
