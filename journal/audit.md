@@ -274,3 +274,32 @@ killed driver, and no random value was reported as differing there. Up to six ra
 The audit was changed after those four. Seed 304: a short-lived driver's thread called after `shutdown`, which begins a
 new session, as the contract says. Seeds 309 and 311 were judged sound, but their logs filled the machine's disk. Seed
 316: a task let a full store's error through while that disk was full, and the judge did not know it under `TaskError`.
+
+## The repeat after the last two fixes
+
+It was made on 03ea180 by somebody who had written none of the code. Seeds 351 to 362 ran once each, four side by side on
+20 cores of a busy machine, and the even ones had standbys: 66,549 reads, 729 faults and 15,548 tries at a door.
+
+**Eleven had no findings. Seed 357 failed**, with two reads that got `OwnerLostError` "without a cause". The head
+restarted on an empty folder. A node on a capped link had not reached it 0.6 s later, when it was deafened for 5 s. The
+verdict came 4.0 s after the head's start, and 6.4 s after the last head's death. That is the listed limit for a new head.
+The judge counts only from the deafening, 3.4 s, and wants 3.9. That head had no heartbeat from the node, so 6aaff3d played
+no part. No value was wrong. The judge is unchanged, and the seed was not run again.
+
+| Change | Verdict |
+|---|---|
+| 4575c2d: late unpacking | Stricter about who is excused, but **wrongly looser** about when. It dropped the time, so it also excuses a hold that the worker had before the late input came. Not fixed. |
+| abf350c: a second takeover | Stricter. Both ways are run, under the same limits. |
+| 1995484: a visitor's second `shutdown` | As strict about views. The contract lets a late call begin a new session. |
+| 1d02e03: floods of `x` | As strict. With 7d591ca undone, the test failed in both of two runs. |
+| b5c02d1: a full store under `TaskError` | Looser, and allowed. It still needs a full disk, and a forgery pins that. It unwraps `WorkerStartError` too, which still needs its own cause. |
+| 03ea180: a forgotten node is taken for a driver | Looser, and allowed. Tables may last the hour in 804 of 4,000 seeds, up from 758. Promise 3's check is the same. |
+
+Reading 7d591ca and 86fd5de found no mistake. These were found by reading the other two, and none was reproduced.
+
+- **6aaff3d gives no false verdict while a node's clock runs**, since no heartbeat is credited as older than it is. A node
+  whose clock stopped needs as long again to catch up, and a second silence in that time adds to what is left.
+- **A verdict can still be late.** Each heartbeat that was held up gains 0.5 s. That is 1.5 s as a rule, and up to 3 s if the
+  head's news keeps the node from dialling again. A `Hello` that is held up after its handshake counts as fresh.
+- **568d8e1 tries broken nodes in turn**, so four that are broken for good can use up a task's tries before one that has
+  recovered gets its turn.
