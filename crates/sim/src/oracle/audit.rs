@@ -67,7 +67,8 @@ impl Oracle {
         if holder == owner {
             return !is_driver(owner) && was_outlawed(owner);
         }
-        let was_unpacked_late = self.history.life(holder).unpacked_late.contains(&result);
+        let was_unpacked_late =
+            self.history.life(holder).unpacked_late.get(&result).is_some_and(|&at| at <= hold.since);
         let may_be_late = !is_driver(holder) && (was_unpacked_late || self.may_be_late(owner, hold, env));
         // What borrowers were told was lost may have lapsed for good, though its owner came back.
         let may_have_lapsed =
@@ -103,9 +104,10 @@ impl Oracle {
         let late = call.inputs.iter().filter(|input| is_long_dead(input.owner));
         let values = late.flat_map(|input| &self.results[input].values);
         let mut handles: Vec<_> = values.flat_map(|value| value.inner.clone()).collect();
-        handles.extend(&self.history.life(call.id.owner).unpacked_late);
-        handles.retain(|handle| !self.history.life(worker).unpacked_late.contains(handle));
-        self.history.life_mut(worker).unpacked_late.extend(handles);
+        handles.extend(self.history.life(call.id.owner).unpacked_late.keys());
+        for handle in handles {
+            self.history.life_mut(worker).unpacked_late.entry(handle).or_insert(now);
+        }
     }
 
     /// Promise 4: a read does not outlast its result's owner by more than the limit.

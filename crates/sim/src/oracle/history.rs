@@ -27,8 +27,8 @@ pub struct Life {
     /// When its node learnt of its death.
     pub mourned: Option<Time>,
     pub ran: Vec<ResultId>,
-    /// Handles that it, or a submitter of its tasks, took out of an input whose owner had died too long before.
-    pub unpacked_late: Vec<ResultId>,
+    /// Handles that it, or a submitter of its tasks, took out of an input whose owner had died too long before, and when.
+    pub unpacked_late: FxHashMap<ResultId, Time>,
 }
 
 #[derive(Debug)]
@@ -77,7 +77,7 @@ impl History {
                 was_retired: false,
                 mourned: None,
                 ran: Vec::new(),
-                unpacked_late: Vec::new(),
+                unpacked_late: FxHashMap::default(),
             },
         );
     }
