@@ -39,6 +39,9 @@ SOUND = [
     _read("own", 13), _read("child", 13), _read("gamble", 13),
     Event(kind="fault", at=20, fault="kill_driver", victim="d1"), Event(kind="killed", at=20, victim="d1"),
     _read("lent", 21, "OwnerLostError"), _read("unread", 21, "OwnerLostError"),
+    _made("late", "d3"), *_outage("restart", "head", 33, 35), *_outage("throttle", "d3", 32, 40),
+    *_outage("deafen", "d3", 35.7, 41), _read("late", 38.1, "OwnerLostError"),
+    _made("prompt", "d4"), *_outage("deafen", "d4", 35.7, 41),
     Event(kind="let_go", at=50, job="d0"), _status(51),
 ]  # fmt: skip
 
@@ -51,6 +54,8 @@ FORGERIES = [
     ("P1", _read("own", 15, "ObjectStoreFullError")),
     ("P1", _read("own", 15, "TaskCancelledError")),
     ("P1", _read("other", 15, "OwnerLostError")),
+    ("P1", _read("late", 37.5, "OwnerLostError")),
+    ("P1", _read("prompt", 38.1, "OwnerLostError")),
     ("P1", _read("child", 25, "OwnerLostError")),
     ("P1", _read("fragile", 3, "WorkerCrashedError")),
     ("P1", _read("own", 15, "WorkerStartError")),

@@ -12,6 +12,7 @@ LEAST_SILENCE_S = 4.5  # The verdict takes "about 6 seconds".
 HEARSAY_S = 2  # A new head takes this much of a silence on the word of a node, which may be the deaf one.
 REJOIN_S = 5  # After a cut has healed, until the victim is heard again.
 TAKEOVER_S = 3
+REDIAL_S = 1  # A new head listens this long for the nodes that are dialling.
 SILENCES = {"pause", "unplug", "deafen", "mute"}
 
 
@@ -228,7 +229,7 @@ class Judge:
                 is_joined = any(
                     head.start < previous_end and it.start < head.end for head in self.outages["head"]
                 )
-                unheard_s = min(it.end, until) - it.start + (unheard_s if is_joined else 0)
+                unheard_s = min(it.end, until) - self.unheard_from(victim, it) + (unheard_s if is_joined else 0)
                 previous_end = it.end
             is_kill = it.fault.startswith(("kill", "restart"))
             restarts = (head for head in self.outages["head"] if head.fault.startswith("restart"))
@@ -241,6 +242,14 @@ class Judge:
             if (is_kill or is_long) and it.start < until and it.end + REJOIN_S > since:
                 return True
         return False
+
+    def unheard_from(self, victim, silence: Outage) -> float:
+        """A node on a capped link may not have reached a head that started just before its silence did."""
+        starts = [it.end for it in self.outages["head"] if it.fault.startswith("restart")]
+        for start in (start for start in starts if 0 < silence.start - start < REDIAL_S):
+            if any(it.fault == "throttle" and it.start < start and silence.start < it.end for it in self.outages[victim]):
+                return start
+        return silence.start
 
     def lacked_means(self, error: str | None, since: float, until: float) -> bool:
         if error == "WorkerStartError":
