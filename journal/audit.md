@@ -284,11 +284,13 @@ It was made on 03ea180 by somebody who had written none of the code. Seeds 351 t
 restarted on an empty folder. A node on a capped link had not reached it 0.6 s later, when it was deafened for 5 s. The
 verdict came 4.0 s after the head's start, and 6.4 s after the last head's death. That is the listed limit for a new head.
 The judge counts only from the deafening, 3.4 s, and wants 3.9. That head had no heartbeat from the node, so 6aaff3d played
-no part. No value was wrong. The judge is unchanged, and the seed was not run again.
+no part. No value was wrong, and the seed was not run again. The judge now counts a capped node's silence from the start of a
+head that began under 1 s before it (f1dae52), and finds nothing in that record. Somebody else checked the story against the
+logs, and found the change looser but allowed: a capped node that did reach the head also gains up to 1 s. Three forgeries pin it.
 
 | Change | Verdict |
 |---|---|
-| 4575c2d: late unpacking | Stricter about who is excused, but **wrongly looser** about when. It dropped the time, so it also excuses a hold that the worker had before the late input came. Not fixed. |
+| 4575c2d: late unpacking | Stricter about who is excused, but **wrongly looser** about when. It dropped the time, so it also excuses a hold that the worker had before the late input came. Mended in 76a5ab2, which somebody else found stricter. |
 | abf350c: a second takeover | Stricter. Both ways are run, under the same limits. |
 | 1995484: a visitor's second `shutdown` | As strict about views. The contract lets a late call begin a new session. |
 | 1d02e03: floods of `x` | As strict. With 7d591ca undone, the test failed in both of two runs. |

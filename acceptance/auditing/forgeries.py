@@ -42,6 +42,7 @@ SOUND = [
     _made("late", "d3"), *_outage("restart", "head", 33, 35), *_outage("throttle", "d3", 32, 40),
     *_outage("deafen", "d3", 35.7, 41), _read("late", 38.1, "OwnerLostError"),
     _made("prompt", "d4"), *_outage("deafen", "d4", 35.7, 41),
+    _made("later", "d5"), *_outage("throttle", "d5", 32, 40), *_outage("deafen", "d5", 36.5, 41),
     Event(kind="let_go", at=50, job="d0"), _status(51),
 ]  # fmt: skip
 
@@ -56,6 +57,7 @@ FORGERIES = [
     ("P1", _read("other", 15, "OwnerLostError")),
     ("P1", _read("late", 37.5, "OwnerLostError")),
     ("P1", _read("prompt", 38.1, "OwnerLostError")),
+    ("P1", _read("later", 39.1, "OwnerLostError")),
     ("P1", _read("child", 25, "OwnerLostError")),
     ("P1", _read("fragile", 3, "WorkerCrashedError")),
     ("P1", _read("own", 15, "WorkerStartError")),
