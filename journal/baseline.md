@@ -2,12 +2,42 @@
 
 The Baseline is commit **113c248**, the first that ran the main job from start to finish.
 
-**The main job is no faster now than it was then, and may be a few per cent slower.** The Baseline already had the
-levers that matter to it. What [came after](main-job.md) helped broadcasts and other shapes, and added bounded
-lineage, fair shares, slow-node scoring and observation, each of which costs a little for every task. That cost has
-not been bisected.
+**The main job is at least as fast as it was then, but an empty task costs a quarter more.** The Baseline already had the
+levers that matter to the main job. What came after added bounded lineage, fair shares, slow-node scoring and observation,
+each of which costs a little for every task. That cost has not been bisected.
 
 Every run is given, in order, with the two commits in turn. Every answer was right, and nothing leaked.
+
+## Release 0.1.0
+
+On 32-core AMD EPYC virtual machines, with seeds 951 to 953. The CPUs waited for their host 78, 3 and 2 s in the Baseline's
+rounds, and 24, 18 and 5 s in the other's, which were twice as long. The limit is measured anew in each run and moves by a
+tenth, so a share over 0.9 is partly luck. **The gain on `nightly` is within that noise. The losses in bold are not.**
+
+| | Baseline | 6aaff3d | Ray 2.61, on another machine |
+|---|---|---|---|
+| `nightly`, seconds | 24.5, 20.4, 19.3 | 21.9, 18.9, 18.0 | 97.9, 100.7, 103.2 |
+| the same, share of the limit | 0.83, 0.85, 0.85 | 0.86, 0.86, 0.95 | 0.18, 0.18, 0.17 |
+| `--fault none`, share | 0.83, 0.91, 0.87 | 0.92, 0.92, 0.87 | |
+| `--task-ms 0.2`, share | 0.51, 0.54, 0.54 | 0.55, 0.52, 0.59 | |
+| `--task-ms 50 --scale 0.1`, share | | 0.94, 0.94, 1.01 | |
+| `--fault pause`, seconds | | 19.6, 19.1, 17.6 | |
+| `tasks`, thousands a second | 276, 305, 295 | **253, 194, 235** | 4.3, 5.1, 4.6 |
+| `latency` p50, µs | 293, 240, 263 | 295, 291, 293 | 3,607, 3,316, 3,891 |
+| `latency` p99, µs | 493, 390, 455 | **527, 552, 537** | 5,179, 4,967, 5,659 |
+| `chain`, µs a link | 144, 139, 131 | **147, 148, 146** | 4,073, 3,824, 5,607 |
+| `broadcast`, s | 0.63, 0.56, 0.55 | 0.40, 0.61, 0.39 | 0.67, 0.69, 0.72 |
+| `startup`, s | 0.16, 0.14, 0.15 | 0.15, 0.18, 0.17 | 3.15, 3.13, 3.15 |
+| `neighbour` p99, ms | 27, 22, 23 | 24, 30, 24 | 623, 741, 694 |
+| `owner`: create, s | 6.1, 5.1, 5.6 | **8.2, 7.9, 7.0** | 595, 552, 536 |
+| `owner`: lend, s | 6.1, 6.5, 6.4 | **7.9, 8.4, 8.1** | cut off, 67, 60 |
+| `owner`: reclaim, s | 3.2, 3.2, 3.4 | 3.3, 3.2, 2.8 | cut off, 16, 16 |
+| `owner`: driver's bytes for each | 354 | **388** | 3,194 |
+
+Ray's `nightly` ran in turn with commit 5a3cb82, which took 21.0, 20.0 and 20.7 s. Ray's `owner` had a machine to itself,
+and we stopped its first run at 690 s.
+
+The rest of this file is from earlier commits.
 
 ## The main job, with a node killed
 

@@ -102,9 +102,9 @@ the handle came home. Loans are now retained for the whole hour, which costs rec
 Retaining all that the driver held would also cover a handle that was on its way at the verdict, but that may be
 millions of values for an hour. So that case stays a listed limit.
 
-### Five runs of a million
+### Six runs of a million
 
-Each was on new seeds, and each failure was mended before the next run. Two were clean, the last among them. At this rate
+Each was on new seeds, and each failure was mended before the next run. Three were clean, the last two among them. At this rate
 another million may well find something.
 
 | Seeds from | Commit | Failures |
@@ -114,6 +114,7 @@ another million may well find something.
 | 32,000,000 | 0461fb3 | Our fix for those three still trusted a predicted wait, which came from a few small downloads (32384827, 32690420). Making every download wait a second failed the test of a very slow link, so now one late download speaks for those behind it. In 32705731 **promise 4 was broken**, as in 6465227 but at the head: a dead owner's heartbeats arrived as a cut healed. A heartbeat now says how long it followed the last, and shows life only that much further. |
 | 33,000,000 | 6aaff3d | The oracle's, in 33126183: a node of unknown kind, which the head had forgotten, was rightly taken for a driver. |
 | 34,000,000 | 03ea180 | **None** |
+| 35,000,000 | 76a5ab2 | **None**, with one excuse narrower |
 
 `chaos.py` passed on seeds 301 to 320 on 384d552, and 401 to 420 on 6aaff3d, of 120 s each. None was run twice.
 
