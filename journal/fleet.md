@@ -120,8 +120,9 @@ The test of fair shares failed at first, with 0.65 on 32 nodes. We lengthened it
    once, and a second to each source only to ping it. Small copies now come from 8 sources at a time, and a
    download counts as a sign of life. The same run then had no verdicts.
 3. **A driver that fell behind made itself more work.** It suspected nodes whose answers lay unread, and rebuilt
-   256,364 results, while the nodes kept dialling it again. The run had not ended after 5 minutes. Now a node with
-   a backlog waits 6 s to suspect, and a link waits up to 4 s for a peer that has been slow. It took 96 s.
+   256,364 results, while the nodes kept dialling it again. The run had not ended after 5 minutes. We had a node with
+   a backlog wait 6 s to suspect, and a link wait up to 4 s for a peer that has been slow. It took 96 s. The 6 s has
+   since been [replaced](starvation.md).
 4. **Placement scanned too much:** free CPUs once for each overloaded node, and every kind of task in each poll.
 5. **Handshakes used P-384,** which is first in this rustls's list and slow in ring. It was a quarter of the
    driver's profile in 3, where we took it for the ordinary price of TLS. On 30 cores, 1,000 nodes never got going:
