@@ -255,7 +255,10 @@ def test_workers_give_way_to_every_other_process_of_the_machine():
     def niceness():
         """This process's, and its session's if the kernel shares CPU among sessions first."""
         group = Path("/proc/self/autogroup")
-        return os.nice(0), int(group.read_text().split()[-1]) if group.exists() else None
+        if not group.exists():
+            return os.nice(0), None
+        # The file is empty in the session that the machine began with, which cannot be made nice.
+        return os.nice(0), int(group.read_text().rpartition(" ")[2] or 0)
 
     (mine, my_sessions), (its, its_sessions) = niceness(), get(tenure.remote(niceness).remote())
     assert its > mine or mine == 19
