@@ -22,8 +22,8 @@ One run each, of 22,194 tasks on 250 nodes and 8 cores, beside other work. The i
 | The same without the growing patience | 44 | 0 |
 
 1. **Growing patience was our first guess, and did nothing.** It guesses at a cause that can be measured.
-2. **The test for a backlog could not see one.** It looked for notices left in the loop's queue. But the runtime runs
-   only 61 links' tasks between two turns, and the loop takes 64 notices, so the backlog was in the runtime's queue and the
+2. **The test for arrears could not see them.** It looked for notices left in the loop's queue. But the runtime runs
+   only 61 links' tasks between two turns, and the loop takes 64 notices, so the arrears were in the runtime's queue and the
    sockets. Answers to pings were 10 s old. Now a marker is sent through that queue (`link/arrears.rs`).
 3. **A dropped call was taken for a death.** The last two rows differ by luck, not by patience: in the worse, 374 dials
    ended with a reset, as when calls cross or a busy listener gives up. Each caused a suspicion at once. Now only a

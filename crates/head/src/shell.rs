@@ -13,7 +13,7 @@ use tenure_core::{
     ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
     RosterRecord, Time,
 };
-use tenure_link::{Arrears, Credentials, is_gone};
+use tenure_link::{ArrearsGauge, Credentials, is_gone};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 use tracing::info;
@@ -67,10 +67,10 @@ impl Shell {
     /// Leads for as long as the term lasts, and then hangs up on every node.
     pub(crate) async fn run(mut self, lobby: &Lobby) -> Result<Infallible, Deposed> {
         lobby.open(self.post.clone());
-        let (mut arrived, mut effects, mut arrears) = (Vec::new(), Vec::new(), Arrears::default());
+        let (mut arrived, mut effects, mut arrears) = (Vec::new(), Vec::new(), ArrearsGauge::default());
         loop {
             arrived.drain(..).for_each(|inbound| self.take(inbound));
-            self.core.note_backlog(self.now(), arrears.measure(Instant::now().into_std()));
+            self.core.note_arrears(self.now(), arrears.measure(Instant::now().into_std()));
             let next_poll = self.core.poll(self.now(), &mut effects);
             self.term.go_on(self.core.hears_most(self.now()))?;
             effects.drain(..).try_for_each(|effect| self.carry_out(effect))?;

@@ -11,11 +11,11 @@ use tokio::task::{JoinHandle, yield_now};
 const MARK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Arrears {
+pub struct ArrearsGauge {
     marker: Option<(JoinHandle<()>, Instant)>,
 }
 
-impl Arrears {
+impl ArrearsGauge {
     /// How long a message may have been waiting to be read. Call it inside the runtime, on every turn.
     pub fn measure(&mut self, now: Instant) -> Duration {
         match &self.marker {
@@ -33,11 +33,11 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn they_last_until_the_tasks_that_were_waiting_have_run() {
-        let (mut arrears, start) = (Arrears::default(), Instant::now());
+    async fn arrears_last_until_the_tasks_that_were_waiting_have_run() {
+        let (mut gauge, start) = (ArrearsGauge::default(), Instant::now());
         let waiting: Vec<_> = (0..1000).map(|_| tokio::spawn(async {})).collect();
-        assert_eq!(arrears.measure(start), Duration::ZERO);
-        while !arrears.measure(start + MARK_EVERY).is_zero() {
+        assert_eq!(gauge.measure(start), Duration::ZERO);
+        while !gauge.measure(start + MARK_EVERY).is_zero() {
             yield_now().await;
         }
         assert!(waiting.iter().all(JoinHandle::is_finished));

@@ -32,7 +32,7 @@ mod tunnel;
 mod wire;
 
 pub use address::{AddressError, Heads};
-pub use arrears::Arrears;
+pub use arrears::ArrearsGauge;
 pub use credentials::{Credentials, PythonVersion, Versions, ViewingKey};
 pub use dial::{DialError, is_gone};
 pub use head::{HeadError, NodeCall, serve_as_head};

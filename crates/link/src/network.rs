@@ -70,7 +70,7 @@ pub struct Network {
     _background: Background,
 }
 
-/// It has a thread and an inbox of its own, so that no backlog on the links makes either end seem silent.
+/// It has a thread and an inbox of its own, so that no arrears on the links make either end seem silent.
 struct HeadLine {
     inbox: mpsc::Receiver<Inbound>,
     _thread: Background,

@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use tenure_core::{Effect, Event, Inquiry, Node, NodeConfig, NodeId, ProcessId, Reply, Report, Time};
-use tenure_link::{Arrears, Heads, Inquirer, Network, NetworkOptions, Notice};
+use tenure_link::{ArrearsGauge, Heads, Inquirer, Network, NetworkOptions, Notice};
 use tenure_store::Arena;
 use tokio::sync::mpsc;
 
@@ -60,7 +60,7 @@ pub struct Shell {
     notice: Option<Notice>,
     /// When there were last no notices left over.
     caught_up: Instant,
-    arrears: Arrears,
+    arrears: ArrearsGauge,
     /// At most one for each inquirer.
     inquiries: VecDeque<(Inquiry, Inquirer)>,
     // These three are kept from turn to turn for their capacity.
@@ -113,7 +113,7 @@ impl Shell {
             patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
             notice: None,
             caught_up: Instant::now(),
-            arrears: Arrears::default(),
+            arrears: ArrearsGauge::default(),
             events: Vec::new(),
             inquiries: VecDeque::new(),
             effects: Vec::new(),
@@ -182,7 +182,7 @@ impl Shell {
                 }
             }
         }
-        self.core.note_backlog(self.time(now), self.arrears.measure(now) + (now - self.caught_up));
+        self.core.note_arrears(self.time(now), self.arrears.measure(now) + (now - self.caught_up));
         Ok(())
     }
 

@@ -1,12 +1,13 @@
 //! How long each live node has been silent to the head.
 //!
-//! Silence is measured on a clock that runs only while the head can hear, so its own pause, outage, backlog
+//! Silence is measured on a clock that runs only while the head can hear, so its own pause, outage, arrears
 //! or cut counts against nobody. A new head carries on from its forerunner's count, which the nodes bring it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::timing::{HEARTBEAT, LONG_BACKLOG, OWN_PAUSE, VERDICT_AFTER};
+use super::arrears::Arrears;
+use crate::timing::{HEARTBEAT, OWN_PAUSE, VERDICT_AFTER};
 use crate::{ConnectionId, Incarnation, NodeId, Peer, Time, Unheard, Usage};
 
 /// A node that has been silent this long has missed a heartbeat, and is quiet.
@@ -38,8 +39,7 @@ pub(super) struct Attendance {
     started: Time,
     ticked: Time,
     heard_anybody: Time,
-    /// Until then, heartbeats may be waiting unread.
-    behind_until: Time,
+    arrears: Arrears,
     /// Whether most nodes were quiet to this head at the last tick.
     misses_most: bool,
 }
@@ -84,7 +84,7 @@ impl Attendance {
             started: now,
             ticked: now,
             heard_anybody: now,
-            behind_until: now,
+            arrears: Arrears::default(),
             misses_most: false,
         }
     }
@@ -99,10 +99,8 @@ impl Attendance {
         self.lives.remove(&node);
     }
 
-    pub fn note_backlog(&mut self, backlog: Duration, now: Time) {
-        if backlog >= LONG_BACKLOG {
-            self.behind_until = now + LONG_BACKLOG;
-        }
+    pub fn note_arrears(&mut self, waited: Duration, now: Time) {
+        self.arrears.note(waited, now);
     }
 
     /// Any message shows that the head is not cut off.
@@ -166,7 +164,7 @@ impl Attendance {
     pub fn tick(&mut self, now: Time) -> Vec<Incarnation> {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
         let is_cut_off = now - self.heard_anybody >= DEAF_AFTER && self.lives.len() > 1;
-        let is_deaf = is_cut_off || now < self.behind_until;
+        let is_deaf = is_cut_off || self.arrears.is_behind(now);
         if elapsed < OWN_PAUSE {
             self.awake += elapsed;
             self.listened += if is_deaf { Duration::ZERO } else { elapsed };

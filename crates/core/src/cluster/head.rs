@@ -162,8 +162,8 @@ impl Head {
     }
 
     /// Messages may have been waiting this long to be read, so nodes may not be as silent as they seem.
-    pub fn note_backlog(&mut self, now: Time, backlog: Duration) {
-        self.attendance.note_backlog(backlog, now);
+    pub fn note_arrears(&mut self, now: Time, waited: Duration) {
+        self.attendance.note_arrears(waited, now);
     }
 
     /// If not, it may be the one that is cut off, and should yield to a standby that nodes can reach.

@@ -6,8 +6,10 @@
 //! | `suspicion`, `membership` | a node's view of its peers, and its dealings with the head |
 //! | `head` | who is admitted, and who is declared dead |
 //! | `attendance`, `bulletin` | whom the head has heard, and what it has yet to save and tell |
+//! | `arrears` | whether a node or the head is too far behind with its messages to judge a silence |
 //! | `election` | which of several heads leads |
 
+mod arrears;
 mod attendance;
 mod bulletin;
 pub mod election;

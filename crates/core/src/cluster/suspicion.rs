@@ -9,7 +9,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::timing::{LONG_BACKLOG, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
+use super::arrears::Arrears;
+use crate::timing::{LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
 use crate::{NodeId, Time};
 
 /// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
@@ -18,8 +19,7 @@ const FRESH: Duration = PING_AFTER.saturating_mul(2);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
     watches: BTreeMap<NodeId, Watch>,
-    /// Until then, an answer may be waiting unread, so silence does not count.
-    behind_until: Time,
+    arrears: Arrears,
 }
 
 #[derive(Clone, Debug)]
@@ -57,7 +57,7 @@ impl Suspicion {
         else {
             return false;
         };
-        (*silent_since, *talking_until) = (now, now + LONG_BACKLOG);
+        (*silent_since, *talking_until) = (now, now + LONG_ARREARS);
         std::mem::take(is_suspect)
     }
 
@@ -124,14 +124,12 @@ impl Suspicion {
         self.watches
             .iter()
             .filter(move |(_, watch)| now - watch.unproven_since >= span)
-            .filter(move |(_, watch)| now >= self.behind_until.min(watch.talking_until))
+            .filter(move |(_, watch)| !self.arrears.is_behind(now) || now >= watch.talking_until)
             .map(|(&node, _)| node)
     }
 
-    pub fn note_backlog(&mut self, backlog: Duration, now: Time) {
-        if backlog >= LONG_BACKLOG {
-            self.behind_until = now + LONG_BACKLOG;
-        }
+    pub fn note_arrears(&mut self, waited: Duration, now: Time) {
+        self.arrears.note(waited, now);
     }
 
     /// `gap` is the time since the last tick.
@@ -164,11 +162,11 @@ impl Suspicion {
     /// Silence counts only while this node listens. Otherwise one that is short of CPU would run its peers' work
     /// again, and fall further behind.
     fn excuse(&mut self, gap: Duration, now: Time) {
-        let was_deaf = gap >= OWN_PAUSE || now < self.behind_until;
+        let was_deaf = gap >= OWN_PAUSE || self.arrears.is_behind(now);
         let missed = if was_deaf { gap } else { gap.saturating_sub(TICK) };
         for watch in self.watches.values_mut() {
             watch.silent_since = now.min(watch.silent_since + missed);
-            // This clock has a promise to keep, and a backlog may last for ever, so only a pause stops it.
+            // This clock has a promise to keep, and arrears may last for ever, so only a pause stops it.
             if gap >= OWN_PAUSE {
                 watch.unproven_since = now.min(watch.unproven_since + missed);
             }
@@ -197,8 +195,8 @@ mod tests {
         suspicion.expect(NodeId(1), Time::default());
         while !suspicion.is_suspect(NodeId(1)) {
             waited += gap;
-            let backlog = if waited < caught_up { LONG_BACKLOG } else { Duration::ZERO };
-            suspicion.note_backlog(backlog, Time::default() + waited);
+            let arrears = if waited < caught_up { LONG_ARREARS } else { Duration::ZERO };
+            suspicion.note_arrears(arrears, Time::default() + waited);
             suspicion.tick(gap, Time::default() + waited);
         }
         waited
@@ -219,7 +217,7 @@ mod tests {
             if now - start <= messages_last {
                 suspicion.on_heard(NodeId(1), now);
             }
-            suspicion.note_backlog(LONG_BACKLOG, now);
+            suspicion.note_arrears(LONG_ARREARS, now);
             suspicion.tick(TICK, now);
             suspicion.unproven_for(PRESUME_LOST_AFTER, now).next().is_some()
         });
@@ -227,10 +225,10 @@ mod tests {
     }
 
     #[test]
-    fn a_backlog_delays_giving_up_on_a_peer_only_while_its_own_messages_are_being_read() {
+    fn arrears_delay_giving_up_on_a_peer_only_while_its_own_messages_are_being_read() {
         assert_eq!(gives_up_after(Duration::ZERO), PRESUME_LOST_AFTER);
         assert_eq!(gives_up_after(PRESUME_LOST_AFTER / 2), PRESUME_LOST_AFTER);
-        assert_eq!(gives_up_after(2 * PRESUME_LOST_AFTER), 2 * PRESUME_LOST_AFTER + LONG_BACKLOG);
+        assert_eq!(gives_up_after(2 * PRESUME_LOST_AFTER), 2 * PRESUME_LOST_AFTER + LONG_ARREARS);
     }
 
     #[test]

@@ -140,8 +140,8 @@ impl Node {
     }
 
     /// Messages may have been waiting this long to be read, so peers may not be as silent as they seem.
-    pub fn note_backlog(&mut self, now: Time, backlog: Duration) {
-        self.services.cx.suspicion.note_backlog(backlog, now);
+    pub fn note_arrears(&mut self, now: Time, waited: Duration) {
+        self.services.cx.suspicion.note_arrears(waited, now);
     }
 
     /// Says goodbye to the head and to peers, and ends the driver's tasks. Poll once more, then stop.

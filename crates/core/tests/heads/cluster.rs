@@ -119,10 +119,10 @@ impl Cluster {
         (0..span.as_millis() / STEP.as_millis()).for_each(|_| self.step());
     }
 
-    /// As `pass`, with a head whose messages have been waiting for `backlog`.
-    pub fn pass_behind(&mut self, span: Duration, backlog: Duration) {
+    /// As `pass`, with a head whose messages have been waiting for `arrears`.
+    pub fn pass_behind(&mut self, span: Duration, arrears: Duration) {
         for _ in 0..span.as_millis() / STEP.as_millis() {
-            self.head.as_mut().expect("a head is running").note_backlog(self.now, backlog);
+            self.head.as_mut().expect("a head is running").note_arrears(self.now, arrears);
             self.step();
         }
     }

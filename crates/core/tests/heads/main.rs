@@ -5,7 +5,7 @@ mod cluster;
 use std::time::Duration;
 
 use cluster::Cluster;
-use tenure_core::timing::{LONG_BACKLOG, REMEMBRANCE, VERDICT_AFTER};
+use tenure_core::timing::{LONG_ARREARS, REMEMBRANCE, VERDICT_AFTER};
 use tenure_core::{Effect, Incarnation, RosterRecord};
 
 fn seconds(count: f32) -> Duration {
@@ -45,7 +45,7 @@ fn a_new_head_carries_on_counting_a_silence() {
 fn a_head_that_is_behind_with_its_messages_gives_no_verdict_until_it_has_caught_up() {
     let (mut cluster, [a, _, unread]) = Cluster::of();
     cluster.pause(unread);
-    cluster.pass_behind(seconds(30.0), LONG_BACKLOG);
+    cluster.pass_behind(seconds(30.0), LONG_ARREARS);
     assert_eq!(cluster.machine(a).buried, []);
     let rest = cluster.wait_until(|cluster| cluster.machines[&a.node].buried == [unread]);
     assert!(rest <= VERDICT_AFTER + seconds(1.0), "{rest:?}");
