@@ -21,6 +21,7 @@ pub enum Action {
     /// The events that a shell has for its core as soon as it has started an effect.
     Answers(NodeId),
     Disk(NodeId),
+    ReadMemory(NodeId),
     Stop(NodeId),
 
     Deliver {
@@ -40,6 +41,7 @@ pub enum Action {
     ToNode(OwnerId),
     ToProcess(OwnerId),
     Wake(OwnerId, ThreadId),
+    Leak(OwnerId),
     Die(OwnerId, Death),
 
     /// The fault lies in wait.
@@ -56,7 +58,7 @@ impl Action {
         let at = |node: NodeId| Some((Site::Node(node), Site::Node(node)));
         match *self {
             Self::Poll(node) | Self::Tell(node, _) | Self::Answers(node) | Self::Disk(node) => at(node),
-            Self::Stop(node) | Self::Dial(node) => at(node),
+            Self::ReadMemory(node) | Self::Stop(node) | Self::Dial(node) => at(node),
             Self::ToNode(process) => at(process.node),
             Self::ToProcess(process) | Self::Wake(process, _) if crate::is_driver(process) => {
                 at(process.node)

@@ -46,6 +46,9 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             .running_in(slot)
             .map(|node| begin(Trouble::DiskFull(node), "fault: full disk", span, world)),
         Fault::MemoryLow(slot) => strike(slot, "fault: low memory", world).map(|node| run_low(node, world)),
+        Fault::Leak { slot, bytes_per_second } => {
+            strike(slot, "fault: leak", world).map(|node| leak(node, bytes_per_second, world))
+        }
         Fault::Slow { slot, part, factor, span } => strike(slot, "fault: slow node", world)
             .map(|node| world.env.drags.add(node, part, factor, world.env.agenda.now() + span)),
     };
@@ -94,6 +97,13 @@ fn drain(node: NodeId, restart_after: Duration, world: &mut World) {
     if machine.restart_after.replace(restart_after).is_none() {
         world.env.agenda.after(Duration::ZERO, Action::Tell(node, Event::FromHead(FromHead::Drain)));
         world.env.agenda.after(DRAIN_TIMEOUT, Action::Stop(node));
+    }
+}
+
+fn leak(node: NodeId, bytes_per_second: u64, world: &mut World) {
+    let machine = world.machines.get_mut(node).expect("it was struck");
+    if let Some(worker) = world.env.rng.choice(machine.workers().collect::<Vec<_>>()) {
+        machine.memory.spring_leak(worker, bytes_per_second, &mut world.env);
     }
 }
 

@@ -16,6 +16,8 @@ pub enum Rule {
     ErrorsHaveCause,
     /// No node or worker is ended that was doing well.
     NoFalseDeath,
+    /// A shortage is noticed in time, and costs no worker but the one that caused it.
+    MemoryAlarm,
     /// A verdict is for good, even once it is forgotten.
     NoRevival,
     /// While nothing goes wrong, nothing is rebuilt, however many nodes drain.

@@ -80,6 +80,7 @@ impl<'plan> World<'plan> {
             Action::Tell(node, event) => self.tell(node, Some(event)),
             Action::Answers(node) => machines.get_mut(node).into_iter().for_each(|it| it.report_answers(env)),
             Action::Disk(node) => machines.get_mut(node).map_or(Ok(()), |it| it.finish_disk(env, oracle))?,
+            Action::ReadMemory(node) => self.watch_memory(node)?,
             Action::Stop(node) => self.leave(node)?,
 
             Action::Deliver { from, to } => {
@@ -115,6 +116,9 @@ impl<'plan> World<'plan> {
             Action::ToProcess(id) => self.with_process(id, Process::receive)?,
             Action::Wake(id, thread) => {
                 self.with_process(id, |process, scene| process.wake(thread, scene))?
+            }
+            Action::Leak(id) => {
+                machines.get_mut(id.node).map_or(Ok(()), |it| it.leak(id.process, env, oracle))?
             }
             Action::Die(id, death) => self.with_process(id, |process, scene| process.die(death, scene))?,
 
@@ -160,6 +164,26 @@ impl<'plan> World<'plan> {
             self.env.soon(self.env.pace.link, Action::Strike);
         }
         self.tell(id.node, Some(event));
+        Ok(())
+    }
+
+    /// An alarm gets a turn of its own, so that whatever is killed in that turn is killed for memory.
+    fn watch_memory(&mut self, node: NodeId) -> Checked {
+        let Some(machine) = self.machines.get_mut(node) else { return Ok(()) };
+        let Some(alarm) = machine.memory.watch(&machine.processes, &mut self.env) else { return Ok(()) };
+        self.env.coverage.count("memory: alarm");
+        self.poll(node)?;
+        let sound = |machine: &Machine| {
+            machine
+                .workers()
+                .filter(|&it| !machine.memory.is_leaking(it) && !machine.processes[&it].is_dying())
+                .count()
+        };
+        let before = sound(running(&mut self.machines, node));
+        self.tell(node, Some(alarm));
+        self.poll(node)?;
+        let after = sound(running(&mut self.machines, node));
+        ensure!(after >= before, MemoryAlarm, None, "{node:?} kills a worker that is not leaking");
         Ok(())
     }
 

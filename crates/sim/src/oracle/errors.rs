@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Failure, NodeId, OwnerId, ResultId, StoreFull};
+use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, StoreFull};
 
 use super::{Call, Oracle, Read};
 use crate::env::Env;
@@ -81,7 +81,14 @@ impl Oracle {
                 );
                 fate.raises > 0 && call.is_some_and(|call| !call.task.retry_exceptions || self.is_spent(call))
             }
-            Cause::WorkerDied { .. } => call.is_some_and(|call| self.is_spent(call)),
+            Cause::WorkerDied { exit, .. } => {
+                let such_deaths = if exit == Exit::OutOfMemory {
+                    fate.memory_deaths
+                } else {
+                    fate.deaths - fate.memory_deaths
+                };
+                such_deaths > 0 && call.is_some_and(|call| self.is_spent(call))
+            }
             Cause::NoWorker(_) => self.may_have_had_no_worker(),
             Cause::Nondeterministic => call.is_some_and(|call| self.has_differed(call)),
             Cause::Corrupt => self.has_rotted_with(origin, origin.owner),
@@ -233,6 +240,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::Freed => "error: freed",
         Cause::Nondeterministic => "error: nondeterministic",
         Cause::Corrupt => "error: corrupt",
+        Cause::WorkerDied { exit: Exit::OutOfMemory, .. } => "error: worker died for memory",
         Cause::WorkerDied { .. } => "error: worker died",
         Cause::NoWorker(_) => "error: no worker",
         Cause::StoreFull(_) => "error: store full",

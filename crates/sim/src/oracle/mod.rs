@@ -57,6 +57,8 @@ struct Fate {
     last_ran_on: Option<NodeId>,
     /// Its own worker's deaths under it.
     deaths: u32,
+    /// How many of those were for lack of memory.
+    memory_deaths: u32,
     found_no_room: bool,
     cancelled: bool,
     cancelled_recursively: bool,
@@ -217,7 +219,9 @@ impl Oracle {
             self.running -= 1;
             self.active_at = env.now();
             self.update(task, |fate| {
-                fate.deaths += u32::from(matches!(death, Death::Crashed | Death::OutOfMemory))
+                let is_for_memory = matches!(death, Death::OutOfMemory | Death::ByKernel);
+                fate.deaths += u32::from(is_for_memory || death == Death::Crashed);
+                fate.memory_deaths += u32::from(is_for_memory);
             });
         }
         env.coverage.count(match death {
@@ -226,6 +230,7 @@ impl Oracle {
             Death::Retired => "process: retired",
             Death::Killed => "process: killed by its node",
             Death::OutOfMemory => "process: killed for memory",
+            Death::ByKernel => "process: killed by the kernel",
             Death::WithNode => "process: died with its node",
         });
         let life = self.history.life(process);

@@ -127,7 +127,13 @@ pub enum Fault {
     /// Every connection of the node is reset, and is made again.
     Reconnect(Slot),
     FillDisk(Slot, Duration),
+    /// A shortage that passes, in which any worker may seem the largest.
     MemoryLow(Slot),
+    /// One of the node's workers takes more and more memory, until it dies.
+    Leak {
+        slot: Slot,
+        bytes_per_second: u64,
+    },
     /// That part of the node takes `factor` times as long over everything.
     Slow {
         slot: Slot,
@@ -171,7 +177,9 @@ impl Fault {
             | Self::Cut { span, .. }
             | Self::FillDisk(_, span)
             | Self::Slow { span, .. } => span,
-            Self::CrashWorker(_) | Self::Reconnect(_) | Self::MemoryLow(_) => Duration::ZERO,
+            Self::CrashWorker(_) | Self::Reconnect(_) | Self::MemoryLow(_) | Self::Leak { .. } => {
+                Duration::ZERO
+            }
         }
     }
 }

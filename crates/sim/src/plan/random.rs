@@ -44,7 +44,19 @@ impl Plan {
         if rng.u8(..6) == 0 {
             plan.add_laggards(&mut rng, &workload, drivers, span);
         }
+        if rng.u8(..8) == 0 {
+            plan.add_leaks(&mut rng, drivers, span);
+        }
         plan
+    }
+
+    /// From leaks that the node has time to see, to those that only the kernel can stop.
+    fn add_leaks(&mut self, rng: &mut Rng, drivers: usize, span: Duration) {
+        for _ in 0..rng.usize(1..=8) {
+            let slot = rng.usize(drivers - 1..self.nodes.len());
+            let bytes_per_second = rng.u64(1 << 30..2 << 30) * one_of(rng, &[1, 4, 16, 100]);
+            self.faults.push((up_to(rng, span), Fault::Leak { slot, bytes_per_second }));
+        }
     }
 
     /// Adds slow nodes, and work that is regular enough for them to stand out.

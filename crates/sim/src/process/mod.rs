@@ -44,7 +44,10 @@ pub enum Death {
     Retired,
     /// By its node, through no fault of its task.
     Killed,
+    /// By its node, for its memory.
     OutOfMemory,
+    /// For its memory too, before its node could.
+    ByKernel,
     WithNode,
 }
 
@@ -73,6 +76,11 @@ impl Process {
 
     pub fn is_alive(&self) -> bool {
         self.death.is_none()
+    }
+
+    /// Whether it is dead, or has been sent the signal.
+    pub fn is_dying(&self) -> bool {
+        self.is_deaf || !self.is_alive()
     }
 
     /// Whether a thread has more to do.
@@ -119,7 +127,7 @@ impl Process {
             Death::Retired => Exit::Code(0),
             Death::Stillborn | Death::WithNode => Exit::Unknown,
             Death::Crashed => Exit::Signal(11),
-            Death::Killed | Death::OutOfMemory => Exit::Signal(9),
+            Death::Killed | Death::OutOfMemory | Death::ByKernel => Exit::Signal(9),
         });
         let (process, claimed) = (self.client.id.process, self.worker.turnstile);
         self.client.events.pop_front().or(exit.map(|exit| Event::Exited { process, exit, claimed }))

@@ -11,6 +11,7 @@ use tenure_core::{
 };
 
 use super::disk::Disk;
+use super::memory::Memory;
 use super::store::{Bytes, Store};
 use crate::agenda::{Action, Alarm};
 use crate::env::Env;
@@ -30,6 +31,7 @@ pub struct Machine {
     pub core: Node,
     pub store: Store,
     pub disk: Disk,
+    pub memory: Memory,
     /// A worker stays until the core has been told that it exited.
     pub processes: BTreeMap<ProcessId, Process>,
     /// Set once it is told to drain.
@@ -71,6 +73,7 @@ impl Machine {
             ),
             store: Store::new(id),
             disk: Disk::new(id, plan.disk_bytes),
+            memory: Memory::new(id, env.now()),
             processes: BTreeMap::new(),
             restart_after: None,
             clock_offset,
@@ -185,9 +188,10 @@ impl Machine {
 
     /// The next thing that a process said, or else the news of its death.
     pub fn take_event(&mut self, id: OwnerId, env: &mut Env, oracle: &mut Oracle) -> Option<Event> {
-        let event = self.processes.get_mut(&id.process)?.next_event()?;
-        match &event {
-            Event::Exited { .. } => {
+        let mut event = self.processes.get_mut(&id.process)?.next_event()?;
+        match &mut event {
+            Event::Exited { exit, .. } => {
+                *exit = self.memory.reap(id.process, *exit);
                 self.report_answers(env);
                 self.processes.remove(&id.process);
                 oracle.history.mourned(id, env.now());
@@ -196,6 +200,11 @@ impl Machine {
             _ => {}
         }
         Some(event)
+    }
+
+    pub fn leak(&mut self, worker: ProcessId, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let Some(death) = self.memory.leak(worker, &self.processes, env)? else { return Ok(()) };
+        self.with_process(worker, env, oracle, |process, scene| process.die(death, scene))
     }
 
     pub fn start_disk(&mut self, op: DiskOp, env: &mut Env) -> Checked {

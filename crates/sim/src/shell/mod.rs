@@ -3,6 +3,7 @@
 mod disk;
 mod head;
 mod machine;
+mod memory;
 mod network;
 mod store;
 mod transfers;

@@ -6,6 +6,7 @@ mod covers;
 mod drains;
 mod found;
 mod laggards;
+mod memory;
 mod packs;
 mod script;
 mod seeds;

@@ -1,0 +1,33 @@
+//! A worker that leaks, beside one that does not.
+
+use tenure_sim::plan::{Fault, Task};
+
+use crate::script::*;
+
+/// Neither task may be retried, so the one whose worker leaks fails.
+fn leaking(bytes_per_second: u64) -> Script {
+    let task =
+        || submit(Task { max_retries: Some(0), ..task_on(1, [sleep(9.0)], value(SMALL, &[])) }, &[], &[]);
+    Script::new(1, [task(), task()]).at(1.0, Fault::Leak { slot: 1, bytes_per_second })
+}
+
+#[test]
+fn a_slow_leak_is_stopped_by_its_node() {
+    leaking(1 << 30).check(|report| {
+        saw(report, "process: killed for memory", 1..=1);
+        saw(report, "process: killed by the kernel", ..1);
+        saw(report, "error: worker died for memory", 1..=1);
+    });
+}
+
+#[test]
+fn a_leak_that_outruns_the_readings_costs_one_worker_and_is_named() {
+    // Word of the kernel's kill is slow, so readings are taken while the memory is on its way back.
+    let mut script = leaking(20 << 30);
+    script.0.pace.channel = std::time::Duration::from_millis(100);
+    script.check(|report| {
+        saw(report, "process: killed by the kernel", 1..=1);
+        saw(report, "process: killed for memory", ..1);
+        saw(report, "error: worker died for memory", 1..=1);
+    });
+}
