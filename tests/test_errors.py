@@ -57,6 +57,19 @@ class WillNotLoad(Exception):
         return int, ("not a number",)
 
 
+class HidesArgs(Exception):
+    args = property(lambda self: 1 / 0)
+
+
+class HidesTraceback(Exception):
+    __traceback__ = property(lambda self: 1 / 0)
+
+
+class LooksUpAttributes(Exception):
+    def __getattr__(self, name):
+        raise KeyError(name)
+
+
 def printed(error: BaseException) -> str:
     return "".join(traceback.format_exception(error))
 
@@ -121,6 +134,19 @@ def test_an_exception_whose_attributes_cannot_be_set_keeps_its_class(local, kind
         get(tenure.remote(lambda: tenure.get(check.remote())).remote())
     assert isinstance(caught.value, TaskError)
     assert caught.value.code == 3
+
+
+@pytest.mark.parametrize("kind", [HidesArgs, HidesTraceback, LooksUpAttributes])
+def test_an_exception_whose_attributes_cannot_be_read_keeps_its_class_and_its_worker(local, kind):
+    @tenure.remote(max_retries=0)
+    def check():
+        raise kind("over the limit")
+
+    with pytest.raises(kind) as caught:
+        get(check.remote())
+    assert isinstance(caught.value, TaskError)
+    assert "in check" in str(caught.value)
+    assert "over the limit" in str(caught.value)
 
 
 def test_an_exception_that_is_false_still_fails_a_future(local):

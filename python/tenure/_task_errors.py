@@ -21,6 +21,9 @@ from tenure.exceptions import TaskError
 
 _HEADLINE_LENGTH = 300
 
+# What the interpreter itself keeps in an exception. A subclass may hide either behind a property that raises.
+_ARGS, _TRACEBACK = vars(BaseException)["args"], vars(BaseException)["__traceback__"]
+
 _task_error_classes: WeakValueDictionary[type[BaseException], type[TaskError]] = WeakValueDictionary()
 
 
@@ -43,20 +46,21 @@ class _ErrorPickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 def pack(error: BaseException) -> bytes:
     """The worker's side. The first line is plain text, for `tenure explain`."""
-    text = "".join(traceback.format_exception(error))
+    text, trace = _format(error), _TRACEBACK.__get__(error)
     if isinstance(error, ModuleNotFoundError) and not isinstance(error, TaskError):
         text += f"\n{_missing_module(error)}"
     frames = None
     with contextlib.suppress(Exception):
-        frames = Traceback(error.__traceback__).to_dict()
+        frames = Traceback(trace).to_dict()
     # Its frames may be in a cycle with it, which would keep the task's arguments held.
-    traceback.clear_frames(error.__traceback__)
+    traceback.clear_frames(trace)
     # An error that passes down through nested tasks keeps the class that it began with.
     if isinstance(error, TaskError) and (cause := vars(error).get("cause")) is not None:
         error = cause
     kind = type(error)
     pickles = []
-    for form in (error, (kind, error.args, vars(error)), (kind, (_summary(error),), {})):
+    forms: list[object] = [error, (kind, _ARGS.__get__(error), vars(error)), (kind, (_summary(error),), {})]
+    for form in forms:
         with contextlib.suppress(Exception):
             _ErrorPickler(file := io.BytesIO()).dump(form)
             pickles.append(file.getvalue())
@@ -81,6 +85,14 @@ def unpack(packed: bytes, task: str, result: str, node: str) -> TaskError:
     vars(error).update(function_name=task, traceback_str=report.text, cause=cause)
     vars(error).update(_origin=(packed, task, result, node), _message=message)
     return error
+
+
+def _format(error: BaseException) -> str:
+    try:
+        return "".join(traceback.format_exception(error))
+    except Exception:  # It looks for notes and causes, in attributes that may raise.
+        frames = "".join(traceback.format_tb(_TRACEBACK.__get__(error)))
+        return f"Traceback (most recent call last):\n{frames}{type(error).__name__}: {_summary(error)}\n"
 
 
 def _missing_module(error: ModuleNotFoundError) -> str:
@@ -113,14 +125,14 @@ def _load_cause(report: _Report) -> BaseException | None:
 def _assemble(kind: type[BaseException], args: tuple[Any, ...], attributes: dict[str, Any]) -> BaseException:
     """Makes an exception without its `__init__`, which need not accept its own `args`."""
     error = kind.__new__(kind, *args)
-    object.__setattr__(error, "args", args)
+    _ARGS.__set__(error, args)
     vars(error).update(attributes)
     return error
 
 
 def _imitate(cause: BaseException) -> TaskError:
     """A `TaskError` with the class and the attributes of `cause`, or a plain one if that class refuses."""
-    kind = type(cause)
+    kind, args = type(cause), _ARGS.__get__(cause)
     try:
         both = _task_error_classes.get(kind)
         if both is None:
@@ -128,8 +140,8 @@ def _imitate(cause: BaseException) -> TaskError:
                 f"TaskError({kind.__name__})", (TaskError, kind), {"__module__": TaskError.__module__}
             )
             _task_error_classes[kind] = both
-        error: Any = kind.__new__(both, *cause.args)
-        object.__setattr__(error, "args", cause.args)
+        error: Any = kind.__new__(both, *args)
+        _ARGS.__set__(error, args)
     except Exception:
         return TaskError()
     vars(error).update(vars(cause))

@@ -42,7 +42,7 @@ class TaskError(TenureError):
     _origin: tuple[bytes, str, str, str]
 
     def __str__(self) -> str:
-        return getattr(self, "_message", None) or super().__str__()
+        return vars(self).get("_message") or super().__str__()
 
     def __bool__(self) -> bool:
         # The original's class may have a length, and a `Future` gives `None` for an error that is false.
@@ -52,7 +52,7 @@ class TaskError(TenureError):
         # Its class is made on the spot, so it is pickled as the facts that it was made from.
         from tenure import _task_errors
 
-        return (_task_errors.unpack, self._origin) if hasattr(self, "_origin") else super().__reduce__()
+        return (_task_errors.unpack, self._origin) if "_origin" in vars(self) else super().__reduce__()
 
 
 class ObjectLostError(TenureError):
