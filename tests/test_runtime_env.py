@@ -130,3 +130,16 @@ def test_a_working_dir_that_is_too_large_names_its_largest_file(project):
     os.truncate(project.folder / "history.csv", 501 << 20)
     with pytest.raises(ValueError, match=r"history\.csv.*excludes"):
         tenure.init(num_cpus=1, runtime_env={"working_dir": project.folder})
+
+
+@pytest.mark.parametrize("name", ["HOME", "TENURE_TOKEN", "TENURE_ADDRESS"])
+def test_a_task_can_ask_about_its_cluster_whatever_its_variables_say(tmp_path, name):
+    @tenure.remote
+    def ask():
+        return len(tenure.nodes()), os.environ.get("TENURE_TOKEN")
+
+    del os.environ["TENURE_TOKEN"]
+    variables = {name: str(tmp_path / "elsewhere")}
+    tenure.init(num_cpus=1, runtime_env={"env_vars": variables})
+    assert get(ask.remote()) == (1, variables.get("TENURE_TOKEN"))
+    assert not (tmp_path / "elsewhere").exists()

@@ -53,6 +53,7 @@ pub struct Credentials {
     pub(crate) server: Arc<ServerConfig>,
     pub(crate) versions: Arc<Versions>,
     viewing_key: ViewingKey,
+    secret: Secret,
 }
 
 /// Lets a browser look at the cluster, and nothing more. The secret cannot be worked out from it.
@@ -114,7 +115,12 @@ impl Credentials {
             server: server.into(),
             versions: versions.into(),
             viewing_key: ViewingKey::new(secret),
+            secret: secret.clone(),
         }
+    }
+
+    pub fn secret(&self) -> &Secret {
+        &self.secret
     }
 
     pub fn viewing_key(&self) -> &ViewingKey {

@@ -1,7 +1,8 @@
-//! The cluster's secret, and where it is found. It is never logged, and never leaves the process.
+//! The cluster's secret, and where it is found. It is never logged, and never leaves the machine.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{env, fs};
 
 use ring::hkdf;
@@ -11,7 +12,8 @@ const VARIABLE: &str = "TENURE_TOKEN";
 
 /// Whoever knows it is a member. Anybody who can reach a port can test guesses at it offline, so it
 /// must be long and random, as the one made on first use is.
-pub struct Secret(hkdf::Prk);
+#[derive(Clone)]
+pub struct Secret(Arc<str>);
 
 #[derive(Debug, thiserror::Error)]
 pub enum SecretError {
@@ -26,7 +28,7 @@ pub enum SecretError {
 impl Secret {
     /// Space around the token is ignored, so that a file and a variable with the same text agree.
     pub fn new(token: &str) -> Self {
-        Self(hkdf::Salt::new(hkdf::HKDF_SHA256, b"tenure").extract(token.trim().as_bytes()))
+        Self(token.trim().into())
     }
 
     /// `TENURE_TOKEN`, else `~/.config/tenure/token`, which is made on first use.
@@ -43,10 +45,16 @@ impl Secret {
         }
     }
 
+    /// Only for a node to give its own workers.
+    pub fn reveal(&self) -> &str {
+        &self.0
+    }
+
     /// A key for one purpose, which says nothing of those for others.
     pub(crate) fn derive(&self, purpose: &str) -> [u8; 32] {
         let mut key = [0; 32];
-        self.0
+        hkdf::Salt::new(hkdf::HKDF_SHA256, b"tenure")
+            .extract(self.0.as_bytes())
             .expand(&[purpose.as_bytes()], hkdf::HKDF_SHA256)
             .and_then(|material| material.fill(&mut key))
             .expect("the key is as long as the hash");

@@ -24,6 +24,7 @@ use crate::logs::LogKeeper;
 use crate::lull::LullWatch;
 use crate::memory::Memory;
 use crate::phase::{Phase, SharedPhase};
+use crate::wire::Pass;
 use crate::workers::{Launch, Workers};
 use crate::{Driver, NodeOptions, Requests, StartError, Stopped, calendar};
 
@@ -85,7 +86,7 @@ impl Shell {
         })?;
         let launch = Launch {
             interpreter: options.interpreter.clone(),
-            cluster: options.heads.to_string(),
+            pass: Pass { heads: options.heads.clone(), secret: options.credentials.secret().clone() },
             code_folder: folder.code_path(),
         };
         let mut workers = Workers::new(launch, tether.arena.clone(), memory);

@@ -9,6 +9,8 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use tenure_core::{Cancellation, Cover, Reply, Request, RequestId};
 use tenure_insight::{Cluster, Dashboard};
+use tenure_link::Credentials;
+use tenure_node::wire::Pass;
 
 use crate::channel::Topic;
 use crate::completions::Completions;
@@ -29,22 +31,29 @@ pub struct Client {
     pub session: Session,
     /// A driver's stays empty.
     pub activity: Arc<Activity>,
-    /// A worker has none.
-    embedded: Option<Embedded>,
+    role: Role,
     notices: Mutex<Notices>,
 }
 
+enum Role {
+    Driver(Box<Embedded>),
+    Worker(Pass),
+}
+
 impl Client {
-    pub fn for_worker(session: Session) -> Self {
-        Self { session, activity: Arc::default(), embedded: None, notices: Mutex::default() }
+    pub fn for_worker(session: Session, pass: Pass) -> Self {
+        Self { session, activity: Arc::default(), role: Role::Worker(pass), notices: Mutex::default() }
     }
 
     fn cluster(&self, py: Python<'_>) -> PyResult<Cluster> {
         self.open_session()?;
-        match &self.embedded {
-            Some(embedded) => Ok(embedded.cluster.clone()),
-            None => insight::cluster_of_worker(py),
-        }
+        Ok(match &self.role {
+            Role::Driver(embedded) => embedded.cluster.clone(),
+            Role::Worker(Pass { heads, secret }) => Cluster {
+                heads: heads.clone(),
+                credentials: Credentials::new(secret, driver::python_version(py)?),
+            },
+        })
     }
 
     fn open_session(&self) -> PyResult<&Session> {
@@ -69,7 +78,12 @@ impl Client {
     ) -> PyResult<Self> {
         let options = driver::Options { address, port, cpus, resources, store_bytes, weight, setup };
         let (session, embedded) = driver::start(py, options)?;
-        Ok(Self { session, activity: Arc::default(), embedded: Some(embedded), notices: Mutex::default() })
+        Ok(Self {
+            session,
+            activity: Arc::default(),
+            role: Role::Driver(embedded.into()),
+            notices: Mutex::default(),
+        })
     }
 
     /// A descriptor that the next forked child must keep open, for the views that it inherits to stay valid.
@@ -78,7 +92,7 @@ impl Client {
     }
 
     fn close(&self, py: Python<'_>) {
-        if let Some(embedded) = &self.embedded {
+        if let Role::Driver(embedded) = &self.role {
             py.detach(|| embedded.stop());
         }
     }
@@ -205,7 +219,9 @@ impl Client {
 
     /// In a driver: answers the workers that want this key, now and from now on.
     fn offer(&self, key: String, blob: &[u8]) {
-        if let Some(embedded) = self.embedded.as_ref().filter(|_| self.is_open()) {
+        if let Role::Driver(embedded) = &self.role
+            && self.is_open()
+        {
             embedded.offers.add(key, blob.into());
         }
     }

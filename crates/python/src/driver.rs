@@ -154,11 +154,11 @@ pub fn python_version(py: Python<'_>) -> PyResult<PythonVersion> {
     Ok(PythonVersion { major: version.get_item(0)?.extract()?, minor: version.get_item(1)?.extract()? })
 }
 
-pub fn credentials(py: Python<'_>) -> PyResult<Credentials> {
+fn credentials(py: Python<'_>) -> PyResult<Credentials> {
     Ok(Credentials::new(&Secret::load().map_err(could_not_start)?, python_version(py)?))
 }
 
-pub fn parse_heads(address: &str) -> PyResult<Heads> {
+fn parse_heads(address: &str) -> PyResult<Heads> {
     address.parse().map_err(|error| PyValueError::new_err(format!("{error}")))
 }
 

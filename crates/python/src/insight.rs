@@ -6,12 +6,6 @@ use tenure_insight::{Cluster, Survey};
 
 use crate::driver;
 
-/// A worker finds its cluster as a command would.
-pub fn cluster_of_worker(py: Python<'_>) -> PyResult<Cluster> {
-    let heads = driver::parse_heads(&std::env::var("TENURE_ADDRESS").unwrap_or_default())?;
-    Ok(Cluster { heads, credentials: driver::credentials(py)? })
-}
-
 /// With the text for people.
 pub fn explain(py: Python<'_>, cluster: &Cluster, result: ResultId) -> PyResult<(String, String)> {
     survey(py, cluster, |survey| {

@@ -32,6 +32,8 @@ pub struct WorkerKit {
     pub arena: Arena,
     /// For [`Turnstile::open`]. Unlike a mapping, it can outlast an `exec`.
     pub turnstile: OwnedFd,
+    /// For [`Pass::read`](super::Pass::read).
+    pub pass: OwnedFd,
 }
 
 /// Serves the node that started this process, whose socket is the standard input.
@@ -49,9 +51,9 @@ pub fn serve_forks(mut fork: impl FnMut() -> io::Result<u32>) -> io::Result<Opti
                 server.report_end(child.process, bury(child.pid))
             }
             Wakeup::Asked => {
-                let Ok((Fork(process), store)) = packets::receive(&server.socket) else { break };
+                let Ok((Fork(process), attached)) = packets::receive(&server.socket) else { break };
                 match Birth::attempt(&mut fork) {
-                    Ok(Birth::InWorker(newborn)) => return newborn.settle(store).map(Some),
+                    Ok(Birth::InWorker(newborn)) => return newborn.settle(attached).map(Some),
                     Ok(Birth::InServer(forked)) => server.adopt(process, forked),
                     Err(error) => {
                         eprintln!("tenure: cannot fork a worker: {error}");
@@ -169,7 +171,7 @@ impl Birth {
 }
 
 impl Newborn {
-    fn settle(self, store: Vec<OwnedFd>) -> io::Result<WorkerKit> {
+    fn settle(self, attached: Vec<OwnedFd>) -> io::Result<WorkerKit> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         if getppid() != Some(self.server) {
             return Err(io::Error::other("the fork server died while it forked this worker"));
@@ -178,11 +180,13 @@ impl Newborn {
         // A sandbox may refuse either, and a worker does its job without them.
         let _ = nice(WORKER_NICENESS);
         let _ = fs::write("/proc/self/oom_score_adj", WORKER_OOM_SCORE);
-        let store = store.try_into().map_err(|_| io::Error::other("too many open files to map the store"))?;
+        let [memory, spill, pass] =
+            attached.try_into().map_err(|_| io::Error::other("too many open files to map the store"))?;
         Ok(WorkerKit {
             channel: self.channel,
-            arena: Arena::from_descriptors(store)?,
+            arena: Arena::from_descriptors([memory, spill])?,
             turnstile: self.turnstile,
+            pass,
         })
     }
 }

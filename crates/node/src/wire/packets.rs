@@ -16,7 +16,7 @@ use tenure_core::{Exit, ProcessId};
 const PACKET_BYTES: usize = 32;
 const ATTACHMENT_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
 
-/// Asks for a worker. It comes with the arena's descriptors, and ends in one [`Report::Ended`].
+/// Asks for a worker. It comes with the arena's descriptors and the pass, and ends in one [`Report::Ended`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fork(pub ProcessId);
 

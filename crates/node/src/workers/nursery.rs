@@ -3,7 +3,7 @@
 //! Each order that is not cancelled in the queue ends in exactly one `Ended` or `Orphaned`.
 
 use std::collections::VecDeque;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
@@ -20,6 +20,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::watch;
+use crate::wire::Pass;
 use crate::wire::packets::{self, Fork, Report};
 
 /// Few enough that the fork server's socket always has room for them.
@@ -47,8 +48,7 @@ pub enum News {
 /// How to start a fork server.
 pub struct Launch {
     pub interpreter: PathBuf,
-    /// The heads' addresses, for tasks that ask about their cluster.
-    pub cluster: String,
+    pub pass: Pass,
     /// Where workers keep the code that they fetch from their drivers.
     pub code_folder: PathBuf,
 }
@@ -128,6 +128,7 @@ impl Nursery {
 struct ForkServer {
     process: Child,
     socket: AsyncFd<OwnedFd>,
+    pass: OwnedFd,
     unborn: FxHashMap<ProcessId, Order>,
     children: FxHashSet<ProcessId>,
     /// Present from the end of its last worker until it is asked for another.
@@ -145,10 +146,12 @@ impl ForkServer {
         let (ours, theirs) = packets::pair()?;
         rustix::io::ioctl_fionbio(&ours, true)?;
         let socket = watch(ours, Interest::READABLE)?;
+        let pass = launch.pass.write()?;
         let process = Command::new(&launch.interpreter)
             // `-P` keeps files in the working directory from shadowing modules.
             .args(["-P", "-m", "tenure._fork_server"])
-            .env("TENURE_ADDRESS", &launch.cluster)
+            // For the commands that tasks run.
+            .env("TENURE_ADDRESS", launch.pass.heads.to_string())
             .env("TENURE_CODE_FOLDER", &launch.code_folder)
             // A rebuild on another node must walk its sets in the same order.
             .env("PYTHONHASHSEED", "0")
@@ -159,6 +162,7 @@ impl ForkServer {
         Ok(Self {
             process,
             socket,
+            pass,
             unborn: FxHashMap::default(),
             children: FxHashSet::default(),
             renew_at: None,
@@ -179,7 +183,8 @@ impl ForkServer {
         {
             self.unborn.insert(process, Order::Wanted);
             self.renew_at = None;
-            packets::send(&self.socket, &Fork(process), &arena.descriptors())?;
+            let [memory, spill] = arena.descriptors();
+            packets::send(&self.socket, &Fork(process), &[memory, spill, self.pass.as_fd()])?;
         }
         Ok(())
     }

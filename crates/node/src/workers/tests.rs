@@ -12,11 +12,12 @@ use std::time::Duration;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open};
 use tempfile::TempDir;
 use tenure_core::{Printed, Request};
+use tenure_link::Secret;
 use tenure_store::Turnstile;
 
 use super::*;
 use crate::alarm::Alarm;
-use crate::wire::{Inbox, Outbox};
+use crate::wire::{Inbox, Outbox, Pass};
 
 const WORKER: ProcessId = ProcessId(1);
 
@@ -36,8 +37,8 @@ impl Rig {
     fn new(interpreter: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let arena = Arena::create(&dir.path().join("spill")).unwrap();
-        let launch =
-            Launch { interpreter: interpreter.into(), cluster: String::new(), code_folder: "".into() };
+        let pass = Pass { heads: "127.0.0.1:1".parse().unwrap(), secret: Secret::new("") };
+        let launch = Launch { interpreter: interpreter.into(), pass, code_folder: "".into() };
         Self { workers: Workers::new(launch, arena, Memory::discover()), events: Vec::new(), _dir: dir }
     }
 

@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
 use tenure_core::{Job, OwnerId, Reply};
-use tenure_node::wire::{self, Outbox, WorkerKit};
+use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
 use tenure_store::{Arena, Turnstile};
 
 use super::{Worker, process};
@@ -63,27 +63,28 @@ impl Newborn {
         outbox.flush(&welcome)?;
         welcome.rewind()?;
         let [memory, spill] = kit.arena.descriptors();
-        let all = [welcome.as_fd(), kit.channel.as_fd(), kit.turnstile.as_fd(), memory, spill];
+        let all =
+            [welcome.as_fd(), kit.channel.as_fd(), kit.turnstile.as_fd(), memory, spill, kit.pass.as_fd()];
         all.into_iter().map(|descriptor| Ok(dup(descriptor)?.into_raw_fd())).collect()
     }
 
     #[staticmethod]
-    fn inherit(descriptors: [RawFd; 5]) -> io::Result<Self> {
+    fn inherit(descriptors: [RawFd; 6]) -> io::Result<Self> {
         // SAFETY: `bequeath` opened them for this call alone, and nothing in the new interpreter knows them.
         let descriptors = descriptors.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor) });
         descriptors.iter().try_for_each(|descriptor| fcntl_setfd(descriptor, FdFlags::CLOEXEC))?;
-        let [welcome, channel, turnstile, memory, spill] = descriptors;
+        let [welcome, channel, turnstile, memory, spill, pass] = descriptors;
         let arena = Arena::from_descriptors([memory, spill])?;
-        let kit = WorkerKit { channel: channel.into(), arena, turnstile };
+        let kit = WorkerKit { channel: channel.into(), arena, turnstile, pass };
         Ok(Self::new(kit, wire::read_one(File::from(welcome))?))
     }
 
     fn start(&mut self, py: Python<'_>) -> PyResult<Worker> {
-        let WorkerKit { channel, arena, turnstile } = self.kit.take().expect("it starts once");
+        let WorkerKit { channel, arena, turnstile, pass } = self.kit.take().expect("it starts once");
         process::keep_freed_memory();
         let session = Session::new(Channel::over_socket(channel), self.owner, self.job.clone(), arena);
         Ok(Worker {
-            client: Py::new(py, Client::for_worker(session))?,
+            client: Py::new(py, Client::for_worker(session, Pass::read(pass)?))?,
             turnstile: Turnstile::open(turnstile)?,
         })
     }
