@@ -4,6 +4,7 @@ import os
 import signal
 from pathlib import Path
 
+import psutil
 import pytest
 from cluster import program
 
@@ -129,6 +130,25 @@ def test_a_node_leaves_nothing(cluster, trace, tmp_path, ending, folder):
         start_node("second")
         get(echo.remote())
     assert disk_bytes(disk) < MIB
+
+
+@pytest.mark.parametrize("company", ["alone", "with its node and its worker"])
+def test_a_fork_server_that_is_killed_leaves_nothing_that_a_task_started(cluster, trace, company):
+    @tenure.remote(max_retries=0)
+    def start_subprocess():
+        os.spawnlp(os.P_NOWAIT, "sleep", "sleep", "3600")
+        trace.stop_at("gate")
+
+    node = cluster.start()[0]
+    start_subprocess.remote()
+    worker = psutil.Process(trace.wait_for("gate").pid)
+    [sleeper], fork_server = worker.children(), worker.parent()
+    victims = [fork_server] if company == "alone" else [node.process, fork_server, worker]
+    for victim in victims:
+        victim.suspend()  # None of them is to clear up after another.
+    for victim in reversed(victims):
+        victim.kill()
+    eventually(lambda: not is_running(sleeper.pid), "the subprocess to end")
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM], ids=["Ctrl-C", "SIGTERM"])

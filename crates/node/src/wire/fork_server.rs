@@ -1,7 +1,7 @@
 //! The fork server's end: fork a worker for each request, and report how each one ended.
 //!
-//! Nothing outlives the node. The fork server watches the node's process, a worker is killed by the kernel
-//! when the fork server dies, and whatever a task started is killed with its worker's process group.
+//! Nothing outlives the node. The fork server watches the node's process, and kills whatever a task started with
+//! its worker's process group. If the fork server dies first, the kernel kills the workers and their groups.
 
 use std::fs::{self, File};
 use std::io;
@@ -36,12 +36,18 @@ pub struct WorkerKit {
     pub pass: OwnedFd,
 }
 
+/// When these are closed, as they are when their process dies, the kernel kills a worker's process group.
+pub type Lifeline = [OwnedFd; 2];
+
 /// Serves the node that started this process, whose socket is the standard input.
 ///
 /// `fork` forks this process, and returns the child's pid in the parent and 0 in the child. This then
 /// returns a kit in each child, and `None` in the fork server once the node has gone. Call it on the main
-/// thread, because workers die with the thread that forked them.
-pub fn serve_forks(mut fork: impl FnMut() -> io::Result<u32>) -> io::Result<Option<WorkerKit>> {
+/// thread, because workers die with the thread that forked them. `tie` makes a worker's lifeline.
+pub fn serve_forks(
+    mut fork: impl FnMut() -> io::Result<u32>,
+    tie: fn(Pid) -> io::Result<Lifeline>,
+) -> io::Result<Option<WorkerKit>> {
     let Some(mut server) = ForkServer::attach()? else { return Ok(None) };
     loop {
         let served = match server.wait()? {
@@ -54,7 +60,10 @@ pub fn serve_forks(mut fork: impl FnMut() -> io::Result<u32>) -> io::Result<Opti
                 let Ok((Fork(process), attached)) = packets::receive(&server.socket) else { break };
                 match Birth::attempt(&mut fork) {
                     Ok(Birth::InWorker(newborn)) => return newborn.settle(attached).map(Some),
-                    Ok(Birth::InServer(forked)) => server.adopt(process, forked),
+                    Ok(Birth::InServer(forked)) => {
+                        let lifeline = tie(forked.pid).ok();
+                        server.adopt(process, forked, lifeline)
+                    }
                     Err(error) => {
                         eprintln!("tenure: cannot fork a worker: {error}");
                         server.report_end(process, Exit::Unknown)
@@ -81,6 +90,8 @@ struct Child {
     process: ProcessId,
     pid: Pid,
     pidfd: OwnedFd,
+    /// A sandbox may refuse it.
+    _lifeline: Option<Lifeline>,
 }
 
 enum Wakeup {
@@ -115,11 +126,11 @@ impl ForkServer {
         })
     }
 
-    fn adopt(&mut self, process: ProcessId, forked: Forked) -> io::Result<()> {
+    fn adopt(&mut self, process: ProcessId, forked: Forked, lifeline: Option<Lifeline>) -> io::Result<()> {
         let report = Report::Forked { process, pid: forked.pid.as_raw_pid().cast_unsigned() };
         let attached = [forked.channel.as_fd(), forked.turnstile.as_fd(), forked.pidfd.as_fd()];
         let sent = packets::send(&self.socket, &report, &attached);
-        self.children.push(Child { process, pid: forked.pid, pidfd: forked.pidfd });
+        self.children.push(Child { process, pid: forked.pid, pidfd: forked.pidfd, _lifeline: lifeline });
         sent
     }
 

@@ -15,7 +15,7 @@ use tenure_core::{Job, OwnerId, Reply};
 use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
 use tenure_store::{Arena, Turnstile};
 
-use super::{Worker, process};
+use super::{Worker, lifeline, process};
 use crate::channel::Channel;
 use crate::client::Client;
 use crate::session::Session;
@@ -24,7 +24,7 @@ use crate::session::Session;
 #[pyfunction]
 pub fn fork_workers(fork: &Bound<'_, PyAny>) -> io::Result<Option<Newborn>> {
     let fork = || fork.call0().and_then(|pid| pid.extract()).map_err(io::Error::other);
-    let Some(kit) = wire::serve_forks(fork)? else { return Ok(None) };
+    let Some(kit) = wire::serve_forks(fork, lifeline::tie)? else { return Ok(None) };
     // The channel ends first if the node has no use for this worker after all.
     let welcome = wire::read_one(&kit.channel).unwrap_or_else(|_| process::exit_now(1));
     Ok(Some(Newborn::new(kit, welcome)))

@@ -4,6 +4,7 @@ mod activity;
 mod birth;
 mod descriptors;
 mod function;
+mod lifeline;
 mod performer;
 mod process;
 
