@@ -24,6 +24,41 @@ Waiting with a warning, as for a task that fits nowhere, would hang a job whose 
 Of several such nodes, only the one that failed longest ago is tried: [the audit](audit.md#the-third-audit) found tasks
 failing on one that was broken for good, beside one that had recovered.
 
+## Broken nodes failed a task while a sound one restarted
+
+Its four tries took under a second, so a restart could cost an answer. And the contract does not list `WorkerStartError`,
+so that is now a `WorkerCrashedError`.
+
+| When to give up (reasoned; only the last was built) | |
+|---|---|
+| Never | Hangs a job whose `runtime_env` is at fault. |
+| After a fixed wait | Either too short for a reboot, or too long for a typing mistake. |
+| **At once, unless a node that fits has left in the last 5 minutes, and was not known to be broken** | The roster keeps the dead, so a driver that starts during the restart knows too. |
+
+Meanwhile a broken node is tried once a second, and the driver is warned at once of what the error would say. The price:
+on a cluster that has just lost a node, a bad `runtime_env` gives that warning, and the error up to 5 minutes later.
+
+## What a task started outlived a killed fork server
+
+| Who kills the worker's process group | |
+|---|---|
+| The node, by its number | The number may be another's by then. A pidfd is safe, but needs Linux 6.9. Neither helps if the node is dead too. |
+| The worker, on a parent-death signal that it catches | A task can replace the handler, and whoever kills by name kills the workers too. |
+| **The kernel** | The fork server holds both ends of a pipe that is set to send the group `SIGKILL` when either closes. Two descriptors a worker. |
+
+A process that leaves the group, as a daemon does, is still left alone.
+
+## `nodes()` in a task looked for the secret as a command does
+
+So a job that set `HOME` made itself a new secret, and one that set `TENURE_ADDRESS` asked another cluster. The node
+now hands both to each worker in a nameless file. To set `TENURE_TOKEN` for workers would be shorter, but would put
+a secret that was kept in a file into every dump of a task's variables.
+
+## An exception whose attributes raise killed its worker
+
+`args` was the one reported. A `__getattr__` that raises `KeyError` did it too, since `traceback` looks for `__notes__`.
+The arguments and the traceback are now read from `BaseException`'s own slots, and formatting has a fallback.
+
 ## A `get` of several could outlast an owner
 
 With one result in hand it waited for the rest, perhaps for ever. The contract says that reads fail within 10 s

@@ -11,6 +11,8 @@ from support.tasks import echo, get, where
 from support.trace import eventually
 from tenure.exceptions import WorkerStartError
 
+FALSE_STARTS = 12  # So many fail a task, if there is no sound node to wait for.
+
 DYING = """
 import os
 
@@ -66,6 +68,38 @@ def test_a_task_fails_if_no_node_that_fits_it_can_start_a_worker(cluster, add_br
     with pytest.raises(WorkerStartError, match="exited with code 7"):
         get(echo.options(max_retries=max_retries, **broken.pin).remote())
     assert get(tenure.remote(lambda: 1).remote()) == 1
+
+
+@pytest.mark.parametrize("outage", ["killed", "drained", "killed before the driver came"])
+def test_a_task_outlasts_broken_nodes_while_a_sound_one_restarts(cluster, add_broken_node, tmp_path, outage):
+    add_broken_node(cpus=1)
+    sound = cluster.start()[0]
+    if outage == "drained":
+        sound.process.terminate()
+        sound.process.wait()
+    else:
+        sound.kill()
+    if outage == "killed before the driver came":
+        tenure.shutdown()
+        eventually(lambda: [each["alive"] for each in cluster.members()].count(True) == 1, "the verdict")
+        tenure.init(address=cluster.address)
+    task = where.options(max_retries=0).remote()
+    count = tmp_path / "broken0" / "count"
+    eventually(
+        lambda: tenure.wait([task], timeout=0)[0] or (count.exists() and count.stat().st_size > FALSE_STARTS),
+        "more false starts than fail a task",
+    )
+    sound.start()
+    assert get(task) == sound.name
+
+
+def test_a_driver_is_warned_while_its_tasks_wait_for_a_sound_node(cluster, add_broken_node, script):
+    add_broken_node()
+    cluster.start()[0].kill()
+    source = "import tenure; tenure.get(tenure.remote(lambda: 1).remote())"
+    driver = script(source, TENURE_ADDRESS=cluster.address)
+    driver.wait_for_output("exited with code 7")
+    assert "tenure: warning:" in driver.stderr
 
 
 def test_a_node_that_has_gone_idle_gives_up_what_it_imported_for_its_workers(cluster):

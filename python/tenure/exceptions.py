@@ -75,8 +75,8 @@ class WorkerCrashedError(TenureError):
     """The task's worker died under it, and `max_retries` is used up."""
 
 
-class WorkerStartError(TenureError):
-    """No node that fits the task can start a worker."""
+class WorkerStartError(WorkerCrashedError):
+    """Workers die as they start on every node that fits the task, and no other is expected back."""
 
 
 class OutOfMemoryError(TenureError):

@@ -61,6 +61,10 @@ pub const DORMANCY: Duration = millis(3_600_000);
 /// A failed rebuild is reported for this long. After that, a read tries again.
 pub const REBUILD_FAILURE_LASTS: Duration = millis(10_000);
 
+/// A node that has left may be back within this long, even if its machine is rebooting. Until then, no task that
+/// it fits fails because the other nodes cannot start workers.
+pub const EXPECTED_BACK_FOR: Duration = millis(300_000);
+
 /// A task whose owner has died is interrupted, and its worker killed if it is still running after this.
 pub const ORPHAN_GRACE: Duration = millis(2_000);
 

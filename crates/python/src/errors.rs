@@ -5,7 +5,7 @@ use pyo3::exceptions::{PyException, PyTypeError};
 use pyo3::import_exception;
 use pyo3::prelude::*;
 use tenure_codec::Malformed;
-use tenure_core::{Cause, Exit, Failure, OwnerId, ProcessId, Refusal, ResultId, StoreFull};
+use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ProcessId, Refusal, ResultId, StoreFull};
 
 import_exception!(tenure.exceptions, ClusterConnectionError);
 import_exception!(tenure.exceptions, GetTimeoutError);
@@ -53,16 +53,22 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
             how_it_ended(*exit),
             how_often(*times)
         )),
-        Cause::NoWorker(exit) => WorkerStartError::new_err(format!(
-            "{subject} could not begin: workers keep dying as they start, on every node that fits it. The \
-             last, on node {node}, {}. That node's log says why: check its Python, and this job's runtime_env.",
-            how_it_ended(*exit)
-        )),
+        Cause::NoWorker(exit) => {
+            WorkerStartError::new_err(format!("{subject} could not begin: {}", no_workers(*node, *exit)))
+        }
         Cause::StoreFull(full) => store_full(&format!("{subject} could not be stored on node {node}"), full),
         Cause::Cancelled => TaskCancelledError::new_err(format!(
             "{subject} was cancelled, on node {node}. Submit it again if its result is still wanted."
         )),
     }
+}
+
+pub fn no_workers(node: NodeId, exit: Exit) -> String {
+    format!(
+        "workers keep dying as they start, on every node that fits it. The last, on node {node}, {}. That node's \
+         log says why: check its Python, and this job's runtime_env.",
+        how_it_ended(exit)
+    )
 }
 
 pub fn malformed(why: Malformed) -> PyErr {

@@ -7,10 +7,11 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
+use tenure_core::timing::EXPECTED_BACK_FOR;
 use tenure_core::{NodeId, Printed, Reply};
 
 use crate::channel::{Channel, Topic};
-use crate::resources;
+use crate::{errors, resources};
 
 const WINDOW: Duration = Duration::from_secs(5);
 /// With more than this remembered, the oldest line's window ends early.
@@ -57,6 +58,15 @@ impl Notices {
                 let warning = format!(
                     "tenure: warning: task {task} needs {needs:?}, and no live node can fit it. It waits for a node \
                      that can: start one, or ask for less.\n"
+                );
+                (warning, true)
+            }
+            Reply::NoWorkers { task, node, exit } => {
+                let warning = format!(
+                    "tenure: warning: task {task} cannot begin: {} A node that has left may only be restarting, \
+                     so the task waits for that, for up to {} s.\n",
+                    errors::no_workers(node, exit),
+                    EXPECTED_BACK_FOR.as_secs()
                 );
                 (warning, true)
             }

@@ -138,6 +138,7 @@ impl Node {
         self.kill_workers(|job| job == node);
         let may_return =
             dead.verdict == Some(Verdict::Silent) && dead.profile.as_ref().is_none_or(|it| it.has_driver);
+        self.services.placement.expect_back(node, &self.services.cx);
         self.part_from(node, if may_return { Departure::MayReturn } else { Departure::Final });
         let Services { cx, borrows, locator, store, .. } = &mut self.services;
         cx.effects.push(Effect::Forget(dead.peer.incarnation));

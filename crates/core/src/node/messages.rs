@@ -101,7 +101,7 @@ impl Node {
             Message::Rejoined(peers) => {
                 peers.into_iter().for_each(|peer| self.learn(Member { peer, profile: None, verdict: None }));
             }
-            Message::Draining => services.placement.on_draining(from),
+            Message::Draining => services.placement.on_draining(from, &services.cx),
             Message::Parting => services.cx.send(from, Message::Farewell),
             Message::Farewell => self.runner.on_farewell(from),
             Message::Offer(copy) => self.on_offer(from, copy),
@@ -114,6 +114,9 @@ impl Node {
             Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
             Message::PrintsReceived { bytes } => self.prints.on_confirmed(from, bytes),
             Message::Unplaceable { task, needs } => self.tell_driver(Reply::Unplaceable { task, needs }),
+            Message::NoWorkers { task, node, exit } => {
+                self.tell_driver(Reply::NoWorkers { task, node, exit })
+            }
         }
     }
 
@@ -175,7 +178,7 @@ impl Node {
     }
 
     fn on_offer(&mut self, from: NodeId, copy: CopyId) {
-        self.services.placement.on_draining(from);
+        self.services.placement.on_draining(from, &self.services.cx);
         match self.owners.get_mut(copy.result.owner).filter(|owner| owner.lists_copy(copy, from)) {
             Some(owner) => owner.find_heir(copy, &mut self.services),
             None => self.services.cx.send(from, Message::Free(copy)),

@@ -288,7 +288,7 @@ impl Node {
         if !self.runner.is_withholding() {
             store.audit(cx);
         }
-        placement.forgive_broken_if_due(now);
+        placement.review_broken(now);
         placement.review_homes(cx);
         placement.warn(
             |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),

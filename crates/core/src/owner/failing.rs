@@ -21,7 +21,7 @@ const REBUILD_RETRIES: u32 = 8;
 /// A full store is not the task's fault, so it uses up none of `max_retries`.
 const NO_ROOM_RETRIES: u32 = 3;
 
-/// Nor is a worker that dies before it begins. These count only while no sound node is left to try.
+/// Nor is a worker that dies before it begins. These count only while no sound node is left, or expected back.
 const NO_WORKER_RETRIES: u32 = 3;
 
 /// A handle that is refused this often was not lost in a gap: it is gone.
@@ -36,7 +36,9 @@ pub(super) fn on_setback(
     services: &mut Services,
 ) {
     let template = &books.tasks.task(seq).template;
-    if matches!(outcome, Outcome::NoWorker(_)) && services.placement.has_sound_node_for(&template.needs) {
+    if let Outcome::NoWorker(exit) = outcome
+        && services.placement.can_do_better(template, runner, exit, &mut services.cx)
+    {
         return;
     }
     let max_retries = template.max_retries;

@@ -267,6 +267,10 @@ impl Fleet {
         }
     }
 
+    pub fn is_broken(&self, node: NodeId) -> bool {
+        self.broken.contains(&node)
+    }
+
     pub fn forgive_broken(&mut self) {
         for node in std::mem::take(&mut self.broken) {
             self.update(node, |seat| seat.is_broken = false);

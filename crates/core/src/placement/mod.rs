@@ -13,7 +13,9 @@
 //! | `lanes` | the attempts that are outstanding on a node |
 //! | `paces` | how long tasks take, and which nodes are slow |
 //! | `stalls` | which nodes are so slow that nothing of theirs ends |
+//! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
 
+mod absentees;
 mod fleet;
 mod footprint;
 mod lanes;
@@ -26,6 +28,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use absentees::Absentees;
 use fleet::{Fleet, Request, Seat};
 use footprint::Footprint;
 pub(crate) use lanes::Ended;
@@ -39,7 +42,7 @@ use stalls::Stalls;
 use crate::context::Context;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{
-    Attempt, AttemptId, Defined, Definition, Load, Map, Message, NodeId, Outcome, OwnerId, Profile,
+    Attempt, AttemptId, Defined, Definition, Exit, Load, Map, Message, NodeId, Outcome, OwnerId, Profile,
     Resources, ResultId, Set, Sizes, Template, Time,
 };
 
@@ -66,6 +69,7 @@ pub(crate) struct Placement {
     defined: Map<NodeId, Defined>,
     /// They are not in the fleet, though they may have attempts outstanding.
     draining: Set<NodeId>,
+    absentees: Absentees,
     paces: Paces,
     stalls: Stalls,
     next_attempt: u64,
@@ -85,6 +89,7 @@ impl Placement {
             outstanding: BTreeMap::new(),
             defined: Map::default(),
             draining: Set::default(),
+            absentees: Absentees::default(),
             paces: Paces::default(),
             stalls: Stalls::default(),
             next_attempt: 0,
@@ -267,9 +272,21 @@ impl Placement {
         }
     }
 
-    pub fn on_draining(&mut self, node: NodeId) {
-        if self.draining.insert(node) {
+    pub fn on_draining(&mut self, node: NodeId, cx: &Context) {
+        if !self.is_draining(node) {
+            self.expect_back(node, cx);
+            self.draining.insert(node);
             self.fleet.remove(node);
+        }
+    }
+
+    /// A node is leaving the fleet, or left before this one joined.
+    pub fn expect_back(&mut self, node: NodeId, cx: &Context) {
+        if let Some(profile) = cx.roster.get(node).and_then(|member| member.profile.as_ref())
+            && !self.is_draining(node)
+            && !self.fleet.is_broken(node)
+        {
+            self.absentees.add(profile, cx.now);
         }
     }
 
@@ -302,12 +319,20 @@ impl Placement {
         self.fleet.update(node, |seat| seat.is_suspect = is_suspect);
     }
 
-    /// Whether some node that could run such a task is not known to be unable to start workers.
-    pub fn has_sound_node_for(&self, needs: &Resources) -> bool {
-        self.fleet.has_sound_node_for(needs)
+    /// No worker could start for a task on `node`. Returns whether a sound node fits it, or one that is expected back.
+    pub fn can_do_better(&mut self, template: &Template, node: NodeId, exit: Exit, cx: &mut Context) -> bool {
+        if self.fleet.has_sound_node_for(&template.needs) {
+            return true;
+        }
+        let must_wait = self.absentees.can_run(&template.needs);
+        if must_wait && self.absentees.wait(template.job.driver, cx.now) {
+            cx.send(template.job.driver, Message::NoWorkers { task: template.name.clone(), node, exit });
+        }
+        must_wait
     }
 
-    pub fn forgive_broken_if_due(&mut self, now: Time) {
+    pub fn review_broken(&mut self, now: Time) {
+        self.absentees.expire(now);
         if self.forgive_at.take_if(|due| *due <= now).is_some() {
             self.fleet.forgive_broken();
         }
@@ -482,6 +507,9 @@ impl Placement {
     }
 
     fn best(&self, Line { template, tickets, .. }: &Line) -> Option<NodeId> {
+        if self.absentees.is_pausing(&template.needs) && !self.fleet.has_sound_node_for(&template.needs) {
+            return None;
+        }
         let (request, lane_us) = (self.request(template), self.paces.lane_us(template.id));
         let is_choosy = template.spread || !template.needs.named.is_empty();
         if is_choosy || self.footprint.should_grow(lane_us, tickets.len(), self.fleet.warm_cpus()) {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Cancellation, Extent, Failure, Job, NodeId, OwnerId, ProcessId, Refusal, RequestId, Resources,
-    ResultId, Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View,
+    Blob, Cancellation, Exit, Extent, Failure, Job, NodeId, OwnerId, ProcessId, Refusal, RequestId,
+    Resources, ResultId, Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -215,6 +215,12 @@ pub enum Reply {
     Unplaceable {
         task: String,
         needs: Resources,
+    },
+    /// For the driver to show: no live node can start a worker for this task, which waits for one that has left.
+    NoWorkers {
+        task: String,
+        node: NodeId,
+        exit: Exit,
     },
     /// For the driver to `Supply`.
     Wanted(Wanter, String),

@@ -130,6 +130,11 @@ pub enum Message {
         task: String,
         needs: Resources,
     },
+    NoWorkers {
+        task: String,
+        node: NodeId,
+        exit: Exit,
+    },
 }
 
 /// A download whose source is far slower than its reader's other sources.

@@ -190,7 +190,7 @@ impl Contents {
                 self.orders.push_back(reply);
                 Topic::Orders
             }
-            Reply::Print { .. } | Reply::Unplaceable { .. } => {
+            Reply::Print { .. } | Reply::Unplaceable { .. } | Reply::NoWorkers { .. } => {
                 self.notices.push(reply);
                 Topic::Notices
             }

@@ -184,6 +184,10 @@ impl Process {
                 scene.env.coverage.count("driver: warned of an unplaceable task");
                 Ok(())
             }
+            Reply::NoWorkers { .. } => {
+                scene.env.coverage.count("driver: warned of a wait for a sound node");
+                Ok(())
+            }
             Reply::Print { .. } => Ok(()),
             reply @ (Reply::Wanted(..) | Reply::Supplied { .. }) => {
                 Err(violation!(ShellContract, None, "nobody asked for {reply:?}"))

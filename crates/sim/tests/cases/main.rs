@@ -2,6 +2,7 @@
 //! asserts only what shows that it reached the situation that it is named for.
 
 mod background;
+mod broken;
 mod covers;
 mod drains;
 mod found;

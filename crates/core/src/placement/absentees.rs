@@ -1,0 +1,55 @@
+//! The nodes that have lately left without being known to be broken, and so may only be restarting.
+//!
+//! A restart must not fail a task. So while one that fits it is expected back, workers that die as they start
+//! use up none of its tries. The broken nodes are still tried now and then, since they too may recover.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::timing::EXPECTED_BACK_FOR;
+use crate::{NodeId, Profile, Resources, Set, Time};
+
+const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Absentees {
+    /// Each with when it left, the earliest first.
+    left: VecDeque<(Time, Arc<Profile>)>,
+    pause_until: Option<Time>,
+    /// The jobs that have been told that they are waiting, since there was last no absentee.
+    warned: Set<NodeId>,
+}
+
+impl Absentees {
+    pub fn add(&mut self, profile: &Arc<Profile>, now: Time) {
+        if profile.resources.cpu > 0 {
+            self.left.push_back((now, profile.clone()));
+        }
+    }
+
+    pub fn can_run(&self, needs: &Resources) -> bool {
+        self.left.iter().any(|(_, profile)| profile.resources.can_run(needs))
+    }
+
+    /// A task of this job has found no worker, and waits for an absentee. Returns whether that is news.
+    pub fn wait(&mut self, job: NodeId, now: Time) -> bool {
+        self.pause_until = Some(now + PAUSE_BETWEEN_TRIES);
+        self.warned.insert(job)
+    }
+
+    /// Whether such a task should be kept from the broken nodes for now.
+    pub fn is_pausing(&self, needs: &Resources) -> bool {
+        self.pause_until.is_some() && self.can_run(needs)
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.pause_until.take_if(|due| *due <= now);
+        while self.left.front().is_some_and(|(since, _)| now - *since >= EXPECTED_BACK_FOR) {
+            self.left.pop_front();
+        }
+        if self.left.is_empty() {
+            self.warned.clear();
+        }
+    }
+}
