@@ -2,6 +2,7 @@
 
     python spreading.py --machines 32 --nodes-each 2 --link-mb-s 50
     python spreading.py --fault kill      # or pause: the first machine to be sent the result fails half-way
+    python spreading.py --fault pause --failing 3 4 5 6    # the four that come after the first two
 
 Each machine is a network namespace with a capped link. It prints one line of JSON.
 """
@@ -24,8 +25,8 @@ MB = 1_000_000
 FAULTS = {"none": None, "kill": kill_all, "pause": pause_all}
 
 
-def spread(rt, maker: Machine, readers: list[Machine], size: int, meanwhile=lambda: None, spared=0) -> float:
-    """Seconds until all but the first `spared` readers have read a new result, and found it right."""
+def spread(rt, maker: Machine, readers: list[Machine], size: int, meanwhile=lambda: None, spared=()) -> float:
+    """Seconds until all the readers but the `spared` have read a new result, and found it right."""
     make = rt.remote(lambda: np.frombuffer(np.random.default_rng().bytes(size), np.uint8))
     check = rt.remote(lambda array: zlib.crc32(array))
     result = make.options(**maker.pin).remote()
@@ -33,7 +34,8 @@ def spread(rt, maker: Machine, readers: list[Machine], size: int, meanwhile=lamb
     start = time.perf_counter()
     meanwhile()
     sums = [check.options(**reader.pin).remote(result) for reader in readers]
-    assert set(rt.get(sums[spared:])) == {expected}
+    awaited = [handle for handle, reader in zip(sums, readers, strict=True) if reader not in spared]
+    assert set(rt.get(awaited)) == {expected}
     return time.perf_counter() - start
 
 
@@ -68,10 +70,11 @@ def measure(options) -> dict:
         spread(rt, maker, others, 1)  # starts the workers
         one_s = spread(rt, maker, others[-1:], size)
         strike = FAULTS[options.fault]
-        victims = others[: options.nodes_each] if strike else []
+        failing = options.failing if strike else []
+        victims = [node for at, node in enumerate(cluster.nodes) if at // options.nodes_each in failing]
         fault = threading.Timer(one_s, lambda: strike and strike(victims))
         before = traffic(network)
-        all_s = spread(rt, maker, others, size, fault.start, len(victims))
+        all_s = spread(rt, maker, others, size, fault.start, victims)
         fault.join()
         sent, received = (traffic(network) - before).max(axis=0) / size
         times = {"one_s": one_s, "all_s": all_s, "transfers": all_s / one_s}
@@ -88,6 +91,7 @@ def main() -> None:
     parser.add_argument("--link-mb-s", type=float, default=50)
     parser.add_argument("--size-mb", type=int, default=200)
     parser.add_argument("--fault", choices=FAULTS, default="none")
+    parser.add_argument("--failing", type=int, nargs="+", default=[1], help="machine 0 makes the result")
     options = parser.parse_args()
     isolate()
     print(json.dumps(vars(options) | {name: round(value, 2) for name, value in measure(options).items()}))

@@ -4,11 +4,16 @@
 //! [forwards](crate::store) the bytes as they arrive, so the value flows down a tree in little more than the
 //! time of [`FAN_OUT`] transfers. It crosses to each machine once.
 //!
+//! A tree mends itself, with no message. If a relay fails, its eldest reader takes its place, and the others read
+//! from that one. So each reader is named its relay, then that relay's elder readers, then the relay's own sources.
+//!
 //! A tree is only advice. Finished copies are always named too, and nothing here is ever relied on.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Duration;
+
+use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::{CopyId, Location, Map, NodeId, Sizes, Time};
@@ -17,9 +22,9 @@ use crate::{CopyId, Location, Map, NodeId, Sizes, Time};
 pub(crate) const WORTH_A_TREE_BYTES: u64 = 512 << 10;
 
 /// How many other machines one machine sends to. They share its link.
-const FAN_OUT: u8 = 2;
+const FAN_OUT: usize = 2;
 /// How many nodes on its own machine one node sends to.
-const LOCAL_FAN_OUT: u8 = 8;
+const LOCAL_FAN_OUT: usize = 8;
 
 /// A tree is forgotten when its last member should long have finished, and so be a source in its own right.
 const LINGER: Duration = Duration::from_secs(2);
@@ -33,30 +38,39 @@ pub(crate) struct Trees {
 
 #[derive(Clone, Debug, Default)]
 struct Tree {
-    /// Each member's first source, unless it has only finished copies to go to.
-    members: Map<NodeId, Option<Source>>,
+    /// `None` for those that had a finished copy when they joined.
+    members: Map<NodeId, Option<Way>>,
     remote: Openings,
     local: Map<IpAddr, Openings>,
     ends: Time,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Source {
-    node: NodeId,
+/// What a reader is to try before the finished copies: its relays, or if `hops` is zero, a choice among those.
+#[derive(Clone, Debug, Default)]
+struct Way {
+    sources: SmallVec<[NodeId; Location::MOST_RELAYS]>,
     /// As in [`Location::hops`].
     hops: u8,
 }
 
-/// The sources that can take more readers, the nearest to a finished copy first, each with how many more.
+/// The sources that can take more readers, the nearest to a finished copy first.
 #[derive(Clone, Debug, Default)]
-struct Openings(VecDeque<(Source, u8)>);
+struct Openings(VecDeque<Opening>);
+
+#[derive(Clone, Debug)]
+struct Opening {
+    source: NodeId,
+    /// The eldest first.
+    readers: SmallVec<[NodeId; FAN_OUT]>,
+    most_readers: usize,
+}
 
 impl Trees {
     pub fn new(my_machine: IpAddr) -> Self {
         Self { my_machine, by_copy: Map::default() }
     }
 
-    /// Puts first among the sources the one that `reader` should download from.
+    /// Puts first among the sources those that `reader` should download from.
     pub fn route(
         &mut self,
         location: &mut Location,
@@ -68,7 +82,7 @@ impl Trees {
             return;
         }
         if location.hops > 0 {
-            // The owner chose that source for this node. It is not for passing on.
+            // The owner chose those relays for this node. They are not for passing on.
             if reader == cx.me.node {
                 return;
             }
@@ -90,16 +104,17 @@ impl Trees {
                 }
             }
             let is_fit = |node| !is_slow(node) && !cx.suspicion.is_suspect(node) && !cx.roster.is_dead(node);
-            let near = tree.local.get_mut(&machine).and_then(|openings| openings.take(is_fit));
-            let source = near.or_else(|| tree.remote.take(is_fit));
-            tree.add(reader, machine, source);
+            tree.join(reader, machine, is_fit);
             tree.ends = cx.now + LINGER + Duration::from_micros(location.size / LINGER_BYTES_PER_US);
         }
-        if let Some(Source { node, hops }) = tree.members[&reader] {
-            let is_finished = location.sources.contains(&node);
-            location.sources.retain(|source| *source != node);
-            location.sources.insert(0, node);
-            location.hops = if is_finished { 0 } else { hops };
+        let Some(Way { sources, hops }) = &tree.members[&reader] else { return };
+        let Some(&first) = sources.first() else { return };
+        if *hops == 0 || location.sources.contains(&first) {
+            location.sources.retain(|source| *source != first);
+            location.sources.insert(0, first);
+        } else {
+            location.sources.insert_from_slice(0, sources);
+            location.hops = *hops;
         }
     }
 
@@ -113,32 +128,52 @@ impl Trees {
 }
 
 impl Tree {
-    fn add(&mut self, node: NodeId, machine: IpAddr, source: Option<Source>) {
-        self.members.insert(node, source);
-        let offered = Source { node, hops: source.map_or(0, |source| source.hops.saturating_add(1)) };
+    fn join(&mut self, reader: NodeId, machine: IpAddr, is_fit: impl Fn(NodeId) -> bool) {
+        let near = self.local.get_mut(&machine).and_then(|openings| openings.first(&is_fit));
+        let way = near.or_else(|| self.remote.first(&is_fit)).map(|opening| {
+            let way = opening.way(self.members[&opening.source].as_ref());
+            opening.readers.push(reader);
+            way
+        });
+        self.add(reader, machine, Some(way.unwrap_or_default()));
+    }
+
+    fn add(&mut self, node: NodeId, machine: IpAddr, way: Option<Way>) {
+        let is_finished = way.is_none();
+        self.members.insert(node, way);
         if !self.local.contains_key(&machine) {
-            self.remote.add(offered, FAN_OUT);
+            self.remote.add(node, is_finished, FAN_OUT);
         }
-        self.local.entry(machine).or_default().add(offered, LOCAL_FAN_OUT);
+        self.local.entry(machine).or_default().add(node, is_finished, LOCAL_FAN_OUT);
     }
 }
 
 impl Openings {
-    fn add(&mut self, source: Source, readers: u8) {
-        match source.hops {
-            0 => self.0.push_front((source, readers)),
-            _ => self.0.push_back((source, readers)),
-        }
+    fn add(&mut self, source: NodeId, is_finished: bool, most_readers: usize) {
+        let opening = Opening { source, readers: SmallVec::new(), most_readers };
+        if is_finished { self.0.push_front(opening) } else { self.0.push_back(opening) }
     }
 
-    fn take(&mut self, is_fit: impl Fn(NodeId) -> bool) -> Option<Source> {
-        loop {
-            let (source, readers) = self.0.front_mut()?;
-            if *readers > 0 && is_fit(source.node) {
-                *readers -= 1;
-                return Some(*source);
-            }
+    fn first(&mut self, is_fit: impl Fn(NodeId) -> bool) -> Option<&mut Opening> {
+        let is_closed = |it: &Opening| it.readers.len() == it.most_readers || !is_fit(it.source);
+        while self.0.front().is_some_and(is_closed) {
             self.0.pop_front();
+        }
+        self.0.front_mut()
+    }
+}
+
+impl Opening {
+    /// The way of its next reader, given the source's own. Each relay in it has fewer hops.
+    fn way(&self, onward: Option<&Way>) -> Way {
+        let Some(onward) = onward else {
+            return Way { sources: [self.source].into_iter().collect(), hops: 0 };
+        };
+        let above = if onward.hops > 0 { &onward.sources[..] } else { &[] };
+        let relays = [&self.source].into_iter().chain(&self.readers).chain(above);
+        Way {
+            sources: relays.copied().take(Location::MOST_RELAYS).collect(),
+            hops: onward.hops.saturating_add(1 + self.readers.len() as u8),
         }
     }
 }

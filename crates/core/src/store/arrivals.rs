@@ -17,7 +17,7 @@ use super::shelf::{Lookup, Shelf};
 use super::sources::Sources;
 use super::{Taker, Unavailable};
 use crate::context::{Context, Signal};
-use crate::timing::{HICCUP, TICK};
+use crate::timing::{HICCUP, PING_AFTER, TICK};
 use crate::trees::WORTH_A_TREE_BYTES;
 use crate::{
     CopyId, Crawl, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Set, Sizes, Time,
@@ -50,10 +50,11 @@ pub(super) struct Arrivals {
 struct Arrival {
     size: u64,
     job: NodeId,
-    /// Those not yet tried, best last.
+    /// Those not yet tried, best last. The relays come before the finished sources.
+    relays: Vec<NodeId>,
     sources: SmallVec<[NodeId; 2]>,
     takers: SmallVec<[Taker; 1]>,
-    /// Those of the source that is being tried, or will be.
+    /// Zero once it has turned to the finished sources.
     hops: u8,
     /// Where it is going, while it has a download, and how much is there.
     into: Option<Extent>,
@@ -77,6 +78,7 @@ impl Arrival {
         Self {
             size,
             job,
+            relays: Vec::new(),
             sources: SmallVec::new(),
             takers: SmallVec::new(),
             hops: 0,
@@ -100,10 +102,13 @@ impl Arrivals {
         if let Some(arrival) = self.pending.get_mut(&location.copy) {
             return arrival.takers.push(taker);
         }
-        let sources = location.sources.iter().rev().copied().collect();
-        let takers = SmallVec::from_elem(taker, 1);
-        let arrival =
-            Arrival { sources, takers, hops: location.hops, ..Arrival::new(location.size, location.job) };
+        let arrival = Arrival {
+            relays: location.relays().iter().rev().copied().collect(),
+            sources: location.finished().iter().rev().copied().collect(),
+            takers: SmallVec::from_elem(taker, 1),
+            hops: location.hops,
+            ..Arrival::new(location.size, location.job)
+        };
         self.pending.insert(location.copy, arrival);
         self.advance(location.copy, shelf, room, cx);
     }
@@ -144,16 +149,18 @@ impl Arrivals {
 
     /// Downloads the rest from the next source that seems alive.
     fn download(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
-        let Arrival { sources, hops, filled, size, divertible, is_diverted, .. } =
+        let Arrival { relays, sources, hops, filled, size, divertible, is_diverted, .. } =
             self.pending.get_mut(&copy).expect("an arrival outlasts its download");
         let from = loop {
-            let Some(node) = sources.pop() else {
+            if relays.is_empty() {
+                *hops = 0;
+            }
+            let Some(node) = relays.pop().or_else(|| sources.pop()) else {
                 shelf.extents.unpin(into);
                 return self.disappoint(copy);
             };
-            match cx.roster.peer(node).filter(|_| !cx.suspicion.is_suspect(node)) {
-                Some(from) => break from,
-                None => *hops = 0,
+            if let Some(from) = cx.roster.peer(node).filter(|_| !cx.suspicion.is_suspect(node)) {
+                break from;
             }
             // A clogged link loses pings too, and the owner may hear from the source though this node does not.
             let wait = cx.suspicion.silence(node, cx.now);
@@ -212,8 +219,7 @@ impl Arrivals {
         let arrival = self.arrival(copy);
         let into = arrival.into.expect("a download has room");
         arrival.divertible = None;
-        let (hops, size, rest) =
-            (std::mem::take(&mut arrival.hops), arrival.size, arrival.size - arrival.filled);
+        let (hops, size, rest) = (arrival.hops, arrival.size, arrival.size - arrival.filled);
         match result {
             _ if hops > 0 => {}
             Ok(()) => self.meters.on_delivered(from, rest, cx.now),
@@ -289,8 +295,12 @@ impl Arrivals {
         }
         for (&transfer, running) in &self.downloads {
             cx.expect(running.from);
-            let hops = u32::from(self.pending[&running.copy].hops);
-            let is_stalled = hops > 0 && cx.now - running.progressed >= PATIENCE * (1 + hops);
+            let Arrival { relays, hops, .. } = &self.pending[&running.copy];
+            if cx.suspicion.silence(running.from, cx.now) >= 2 * PING_AFTER {
+                // Nodes often fail together, and waiting for each in its turn would add up.
+                relays.iter().for_each(|&relay| cx.expect(relay));
+            }
+            let is_stalled = *hops > 0 && cx.now - running.progressed >= PATIENCE * (1 + u32::from(*hops));
             // If it has been rebuilt here meanwhile, its source may be among those who wait for it.
             if is_stalled || shelf.copies.get(running.copy).is_some() {
                 cx.effects.push(Effect::Abort(transfer));

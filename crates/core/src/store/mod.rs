@@ -423,6 +423,7 @@ impl Store {
 mod tests {
     use super::*;
     use crate::fixtures::at_ms;
+    use crate::timing::{SUSPECT_AFTER, TICK};
     use crate::{Checksum, Incarnation, Member, Peer, Seq, Time};
 
     #[test]
@@ -457,6 +458,29 @@ mod tests {
 
         assert!(!is_reported_at(&mut store, 2100, cx));
         assert!(is_reported_at(&mut store, 3100, cx));
+    }
+
+    #[test]
+    fn relays_that_have_stopped_together_are_not_waited_for_one_after_another() {
+        let me = Incarnation { node: NodeId(9), number: 0 };
+        let (mut store, cx) = (Store::new(1 << 30), &mut Context::new(me, Time::default()));
+        let sources = [1, 2, 3, 4].map(NodeId);
+        for node in sources {
+            let peer =
+                Peer { incarnation: Incarnation { node, number: 0 }, address: ([127, 0, 0, 1], 1).into() };
+            cx.roster.merge(Member { peer, profile: None, verdict: None });
+        }
+        let result = OwnerId { node: me.node, process: ProcessId::DRIVER }.result(Seq(0));
+        let copy = CopyId { result, checksum: Checksum(0) };
+        let location = Location { copy, size: 1 << 20, job: me.node, sources: sources[..].into(), hops: 3 };
+        store.acquire(&location, Taker::Nobody, cx);
+
+        while cx.now < Time::default() + SUSPECT_AFTER * 3 / 2 {
+            cx.now = cx.now + TICK;
+            cx.suspicion.tick(TICK, cx.now);
+            store.tick(cx);
+        }
+        assert_eq!(cx.suspicion.suspects().collect::<Vec<_>>(), location.relays());
     }
 
     /// Two nodes that each did so would wait for each other for ever.

@@ -64,14 +64,22 @@ pub struct Location {
     /// The job whose share of a store it counts against.
     pub job: NodeId,
     pub sources: SmallVec<[NodeId; 2]>,
-    /// How many unfinished copies lie on the way through the first source. The other sources have finished.
+    /// The most unfinished copies that the bytes may pass through. So many of the first sources are *relays*, which
+    /// are still downloading it, up to [`Self::MOST_RELAYS`].
     pub hops: u8,
 }
 
 impl Location {
+    /// Trying one may cost a second, and seldom do so many fail together.
+    pub const MOST_RELAYS: usize = 4;
+
+    pub fn relays(&self) -> &[NodeId] {
+        &self.sources[..Self::MOST_RELAYS.min(self.hops.into()).min(self.sources.len())]
+    }
+
     /// The sources that are known to have all of it.
     pub fn finished(&self) -> &[NodeId] {
-        self.sources.get(usize::from(self.hops > 0)..).unwrap_or_default()
+        &self.sources[self.relays().len()..]
     }
 }
 

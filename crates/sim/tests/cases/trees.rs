@@ -79,6 +79,25 @@ fn only_those_next_to_a_node_that_fails_change_their_source() {
 }
 
 #[test]
+fn the_readers_of_many_that_fail_do_not_all_turn_to_one() {
+    let faults: [fn(usize) -> Fault; 3] = [
+        |slot| crash(slot, Manner::Plain),
+        |slot| crash(slot, Manner::Silent),
+        |slot| Fault::Pause(Place::Node(slot), Duration::from_secs(4)),
+    ];
+    for fault in faults {
+        for slots in [(9..=18).step_by(1), (5..=19).step_by(3)] {
+            let script =
+                slots.fold(broadcast(read_everywhere(0)), |script, slot| script.at(2.25, fault(slot)));
+            script.check(|report| {
+                assert!(report.widest_fan_out <= 2 * FAN_OUT, "{}", report.widest_fan_out);
+                saw(report, "download: broken", 3..);
+            });
+        }
+    }
+}
+
+#[test]
 fn damage_that_is_forwarded_is_never_read() {
     let mut script = broadcast(read_everywhere(0)).at(20.0, Fault::Reconnect(1));
     (script.0.pace.corrupt_transfers, script.0.pace.broken_transfers) = (0.1, 0.1);
