@@ -55,7 +55,7 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
 }
 
 pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Services) {
-    for seq in books.results.remove_node(node) {
+    for seq in books.results.remove_node(node).iter() {
         services.cx.note(books.results.owner.result(seq), Happening::LostWith(node));
         books.waiters.wake(seq);
         // Left until the task's turn came, the rebuild would run alone at the end of the job.

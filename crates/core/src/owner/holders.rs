@@ -4,16 +4,17 @@
 //! been freed comes back. A dead node's holds outlast it by the slack, for the sake of those it covered.
 
 use super::results::Results;
+use super::seq_map::SeqSet;
 use super::timers::Timers;
 use crate::context::Context;
 use crate::timing::{DORMANCY, SLACK};
-use crate::{Holding, Map, Message, NodeId, Seq, Set, Sizes, Time};
+use crate::{Holding, Map, Message, NodeId, Seq, Sizes, Time};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Holders {
-    listed: Map<NodeId, Set<Seq>>,
+    listed: Map<NodeId, SeqSet>,
     /// The holds of dead nodes, and when each batch ends.
-    lingering: Timers<Set<Seq>>,
+    lingering: Timers<SeqSet>,
     /// What silent drivers had borrowed. It is retained, and may be held again if they come back.
     /// Under this node's own name is what had been lent when it was itself declared dead.
     dormant: Map<NodeId, Dormant>,
@@ -33,20 +34,20 @@ pub(crate) enum Departure {
 #[derive(Clone, Debug, Default)]
 struct Dormant {
     until: Time,
-    results: Set<Seq>,
+    results: SeqSet,
 }
 
 impl Holders {
     /// Returns whether the node is now listed.
     pub fn list(&mut self, node: NodeId, seq: Seq, results: &mut Results) -> bool {
-        if !results.is_held(seq) && !self.dormant.values().any(|dormant| dormant.results.contains(&seq)) {
+        if !results.is_held(seq) && !self.dormant.values().any(|dormant| dormant.results.contains(seq)) {
             return false;
         }
         if self.listed.entry(node).or_default().insert(seq) {
             results.hold(seq);
         }
         let dormant = self.dormant.get_mut(&node).filter(|_| node != results.owner.node);
-        if dormant.is_some_and(|dormant| dormant.results.remove(&seq)) {
+        if dormant.is_some_and(|dormant| dormant.results.remove(seq)) {
             results.unretain(seq);
         }
         true
@@ -54,7 +55,7 @@ impl Holders {
 
     pub fn unlist(&mut self, node: NodeId, seq: Seq, results: &mut Results) {
         let Some(listed) = self.listed.get_mut(&node) else { return };
-        if listed.remove(&seq) {
+        if listed.remove(seq) {
             results.release(seq);
         }
         if listed.is_empty() {
@@ -67,7 +68,7 @@ impl Holders {
         let Some(held) = self.listed.remove(&node) else { return };
         if departure != Departure::Final {
             let driver = if departure == Departure::Outlawed { results.owner.node } else { node };
-            held.iter().for_each(|&seq| self.retain_for(driver, seq, results, now));
+            held.iter().for_each(|seq| self.retain_for(driver, seq, results, now));
         }
         self.lingering.push(now + SLACK, held);
     }
@@ -82,7 +83,7 @@ impl Holders {
 
     /// A value is no longer held. If a silent driver had borrowed it, the handles inside must last as it does.
     pub fn pass_on_dormancy(&self, seq: Seq, results: &Results, cx: &mut Context) {
-        for (&driver, _) in self.dormant.iter().filter(|(_, dormant)| dormant.results.contains(&seq)) {
+        for (&driver, _) in self.dormant.iter().filter(|(_, dormant)| dormant.results.contains(seq)) {
             for result in results.borrowed_within(seq) {
                 cx.send(result.owner.node, Message::Retain { result, driver });
             }
@@ -91,21 +92,21 @@ impl Holders {
 
     pub fn tick(&mut self, results: &mut Results, now: Time) {
         while let Some(held) = self.lingering.pop_due(now) {
-            held.into_iter().for_each(|seq| results.release(seq));
+            held.iter().for_each(|seq| results.release(seq));
         }
         for (_, dormant) in
             self.dormant.extract_if(|_, dormant| dormant.until <= now || dormant.results.is_empty())
         {
-            dormant.results.into_iter().for_each(|seq| results.unretain(seq));
+            dormant.results.iter().for_each(|seq| results.unretain(seq));
         }
     }
 
     pub fn of(&self, seq: Seq) -> Holding {
-        let listed = self.listed.iter().filter(|(_, held)| held.contains(&seq));
-        let dormant = self.dormant.iter().filter(|(_, dormant)| dormant.results.contains(&seq));
+        let listed = self.listed.iter().filter(|(_, held)| held.contains(seq));
+        let dormant = self.dormant.iter().filter(|(_, dormant)| dormant.results.contains(seq));
         Holding {
             listed: listed.map(|(&node, _)| node).collect(),
-            lingering: self.lingering.iter().filter(|held| held.contains(&seq)).count() as u32,
+            lingering: self.lingering.iter().filter(|held| held.contains(seq)).count() as u32,
             dormant: dormant.map(|(&node, _)| node).collect(),
             ..Holding::default()
         }

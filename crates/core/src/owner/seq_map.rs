@@ -1,27 +1,33 @@
-//! A map for keys that are mostly consecutive.
+//! A map and a set for keys that are mostly consecutive.
 //!
-//! Unlike a hash table it never moves its values, so growing to millions of entries causes no long pause,
-//! and its memory comes back as they go.
+//! Neighbours share a page, so work that goes through results in order finds them in the cache. A page takes
+//! room only for what is in it. Growing to millions causes no long pause, and memory comes back as they go.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::{fmt, iter};
 
 use crate::{Map, Seq};
 
-/// Small, since a result that outlives its neighbours keeps a whole page.
-const PAGE: u64 = 16;
+/// A bit for each key of a page.
+type Mask = u64;
+const PAGE: u64 = Mask::BITS as u64;
 
 #[derive(Clone, Debug)]
 pub(super) struct SeqMap<T> {
-    pages: Map<u64, Box<Page<T>>>,
+    pages: Map<u64, Page<T>>,
     page_numbers: BTreeSet<u64>,
     len: usize,
 }
 
 #[derive(Clone, Debug)]
 struct Page<T> {
-    slots: [Option<Box<T>>; PAGE as usize],
-    len: usize,
+    present: Mask,
+    /// In the order of their keys. They mostly come at the back and go from the front.
+    values: VecDeque<T>,
 }
+
+#[derive(Clone, Default)]
+pub(super) struct SeqSet(Map<u64, Mask>);
 
 impl<T> Default for SeqMap<T> {
     fn default() -> Self {
@@ -31,50 +37,51 @@ impl<T> Default for SeqMap<T> {
 
 impl<T> SeqMap<T> {
     pub fn get(&self, seq: Seq) -> Option<&T> {
-        self.pages.get(&(seq.0 / PAGE))?.slots[slot(seq)].as_deref()
+        let page = self.pages.get(&page_of(seq))?;
+        page.values.get(page.find(seq)?)
     }
 
     pub fn get_mut(&mut self, seq: Seq) -> Option<&mut T> {
-        self.pages.get_mut(&(seq.0 / PAGE))?.slots[slot(seq)].as_deref_mut()
+        let page = self.pages.get_mut(&page_of(seq))?;
+        page.values.get_mut(page.find(seq)?)
     }
 
     pub fn insert(&mut self, seq: Seq, value: T) {
-        let page = self.pages.entry(seq.0 / PAGE).or_insert_with(|| {
-            self.page_numbers.insert(seq.0 / PAGE);
-            Box::new(Page { slots: [const { None }; PAGE as usize], len: 0 })
+        let page = self.pages.entry(page_of(seq)).or_insert_with(|| {
+            self.page_numbers.insert(page_of(seq));
+            Page { present: 0, values: VecDeque::new() }
         });
-        assert!(page.slots[slot(seq)].replace(Box::new(value)).is_none(), "{seq:?} was used twice");
-        page.len += 1;
+        assert!(page.find(seq).is_none(), "{seq:?} was used twice");
+        page.values.insert(page.count_before(seq), value);
+        page.present |= bit(seq);
         self.len += 1;
     }
 
-    pub fn remove(&mut self, seq: Seq) -> Option<Box<T>> {
-        let page = self.pages.get_mut(&(seq.0 / PAGE))?;
-        let value = page.slots[slot(seq)].take()?;
-        page.len -= 1;
+    pub fn remove(&mut self, seq: Seq) -> Option<T> {
+        let page = self.pages.get_mut(&page_of(seq))?;
+        let value = page.values.remove(page.find(seq)?);
+        page.present &= !bit(seq);
         self.len -= 1;
-        if page.len == 0 {
-            self.pages.remove(&(seq.0 / PAGE));
-            self.page_numbers.remove(&(seq.0 / PAGE));
+        if page.present == 0 {
+            self.pages.remove(&page_of(seq));
+            self.page_numbers.remove(&page_of(seq));
+        } else if page.values.len() <= page.values.capacity() / 4 {
+            // A new allocation, since a remnant left in place would keep the rest from serving another page.
+            let mut smaller = VecDeque::with_capacity(page.values.len());
+            smaller.append(&mut page.values);
+            page.values = smaller;
         }
-        Some(value)
+        value
     }
 
     /// The first key from this one on.
     pub fn next_from(&self, from: Seq) -> Option<Seq> {
-        self.page_numbers.range(from.0 / PAGE..).find_map(|number| {
-            let slots = (number * PAGE..).zip(&self.pages[number].slots);
-            slots
-                .skip(from.0.saturating_sub(number * PAGE) as usize)
-                .find(|(_, slot)| slot.is_some())
-                .map(|(seq, _)| Seq(seq))
-        })
+        let pages = self.page_numbers.range(page_of(from)..);
+        pages.flat_map(|number| keys(*number, self.pages[number].present)).find(|&seq| seq >= from)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Seq, &T)> {
-        self.pages.iter().flat_map(|(number, page)| {
-            (number * PAGE..).zip(&page.slots).filter_map(|(seq, value)| Some((Seq(seq), value.as_deref()?)))
-        })
+        self.pages.iter().flat_map(|(&number, page)| keys(number, page.present).zip(&page.values))
     }
 
     pub fn len(&self) -> usize {
@@ -82,8 +89,69 @@ impl<T> SeqMap<T> {
     }
 }
 
-fn slot(seq: Seq) -> usize {
-    (seq.0 % PAGE) as usize
+impl<T> Page<T> {
+    fn find(&self, seq: Seq) -> Option<usize> {
+        (self.present & bit(seq) != 0).then(|| self.count_before(seq))
+    }
+
+    fn count_before(&self, seq: Seq) -> usize {
+        (self.present & (bit(seq) - 1)).count_ones() as usize
+    }
+}
+
+impl SeqSet {
+    /// Returns whether it is new.
+    pub fn insert(&mut self, seq: Seq) -> bool {
+        let present = self.0.entry(page_of(seq)).or_default();
+        std::mem::replace(present, *present | bit(seq)) & bit(seq) == 0
+    }
+
+    /// Returns whether it was there.
+    pub fn remove(&mut self, seq: Seq) -> bool {
+        let Some(present) = self.0.get_mut(&page_of(seq)).filter(|present| **present & bit(seq) != 0) else {
+            return false;
+        };
+        *present &= !bit(seq);
+        if *present == 0 {
+            self.0.remove(&page_of(seq));
+        }
+        true
+    }
+
+    pub fn contains(&self, seq: Seq) -> bool {
+        self.0.get(&page_of(seq)).is_some_and(|present| present & bit(seq) != 0)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Seq> {
+        self.0.iter().flat_map(|(&number, &present)| keys(number, present))
+    }
+}
+
+impl fmt::Debug for SeqSet {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}
+
+fn page_of(seq: Seq) -> u64 {
+    seq.0 / PAGE
+}
+
+fn bit(seq: Seq) -> Mask {
+    1 << (seq.0 % PAGE)
+}
+
+/// In order.
+fn keys(page: u64, mut present: Mask) -> impl Iterator<Item = Seq> {
+    iter::from_fn(move || {
+        let seq = (present != 0).then(|| Seq(page * PAGE + u64::from(present.trailing_zeros())))?;
+        present &= !bit(seq);
+        Some(seq)
+    })
 }
 
 #[cfg(test)]
@@ -94,12 +162,12 @@ mod tests {
 
     #[test]
     fn it_agrees_with_an_ordered_map() {
-        const KEYS: u64 = 5 * PAGE + 3;
+        const KEYS: u64 = 3 * PAGE + 3;
         let (mut map, mut oracle) = (SeqMap::default(), BTreeMap::new());
         // Each key is inserted and later removed, in a scattered order.
         for step in 0..2 * KEYS {
             let seq = Seq(step * 7 % KEYS);
-            let removed = map.remove(seq).map(|value| *value);
+            let removed = map.remove(seq);
             assert_eq!(removed, oracle.remove(&seq));
             if removed.is_none() {
                 map.insert(seq, step);
@@ -112,6 +180,35 @@ mod tests {
                 assert_eq!(map.next_from(from), oracle.range(from..).next().map(|(&seq, _)| seq));
             }
         }
+    }
+
+    #[test]
+    fn the_set_agrees_with_an_ordered_set() {
+        const KEYS: u64 = 3 * PAGE + 3;
+        let (mut set, mut oracle) = (SeqSet::default(), BTreeSet::new());
+        for step in 0..2 * KEYS {
+            let seq = Seq(step * 7 % KEYS);
+            // The second time changes nothing, and says so.
+            for _ in 0..2 {
+                match step < KEYS {
+                    true => assert_eq!(set.insert(seq), oracle.insert(seq)),
+                    false => assert_eq!(set.remove(seq), oracle.remove(&seq)),
+                }
+            }
+            assert_eq!(set.iter().collect::<BTreeSet<_>>(), oracle);
+            assert!((0..=KEYS).map(Seq).all(|seq| set.contains(seq) == oracle.contains(&seq)));
+        }
+        assert!(set.is_empty());
+    }
+
+    #[test]
+    fn an_entry_that_outlives_its_neighbours_does_not_keep_their_room() {
+        let mut map = SeqMap::default();
+        (0..PAGE).for_each(|seq| map.insert(Seq(seq), seq));
+        for seq in 1..PAGE {
+            map.remove(Seq(seq));
+        }
+        assert_eq!(map.pages[&0].values.capacity(), 1);
     }
 
     #[test]

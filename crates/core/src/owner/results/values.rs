@@ -7,14 +7,15 @@ use smallvec::SmallVec;
 use super::Results;
 use crate::context::Context;
 use crate::owner::entry::{Stored, Value};
-use crate::{Answer, Checksum, CopyId, Location, Map, Message, Need, NodeId, Seq, Set};
+use crate::owner::seq_map::SeqSet;
+use crate::{Answer, Checksum, CopyId, Location, Map, Message, Need, NodeId, Seq};
 
 /// A reader is told of this many sources.
 const SOURCES: usize = 2;
 
 /// The results of which each node has a copy, so that a node's death costs no more than what it had.
 #[derive(Clone, Debug, Default)]
-pub(super) struct CopyIndex(Map<NodeId, Set<Seq>>);
+pub(super) struct CopyIndex(Map<NodeId, SeqSet>);
 
 impl CopyIndex {
     fn insert(&mut self, node: NodeId, seq: Seq) {
@@ -23,13 +24,13 @@ impl CopyIndex {
 
     fn remove(&mut self, node: NodeId, seq: Seq) {
         let Some(seqs) = self.0.get_mut(&node) else { return };
-        seqs.remove(&seq);
+        seqs.remove(seq);
         if seqs.is_empty() {
             self.0.remove(&node);
         }
     }
 
-    fn take(&mut self, node: NodeId) -> Set<Seq> {
+    fn take(&mut self, node: NodeId) -> SeqSet {
         self.0.remove(&node).unwrap_or_default()
     }
 
@@ -38,11 +39,11 @@ impl CopyIndex {
     }
 
     pub fn contains(&self, node: NodeId, seq: Seq) -> bool {
-        self.0.get(&node).is_some_and(|seqs| seqs.contains(&seq))
+        self.0.get(&node).is_some_and(|seqs| seqs.contains(seq))
     }
 
     pub fn len(&self) -> usize {
-        self.0.values().map(Set::len).sum()
+        self.0.values().flat_map(SeqSet::iter).count()
     }
 }
 
@@ -116,9 +117,9 @@ impl Results {
     }
 
     /// Forgets the copies on a dead node, and returns the results that they were of.
-    pub fn remove_node(&mut self, node: NodeId) -> Set<Seq> {
+    pub fn remove_node(&mut self, node: NodeId) -> SeqSet {
         let lost = self.copies.take(node);
-        lost.iter().for_each(|&seq| self.forget_copy(seq, node));
+        lost.iter().for_each(|seq| self.forget_copy(seq, node));
         lost
     }
 
