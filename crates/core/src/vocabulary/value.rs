@@ -110,12 +110,42 @@ pub enum View {
 }
 
 /// Immutable bytes that are cheap to clone.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub struct Blob(Arc<[u8]>);
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Blob(Bytes);
 
-impl<T: Into<Arc<[u8]>>> From<T> for Blob {
-    fn from(bytes: T) -> Self {
-        Self(bytes.into())
+/// Most arguments and many values are this short, and allocating them would cost more than all else they do.
+const SHORT_BYTES: usize = 22;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Bytes {
+    Short { len: u8, padded: [u8; SHORT_BYTES] },
+    Shared(Arc<[u8]>),
+}
+
+impl From<&[u8]> for Blob {
+    fn from(bytes: &[u8]) -> Self {
+        let mut padded = [0; SHORT_BYTES];
+        let Some(start) = padded.get_mut(..bytes.len()) else { return Self(Bytes::Shared(bytes.into())) };
+        start.copy_from_slice(bytes);
+        Self(Bytes::Short { len: bytes.len() as u8, padded })
+    }
+}
+
+impl From<Vec<u8>> for Blob {
+    fn from(bytes: Vec<u8>) -> Self {
+        bytes[..].into()
+    }
+}
+
+impl<const LEN: usize> From<[u8; LEN]> for Blob {
+    fn from(bytes: [u8; LEN]) -> Self {
+        bytes[..].into()
+    }
+}
+
+impl Default for Blob {
+    fn default() -> Self {
+        [].into()
     }
 }
 
@@ -123,13 +153,16 @@ impl Deref for Blob {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Bytes::Short { len, padded } => &padded[..usize::from(*len)],
+            Bytes::Shared(bytes) => bytes,
+        }
     }
 }
 
 impl fmt::Debug for Blob {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "<{} bytes #{:x}>", self.len(), FxBuildHasher.hash_one(self))
+        write!(f, "<{} bytes #{:x}>", self.len(), FxBuildHasher.hash_one(&**self))
     }
 }
 
