@@ -16,6 +16,9 @@ use crate::{Load, Map, NodeId, Profile, Resources, Time, UNIT};
 /// A named resource that more nodes than this offer does not narrow the search.
 const RARE: usize = 32;
 
+/// Windows that differ by less than about a sixteenth count as equally full.
+const FILL_BITS: u32 = 5;
+
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
     me: NodeId,
@@ -139,7 +142,7 @@ impl Seat {
         match self.active() * 8 / self.share() {
             _ if self.free_cpu() >= UNIT.min(self.cpus()) && !self.is_slow => 0,
             8.. if self.has_no_backlog() => u64::MAX,
-            eighths => 1 + eighths,
+            eighths => 1 + coarsen(eighths),
         }
     }
 
@@ -494,6 +497,13 @@ fn standing(me: NodeId, node: NodeId, seat: &Seat) -> Option<Standing> {
         preference,
         node,
     })
+}
+
+/// Rounds down to the leading bits. A deep window is thus filled with a run of tasks at a time, and its node is
+/// ranked anew once for the run. Neighbours then end together, and their records are still in the cache.
+fn coarsen(eighths: u64) -> u64 {
+    let dropped = (eighths >> FILL_BITS).checked_ilog2().map_or(0, |log| log + 1);
+    eighths >> dropped << dropped
 }
 
 /// Each node prefers itself, and then the others in an order of its own, so that small jobs spread out.

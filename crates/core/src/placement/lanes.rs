@@ -3,7 +3,7 @@
 //! An attempt may follow another there, and wait for its outputs. Such a line of attempts is a *lane*.
 //! It runs one attempt at a time, so it takes one place in the window however long it is.
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,8 +22,8 @@ pub(super) struct Lanes {
     attempts: Map<AttemptId, Placed>,
     /// By their first attempts.
     lanes: Map<AttemptId, Lane>,
-    /// The lanes that came when no CPU was free. The oldest is taken to start when another lane ends.
-    queued: BTreeSet<AttemptId>,
+    /// The lanes that came when no CPU was free, in order. The first is taken to start when another lane ends.
+    queued: VecDeque<AttemptId>,
     pub recall: Option<Recall>,
     /// When the node last ran one of them to its end, or had an excuse not to.
     pub progressed: Time,
@@ -121,7 +121,8 @@ impl Lanes {
     }
 
     pub fn note_queued(&mut self, lane: AttemptId) {
-        self.queued.insert(lane);
+        assert!(self.queued.back() < Some(&lane), "{lane:?} was sent out of order");
+        self.queued.push_back(lane);
     }
 
     pub fn can_follow(&self, leader: AttemptId, template: &Template) -> bool {
@@ -163,12 +164,18 @@ impl Lanes {
     }
 
     fn finish(&mut self, lane: AttemptId, now: Time) -> Lane {
-        if !self.queued.remove(&lane)
-            && let Some(next) = self.queued.pop_first()
-        {
+        if let Some(place) = self.place_in_queue(lane) {
+            self.queued.remove(place);
+        } else if let Some(next) = self.queued.pop_front() {
             self.lanes.get_mut(&next).expect("it is queued").front.1 = now;
         }
         self.lanes.remove(&lane).expect("a lane ends once")
+    }
+
+    fn place_in_queue(&self, lane: AttemptId) -> Option<usize> {
+        // A lane that has started is nearly always older than all that have not.
+        self.queued.front().filter(|first| **first <= lane)?;
+        self.queued.binary_search(&lane).ok()
     }
 
     /// Voids an attempt and all that follow it, and returns those that were not void already.
@@ -207,7 +214,7 @@ impl Lanes {
 
     /// The lanes that should have a CPU.
     pub fn running(&self) -> impl Iterator<Item = &Lane> {
-        self.lanes.iter().filter(|(first, _)| !self.queued.contains(first)).map(|(_, lane)| lane)
+        self.lanes.iter().filter(|(first, _)| self.place_in_queue(**first).is_none()).map(|(_, lane)| lane)
     }
 
     pub fn len(&self) -> usize {
