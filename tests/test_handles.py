@@ -48,6 +48,18 @@ def test_a_handle_equals_itself_wherever_it_has_been():
     assert handle.hex() in repr(handle)
 
 
+def test_handles_give_the_cycle_collector_no_work_and_go_with_a_cycle_that_holds_them():
+    made = [echo.remote(1), *echo.options(num_returns=2).remote((1, 2)), tenure.put(1)]
+    assert not any(map(gc.is_tracked, [*made, *get(echo.remote(made))]))
+    cycle = [tenure.put(1)]
+    name = pickle.dumps(cycle[0])
+    cycle.append(cycle)
+    del cycle
+    gc.collect()
+    with pytest.raises(ObjectFreedError):
+        get(pickle.loads(name))
+
+
 def test_the_handle_type_is_generic():
     assert tenure.ObjectRef[int].__origin__ is tenure.ObjectRef
 

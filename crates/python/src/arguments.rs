@@ -66,7 +66,7 @@ pub fn encode(
         } else {
             let stored = session.put(py, encoded, &what())?;
             inputs.push(stored.id);
-            handles.push(Py::new(py, stored)?);
+            handles.push(stored.into_python(py)?);
             Rest::LastInput
         };
     }

@@ -163,9 +163,10 @@ impl Client {
         template.submit(self.open_session()?, &self.activity, args, kwargs)
     }
 
-    fn put(&self, value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
+    fn put(&self, value: &Bound<'_, PyAny>) -> PyResult<Py<ObjectRef>> {
         let (py, session, what) = (value.py(), self.open_session()?, "the value given to put()");
-        session.put(py, Encoded::new(value).map_err(|error| errors::unpicklable(py, what, error))?, what)
+        let encoded = Encoded::new(value).map_err(|error| errors::unpicklable(py, what, error))?;
+        session.put(py, encoded, what)?.into_python(py)
     }
 
     fn get<'py>(&self, refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<Vec<Bound<'py, PyAny>>> {

@@ -1,10 +1,12 @@
 //! `ObjectRef`. Each live one is exactly one hold, which ends when the object does.
+#![allow(unsafe_code)]
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use pyo3::basic::CompareOp;
 use pyo3::exceptions::PyValueError;
+use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
 use rustc_hash::FxBuildHasher;
@@ -31,6 +33,14 @@ impl ObjectRef {
 
     pub fn dead(id: ResultId, why: Refusal) -> Self {
         Self { id, lease: Err(why) }
+    }
+
+    /// The cycle collector is not told of it. It refers to no object, and a job may hold millions.
+    pub fn into_python(self, py: Python<'_>) -> PyResult<Py<Self>> {
+        let handle = Py::new(py, self)?;
+        // SAFETY: the object is alive and of a collectable type, whose destructor accepts an untracked one.
+        unsafe { ffi::PyObject_GC_UnTrack(handle.as_ptr().cast()) };
+        Ok(handle)
     }
 
     /// Fails for a handle of an earlier session or of a parent process. Only one channel is open at a

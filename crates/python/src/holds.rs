@@ -89,6 +89,6 @@ fn adopt(channel: &Arc<Channel>, mentions: &[Mention], refused: &[(ResultId, Ref
     mentions.iter().map(adopt).collect()
 }
 
-fn into_python(py: Python<'_>, handles: Vec<ObjectRef>) -> PyResult<Vec<Py<ObjectRef>>> {
-    handles.into_iter().map(|handle| Py::new(py, handle)).collect()
+pub fn into_python(py: Python<'_>, handles: Vec<ObjectRef>) -> PyResult<Vec<Py<ObjectRef>>> {
+    handles.into_iter().map(|handle| handle.into_python(py)).collect()
 }

@@ -17,7 +17,7 @@ use crate::handle::{self, ObjectRef};
 use crate::session::Session;
 use crate::value::Pickled;
 use crate::worker::Activity;
-use crate::{arguments, errors, resources};
+use crate::{arguments, errors, holds, resources};
 
 /// A pickled function. It holds the handles that the function closes over.
 #[pyclass(frozen, module = "tenure._native")]
@@ -131,10 +131,10 @@ impl Template {
                 drop(session.first_handle(seq));
                 Ok(py.None().into_bound(py))
             }
-            1 => session.first_handle(seq).into_bound_py_any(py),
+            1 => session.first_handle(seq).into_python(py)?.into_bound_py_any(py),
             count => {
-                let handles: Vec<_> = (0..count).map(|index| session.first_handle(seq.nth(index))).collect();
-                Ok(PyList::new(py, handles)?.into_any())
+                let handles = (0..count).map(|index| session.first_handle(seq.nth(index))).collect();
+                Ok(PyList::new(py, holds::into_python(py, handles)?)?.into_any())
             }
         }
     }
