@@ -12,7 +12,7 @@ from harness import sandbox
 
 import tenure
 from support import MIB, OWNER_LOST_LIMIT_S
-from support.tasks import finish, get, lend
+from support.tasks import digest, echo, finish, get, lend, noise
 
 OUTAGE_S = 60
 SATURATION_S = 300
@@ -25,6 +25,36 @@ def test_a_driver_cut_off_for_a_minute_finishes_its_job_with_the_right_answer():
     os.environ["ACCEPTANCE_ISOLATED"] = "1"  # the sandbox has a network of its own
     passed, detail = sandbox.run("support.cut_off:play", [OUTAGE_S], "tenure", seconds=270)
     assert passed, detail
+
+
+@pytest.mark.parametrize("is_dead", [True, False])
+def test_a_worker_that_has_no_head_gives_up_on_an_owner_and_only_a_verdict_makes_that_count(
+    cluster, trace, is_dead
+):
+    @tenure.remote(max_retries=0)
+    def read(handles):
+        try:
+            return digest(tenure.get(handles[0]))
+        except tenure.exceptions.OwnerLostError:
+            trace.note("gave up")
+            return "lost"
+
+    victim, reader = cluster.start(2, cpus=1)
+    _, lent = get(lend.options(**victim.pin).remote(1))
+    _, readers_own = get(lend.options(**reader.pin).remote(2))
+    cluster.head.kill()
+    victim.pause()
+    outcome = read.options(**reader.pin).remote([lent])
+    trace.wait_for("gave up")
+    assert get(echo.options(**reader.pin).remote(3)) == 3
+    assert tenure.wait([outcome], timeout=0) == ([], [outcome])
+
+    if is_dead:
+        cluster.head.start()
+    else:
+        victim.resume()
+    assert get(outcome) == ("lost" if is_dead else digest(noise(1, MIB)))
+    assert digest(get(readers_own)) == digest(noise(2, MIB))
 
 
 @pytest.mark.saturation

@@ -125,7 +125,7 @@ def outage(fault: str, target: str) -> str:
 
 @tenure.remote(max_retries=0)
 def read_when_told(trace: Trace, handles: list) -> float:
-    """A worker, unlike a driver, cannot give up on an owner by itself."""
+    """A worker may give up on an owner by itself, but what it returns counts only after the verdict."""
     trace.stop_at("read")
     try:
         tenure.get(handles[0])

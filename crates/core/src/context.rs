@@ -169,6 +169,13 @@ impl Context {
         }
     }
 
+    /// The same, even of a stranger. It may be long dead and forgotten, and there may be no head to say so.
+    pub fn expect_owner(&mut self, node: NodeId) {
+        if node != self.me.node && !self.roster.is_dead(node) {
+            self.suspicion.expect(node, self.now);
+        }
+    }
+
     /// Sends the batches that are due, and says when the next is. Messages for strangers wait until the head
     /// names them.
     pub fn flush(&mut self) -> Option<Time> {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::borrows::Borrows;
 use crate::context::{Context, Signal};
-use crate::reads::Item;
+use crate::reads::{Item, ReadId};
 use crate::{Answer, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Seq, Sizes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,17 +94,25 @@ impl Locator {
         }
     }
 
-    /// Ends the driver's reads. Tasks and workers go on waiting, since they would act on the error.
-    pub fn presume_lost(&mut self, node: NodeId, cx: &mut Context) {
+    /// Fails those reads of the node's results that `may_give_up`, and returns them. The questions stay.
+    pub fn presume_lost(
+        &mut self,
+        node: NodeId,
+        may_give_up: impl Fn(ReadId) -> bool,
+        cx: &mut Context,
+    ) -> Vec<ReadId> {
+        let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
-            askers.retain(|&mut asker| {
-                let is_drivers = matches!(asker, Asker::Read(item) if item.read.process == ProcessId::DRIVER);
-                if is_drivers {
+            askers.retain(|&mut asker| match asker {
+                Asker::Read(item) if may_give_up(item.read) => {
                     cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+                    told.push(item.read);
+                    false
                 }
-                !is_drivers
+                _ => true,
             });
         }
+        told
     }
 
     /// This node is a new incarnation, and the old one's questions will not be answered.

@@ -122,6 +122,10 @@ impl Reads {
         self.open.contains_key(&id)
     }
 
+    pub fn readers(&self) -> impl Iterator<Item = ProcessId> {
+        self.open.keys().map(|id| id.process)
+    }
+
     /// Some of the results whose owners a read is waiting to hear from.
     pub fn awaited(&self, id: ReadId) -> impl Iterator<Item = ResultId> {
         let items = self.open.get(&id).into_iter().flat_map(|read| &read.items);

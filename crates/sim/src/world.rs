@@ -101,7 +101,7 @@ impl<'plan> World<'plan> {
             Action::FromHead(node, connection) => {
                 let event = head.deliver_to_node(node, connection);
                 if let Some(Event::FromHead(FromHead::Welcome(lines) | FromHead::News(lines))) = &event {
-                    oracle.history.told(node, lines);
+                    oracle.history.told(node, lines, env.now());
                 }
                 self.tell(node, event);
             }

@@ -9,7 +9,6 @@ use crate::cluster::Overdue;
 use crate::context::Services;
 use crate::owner::Departure;
 use crate::runner::Doom;
-use crate::timing::PRESUME_LOST_AFTER;
 use crate::{Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, ProcessId, Verdict};
 
 impl Node {
@@ -17,18 +16,10 @@ impl Node {
 
     pub(super) fn watch_peers(&mut self, gap: Duration) {
         let Services { cx, borrows, locator, placement, .. } = &mut self.services;
-        placement
-            .awaited(cx.now)
-            .chain(locator.awaited())
-            .chain(borrows.awaited())
-            .for_each(|node| cx.expect(node));
+        placement.awaited(cx.now).for_each(|node| cx.expect(node));
+        locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);
-        if !self.membership.head_vouches(cx.now) {
-            for node in cx.suspicion.unproven_for(PRESUME_LOST_AFTER, cx.now).collect::<Vec<_>>() {
-                locator.presume_lost(node, cx);
-                borrows.presume_lost(node, cx);
-            }
-        }
+        self.presume_losses();
         self.on_overdue(overdue);
         // Work that had nowhere else to go may have somewhere now.
         let mut laggards = self.services.placement.stragglers(self.services.cx.now);
@@ -145,6 +136,7 @@ impl Node {
         store.free_owners(|owner| owner.node == node);
         borrows.on_verdict(node, cx);
         locator.on_verdict(node, cx);
+        self.runner.on_verdict(node, cx);
         // It may have been the cover for anything that is unlisted here.
         borrows.flush(cx);
         self.route_signals();
@@ -168,6 +160,7 @@ impl Node {
         cx.brief_again();
         for node in cx.unsent().collect::<Vec<_>>() {
             cx.drop_unsent(node);
+            cx.suspicion.forget(node);
         }
         for member in cx.roster.members().filter(|member| member.verdict.is_none()) {
             if let Some(profile) = &member.profile {

@@ -6,11 +6,13 @@
 //! | `messages` | what nodes say, this one included |
 //! | `signals` | what one part has to tell another |
 //! | `fates` | suspicions, verdicts, and deaths of processes |
+//! | `presumption` | reads that give up on an owner without a verdict |
 //! | `inquiries` | what people ask |
 
 mod fates;
 mod inquiries;
 mod messages;
+mod presumption;
 mod requests;
 mod signals;
 
@@ -18,6 +20,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::presumption::Bearings;
 use crate::borrows::Borrows;
 use crate::cluster::Membership;
 use crate::context::{Context, Services};
@@ -59,6 +62,7 @@ pub struct Node {
     prints: Prints,
     runner: Runner,
     membership: Membership,
+    bearings: Bearings,
     ticked: Time,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     has_had_events: bool,
@@ -90,6 +94,7 @@ impl Node {
             prints: Prints::default(),
             runner: Runner::new(profile.resources.clone()),
             membership: Membership::new(address, profile),
+            bearings: Bearings::default(),
             ticked: now,
             has_had_events: false,
             is_drained: false,

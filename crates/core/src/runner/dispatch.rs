@@ -146,7 +146,7 @@ fn next_in_line(
 ) -> Option<SlotId> {
     let worker = pool.get(process).filter(|worker| worker.state == State::Busy && !worker.is_revoking)?;
     let job = worker.job.driver;
-    if worker.line.len() >= LINE_LIMIT || slots.queue.has_other_than(job) {
+    if worker.line.len() >= LINE_LIMIT || !worker.doubts.is_empty() || slots.queue.has_other_than(job) {
         return None;
     }
     let last = slots.get(worker.line.back()?.slot).filter(|last| last.halt.is_none())?;

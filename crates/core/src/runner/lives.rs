@@ -30,7 +30,7 @@ impl Runner {
 
     pub fn on_done(&mut self, process: ProcessId, ending: Ending, services: &mut Services) {
         let worker = self.pool.worker(process);
-        let began = worker.since;
+        let (began, is_in_doubt) = (worker.since, !worker.doubts.is_empty());
         let (id, took_us) = worker.finish(ending.followable(), services);
         let children = std::mem::take(&mut worker.children);
         worker.reads.clear();
@@ -44,13 +44,13 @@ impl Runner {
             services.cx.signal(Signal::CancelChildren { process, children, how });
         }
         let is_orphan = matches!(slot.halt, Some(Halt::OwnerGone | Halt::SubmitterGone));
-        let outcome = if slot.leader == Leader::Met && !is_orphan {
-            outputs::store(process, slot, ending, took_us, services)
+        if slot.leader == Leader::Met && !is_orphan && !is_in_doubt {
+            let outcome = outputs::store(process, slot, ending, took_us, services);
+            self.slots.end(id, outcome, services);
         } else {
             outputs::discard(process, ending, services);
-            Outcome::HandedBack
-        };
-        self.slots.end(id, outcome, services);
+            self.void(id, services);
+        }
         self.dispatch.progressed = services.cx.now;
         self.rest_if_done(process, &services.cx);
         self.interrupt_if_halted(process, services);
@@ -100,6 +100,7 @@ impl Runner {
                 _ => Some(death.clone()),
             };
             match outcome {
+                Some(_) if !worker.doubts.is_empty() => self.void(id, services),
                 Some(outcome) => self.slots.end(id, outcome, services),
                 None => self.slots.resume(id, services),
             }
@@ -145,7 +146,7 @@ impl Runner {
 
     pub fn on_stay(&mut self, process: ProcessId, cx: &Context) {
         if self.pool.worker(process).state == State::Retiring {
-            self.pool.set_state(process, State::Idle, cx.now);
+            self.pool.rest(process, cx.now);
         }
     }
 
@@ -155,7 +156,7 @@ impl Runner {
             worker.reads.clear();
             worker.children.clear();
             self.pool.end_grant(process, &mut self.slots.queue, cx.now);
-            self.pool.set_state(process, State::Idle, cx.now);
+            self.pool.rest(process, cx.now);
         }
     }
 }

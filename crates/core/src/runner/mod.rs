@@ -5,6 +5,7 @@
 //! | `slot`, `slots`, `outputs` | an attempt, from its inputs to its outcome |
 //! | `recent`, `unsettled` | what outlasts it: outputs for a late follower, and the handles inside them |
 //! | `halting` | attempts that are no longer wanted |
+//! | `doubts` | attempts that may have acted on a wrong `OwnerLostError` |
 //! | `queue`, `dispatch` | whose turn it is |
 //! | `pool`, `worker` | the processes, and what they have been given |
 //! | `lives`, `running` | what becomes of a worker, and what its running task does |
@@ -14,6 +15,7 @@
 
 mod demand;
 mod dispatch;
+mod doubts;
 mod halting;
 mod lives;
 mod outputs;
@@ -52,6 +54,8 @@ pub(crate) struct Runner {
     pool: Pool,
     dispatch: Dispatch,
     service: Service,
+    /// Void attempts, each with the node whose fate it waits on.
+    shelved: Vec<(SlotId, NodeId)>,
     templates: Map<NodeId, Map<TemplateId, Arc<Template>>>,
 }
 
@@ -62,6 +66,7 @@ impl Runner {
             pool: Pool::new(offer),
             dispatch: Dispatch::default(),
             service: Service::Open,
+            shelved: Vec::new(),
             templates: Map::default(),
         }
     }
@@ -214,7 +219,7 @@ impl Runner {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        self.slots.queue.len() > 0 || self.slots.demand.has_invitations()
+        self.slots.queue.len() > 0 || self.slots.demand.has_invitations() || !self.shelved.is_empty()
     }
 
     /// Whether what a process says still counts.

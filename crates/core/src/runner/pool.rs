@@ -110,6 +110,11 @@ impl Pool {
         }
     }
 
+    pub fn rest(&mut self, id: ProcessId, now: Time) {
+        let state = if self.worker(id).doubts.is_empty() { State::Idle } else { State::Suspended };
+        self.set_state(id, state, now);
+    }
+
     pub fn grant(&mut self, id: ProcessId, template: &Arc<Template>, queue: &mut Queue, now: Time) {
         self.worker(id).grant = Some(template.clone());
         self.in_use.add_named(&template.needs);
@@ -157,12 +162,12 @@ impl Pool {
     pub fn surplus(&self, now: Time) -> Vec<ProcessId> {
         let excess = self.workers.len().saturating_sub(self.offer.cpu.div_ceil(UNIT) as usize);
         let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
-        let stale =
-            self.iter().filter(|worker| worker.state == State::Idle && now - worker.since >= patience);
-        let mut stale: Vec<_> = stale.map(|worker| (worker.since, worker.id)).collect();
+        let long = |state| self.iter().filter(move |it| it.state == state && now - it.since >= patience);
+        let mut stale: Vec<_> = long(State::Idle).map(|worker| (worker.since, worker.id)).collect();
         stale.sort_unstable();
         let unused = stale.partition_point(|(since, _)| now - *since >= UNUSED_AFTER);
-        stale.into_iter().take(excess.max(unused)).map(|(_, id)| id).collect()
+        let idle = stale.into_iter().take(excess.max(unused)).map(|(_, id)| id);
+        idle.chain(long(State::Suspended).map(|worker| worker.id)).collect()
     }
 }
 

@@ -36,6 +36,8 @@ pub(super) struct Slot {
     /// How much longer its inputs took to come than they should. `None` once its time is no fair sample.
     pub delay_us: Option<u32>,
     pub halt: Option<Halt>,
+    /// A node that it was told was lost, with no verdict.
+    pub missed: Option<NodeId>,
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,
@@ -46,9 +48,14 @@ pub(super) struct Slot {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     Following,
-    Fetching { missing: usize, since: Time },
+    Fetching {
+        missing: usize,
+        since: Time,
+    },
     Queued,
     Assigned(ProcessId),
+    /// It has run, and is void.
+    Shelved,
     Listing(Box<Outcome>),
 }
 
@@ -74,6 +81,7 @@ impl Slot {
             reach: Reach::Inputs,
             delay_us: Some(0),
             halt: None,
+            missed: None,
             false_starts: 0,
             activity: Activity::None,
             arrival,

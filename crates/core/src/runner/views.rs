@@ -34,7 +34,7 @@ impl Runner {
                 },
                 _ => AttemptStage::InLine(process),
             },
-            Stage::Listing(_) => AttemptStage::Reporting,
+            Stage::Shelved | Stage::Listing(_) => AttemptStage::Reporting,
         })
     }
 

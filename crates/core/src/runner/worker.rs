@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::{
-    Argument, Assignment, Defined, Definition, Effect, Extent, Input, Job, Payload, ProcessId, Reply,
+    Argument, Assignment, Defined, Definition, Effect, Extent, Input, Job, NodeId, Payload, ProcessId, Reply,
     RequestId, ResultId, Sealed, Seq, Template, Time, View,
 };
 
@@ -40,6 +40,8 @@ pub(super) struct Worker {
     pub finished_late: usize,
     pub is_revoking: bool,
     pub kill_at: Option<Time>,
+    /// The nodes that it has been told are lost, and on which there is no verdict.
+    pub doubts: BTreeSet<NodeId>,
     /// How long its tasks have lately taken.
     pace_us: u64,
     next_turn: u64,
@@ -53,6 +55,8 @@ pub(super) enum State {
     /// It is being forked for this attempt.
     Starting(SlotId),
     Idle,
+    /// Idle, and given no work while it has doubts.
+    Suspended,
     Busy,
     /// It has been asked to exit.
     Retiring,
@@ -96,6 +100,7 @@ impl Worker {
             finished_late: 0,
             is_revoking: false,
             kill_at: None,
+            doubts: BTreeSet::new(),
             pace_us: FIRST_PACE_US,
             next_turn: 0,
             revoked_below: 0,

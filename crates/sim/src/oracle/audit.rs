@@ -8,10 +8,10 @@ use tenure_core::{OwnerId, ResultId, Time};
 use super::holds::Hold;
 use super::{Call, Oracle, Read};
 use crate::env::Env;
-use crate::is_driver;
 use crate::shell::{Machine, Machines, Transfers};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
+use crate::{driver_of, is_driver};
 
 const RECLAIM_LIMIT: Duration = Duration::from_secs(30);
 const OWNER_LOST_LIMIT: Duration = Duration::from_secs(10);
@@ -114,14 +114,7 @@ impl Oracle {
     pub(super) fn check_deadline(&self, reader: OwnerId, read: &Read, env: &Env) -> Checked {
         for &result in &read.results {
             let Some(died) = self.history.life(result.owner).died else { continue };
-            let (here, there) = (Site::Node(reader.node), Site::Node(result.owner.node));
-            // A driver gives up by itself. A worker waits for a verdict or for proof.
-            let hindered_until = env.troubles.end_of(|trouble| match trouble {
-                Trouble::Paused(site) if site == here => true,
-                _ if is_driver(reader) => trouble.parts(here, there) && !is_driver(result.owner),
-                _ => trouble.parts(here, there) || trouble.parts(here, Site::Head),
-            });
-            let waited = env.now() - died.max(read.asked).max(hindered_until);
+            let waited = env.now() - died.max(read.asked).max(self.hindered_until(reader, result.owner, env));
             ensure!(
                 waited <= OWNER_LOST_LIMIT,
                 OwnerLossIsReported,
@@ -130,6 +123,24 @@ impl Oracle {
             );
         }
         Ok(())
+    }
+
+    /// A driver gives up by itself. A worker does so while its driver answers, or else waits for a verdict.
+    fn hindered_until(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> Time {
+        let apart = |other| env.troubles.parted_until(Site::Node(reader.node), other);
+        let paused = env.troubles.end_of(|trouble| trouble == Trouble::Paused(Site::Node(reader.node)));
+        let from_owner = apart(Site::Node(owner.node));
+        if is_driver(reader) {
+            return if is_driver(owner) { paused } else { paused.max(from_owner) };
+        }
+        let (job, from_head) = (self.history.life(reader).job, apart(Site::Head));
+        if self.history.is_dead(driver_of(job)) {
+            return from_owner.max(from_head);
+        }
+        // Nobody answers a node that has been declared dead, and it hears no answers.
+        let shunned = self.history.outlawed_until(reader.node).max(self.history.outlawed_until(job));
+        let from_driver = apart(Site::Node(job)).max(shunned.unwrap_or_default());
+        from_owner.max(from_head.min(from_driver))
     }
 
     /// Promise 3. The oracle cannot tell which tasks are pending, so it waits until none can be.

@@ -11,7 +11,7 @@ use crate::troubles::Site;
 use crate::violation::{Checked, ensure, violation};
 use crate::{driver_of, is_driver};
 
-/// A driver may give up on an owner that it could not reach for this long, within the window...
+/// A reader may give up on an owner that it could not reach for this long, within the window...
 const LEAST_SILENCE: Duration = Duration::from_secs(6);
 /// ...if the head, too, had trouble within it, and so may not yet be able to give a verdict.
 const SILENCE_WINDOW: Duration = Duration::from_secs(10);
@@ -79,7 +79,9 @@ impl Oracle {
                     "its rebuild missed {:?}",
                     fate.missed
                 );
-                fate.raises > 0 && call.is_some_and(|call| !call.task.retry_exceptions || self.is_spent(call))
+                call.is_some_and(|call| {
+                    self.raises(call) > 0 && (!call.task.retry_exceptions || self.is_spent(call))
+                })
             }
             Cause::WorkerDied { exit, .. } => {
                 let such_deaths = if exit == Exit::OutOfMemory {
@@ -142,14 +144,22 @@ impl Oracle {
         let apart = |other| env.troubles.total(since, env.now(), |trouble| trouble.parts(here, other));
         // Nobody answers a node that has been declared dead.
         let is_shunned = self.history.outlawed_until(reader.node).is_some_and(|until| until > since);
-        let is_silent = is_shunned || apart(Site::Node(owner.node)) >= LEAST_SILENCE;
-        is_driver(reader) && is_silent && !apart(Site::Head).is_zero()
+        // Nor can it ask one whose address it has not been told.
+        let unknown = self.history.introduced(reader.node, owner.node).unwrap_or(env.now()) - since;
+        let is_silent = is_shunned || unknown + apart(Site::Node(owner.node)) >= LEAST_SILENCE;
+        is_silent && !apart(Site::Head).is_zero()
+    }
+
+    /// An exception does not count if its worker had been told of a loss that has not come about.
+    fn raises(&self, call: &Call) -> u32 {
+        let is_false = |told: &&Vec<OwnerId>| told.iter().any(|&owner| !self.history.has_looked_dead(owner));
+        call.fate.get().raises - call.raised_after_being_told.borrow().iter().filter(is_false).count() as u32
     }
 
     /// Only its own worker's deaths use up a task's retries, and its exceptions if it asks for that.
     fn is_spent(&self, call: &Call) -> bool {
         let fate = call.fate.get();
-        let raises = if call.task.retry_exceptions { fate.raises } else { 0 };
+        let raises = if call.task.retry_exceptions { self.raises(call) } else { 0 };
         let least = if self.results[&call.id].handed_out.is_some() { REBUILD_RETRIES } else { 0 };
         call.task.max_retries.is_some_and(|most| fate.deaths + raises > most.max(least))
     }
@@ -221,7 +231,7 @@ impl Oracle {
             || entry.values.iter().any(|value| value.size > self.history.smallest_store)
             || entry.call.as_ref().is_some_and(|call| {
                 let fate = call.fate.get();
-                fate.raises > 0 && !call.task.retry_exceptions
+                self.raises(call) > 0 && !call.task.retry_exceptions
                     || fate.found_no_room
                     // Its owner's node may have had no room to run it, or to keep its output.
                     || self.history.with_full_disks.contains(&result.owner.node)

@@ -27,6 +27,8 @@ pub struct Life {
     /// When its node learnt of its death.
     pub mourned: Option<Time>,
     pub ran: Vec<ResultId>,
+    /// The owners that it was told were lost, while they lived and had had no verdict.
+    pub misled_about: Vec<OwnerId>,
     /// Handles that it, or a submitter of its tasks, took out of an input whose owner had died too long before, and when.
     pub unpacked_late: FxHashMap<ResultId, Time>,
 }
@@ -53,6 +55,8 @@ pub struct History {
     pub a_driver_fell_silent: bool,
     /// Each node, with each other one whose profile it has been told.
     described: FxHashSet<(NodeId, NodeId)>,
+    /// When each node was first told of each other one.
+    introduced: FxHashMap<(NodeId, NodeId), Time>,
     /// Workers that died before they ran anything. A task cannot wait for ever for one that starts.
     pub failed_spawns: u32,
     pub smallest_store: u64,
@@ -77,6 +81,7 @@ impl History {
                 was_retired: false,
                 mourned: None,
                 ran: Vec::new(),
+                misled_about: Vec::new(),
                 unpacked_late: FxHashMap::default(),
             },
         );
@@ -151,12 +156,17 @@ impl History {
 
     /// A head that has forgotten a dead node gives it back as silent. One who never heard what it was must take it
     /// for a driver.
-    pub fn told(&mut self, node: NodeId, lines: &[Member]) {
+    pub fn told(&mut self, node: NodeId, lines: &[Member], now: Time) {
         for Member { peer, profile, verdict } in lines {
             let pair = (node, peer.incarnation.node);
+            self.introduced.entry(pair).or_insert(now);
             self.described.extend(profile.is_some().then_some(pair));
             self.a_driver_fell_silent |= *verdict == Some(Verdict::Silent) && !self.described.contains(&pair);
         }
+    }
+
+    pub fn introduced(&self, node: NodeId, other: NodeId) -> Option<Time> {
+        self.introduced.get(&(node, other)).copied()
     }
 
     /// When the node last stopped counting as dead while it lived, which may be in the future.

@@ -9,13 +9,13 @@ mod holds;
 mod packs;
 mod value;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tenure_core::{
-    AttemptId, Blob, Checksum, Cover, Digest, Ending, Got, Message, NodeId, Outcome, OwnerId, Request,
+    AttemptId, Blob, Cause, Checksum, Cover, Digest, Ending, Got, Message, NodeId, Outcome, OwnerId, Request,
     RequestId, ResultId, Time,
 };
 
@@ -49,6 +49,8 @@ pub struct Call {
     pub names_known: usize,
     pub runs: Cell<u32>,
     fate: Cell<Fate>,
+    /// For each of its exceptions, whom the worker had been misled about.
+    raised_after_being_told: RefCell<Vec<Vec<OwnerId>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -121,7 +123,19 @@ impl Oracle {
     pub fn submitted(&mut self, id: ResultId, submission: Submission, env: &mut Env) {
         let Submission { parent, task, inputs, carried, names_known } = submission;
         let (job, runs, fate) = (self.history.life(id.owner).job, Cell::default(), Cell::default());
-        let call = Rc::new(Call { id, job, parent, task, inputs, carried, names_known, runs, fate });
+        let raised_after_being_told = RefCell::default();
+        let call = Rc::new(Call {
+            id,
+            job,
+            parent,
+            task,
+            inputs,
+            carried,
+            names_known,
+            runs,
+            fate,
+            raised_after_being_told,
+        });
         for index in 0..call.task.outputs.len() {
             self.results.entry(id.owner.result(id.seq.nth(index))).or_default().call = Some(call.clone());
         }
@@ -174,11 +188,15 @@ impl Oracle {
         call
     }
 
-    pub fn ended(&mut self, task: ResultId, ending: &Ending, env: &Env) {
+    pub fn ended(&mut self, task: ResultId, worker: OwnerId, ending: &Ending, env: &Env) {
         self.running -= 1;
         self.active_at = env.now();
         match ending {
-            Ending::Raised { .. } => self.update(task, |fate| fate.raises += 1),
+            Ending::Raised { .. } => {
+                self.update(task, |fate| fate.raises += 1);
+                let told = self.history.life(worker).misled_about.clone();
+                self.call(task).expect("it ran").raised_after_being_told.borrow_mut().push(told);
+            }
             Ending::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
             Ending::Returned { .. } | Ending::Abandoned => {}
         }
@@ -309,7 +327,14 @@ impl Oracle {
         self.check_deadline(reader, &read, env)?;
         match got {
             Got::Expired => env.coverage.count("get: expired"),
-            Got::Failed(failure) => self.judge(reader, &read, failure, env)?,
+            Got::Failed(failure) => {
+                self.judge(reader, &read, failure, env)?;
+                let owner = failure.result.owner;
+                if failure.cause == Cause::OwnerLost && !self.history.has_looked_dead(owner) {
+                    env.coverage.count("get: misled");
+                    self.history.life_mut(reader).misled_about.push(owner);
+                }
+            }
             Got::Values(_) => {
                 env.coverage.count("get: values");
                 for &result in &read.results {

@@ -6,6 +6,7 @@ mod broken;
 mod covers;
 mod drains;
 mod found;
+mod headless;
 mod laggards;
 mod memory;
 mod packs;

@@ -247,7 +247,7 @@ impl Thread {
         client.release(unused, scene);
         client.unpin(std::mem::take(&mut self.views), scene);
         let ending = attempt.end(client, scene);
-        scene.oracle.ended(attempt.id, &ending, scene.env);
+        scene.oracle.ended(attempt.id, client.id, &ending, scene.env);
         let reusable = ending.followable().unwrap_or_default().iter().map(|it| it.payload.clone()).collect();
         client.send(Request::Done(ending), scene.env);
         client.release(returned, scene);

@@ -1,0 +1,65 @@
+//! Promise 4 with no head to give a verdict: a read gives up on an owner that has long been silent.
+//!
+//! That is a guess, so nothing that lasts may follow from it. A pending task goes on waiting for its input, and what
+//! a worker makes of the error does not count (`runner/doubts.rs`).
+//!
+//! A worker gives up only while its job's driver answers. Otherwise it is more likely this node that is cut off,
+//! or else the job is over. So it never takes its own driver for lost.
+
+use std::collections::BTreeMap;
+
+use super::Node;
+use crate::context::{Context, Services};
+use crate::reads::ReadId;
+use crate::timing::{PRESUME_LOST_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
+use crate::{NodeId, ProcessId, Time};
+
+/// Since when each driver has answered without a break. They are asked only while some peer is silent.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Bearings(BTreeMap<NodeId, Time>);
+
+impl Node {
+    pub(super) fn presume_losses(&mut self) {
+        let Self { services: Services { cx, borrows, locator, .. }, reads, runner, bearings, .. } = self;
+        bearings.take(reads.readers().filter_map(|process| runner.job_of(process)), cx);
+        let mut lost = Vec::new();
+        if !self.membership.head_vouches(cx.now) {
+            lost.extend(cx.suspicion.unproven_for(PRESUME_LOST_AFTER, cx.now));
+        }
+        for &node in &lost {
+            let now = cx.now;
+            let may_give_up = |read: ReadId| match runner.job_of(read.process) {
+                Some(job) => reads.is_open(read) && bearings.is_in_touch(job, now),
+                None => read.process == ProcessId::DRIVER,
+            };
+            let told = locator.presume_lost(node, may_give_up, cx);
+            for read in told.into_iter().filter(|read| read.process != ProcessId::DRIVER) {
+                runner.on_presumed(read, node, cx);
+            }
+            borrows.presume_lost(node, cx);
+        }
+        runner.unshelve(&lost, &mut self.services);
+    }
+}
+
+impl Bearings {
+    /// `jobs` are those with a worker that is reading.
+    fn take(&mut self, jobs: impl Iterator<Item = NodeId>, cx: &mut Context) {
+        let silent: Vec<_> = cx.suspicion.unproven_for(SUSPECT_AFTER, cx.now).collect();
+        if silent.is_empty() {
+            return self.0.clear();
+        }
+        jobs.for_each(|job| _ = self.0.entry(job).or_insert(cx.now));
+        for (&job, since) in &mut self.0 {
+            cx.expect(job);
+            if silent.contains(&job) {
+                *since = cx.now;
+            }
+        }
+    }
+
+    /// For as long as a head would have had to listen.
+    fn is_in_touch(&self, job: NodeId, now: Time) -> bool {
+        self.0.get(&job).is_some_and(|&since| now - since >= VERDICT_AFTER)
+    }
+}

@@ -1,0 +1,80 @@
+//! Workers that read while no head can give a verdict. The oracle times each read, and allows no wrong outcome.
+
+use std::time::Duration;
+
+use tenure_core::timing::REMEMBRANCE;
+use tenure_sim::plan::Manner::{Plain, Silent};
+use tenure_sim::plan::{Fault, Folder, Pick, Place, Step};
+
+use crate::script::*;
+
+const OUTAGE: Duration = Duration::from_secs(60);
+
+/// A worker on node 1 lends the driver a handle. The head goes at 1 s. At 3 s a task on node 2 does `reading` with
+/// that handle, and the driver then does `after` with the task's, which is in place 2.
+fn lent_to(reading: impl Into<Vec<Step>>, after: impl Into<Vec<Step>>) -> Script {
+    let (lender, reader) =
+        (task_on(1, [put(SMALL, &[])], value(SMALL, &[0])), task_on(2, reading, value(SMALL, &[])));
+    let lend = [submit(lender, &[], &[]), get(0), sleep(3.0), submit(reader, &[], &[1]), release(1)];
+    Script::new(2, [&lend[..], &after.into()].concat())
+        .at(1.0, Fault::CrashHead { manner: Silent, restart_after: OUTAGE, folder: Folder::Current })
+}
+
+fn pause(slot: usize) -> Fault {
+    Fault::Pause(Place::Node(slot), Duration::from_secs(20))
+}
+
+#[test]
+fn a_worker_gives_up_on_a_dead_owner_in_time_and_its_task_fails_once_there_is_a_verdict() {
+    for manner in [Plain, Silent] {
+        lent_to([get(0)], [get(2)]).at(2.0, crash(1, manner)).check(|report| {
+            saw(report, "error: owner lost", 2..=2);
+            saw(report, "task: run again", 1..=1);
+        });
+    }
+}
+
+#[test]
+fn a_task_that_was_wrongly_told_of_a_loss_runs_again_on_another_worker() {
+    lent_to([get(0)], [get(2)]).at(2.0, pause(1)).check(|report| {
+        saw(report, "get: misled", 1..=1);
+        saw(report, "error", 1..=1);
+        saw(report, "task: run again", 1..=1);
+        saw(report, "process: killed", ..1);
+    });
+}
+
+#[test]
+fn a_task_that_goes_on_after_giving_up_counts_if_the_verdict_comes_first() {
+    let wait = Step::Wait { picks: vec![Pick::At(0)], enough: 1, fetch: true, timeout: None };
+    lent_to([wait, sleep(70.0)], [get(2)])
+        .at(2.0, crash(1, Silent))
+        .check(|report| saw(report, "task: run again", ..1));
+}
+
+#[test]
+fn a_worker_that_cannot_reach_its_driver_either_waits() {
+    let span = Duration::from_secs(20);
+    lent_to([sleep(1.0), get(0)], [get(2)])
+        .at(3.5, Fault::Cut { from: Some(Place::Node(2)), to: None, span })
+        .check(|report| saw(report, "error", ..1));
+}
+
+#[test]
+fn a_worker_gives_up_on_a_dead_owner_that_its_node_has_forgotten() {
+    let (lender, reader) =
+        (task_on(1, [put(SMALL, &[])], value(SMALL, &[0])), task_on(2, [get(0)], value(SMALL, &[])));
+    let forgotten = 2.1 * REMEMBRANCE.as_secs_f32();
+    let lend = [
+        submit(lender, &[], &[]),
+        get(0),
+        sleep(forgotten + 2.0),
+        submit(reader, &[], &[1]),
+        release(1),
+        get(2),
+    ];
+    Script::new(2, lend)
+        .at(1.0, crash(1, Plain))
+        .at(forgotten, Fault::CrashHead { manner: Silent, restart_after: OUTAGE, folder: Folder::Current })
+        .check(|report| saw(report, "task: run again", 1..=1));
+}
