@@ -28,6 +28,8 @@ pub enum Action {
         from: Incarnation,
         to: Incarnation,
     },
+    /// A swamped process comes to some more of its connections.
+    ReadInbox(Site),
     Transfer(usize),
     AbortTransfer(usize),
 
@@ -64,6 +66,7 @@ impl Action {
                 at(process.node)
             }
             Self::Deliver { from, to } => Some((Site::Node(from.node), Site::Node(to.node))),
+            Self::ReadInbox(site) => Some((site, site)),
             Self::ToHead(node, _) => Some((Site::Node(node), Site::Head)),
             Self::FromHead(node, _) => Some((Site::Head, Site::Node(node))),
             Self::PollHead | Self::Probe(_) => Some((Site::Head, Site::Head)),

@@ -31,6 +31,7 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
         Fault::Pause(place, span) => {
             site(place, world).map(|it| begin(Trouble::Paused(it), "fault: pause", span, world))
         }
+        Fault::Swamp { place, round, span } => site(place, world).map(|it| swamp(it, round, span, world)),
         Fault::Cut { from, to, span } => {
             let end = |place: Option<Place>| place.map_or(Some(None), |place| site(place, world).map(Some));
             end(from)
@@ -74,6 +75,18 @@ fn begin(trouble: Trouble, name: &'static str, span: Duration, world: &mut World
     env.coverage.count(name);
     env.announce(Site::Head, format_args!("fault: {trouble:?} for {span:?}"));
     env.troubles.add(trouble, env.now(), span);
+}
+
+fn swamp(site: Site, round: Duration, span: Duration, world: &mut World) {
+    let env = &mut world.env;
+    env.coverage.count("fault: swamp");
+    env.announce(site, format_args!("fault: swamped for {span:?}, with rounds of {round:?}"));
+    match site {
+        Site::Head => world.head.inbox.swamp(site, round, span, env),
+        Site::Node(node) => {
+            world.machines.get_mut(node).expect("it runs").inbox.swamp(site, round, span, env)
+        }
+    }
 }
 
 fn crash_worker(node: NodeId, world: &mut World) {

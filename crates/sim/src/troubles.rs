@@ -1,4 +1,4 @@
-//! The faults that last: pauses, cuts, outages and full disks.
+//! The faults that last: pauses, cuts, arrears, outages and full disks.
 //!
 //! Each one's end is fixed when it begins. The shell asks what is in the way now, and the oracle asks what
 //! was in the way before it excuses anything.
@@ -31,6 +31,8 @@ pub enum Trouble {
         from: Option<Site>,
         to: Option<Site>,
     },
+    /// Its messages may lie unread for this long, which is half a second or more.
+    Behind(Site, Duration),
     HeadDown,
     DiskFull(NodeId),
 }
@@ -42,7 +44,7 @@ impl Trouble {
             Self::Cut { from: source, to: sink } => {
                 from != to && source.is_none_or(|site| site == from) && sink.is_none_or(|site| site == to)
             }
-            Self::HeadDown | Self::DiskFull(_) => false,
+            Self::Behind(..) | Self::HeadDown | Self::DiskFull(_) => false,
         }
     }
 
@@ -86,6 +88,15 @@ impl Troubles {
     /// When the two could last not talk.
     pub fn parted_until(&self, one: Site, other: Site) -> Time {
         self.end_of(|trouble| trouble.parts(one, other))
+    }
+
+    /// The furthest behind that it has been since then.
+    pub fn worst_arrears(&self, site: Site, since: Time) -> Duration {
+        let arrears = self.all.iter().filter_map(|&(trouble, _, end)| match trouble {
+            Trouble::Behind(behind, by) if behind == site && end >= since => Some(by),
+            _ => None,
+        });
+        arrears.max().unwrap_or_default()
     }
 
     /// How long the troubles that match lasted between two times, added up.

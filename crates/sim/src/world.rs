@@ -85,10 +85,14 @@ impl<'plan> World<'plan> {
 
             Action::Deliver { from, to } => {
                 let event = self.network.deliver(from, to, machines, env);
-                if let Some(Event::Received { messages, .. }) = &event {
-                    oracle.overhear(from.node, to.node, messages, env.now());
-                }
+                let event =
+                    machines.get_mut(to.node).zip(event).and_then(|(it, event)| it.inbox.admit(from, event));
                 self.tell(to.node, event);
+            }
+            Action::ReadInbox(Site::Head) => head.read_inbox(env),
+            Action::ReadInbox(Site::Node(node)) => {
+                let read = machines.get_mut(node).map(|it| it.inbox.read(env)).unwrap_or_default();
+                read.into_iter().for_each(|event| self.tell(node, Some(event)));
             }
             Action::Transfer(index) => self.transfers.advance(index, machines, env),
             Action::AbortTransfer(index) => self.transfers.abort(index, machines, env),
@@ -137,6 +141,9 @@ impl<'plan> World<'plan> {
 
     pub fn tell(&mut self, node: NodeId, event: Option<Event>) {
         if let Some((machine, event)) = self.machines.get_mut(node).zip(event) {
+            if let Event::Received { from, messages, .. } = &event {
+                self.oracle.overhear(from.incarnation.node, node, messages, self.env.now());
+            }
             machine.tell(event, &mut self.env);
         }
     }

@@ -81,7 +81,9 @@ impl Oracle {
     fn may_be_late(&self, owner: OwnerId, hold: Hold, env: &Env) -> bool {
         let site = |process: OwnerId| Site::Node(process.node);
         let were_apart = |one, other, since| {
-            env.troubles.total(since, env.now(), |trouble| trouble.parts(site(one), site(other))) >= TOO_LONG
+            let parted =
+                env.troubles.total(since, env.now(), |trouble| trouble.parts(site(one), site(other)));
+            parted + env.troubles.worst_arrears(site(other), since) >= TOO_LONG
         };
         let mut submitters = self.history.life(hold.process).ran.iter().map(|task| task.owner);
         were_apart(hold.process, owner, hold.since)
@@ -114,9 +116,14 @@ impl Oracle {
     pub(super) fn check_deadline(&self, reader: OwnerId, read: &Read, env: &Env) -> Checked {
         for &result in &read.results {
             let Some(died) = self.history.life(result.owner).died else { continue };
-            let waited = env.now() - died.max(read.asked).max(self.hindered_until(reader, result.owner, env));
+            let since = died.max(read.asked).max(self.hindered_until(reader, result.owner, env));
+            // Only its node can tell of a worker's death, and the question and the answer may each lie unread.
+            let arrears =
+                [reader, result.owner].map(|it| env.troubles.worst_arrears(Site::Node(it.node), since));
+            let unread = if is_driver(result.owner) { Duration::ZERO } else { arrears.iter().sum() };
+            let waited = env.now() - since;
             ensure!(
-                waited <= OWNER_LOST_LIMIT,
+                waited <= OWNER_LOST_LIMIT + unread,
                 OwnerLossIsReported,
                 result,
                 "{reader:?} has waited {waited:?}"
@@ -133,7 +140,8 @@ impl Oracle {
         if is_driver(reader) {
             return if is_driver(owner) { paused } else { paused.max(from_owner) };
         }
-        let (job, from_head) = (self.history.life(reader).job, apart(Site::Head));
+        let head_caught_up = env.troubles.end_of(|trouble| matches!(trouble, Trouble::Behind(Site::Head, _)));
+        let (job, from_head) = (self.history.life(reader).job, apart(Site::Head).max(head_caught_up));
         if self.history.is_dead(driver_of(job)) {
             return from_owner.max(from_head);
         }

@@ -146,8 +146,11 @@ impl Oracle {
         let is_shunned = self.history.outlawed_until(reader.node).is_some_and(|until| until > since);
         // Nor can it ask one whose address it has not been told.
         let unknown = self.history.introduced(reader.node, owner.node).unwrap_or(env.now()) - since;
-        let is_silent = is_shunned || unknown + apart(Site::Node(owner.node)) >= LEAST_SILENCE;
-        is_silent && !apart(Site::Head).is_zero()
+        // An answer shows life as of its ping, so the silence may span two pings and their answers.
+        let (there, arrears) = (Site::Node(owner.node), |site| env.troubles.worst_arrears(site, since));
+        let unread = 2 * (arrears(here) + arrears(there));
+        let is_silent = is_shunned || unknown + apart(there) + unread >= LEAST_SILENCE;
+        is_silent && !(apart(Site::Head) + arrears(Site::Head)).is_zero()
     }
 
     /// An exception does not count if its worker had been told of a loss that has not come about.

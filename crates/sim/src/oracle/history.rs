@@ -183,7 +183,9 @@ impl History {
 
 /// How long the node has lately been kept from the head, by troubles that were not the head's own.
 fn silence_of(site: Site, env: &Env) -> Duration {
-    let is_the_heads = |trouble| matches!(trouble, Trouble::HeadDown | Trouble::Paused(Site::Head));
+    let is_the_heads = |trouble| {
+        matches!(trouble, Trouble::HeadDown | Trouble::Paused(Site::Head) | Trouble::Behind(Site::Head, _))
+    };
     let is_its_own = |trouble| !is_the_heads(trouble) && Trouble::parts(trouble, site, Site::Head);
     let since = env.ago(SILENCE_WINDOW);
     let moments =

@@ -118,6 +118,12 @@ pub enum Fault {
         folder: Folder,
     },
     Pause(Place, Duration),
+    /// It takes about `round` to get round its connections, and reads only a little from each.
+    Swamp {
+        place: Place,
+        round: Duration,
+        span: Duration,
+    },
     /// Nothing gets through, in one direction. `None` is everybody.
     Cut {
         from: Option<Place>,
@@ -174,6 +180,7 @@ impl Fault {
             Self::CrashNode { restart_after, .. } | Self::CrashHead { restart_after, .. } => restart_after,
             Self::Drain { restart_after, .. } => DRAIN_TIMEOUT + restart_after,
             Self::Pause(_, span)
+            | Self::Swamp { span, .. }
             | Self::Cut { span, .. }
             | Self::FillDisk(_, span)
             | Self::Slow { span, .. } => span,

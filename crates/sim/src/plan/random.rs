@@ -47,7 +47,21 @@ impl Plan {
         if rng.u8(..8) == 0 {
             plan.add_leaks(&mut rng, drivers, span);
         }
+        if rng.u8(..5) == 0 {
+            plan.add_swamps(&mut rng, drivers, span);
+        }
         plan
+    }
+
+    /// From rounds that go unnoticed, to those that are longer than a suspicion takes.
+    fn add_swamps(&mut self, rng: &mut Rng, drivers: usize, span: Duration) {
+        let mut storm = Storm { rng, drivers, nodes: self.nodes.len() };
+        for _ in 0..storm.rng.usize(1..=3) {
+            let (driver, any) = (storm.rng.usize(..drivers), storm.rng.usize(..storm.nodes));
+            let place = one_of(storm.rng, &[Place::Head, Place::Node(driver), Place::Node(any)]);
+            let round = Duration::from_millis(one_of(storm.rng, &[100, 300, 500, 1_000, 3_000, 8_000]));
+            self.faults.push((up_to(storm.rng, span), Fault::Swamp { place, round, span: storm.span() }));
+        }
     }
 
     /// From leaks that the node has time to see, to those that only the kernel can stop.

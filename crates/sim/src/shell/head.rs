@@ -12,6 +12,7 @@ use tenure_core::{
 };
 
 use super::Machines;
+use super::inbox::Inbox;
 use crate::agenda::{Action, Alarm};
 use crate::env::Env;
 use crate::oracle::Oracle;
@@ -29,6 +30,7 @@ struct Connection {
 
 #[derive(Default)]
 pub struct HeadServer {
+    pub inbox: Inbox<ConnectionId, HeadEvent>,
     core: Option<Head>,
     alarm: Alarm,
     has_ever_run: bool,
@@ -76,6 +78,7 @@ impl HeadServer {
     pub fn crash(&mut self, manner: Manner, env: &mut Env) {
         self.core = None;
         self.connections.clear();
+        self.inbox.clear();
         if manner == Manner::Plain {
             self.reset_all(env);
         }
@@ -129,7 +132,11 @@ impl HeadServer {
         if matches!(event, HeadEvent::Closed(_)) {
             self.connections.remove(&id);
         }
-        self.tell(event, env);
+        self.inbox.admit(id, event).into_iter().for_each(|event| self.tell(event, env));
+    }
+
+    pub fn read_inbox(&mut self, env: &mut Env) {
+        self.inbox.read(env).into_iter().for_each(|event| self.tell(event, env));
     }
 
     pub fn deliver_to_node(&mut self, node: NodeId, id: ConnectionId) -> Option<Event> {
@@ -154,6 +161,7 @@ impl HeadServer {
     pub fn poll(&mut self, machines: &Machines, env: &mut Env, oracle: &mut Oracle) -> Checked {
         let is_due = self.alarm.rings(&mut env.agenda, Action::PollHead);
         let Some(core) = self.core.as_mut().filter(|_| is_due) else { return Ok(()) };
+        core.note_arrears(env.now(), self.inbox.arrears(env.now()));
         let mut effects = Vec::new();
         let next = core.poll(env.now(), &mut effects).max(Time { micros: env.now().micros + 1 });
         self.alarm.set(next, &mut env.agenda, Action::PollHead);

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    CopyId, DiskOp, Effect, Event, Extent, Job, Moment, Node, NodeConfig, NodeId, OwnerId, ProcessId,
-    Profile, Reply, ResultId, Time,
+    CopyId, DiskOp, Effect, Event, Extent, Incarnation, Job, Moment, Node, NodeConfig, NodeId, OwnerId,
+    ProcessId, Profile, Reply, ResultId, Time,
 };
 
 use super::disk::Disk;
+use super::inbox::Inbox;
 use super::memory::Memory;
 use super::store::{Bytes, Store};
 use crate::agenda::{Action, Alarm};
@@ -32,6 +33,8 @@ pub struct Machine {
     pub store: Store,
     pub disk: Disk,
     pub memory: Memory,
+    /// For its links. The head's line does not wait behind them.
+    pub inbox: Inbox<Incarnation, Event>,
     /// A worker stays until the core has been told that it exited.
     pub processes: BTreeMap<ProcessId, Process>,
     /// Set once it is told to drain.
@@ -74,6 +77,7 @@ impl Machine {
             store: Store::new(id),
             disk: Disk::new(id, plan.disk_bytes),
             memory: Memory::new(id, env.now()),
+            inbox: Inbox::default(),
             processes: BTreeMap::new(),
             restart_after: None,
             clock_offset,
@@ -105,6 +109,7 @@ impl Machine {
     /// Says how the workers that these effects kill will have died.
     pub fn poll(&mut self, effects: &mut Vec<Effect>, env: &mut Env) -> Death {
         self.is_stirred = false;
+        self.core.note_arrears(env.now() + self.clock_offset, self.inbox.arrears(env.now()));
         let next = self.core.poll(env.now() + self.clock_offset, effects);
         let next = Time { micros: next.micros.saturating_sub(self.clock_offset.as_micros() as u64) };
         let next = if next > env.now() { next } else { env.now() + BUSY_POLL };

@@ -2,6 +2,7 @@
 
 mod disk;
 mod head;
+mod inbox;
 mod machine;
 mod memory;
 mod network;
