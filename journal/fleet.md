@@ -101,15 +101,15 @@ roster, so this says nothing of the memory that a whole roster takes. All that w
 |---|---|---|---|---|---|---|
 | 2,000 | 50 ms | 2% | 2.1 | 0.16, 2 | 1 | 0.25 ms |
 | 10,000 | 50 ms | 0.4% | 2.0 | 0.03, 1 | 1 | 0.25 ms |
-| 2,000 | 2 s | 78% | 5.3 | 2.1, 8 | 7 | 14 ms |
-| 200 | 200 ms | 78% | 5.2 | 4.8, 12 | 2 | 8 ms |
+| 2,000 | 2 s | 78% | 6.0 | 2.1, 8 | 7 | 13 ms |
+| 200 | 200 ms | 78% | 5.9 | 4.9, 11 | 2 | 9 ms |
 
 The head has 4 messages a second for each node, whatever the tasks do, and sends each node each line of the
-roster 1.04 to 1.08 times. The second and third rows are from before changes 6 and 7.
+roster 1.04 to 1.08 times. All four rows are of commit 3b87769.
 
 The test of fair shares failed at first, with 0.65 on 32 nodes. We lengthened its warm-up to 45 s, and
 [the audit](audit.md) put it back and limited a job's debt instead, by a figure that was fitted to two fleets.
-[many-drivers](many-drivers.md) has what replaced that. With it, the last row has 5.9 messages a task.
+[many-drivers](many-drivers.md) has what replaced that. Before it, the last two rows had 5.3 and 5.2 messages a task.
 
 ## What broke, and what was done
 
