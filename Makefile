@@ -18,7 +18,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 # Fault tests measure promised time limits, so nothing may run beside them.
 .NOTPARALLEL:
 .PHONY: help install demo test lint test-rust test-sim test-python test-acceptance \
-	test-saturation test-chaos test-audit test-sim-long model-check fuzz format lock clean
+	test-saturation test-slurm test-chaos test-audit test-sim-long model-check fuzz format lock clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s%s\n", $$1, $$2 }' Makefile
@@ -58,6 +58,9 @@ test-acceptance: install $(VENV)/.tools ## The 34 fault scenarios, and one short
 
 test-saturation: install $(VENV)/.tools ## Long: five minutes of full cores and 200 MB transfers
 	$(BIN)/pytest -m saturation
+
+test-slurm: install ## Long: deploy/tenure.sbatch on a real Slurm, in namespaces of its own (needs root and slurm-wlm)
+	PATH=$(abspath $(BIN)):$$PATH tests/slurm.sh
 
 test-chaos: install $(VENV)/.tools ## Long: 20 chaos runs of 120 s, from CHAOS_SEED on (needs root)
 	@for seed in $$(seq $(CHAOS_SEED) $$(( $(CHAOS_SEED) + 19 ))); do \
