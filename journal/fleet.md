@@ -59,10 +59,39 @@ cores, and read by one. It took 1.4 GiB, and no node was declared dead (`fleet.p
 - One node had 16.2 MB when fresh, and kept 24.2 after a job, mostly because its fork server had imported NumPy. Now
   one that has had no worker for 30 s is replaced, which leaves 17.7 MB. The next job's first task then takes
   76 ms, as on a fresh node (80 and 95), where it took 17. Not to import NumPy there would cost every worker that
-  much. While a driver stays, its last workers keep the node over 20 MB for 5 idle minutes, so that a person
-  who pauses does not pay for their imports again. (`uss` counts none of what a fork server shares with a worker.)
+  much. While a driver stays, its last workers keep the node over 20 MB for 5 idle minutes: see below.
 - 300 drivers had the 30,000 tasks a second that they offered, and fair shares when backlogged. See
   [many-drivers](many-drivers.md).
+
+### Workers that linger: kept
+
+Nodes of one CPU, three for each row, on a machine that was swamped by other work. Memory is the anonymous pages of
+the node and all that it started, each counted once. (`uss` would give 12.7 MB for the first row, since it leaves out
+what a fork server shares with a worker.)
+
+| The task imports | 35 s later, with its worker | Next task | Once the worker has gone | Next task |
+|---|---|---|---|---|
+| nothing | 25 MB | 1.0 to 1.5 ms | 16.3 MB | 73 to 88 ms |
+| pandas | 70 MB | 1.0 to 1.2 ms | 16.3 MB | 330 to 450 ms |
+| scikit-learn | 134 MB | 1.1 to 1.2 ms | 16.3 MB | 1.3 to 1.9 s |
+
+The node's own process is 7.8 MB in every cell. The rest is interpreters and the job's imports, and to free those is
+to pay for them again: a person who pauses in a notebook would wait up to 2 s, and lose whatever tasks had cached.
+Even the first row would need its worker retired, and nothing tells us that it holds no such cache. Paging it out needs
+swap. We found no way that costs users nothing, so the 5 minutes stay, and so does the miss.
+
+### Slurm
+
+`make test-slurm` runs `deploy/tenure.sbatch` under Slurm 22.05.8, with munge and two `slurmd` on one machine. A job
+succeeds, fails, loses a node, loses its head, is cancelled, and runs out of time. Each must end in the right state,
+with the driver's exit code and the right answer if it gets that far, and leave no process or file. All six pass.
+It tracks processes by parentage: `proctrack/cgroup` and separate machines were not tried. The first trial found three faults.
+
+| What happened | Fix |
+|---|---|
+| After `scancel` the nodes drained, with the head gone, until Slurm killed them 30 s later. Their spill files stayed. | `--drain-timeout 0`. It now takes 2 s. |
+| The driver died of the same signal, and its spill file stayed too. | It gets a temporary folder that the script removes. |
+| A job that had lost its head got the right answer, and was reported as failed. | Bash unsets a dead coprocess's id, so the script keeps a copy. |
 
 ### CPU per task
 
