@@ -39,7 +39,7 @@ impl Node {
 
     pub(super) fn on_heard(&mut self, node: NodeId) {
         if self.services.cx.suspicion.on_heard(node, self.services.cx.now) {
-            self.services.placement.set_suspect(node, false);
+            self.services.placement.on_cleared(node);
             self.owners.on_cleared();
         }
     }
@@ -55,7 +55,7 @@ impl Node {
         let Services { cx, placement, store, .. } = &mut self.services;
         to_ping.into_iter().for_each(|node| cx.send(node, Message::Ping));
         for node in suspected {
-            placement.set_suspect(node, true);
+            placement.on_suspected(node, cx);
             store.abort_downloads(|source| source == node, cx);
         }
     }

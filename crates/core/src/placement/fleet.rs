@@ -25,7 +25,7 @@ pub(super) struct Fleet {
     nodes: BTreeMap<NodeId, Seat>,
     /// In the order of their latest failures.
     broken: Vec<NodeId>,
-    /// Each with when a reader last named it.
+    /// Each with when it was last found at fault.
     shunned: BTreeMap<NodeId, Time>,
     warm: Ranking,
     cold: Ranking,
@@ -62,8 +62,10 @@ pub(super) struct Seat {
     pub is_stuck: bool,
     /// It gets work only while no other node has a free CPU.
     pub is_slow: bool,
-    /// What it makes is slow to fetch, so it gets only work that no other node could do.
+    /// What it makes is slow to fetch, or often out of reach, so it gets only work that no other node could do.
     is_shunned: bool,
+    /// When it alone, or nearly so, last came under suspicion.
+    pub fell_silent: Option<Time>,
     /// It has ended an attempt whose time was a fair sample.
     pub has_been_timed: bool,
     /// How much of the CPU that this node's driver has had the runner knows of.
@@ -211,6 +213,7 @@ impl Fleet {
             is_stuck: false,
             is_slow: false,
             is_shunned: false,
+            fell_silent: None,
             has_been_timed: false,
             served_cpu_us: 0,
             claim: 0,

@@ -315,8 +315,23 @@ impl Placement {
         self.fleet.update(node, |seat| seat.is_warm = false);
     }
 
-    pub fn set_suspect(&mut self, node: NodeId, is_suspect: bool) {
-        self.fleet.update(node, |seat| seat.is_suspect = is_suspect);
+    /// A node that falls silent again and again is shunned, since each time strands all that it has made. If
+    /// many are silent at once, the fault is not theirs.
+    pub fn on_suspected(&mut self, node: NodeId, cx: &Context) {
+        let is_alone = cx.suspicion.suspects().nth(self.fleet.most_laggards()).is_none();
+        let mut before = None;
+        self.fleet.update(node, |seat| {
+            seat.is_suspect = true;
+            before = is_alone.then(|| seat.fell_silent.replace(cx.now)).flatten();
+        });
+        // That reaches back beyond a shunning, during which it is seldom waited for.
+        if before.is_some_and(|before| cx.now - before < 2 * SCORE_LASTS) {
+            self.fleet.shun(node, cx.now);
+        }
+    }
+
+    pub fn on_cleared(&mut self, node: NodeId) {
+        self.fleet.update(node, |seat| seat.is_suspect = false);
     }
 
     /// No worker could start for a task on `node`. Returns whether a sound node fits it, or one that is expected back.

@@ -97,6 +97,24 @@ fn a_very_slow_disk_does_not_set_the_finish_time() {
 }
 
 #[test]
+fn a_node_that_keeps_falling_silent_does_not_set_the_finish_time() {
+    // Each silence is long enough for suspicion, and too short for a verdict. Without it the job would take 12 s.
+    let pause = Fault::Pause(Place::Node(1), Duration::from_secs(2));
+    let script = Script::new(NODES, rounds(24, 2, &anywhere(0.1, MIB)));
+    (1..12)
+        .fold(script, |script, turn| script.at(2.5 * turn as f32, pause))
+        .check(|report| took_under(15.0, report));
+}
+
+#[test]
+fn a_node_that_is_silent_once_is_used_again() {
+    let script = Script::new(NODES, rounds(24, 2, &anywhere(0.1, MIB)));
+    script
+        .at(2.5, Fault::Pause(Place::Node(1), Duration::from_secs(2)))
+        .check(|report| took_under(11.5, report));
+}
+
+#[test]
 fn a_source_that_its_owner_can_hear_and_its_reader_cannot_is_not_waited_for() {
     let reader = task_on(1, [], value(SMALL, &[]));
     let inputs: Vec<_> = (0..WIDTH).collect();
