@@ -152,7 +152,7 @@ impl Seat {
         !self.is_home && self.is_contended()
     }
 
-    fn is_usable(&self) -> bool {
+    pub fn is_usable(&self) -> bool {
         !self.is_suspect && !self.is_broken && !self.is_shunned
     }
 

@@ -362,7 +362,7 @@ impl Placement {
         for node in lapsed.map(|(&node, _)| node).collect::<Vec<_>>() {
             self.fleet.pardon(node);
         }
-        if self.fleet.free_cpu(1, true) == 0 {
+        if !self.has_cpu_to_spare() {
             return Vec::new();
         }
         for node in self.stalls.find(&self.outstanding, &self.fleet, now) {
@@ -371,6 +371,19 @@ impl Placement {
         }
         let laggards = self.paces.slow().chain(self.fleet.shunned().keys().copied());
         laggards.filter(|node| self.outstanding.contains_key(node)).collect()
+    }
+
+    /// Whether a CPU would still be free once all the work that is waiting, here or on a runner, had been given one.
+    fn has_cpu_to_spare(&self) -> bool {
+        if self.fleet.free_cpu(1, true) == 0 {
+            return false;
+        }
+        let placeable = self.ready.lines.iter().filter(|(_, line)| self.best(line).is_some());
+        let here = placeable.map(|(needs, line)| needs.cpu.saturating_mul(line.tickets.len() as u64));
+        let seats = self.outstanding.keys().filter_map(|&node| self.fleet.seat(node));
+        let there = seats.filter(|seat| seat.is_usable()).map(Seat::excess);
+        let waiting = here.chain(there).fold(0, u64::saturating_add);
+        self.fleet.free_cpu(waiting.saturating_add(1), true) > waiting
     }
 
     /// Leaves out for a while a node whose outputs are slow to fetch.

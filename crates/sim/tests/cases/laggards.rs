@@ -194,3 +194,14 @@ fn nor_when_their_lengths_have_a_heavy_tail() {
     let steps: Vec<_> = [sleep(2.0)].into_iter().chain((0..400).map(task)).collect();
     with_cpus(8, Script::new(NODES, steps)).check(ran_once);
 }
+
+#[test]
+fn nor_when_cpus_are_free_only_because_the_submitter_is_behind() {
+    // Two long tasks fill one node. The others run dry whenever the driver stops, though it has plenty for them.
+    let task = |seconds| submit(anywhere(seconds, SMALL), &[], &[]);
+    let steps = [vec![sleep(2.0)], vec![task(0.02); 60], vec![task(3.0); 2], vec![task(0.02); 1000]].concat();
+    let stop = Fault::Pause(Place::Node(0), Duration::from_millis(200));
+    (0..6)
+        .fold(Script::new(3, steps), |script, turn| script.at(3.5 + 0.3 * turn as f32, stop))
+        .check(ran_once);
+}
