@@ -139,7 +139,11 @@ impl Slot {
                 Body::Stored { checksum, .. } => {
                     let copy =
                         CopyId { result: leader.owner.result(leader.seq.nth(index as usize)), checksum };
-                    View::Mapped(services.store.try_acquire(copy, &services.cx)?)
+                    View::Mapped(match self.stage {
+                        // Its worker goes straight on with the bytes that it has just written, wherever they are.
+                        Stage::Assigned(_) => services.store.acquire_unchecked(copy)?,
+                        _ => services.store.try_acquire(copy, &services.cx)?,
+                    })
                 }
             });
         }

@@ -170,6 +170,13 @@ impl Store {
         }
     }
 
+    /// Pins a copy that has only just been written, and so needs no check even if it is on disk.
+    pub fn acquire_unchecked(&mut self, copy: CopyId) -> Option<Extent> {
+        let extent = self.shelf.copies.get(copy)?.extent;
+        self.pin(extent);
+        Some(extent)
+    }
+
     /// Pins a copy. If it is not at hand, [`Signal::Acquired`] follows.
     pub fn acquire(&mut self, location: &Location, taker: Taker, cx: &mut Context) -> Option<Extent> {
         let extent = self.try_acquire(location.copy, cx);

@@ -52,3 +52,18 @@ fn a_node_stays_for_as_long_as_what_its_worker_owns_is_held() {
         saw(report, "error", 0..=0);
     });
 }
+
+/// As it is for an heir, whose memory is all taken by the copies that are on their way to it.
+#[test]
+fn a_chain_whose_outputs_find_room_only_on_disk_runs_once() {
+    const STORE_BYTES: u64 = 1 << 20;
+    let link = |before| submit(anywhere(0.001, LARGE), &[0, before], &[]);
+    let steps = [put(STORE_BYTES, &[])].into_iter().chain((0..30).map(link)).chain([get(30)]);
+    let mut script = Script::new(1, steps.collect::<Vec<_>>());
+    script.0.nodes[1].store_bytes = STORE_BYTES + LARGE / 2;
+    script.check(|report| {
+        saw(report, "disk: reserved", 30..);
+        saw(report, "worker: ran ahead", 1..);
+        saw(report, "task: run again", 0..=0);
+    });
+}
