@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tenure_core::timing::EXPECTED_BACK_FOR;
-use tenure_core::{NodeId, Printed, Reply};
+use tenure_core::{NodeId, Printed, Reply, Warning};
 
 use crate::channel::{Channel, Topic};
 use crate::{errors, resources};
@@ -53,23 +53,7 @@ impl Notices {
     fn render(&mut self, notice: Reply) -> Notice {
         match notice {
             Reply::Print { node, printed } => (self.new_lines(node, &printed), printed.to_stderr),
-            Reply::Unplaceable { task, needs } => {
-                let needs = resources::to_amounts(&needs);
-                let warning = format!(
-                    "tenure: warning: task {task} needs {needs:?}, and no live node can fit it. It waits for a node \
-                     that can: start one, or ask for less.\n"
-                );
-                (warning, true)
-            }
-            Reply::NoWorkers { task, node, exit } => {
-                let warning = format!(
-                    "tenure: warning: task {task} cannot begin: {} A node that has left may only be restarting, \
-                     so the task waits for that, for up to {} s.\n",
-                    errors::no_workers(node, exit),
-                    EXPECTED_BACK_FOR.as_secs()
-                );
-                (warning, true)
-            }
+            Reply::Warn(warning) => (format!("tenure: warning: {}\n", describe(warning)), true),
             other => unreachable!("{other:?} is not a notice"),
         }
     }
@@ -109,6 +93,22 @@ impl Notices {
             }
         }
         None
+    }
+}
+
+fn describe(warning: Warning) -> String {
+    match warning {
+        Warning::Unplaceable { task, needs } => format!(
+            "task {task} needs {:?}, and no live node can fit it. It waits for a node that can: start one, or ask \
+             for less.",
+            resources::to_amounts(&needs)
+        ),
+        Warning::NoWorkers { task, node, exit } => format!(
+            "task {task} cannot begin: {} A node that has left may only be restarting, so the task waits for \
+             that, for up to {} s.",
+            errors::no_workers(node, exit),
+            EXPECTED_BACK_FOR.as_secs()
+        ),
     }
 }
 

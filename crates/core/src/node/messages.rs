@@ -113,10 +113,7 @@ impl Node {
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
             Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
             Message::PrintsReceived { bytes } => self.prints.on_confirmed(from, bytes),
-            Message::Unplaceable { task, needs } => self.tell_driver(Reply::Unplaceable { task, needs }),
-            Message::NoWorkers { task, node, exit } => {
-                self.tell_driver(Reply::NoWorkers { task, node, exit })
-            }
+            Message::Warn(warning) => self.tell_driver(Reply::Warn(warning)),
         }
     }
 

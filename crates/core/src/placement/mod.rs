@@ -43,7 +43,7 @@ use crate::context::Context;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{
     Attempt, AttemptId, Defined, Definition, Exit, Load, Map, Message, NodeId, Outcome, OwnerId, Profile,
-    Resources, ResultId, Set, Sizes, Template, Time,
+    Resources, ResultId, Set, Sizes, Template, Time, Warning,
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
@@ -341,7 +341,8 @@ impl Placement {
         }
         let must_wait = self.absentees.can_run(&template.needs);
         if must_wait && self.absentees.wait(template.job.driver, cx.now) {
-            cx.send(template.job.driver, Message::NoWorkers { task: template.name.clone(), node, exit });
+            let warning = Warning::NoWorkers { task: template.name.clone(), node, exit };
+            cx.send(template.job.driver, Message::Warn(warning));
         }
         must_wait
     }
@@ -523,8 +524,8 @@ impl Placement {
                 .take_if(|since| cx.now - *since >= WARN_UNPLACEABLE_AFTER)
                 .is_some()
             {
-                let warning = Message::Unplaceable { task: line.template.name.clone(), needs: needs.clone() };
-                cx.send(line.template.job.driver, warning);
+                let warning = Warning::Unplaceable { task: line.template.name.clone(), needs: needs.clone() };
+                cx.send(line.template.job.driver, Message::Warn(warning));
             }
             !line.tickets.is_empty()
         });

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Cancellation, Exit, Extent, Failure, Job, NodeId, OwnerId, ProcessId, Refusal, RequestId,
-    Resources, ResultId, Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View,
+    Blob, Cancellation, Extent, Failure, Job, NodeId, OwnerId, ProcessId, Refusal, RequestId, ResultId,
+    Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View, Warning,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -211,17 +211,7 @@ pub enum Reply {
         node: NodeId,
         printed: Printed,
     },
-    /// For the driver to show: no live node can fit this task, which waits for one.
-    Unplaceable {
-        task: String,
-        needs: Resources,
-    },
-    /// For the driver to show: no live node can start a worker for this task, which waits for one that has left.
-    NoWorkers {
-        task: String,
-        node: NodeId,
-        exit: Exit,
-    },
+    Warn(Warning),
     /// For the driver to `Supply`.
     Wanted(Wanter, String),
     Supplied {

@@ -1,8 +1,8 @@
-//! Why a result has no value. A dependent task fails with the very same failure.
+//! Why a result has no value. A dependent task fails with the very same failure. And why one has none yet.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, NodeId, OwnerId, ResultId};
+use crate::{Blob, NodeId, OwnerId, Resources, ResultId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Failure {
@@ -53,6 +53,15 @@ pub struct StoreFull {
     pub capacity: u64,
     /// The owners with most in the store and on its disk, largest first, and their bytes.
     pub largest: Vec<(OwnerId, u64)>,
+}
+
+/// Why a task, named here, is waiting for a node. It is for the job's driver to show.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Warning {
+    /// No live node fits it.
+    Unplaceable { task: String, needs: Resources },
+    /// None that fits it can start a worker, but one that has left is expected back. The last to try ended so.
+    NoWorkers { task: String, node: NodeId, exit: Exit },
 }
 
 impl Failure {

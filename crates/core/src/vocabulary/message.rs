@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, NodeId, OwnerId, Peer, Printed,
-    Resources, ResultId, Round, StoreFull, Template, TemplateId, Wanter,
+    ResultId, Round, StoreFull, Template, TemplateId, Wanter, Warning,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -126,15 +126,7 @@ pub enum Message {
     PrintsReceived {
         bytes: u64,
     },
-    Unplaceable {
-        task: String,
-        needs: Resources,
-    },
-    NoWorkers {
-        task: String,
-        node: NodeId,
-        exit: Exit,
-    },
+    Warn(Warning),
 }
 
 /// A download whose source is far slower than its reader's other sources.

@@ -1,7 +1,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use tenure_core::{Event, Incarnation, Message, Peer, Resources};
+use tenure_core::{Event, Incarnation, Message, Peer, Resources, Warning};
 use tenure_link::{Listener, Notice, serve_as_head};
 use tokio::net::TcpListener;
 
@@ -53,7 +53,10 @@ async fn resets_lose_and_repeat_nothing() {
 #[tokio::test]
 async fn huge_batches_cross_in_both_directions_at_once() {
     let (mut a, mut b) = (Node::start(), Node::start());
-    let huge = vec![Message::Unplaceable { task: "x".repeat(100 << 20), needs: Resources::default() }];
+    let huge = vec![Message::Warn(Warning::Unplaceable {
+        task: "x".repeat(100 << 20),
+        needs: Resources::default(),
+    })];
     a.send(b.peer, huge.clone());
     b.send(a.peer, huge.clone());
     assert!(a.received().await == huge && b.received().await == huge);

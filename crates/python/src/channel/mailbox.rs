@@ -190,7 +190,7 @@ impl Contents {
                 self.orders.push_back(reply);
                 Topic::Orders
             }
-            Reply::Print { .. } | Reply::Unplaceable { .. } | Reply::NoWorkers { .. } => {
+            Reply::Print { .. } | Reply::Warn(_) => {
                 self.notices.push(reply);
                 Topic::Notices
             }

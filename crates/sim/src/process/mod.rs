@@ -10,7 +10,7 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request};
+use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request, Warning};
 
 use self::client::Client;
 pub use self::client::args;
@@ -180,11 +180,11 @@ impl Process {
                 thread.answer(reply, &mut self.client, scene)?;
                 self.run(id, scene)
             }
-            Reply::Unplaceable { .. } => {
+            Reply::Warn(Warning::Unplaceable { .. }) => {
                 scene.env.coverage.count("driver: warned of an unplaceable task");
                 Ok(())
             }
-            Reply::NoWorkers { .. } => {
+            Reply::Warn(Warning::NoWorkers { .. }) => {
                 scene.env.coverage.count("driver: warned of a wait for a sound node");
                 Ok(())
             }
