@@ -7,12 +7,15 @@ mod etcd;
 mod host;
 mod machine;
 mod oracle;
+#[path = "../stepped/mod.rs"]
+mod stepped;
 mod world;
 
 use std::time::Duration;
 use std::{env, panic};
 
 use fastrand::Rng;
+use stepped::Stepped;
 use tenure_core::timing::VERDICT_AFTER;
 use world::{Fault, HEADS, World};
 

@@ -11,9 +11,9 @@ use crate::etcd::{Etcd, Ticket};
 use crate::host::Host;
 use crate::machine::Machine;
 use crate::oracle::Oracle;
+use crate::stepped::Stepped;
 
 pub const HEADS: usize = 3;
-const STEP: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -84,36 +84,9 @@ impl World {
         })
     }
 
-    pub fn pass(&mut self, span: Duration) {
-        (0..span.as_millis() / STEP.as_millis()).for_each(|_| self.step());
-    }
-
     pub fn pass_up_to(&mut self, longest: Duration) {
         let span = longest.mul_f64(self.rng.f64());
         self.pass(span);
-    }
-
-    /// Returns how long it took.
-    #[track_caller]
-    pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
-        let began = self.now;
-        while !condition(self) {
-            assert!(self.now - began < Duration::from_secs(60), "it never happened");
-            self.step();
-        }
-        self.now - began
-    }
-
-    fn step(&mut self) {
-        self.now = self.now + STEP;
-        (0..self.machines.len()).for_each(|node| self.run_node(node));
-        for head in 0..HEADS {
-            if self.runs(head) {
-                self.run_election(head);
-                self.run_head(head);
-            }
-            self.run_etcd();
-        }
     }
 
     fn run_node(&mut self, node: usize) {
@@ -194,5 +167,21 @@ impl World {
 
     fn has(&self, fault: Fault) -> bool {
         self.faults.contains(&fault)
+    }
+}
+
+impl Stepped for World {
+    const STEP: Duration = Duration::from_millis(10);
+
+    fn step(&mut self) {
+        self.now = self.now + Self::STEP;
+        (0..self.machines.len()).for_each(|node| self.run_node(node));
+        for head in 0..HEADS {
+            if self.runs(head) {
+                self.run_election(head);
+                self.run_head(head);
+            }
+            self.run_etcd();
+        }
     }
 }

@@ -1,10 +1,13 @@
 //! What one head leaves to the next, and what is forgotten. Hours pass here, so the nodes run no tasks.
 
 mod cluster;
+#[path = "../stepped/mod.rs"]
+mod stepped;
 
 use std::time::Duration;
 
 use cluster::Cluster;
+use stepped::Stepped;
 use tenure_core::timing::{LONG_ARREARS, REMEMBRANCE, VERDICT_AFTER};
 use tenure_core::{Effect, Incarnation, RosterRecord};
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use tenure_core::timing::REMEMBRANCE;
 use tenure_core::*;
 
-const STEP: Duration = Duration::from_millis(50);
+use crate::stepped::Stepped;
+
 const ASKER: ConnectionId = ConnectionId(u64::MAX);
 
 pub struct Machine {
@@ -115,31 +116,34 @@ impl Cluster {
         self.wait_for_status()
     }
 
-    pub fn pass(&mut self, span: Duration) {
-        (0..span.as_millis() / STEP.as_millis()).for_each(|_| self.step());
-    }
-
     /// As `pass`, with a head whose messages have been waiting for `arrears`.
     pub fn pass_behind(&mut self, span: Duration, arrears: Duration) {
-        for _ in 0..span.as_millis() / STEP.as_millis() {
+        for _ in 0..span.as_millis() / Self::STEP.as_millis() {
             self.head.as_mut().expect("a head is running").note_arrears(self.now, arrears);
             self.step();
         }
     }
 
-    /// Returns how long it took.
-    #[track_caller]
-    pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
-        let began = self.now;
-        while !condition(self) {
-            assert!(self.now - began < Duration::from_secs(60), "it never happened");
-            self.step();
+    fn deliver(&mut self, connection: ConnectionId, message: FromHead) {
+        match &message {
+            FromHead::Status(lines) => self.status = Some(lines.iter().map(|line| line.0.clone()).collect()),
+            FromHead::Welcome(lines) | FromHead::News(lines) => {
+                let alive = lines.iter().filter(|line| line.verdict.is_none());
+                self.told_alive.extend(alive.map(|line| line.peer.incarnation));
+            }
+            _ => {}
         }
-        self.now - began
+        if let Some(machine) = self.machines.values_mut().find(|it| it.connection == Some(connection)) {
+            machine.core.handle(self.now, Event::FromHead(message));
+        }
     }
+}
+
+impl Stepped for Cluster {
+    const STEP: Duration = Duration::from_millis(50);
 
     fn step(&mut self) {
-        self.now = self.now + STEP;
+        self.now = self.now + Self::STEP;
         for machine in self.machines.values_mut().filter(|machine| !machine.is_paused) {
             if machine.connection.is_none() && self.head.is_some() {
                 machine.connection = self.numbers.next().map(ConnectionId);
@@ -156,20 +160,6 @@ impl Cluster {
                 HeadEffect::Send(connection, message) => self.deliver(connection, message),
                 HeadEffect::Probe(_) => {}
             }
-        }
-    }
-
-    fn deliver(&mut self, connection: ConnectionId, message: FromHead) {
-        match &message {
-            FromHead::Status(lines) => self.status = Some(lines.iter().map(|line| line.0.clone()).collect()),
-            FromHead::Welcome(lines) | FromHead::News(lines) => {
-                let alive = lines.iter().filter(|line| line.verdict.is_none());
-                self.told_alive.extend(alive.map(|line| line.peer.incarnation));
-            }
-            _ => {}
-        }
-        if let Some(machine) = self.machines.values_mut().find(|it| it.connection == Some(connection)) {
-            machine.core.handle(self.now, Event::FromHead(message));
         }
     }
 }
