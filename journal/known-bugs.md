@@ -37,6 +37,7 @@ so that is now a `WorkerCrashedError`.
 
 Meanwhile a broken node is tried once a second, and the driver is warned at once of what the error would say. The price:
 on a cluster that has just lost a node, a bad `runtime_env` gives that warning, and the error up to 5 minutes later.
+The audit's judge had excused this error, and tasks that never ran, after a restart of every node. It no longer does.
 
 ## What a task started outlived a killed fork server
 

@@ -43,6 +43,7 @@ SOUND = [
     *_outage("deafen", "d3", 35.7, 41), _read("late", 38.1, "OwnerLostError"),
     _made("prompt", "d4"), *_outage("deafen", "d4", 35.7, 41),
     _made("later", "d5"), *_outage("throttle", "d5", 32, 40), *_outage("deafen", "d5", 36.5, 41),
+    *_outage("restart_all", "n0", 44, 46), *_outage("poison", "n1", 45, 48),
     Event(kind="let_go", at=50, job="d0"), _status(51),
 ]  # fmt: skip
 
@@ -61,6 +62,7 @@ FORGERIES = [
     ("P1", _read("child", 25, "OwnerLostError")),
     ("P1", _read("fragile", 3, "WorkerCrashedError")),
     ("P1", _read("own", 15, "WorkerStartError")),
+    ("P1", _read("own", 46, "WorkerStartError")),
     ("P1", Event(kind="stormed", at=5, is_right=False)),
     ("P1", Event(kind="strayed", at=5, start=4, is_right=False, error=["TaskCancelledError"])),
     ("P2", _read("other", 15, "ObjectFreedError")),

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from auditing.record import Event
 
-VERDICT_S, OWNER_LOST_S, RECLAIM_S, FAILED_REBUILD_S = 6, 10, 30, 10
+VERDICT_S, OWNER_LOST_S, RECLAIM_S = 6, 10, 30
 LEAST_SILENCE_S = 4.5  # The verdict takes "about 6 seconds".
 HEARSAY_S = 2  # A new head takes this much of a silence on the word of a node, which may be the deaf one.
 REJOIN_S = 5  # After a cut has healed, until the victim is heard again.
@@ -106,7 +106,7 @@ class Judge:
                 yield Finding("carries on", f"at {it.at - self.origin:.1f} s: {it}")
         ran, survivors = {it.salt for it in self.of["ran"]}, {it.job for it in self.of["let_go"]}
         for it in self.of["forgotten"]:
-            if it.job in survivors and it.salt not in ran and not self.had_no_sound_node(it.at, it.at + 90):
+            if it.job in survivors and it.salt not in ran:
                 yield Finding("P5", f"{it.job}'s task of {it.at - self.origin:.1f} s never ran")
         yield from self.judge_ending()
 
@@ -165,7 +165,7 @@ class Judge:
                 return any(
                     self.was_cancelled(it.id) for it in [made, *(it for _, it in self.unsecured(made))]
                 )
-            case "ObjectStoreFullError" | "WorkerStartError":
+            case "ObjectStoreFullError":
                 tasks = [made, *(it for _, it in self.unsecured(made))]
                 return any(self.lacked_means(error, it.at, read.at) for it in tasks)
             case "OwnerLostError":
@@ -252,20 +252,7 @@ class Judge:
         return silence.start
 
     def lacked_means(self, error: str | None, since: float, until: float) -> bool:
-        if error == "WorkerStartError":
-            return self.had_no_sound_node(since - FAILED_REBUILD_S, until)
         return error == "ObjectStoreFullError" and self.a_disk_was_full(since, until)
-
-    def had_no_sound_node(self, since: float, until: float) -> bool:
-        """Whether a node that could start no worker may have been the first back, after all had been killed."""
-        outages = [it for each in self.outages.values() for it in each]
-        for gap in (it for it in outages if it.fault == "restart_all"):
-            waits = (it.end for it in self.outages["head"] if it.start < gap.end + 1)
-            back = max([gap.end, *waits]) + REJOIN_S
-            is_poisoned = any(it.fault == "poison" and it.start < back and it.end > gap.end for it in outages)
-            if is_poisoned and gap.end < until and since < back:
-                return True
-        return False
 
     def a_disk_was_full(self, since: float, until: float) -> bool:
         outages = (it for each in self.outages.values() for it in each)
