@@ -230,8 +230,8 @@ A driver of its own cluster was also ended by Ctrl-C, SIGQUIT, a hang-up and SIG
 | The timing above | A driver that was behind counted no silence at all, and a flood of output keeps it behind for ever. That broke promise 4. | **Fixed.** Only a pause stops that clock. Never waiting would fail a live owner whose answer is behind its own output, so the driver first reads on through that owner's messages. |
 | Reading | When every node had failed to start a worker, tasks went to whichever had room. They used up their tries on one that was broken for good, beside one that had recovered. | **Fixed.** They wait for the one that failed longest ago. |
 | Reading, and a node five times slower | The guarantees said that a node must be ten times slower for its work to run twice. Three times is enough, over four tasks. | The page is corrected. |
-| Killing a fork server | Its workers die, but the processes that their tasks started live on. | **Not fixed**, and listed. By then the group's number might be another's. |
-| Reading | A broken node that is the only one alive fails its tasks, though a sound one is restarting. A head that stays half a second behind gives no verdict, though no load here made it so. | **Not fixed**, and listed. |
+| Killing a fork server | Its workers die, but the processes that their tasks started live on. | Not fixed then. [Now it is](known-bugs.md). |
+| Reading | A broken node that is the only one alive fails its tasks, though a sound one is restarting. A head that stays half a second behind gives no verdict, though no load here made it so. | **Not fixed**, and listed. The first is [now fixed](known-bugs.md). |
 
 ### Two failures under extreme load
 
