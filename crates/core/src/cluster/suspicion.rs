@@ -138,10 +138,12 @@ impl Suspicion {
         let mut overdue = Overdue::default();
         for (&node, watch) in &mut self.watches {
             let silence = now - watch.silent_since;
+            // A node that is behind counts no silence, but must not give up on a peer that it has never asked.
+            let is_ping_due = silence >= PING_AFTER || now - watch.unproven_since >= SUSPECT_AFTER;
             match &mut watch.stage {
-                Stage::Waiting if silence >= PING_AFTER => {
+                Stage::Waiting if is_ping_due => {
                     // However late the ping is, it gets its full time to be answered.
-                    watch.silent_since = watch.silent_since + (silence - PING_AFTER);
+                    watch.silent_since = watch.silent_since + silence.saturating_sub(PING_AFTER);
                     watch.stage = Stage::Pinged { at: now, is_suspect: false };
                     overdue.to_ping.push(node);
                 }
