@@ -7,12 +7,16 @@
 //! or else the job is over. So it never takes its own driver for lost.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::Node;
 use crate::context::{Context, Services};
 use crate::reads::ReadId;
 use crate::timing::{PRESUME_LOST_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
 use crate::{NodeId, ProcessId, Time};
+
+/// A busy driver answers late. It is enough that it does so twice as fast as an owner must.
+const BREAK: Duration = PRESUME_LOST_AFTER.checked_div(2).unwrap();
 
 /// Since when each driver has answered without a break. They are asked only while some peer is silent.
 #[derive(Clone, Debug, Default)]
@@ -45,10 +49,10 @@ impl Node {
 impl Bearings {
     /// `jobs` are those with a worker that is reading.
     fn take(&mut self, jobs: impl Iterator<Item = NodeId>, cx: &mut Context) {
-        let silent: Vec<_> = cx.suspicion.unproven_for(SUSPECT_AFTER, cx.now).collect();
-        if silent.is_empty() {
+        if cx.suspicion.unproven_for(SUSPECT_AFTER, cx.now).next().is_none() {
             return self.0.clear();
         }
+        let silent: Vec<_> = cx.suspicion.unproven_for(BREAK, cx.now).collect();
         jobs.for_each(|job| _ = self.0.entry(job).or_insert(cx.now));
         for (&job, since) in &mut self.0 {
             cx.expect(job);

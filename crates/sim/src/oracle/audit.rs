@@ -22,6 +22,9 @@ const AFTERMATH: Duration = Duration::from_secs(10);
 /// A worker that cannot reach the owner for nearly all the slack may be too late to be listed.
 const TOO_LONG: Duration = Duration::from_secs(8);
 
+/// A worker is out of touch with a driver whose answers take this long.
+const SLOWEST_ANSWER: Duration = Duration::from_millis(1500);
+
 impl Oracle {
     pub fn audit(&mut self, machines: &Machines, transfers: &Transfers, env: &mut Env) -> Checked {
         self.holds.held().try_for_each(|result| self.check_held(result, machines, env))?;
@@ -148,6 +151,7 @@ impl Oracle {
         // Nobody answers a node that has been declared dead, and it hears no answers.
         let shunned = self.history.outlawed_until(reader.node).max(self.history.outlawed_until(job));
         let from_driver = apart(Site::Node(job)).max(shunned.unwrap_or_default());
+        let from_driver = from_driver.max(env.troubles.slow_until(reader.node, job, SLOWEST_ANSWER));
         from_owner.max(from_head.min(from_driver))
     }
 

@@ -61,6 +61,18 @@ fn a_worker_that_cannot_reach_its_driver_either_waits() {
 }
 
 #[test]
+fn a_worker_gives_up_in_time_though_its_node_or_its_driver_is_a_second_behind() {
+    for slot in [0, 2] {
+        let swamp =
+            Fault::Swamp { place: Place::Node(slot), round: Duration::from_millis(900), span: OUTAGE };
+        lent_to([get(0)], [get(2)])
+            .at(2.0, crash(1, Silent))
+            .at(2.0, swamp)
+            .check(|report| saw(report, "error: owner lost", 2..=2));
+    }
+}
+
+#[test]
 fn a_worker_gives_up_on_a_dead_owner_that_its_node_has_forgotten() {
     let (lender, reader) =
         (task_on(1, [put(SMALL, &[])], value(SMALL, &[0])), task_on(2, [get(0)], value(SMALL, &[])));
