@@ -43,7 +43,8 @@ class Trace:
 
     def notes(self, event: str) -> list[Note]:
         path = self.folder / f"{event}.notes"
-        lines = path.read_text().splitlines() if path.exists() else []
+        # A line that is being appended across the end of a page can be seen in part.
+        *lines, _unfinished = (path.read_text() if path.exists() else "").split("\n")
         return [Note(node, int(pid)) for node, pid in map(str.split, lines)]
 
     def count(self, event: str) -> int:
