@@ -12,6 +12,7 @@ import argparse
 import contextlib
 import json
 import os
+import signal
 import tempfile
 import threading
 import time
@@ -19,6 +20,7 @@ from collections import Counter
 from pathlib import Path
 
 import numpy as np
+import psutil
 from cluster import MIB, RUNTIMES, Cluster, Machine, isolate
 from network import Network
 from spreading import throttle
@@ -58,13 +60,19 @@ def run_job(rt, shape: str, log: Path, slowdown: dict[str, float]) -> None:
 
 @contextlib.contextmanager
 def stuttering(node: Machine):
-    done = threading.Event()
+    # `node.pause` reads the machine's whole process table, which may take longer than a turn does.
+    processes, done = node.processes(), threading.Event()
+
+    def send(number: int):
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
 
     def stutter():
         while not done.wait(0.05):
-            node.pause()
+            send(signal.SIGSTOP)
             time.sleep(0.45)
-            node.resume()
+            send(signal.SIGCONT)
 
     thread = threading.Thread(target=stutter)
     thread.start()
