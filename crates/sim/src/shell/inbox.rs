@@ -39,6 +39,7 @@ struct Swamp {
 struct Round {
     stop: u32,
     between_stops: Duration,
+    end: Time,
     has_leftovers: bool,
 }
 
@@ -97,26 +98,25 @@ impl<Connection: Ord + Hash, Event> Inbox<Connection, Event> {
 
 impl Swamp {
     fn move_on(&mut self, env: &mut Env) {
+        let now = env.now();
         if self.round.stop == 0 {
-            self.begin_round(env);
+            if !self.round.has_leftovers {
+                self.caught_up = now;
+            }
+            let stop_us = (self.usual_round / STOPS).as_micros() as u64;
+            let between_stops = Duration::from_micros(env.rng.u64(stop_us / 2..stop_us * 3 / 2));
+            self.round = Round { between_stops, ..Round::default() };
         }
-        env.agenda.at(self.until.min(env.now() + self.round.between_stops), Action::ReadInbox(self.site));
-    }
+        let Round { stop, between_stops, .. } = self.round;
+        env.agenda.at(self.until.min(now + between_stops), Action::ReadInbox(self.site));
 
-    fn begin_round(&mut self, env: &mut Env) {
-        let (now, length) = (env.now(), self.usual_round.mul_f32(0.5 + env.rng.f32()));
-        if !self.round.has_leftovers {
-            self.caught_up = now;
-        }
-        self.round = Round { between_stops: length / STOPS, ..Round::default() };
-        let (behind_from, end) = (now.max(self.caught_up + BEHIND), self.until.min(now + length));
-        if behind_from <= end {
+        // The round's end is known as it begins, unless a pause puts it off.
+        let (behind_from, end) =
+            (now.max(self.caught_up + BEHIND), self.until.min(now + between_stops * (STOPS - stop)));
+        if end > std::mem::replace(&mut self.round.end, end) && behind_from <= end {
             env.coverage.count("inbox: a round behind");
-            env.troubles.add(
-                Trouble::Behind(self.site, end - self.caught_up),
-                behind_from,
-                end + BEHIND - behind_from,
-            );
+            let trouble = Trouble::Behind(self.site, end - self.caught_up);
+            env.troubles.add(trouble, behind_from, end + BEHIND - behind_from);
         }
     }
 }
