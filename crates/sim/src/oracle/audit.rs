@@ -150,8 +150,10 @@ impl Oracle {
         }
         // Nobody answers a node that has been declared dead, and it hears no answers.
         let shunned = self.history.outlawed_until(reader.node).max(self.history.outlawed_until(job));
-        let from_driver = apart(Site::Node(job)).max(shunned.unwrap_or_default());
-        let from_driver = from_driver.max(env.troubles.slow_until(reader.node, job, SLOWEST_ANSWER));
+        // One whose welcome went astray may be given tasks, but says nothing until it has had another.
+        let mute = self.history.joined_at(reader.node).unwrap_or(env.now());
+        let slow = env.troubles.slow_until(reader.node, job, SLOWEST_ANSWER);
+        let from_driver = apart(Site::Node(job)).max(shunned.unwrap_or_default()).max(mute).max(slow);
         from_owner.max(from_head.min(from_driver))
     }
 

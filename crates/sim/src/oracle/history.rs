@@ -45,7 +45,8 @@ pub struct History {
     /// The verdicts on nodes that were in fact alive.
     sentences: Vec<Sentence>,
     declared: Vec<Incarnation>,
-    admitted: Vec<NodeId>,
+    /// When each node was first welcomed.
+    admitted: FxHashMap<NodeId, Time>,
     /// A fault, a crash or a cancellation: anything that gives the core a reason to kill a worker.
     pub has_been_shaken: bool,
     pub a_node_ran_a_task_twice: bool,
@@ -142,7 +143,7 @@ impl History {
     }
 
     pub fn joined(&mut self, incarnation: Incarnation, now: Time) {
-        self.admitted.push(incarnation.node);
+        self.admitted.entry(incarnation.node).or_insert(now);
         for sentence in &mut self.sentences {
             if sentence.incarnation.node == incarnation.node && sentence.incarnation < incarnation {
                 sentence.rejoined.get_or_insert(now);
@@ -151,7 +152,11 @@ impl History {
     }
 
     pub fn has_joined(&self, node: NodeId) -> bool {
-        self.admitted.contains(&node)
+        self.admitted.contains_key(&node)
+    }
+
+    pub fn joined_at(&self, node: NodeId) -> Option<Time> {
+        self.admitted.get(&node).copied()
     }
 
     /// A head that has forgotten a dead node gives it back as silent. One who never heard what it was must take it

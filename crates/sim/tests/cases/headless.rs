@@ -73,6 +73,24 @@ fn a_worker_gives_up_in_time_though_its_node_or_its_driver_is_a_second_behind() 
 }
 
 #[test]
+fn a_worker_whose_node_has_missed_its_welcome_waits_for_another() {
+    let (lender, reader) =
+        (task_on(1, [put(SMALL, &[])], value(SMALL, &[0])), task_on(2, [get(0)], value(SMALL, &[])));
+    let steps = [submit(lender, &[], &[]), get(0), sleep(3.0), submit(reader, &[], &[1]), release(1), get(2)];
+    let mut script = Script::new(2, steps)
+        .at(1.0, crash(1, Silent))
+        .at(
+            2.01,
+            Fault::Cut { from: Some(Place::Head), to: Some(Place::Node(2)), span: Duration::from_secs(1) },
+        )
+        .at(2.5, Fault::CrashHead { manner: Silent, restart_after: OUTAGE, folder: Folder::Current });
+    // The cut comes between its hello and the answer.
+    script.0.nodes[2].starts_after = Duration::from_secs(2);
+    script.0.pace.poll = Duration::from_millis(20);
+    script.check(|report| saw(report, "error: owner lost", 1..));
+}
+
+#[test]
 fn a_worker_gives_up_on_a_dead_owner_that_its_node_has_forgotten() {
     let (lender, reader) =
         (task_on(1, [put(SMALL, &[])], value(SMALL, &[0])), task_on(2, [get(0)], value(SMALL, &[])));
