@@ -50,7 +50,30 @@ impl Plan {
         if rng.u8(..5) == 0 {
             plan.add_swamps(&mut rng, drivers, span);
         }
+        if rng.u8(..10) == 0 {
+            plan.add_outage(&mut rng, &workload, drivers, span);
+        }
         plan
+    }
+
+    /// Takes the head away for long, and meanwhile silences nodes for long enough that readers give up on them.
+    fn add_outage(&mut self, rng: &mut Rng, workload: &Workload, drivers: usize, span: Duration) {
+        for program in self.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
+            *program = [&[workload.loan(rng)], &program[..]].concat().into();
+        }
+        let (begins, restart_after) = (up_to(rng, span / 2), Duration::from_secs(rng.u64(9..60)));
+        self.faults.push((
+            begins,
+            Fault::CrashHead { manner: Manner::Silent, restart_after, folder: Folder::Current },
+        ));
+        let mut storm = Storm { rng, drivers, nodes: self.nodes.len() };
+        for _ in 0..storm.rng.usize(1..=5) {
+            let kind = one_of(
+                storm.rng,
+                &[Kind::PauseNode, Kind::PauseNode, Kind::Isolate, Kind::CutPair, Kind::CrashRunner],
+            );
+            self.faults.push((begins + up_to(storm.rng, span), storm.fault(kind)));
+        }
     }
 
     /// From rounds that go unnoticed, to those that are longer than a suspicion takes.

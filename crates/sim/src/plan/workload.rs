@@ -135,6 +135,31 @@ impl Workload {
         Step::Fork(Vec::new(), steps.into())
     }
 
+    /// A thread that has a worker own a result, and then has tasks read it now and again, among other things.
+    pub fn loan(&self, rng: &mut Rng) -> Step {
+        let submit = |steps: Vec<Step>, output, carried| {
+            let task = Arc::new(Task { spread: true, ..Task::new(steps, vec![output]) });
+            Step::Submit { task, inputs: Vec::new(), carried }
+        };
+        let owned = Contents { size: 8, inner: vec![LATEST] };
+        let mut steps =
+            vec![submit(vec![Step::Put(self.contents(rng))], owned, Vec::new()), Step::Get(vec![LATEST])];
+        for _ in 0..rng.usize(2..8) {
+            let picks = vec![Pick::At(0)];
+            let read = if rng.bool() {
+                Step::Get(picks)
+            } else {
+                Step::Wait { picks, enough: 1, fetch: true, timeout: None }
+            };
+            let mut reader = vec![Step::Sleep(up_to(rng, self.span)), read];
+            reader.extend((0..rng.usize(..4)).map(|_| self.step(rng, 1)));
+            steps.push(submit(reader, self.contents(rng), vec![Pick::At(1)]));
+            steps.push(Step::Sleep(up_to(rng, self.span / 8)));
+        }
+        steps.extend((0..4).map(|back| Step::Get(vec![Pick::Recent(back)])));
+        Step::Fork(Vec::new(), steps.into())
+    }
+
     /// A history that the driver owns, or else a worker, to whom the latest handle is a borrowed input.
     pub fn history(&self, rng: &mut Rng) -> Vec<Step> {
         let mut steps = self.chain(rng);
