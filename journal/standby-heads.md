@@ -75,6 +75,24 @@ gave 7.7 and 7.8 s.
 Losing etcd's leader alone now caused a needless takeover in 4 runs of 6, against 2 of 9 before. The limit of 2 s without
 word from etcd has not changed, but it is now exact, where it used to be noticed up to a tick late. The runs are too few to
 say whether that is the cause. A longer limit would keep nodes longer with a head that has been replaced, so it stayed.
+[The cure](#an-election-within-etcd) came later.
+
+## An election within etcd
+
+It takes 1 to 2 s, and the client loses up to 1 s more on requests that were dropped. So the limit of 2 s could not tell
+it from a head that is cut off. etcd's members can: each answers a serializable read with no leader. After any request
+that fails, the leader now asks them all at once. If most name its term, it is not cut off and no standby could be writing,
+so it stays, for up to 5 s. A head that reaches only a minority goes after 2 s, as before.
+
+| Not done (reasoned) | Why |
+|---|---|
+| A longer limit | A head that is cut off from etcd would be replaced that much later. |
+| Asking one member | It may be on the head's side of a partition. |
+| Sending the nodes to the standbys, and keeping the term | Their challenge races the leader for an etcd that has just come back. A longer wait for it would slow the worst failover, when both leaders go at once. |
+
+Killing, pausing and unplugging etcd's leader, eight times each, caused 7 takeovers in 24 before, at a load of about 100,
+and none in 24 after, at 30 to 70. No simulated failover changed. A leader that has a line to save during the election
+still falls silent until it is saved, and may be replaced.
 
 ## Not restarting the clock
 

@@ -80,6 +80,11 @@ def test_an_etcd_that_comes_back_empty_revives_nobody(play):
 
 
 @pytest.mark.privileged
+def test_a_leader_waits_for_an_election_within_etcd_but_not_for_ever(play):
+    play("leaderless_etcd")
+
+
+@pytest.mark.privileged
 def test_a_cluster_at_rest_writes_nothing_to_etcd(play):
     play("rest")
 

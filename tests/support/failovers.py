@@ -219,6 +219,18 @@ def wiped_etcd_revives_nobody() -> str:
     return ""
 
 
+def leaderless_etcd() -> str:
+    """Its members hear the heads but not each other. A head that is cut off goes after 2 s."""
+    site = Site()
+    began = time.time()
+    for member, other in itertools.combinations(site.etcd, 2):
+        site.cut(member, [site.hosts[other]])
+    (stood_by, *_) = eventually(lambda: site.logged("this head stands by"), "the leader to step down")
+    figure = f"the leader stayed for {stood_by.at - began:.1f} s"
+    assert stood_by.at - began > 3, figure
+    return figure
+
+
 def rest() -> str:
     """etcd keeps every revision until it is compacted, so a head that wrote regularly would fill it."""
     site = Site()

@@ -1,12 +1,12 @@
 //! The one call that heads make to etcd, a transaction, through its JSON gateway.
 //!
-//! Every transaction is linearizable, whichever member takes it.
+//! Every transaction is linearizable, whichever member takes it, unless it has only [`Operation::GetLocally`].
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use std::{fmt, fs};
+use std::{fmt, fs, thread};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::{Error as _, IgnoredAny};
@@ -51,6 +51,8 @@ pub(super) enum Condition {
 
 pub(super) enum Operation {
     Get(String),
+    /// From the member's own copy, which it can do with no leader.
+    GetLocally(String),
     /// From the first key, up to but not including the second.
     GetRange(String, String),
     Put(String, Vec<u8>),
@@ -93,12 +95,27 @@ impl Client {
         operations: &[Operation],
         patience: Duration,
     ) -> Result<Option<Outcome>, EtcdError> {
-        let request = json!({
-            "compare": conditions.iter().map(Condition::json).collect::<Value>(),
-            "success": operations.iter().map(Operation::json).collect::<Value>(),
-        });
-        let answer = self.post(request.to_string(), patience);
+        let answer = self.post(request(conditions, operations), patience);
         answer.inspect_err(|_| self.current = (self.current + 1) % self.endpoints.0.len())
+    }
+
+    /// Gives the transaction to every member at once, and says whether its conditions hold for most.
+    pub(super) fn most_agree(
+        &self,
+        conditions: &[Condition],
+        operations: &[Operation],
+        patience: Duration,
+    ) -> bool {
+        let (members, (sender, answers)) = (self.endpoints.0.len(), mpsc::channel());
+        for current in 0..members {
+            let (member, body, sender) =
+                (Self { current, ..self.clone() }, request(conditions, operations), sender.clone());
+            // One that is dead takes all its time, and is not waited for. With no thread, a member counts as silent.
+            let _ = thread::Builder::new()
+                .spawn(move || sender.send(matches!(member.post(body, patience), Ok(Some(_)))));
+        }
+        drop(sender);
+        answers.into_iter().filter(|&holds| holds).nth(members / 2).is_some()
     }
 
     fn post(&self, body: String, patience: Duration) -> Result<Option<Outcome>, EtcdError> {
@@ -110,6 +127,14 @@ impl Client {
         let excerpt = || text.trim().chars().take(200).collect();
         decode_answer(&text).map_err(|_| EtcdError::Refused { url: url.clone(), answer: excerpt() })
     }
+}
+
+fn request(conditions: &[Condition], operations: &[Operation]) -> String {
+    let request = json!({
+        "compare": conditions.iter().map(Condition::json).collect::<Value>(),
+        "success": operations.iter().map(Operation::json).collect::<Value>(),
+    });
+    request.to_string()
 }
 
 /// `None` if the transaction's conditions did not hold.
@@ -133,6 +158,7 @@ impl Operation {
         let range = |from, to| json!({"key": text(from), "range_end": text(to)});
         match self {
             Self::Get(key) => json!({"request_range": {"key": text(key)}}),
+            Self::GetLocally(key) => json!({"request_range": {"key": text(key), "serializable": true}}),
             Self::GetRange(from, to) => json!({"request_range": range(from, to)}),
             Self::Put(key, value) => json!({"request_put": {"key": text(key), "value": text(value)}}),
             Self::Delete(key) => json!({"request_delete_range": {"key": text(key)}}),

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tenure_core::election::{Answer, DOUBT_LIMIT, Deposed, Leader, Standby, Step, Transaction};
+use tenure_core::election::{Answer, DOUBT_LIMIT, Deposed, Guard, Leader, Standby, Step, Transaction};
 use tenure_core::{Origin, RosterRecord, Time};
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -129,6 +129,9 @@ impl Courier {
     }
 
     fn ask(&mut self, transaction: Transaction, patience: Duration) -> Answer {
+        if let Some(guard @ Guard::IsRemembered(_)) = transaction.guard {
+            return self.keys.canvass(guard, patience);
+        }
         let outcome = self.keys.ask(transaction, patience);
         match (&outcome, std::mem::replace(&mut self.is_troubled, outcome.is_err())) {
             (Err(error), false) => warn!("{error} (still trying)"),

@@ -13,7 +13,7 @@ use tenure_core::election::{Answer, Batch, Change, Guard, Revision, Sight, TermN
 
 use super::EtcdOptions;
 use super::client::Condition::{Holds, WrittenAt};
-use super::client::Operation::{Delete, DeleteRange, Get, GetRange, Put};
+use super::client::Operation::{Delete, DeleteRange, Get, GetLocally, GetRange, Put};
 use super::client::{Client, Condition, EtcdError, Operation, Outcome};
 use crate::records::{decode_records, encode_records};
 
@@ -46,13 +46,23 @@ impl Keys {
         Ok(Answer::Done { sight, roster })
     }
 
+    /// Puts the guard to each member on its own.
+    pub(super) fn canvass(&self, guard: Guard, patience: Duration) -> Answer {
+        let (sight, roster) = Default::default();
+        let holds =
+            self.client.most_agree(&self.conditions(guard), &[GetLocally(self.key("leader"))], patience);
+        if holds { Answer::Done { sight, roster } } else { Answer::Unknown }
+    }
+
     fn conditions(&self, guard: Guard) -> Vec<Condition> {
         let written_at = |key, at: Option<Revision>| WrittenAt(self.key(key), at.map_or(0, |at| at.0));
         match guard {
             Guard::Unchanged(Sight { term, challenge }) => {
                 vec![written_at("leader", term), written_at("challenge", challenge)]
             }
-            Guard::Leads(name) => vec![Holds(self.key("leader"), self.leader(name))],
+            Guard::Leads(name) | Guard::IsRemembered(name) => {
+                vec![Holds(self.key("leader"), self.leader(name))]
+            }
         }
     }
 

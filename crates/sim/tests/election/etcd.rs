@@ -23,6 +23,7 @@ pub struct Etcd {
     /// What it has been sent waits until it is back.
     pub is_down: bool,
     pub is_rough: bool,
+    pub is_electing: bool,
     pub writes: i64,
     sight: Sight,
     leader: Option<TermName>,
@@ -41,6 +42,9 @@ impl Etcd {
         loop {
             let arrived = self.requests.iter().position(|(due, ..)| *due <= now && !self.is_down)?;
             let (_, ticket, Transaction { guard, change }) = self.requests.remove(arrived);
+            if self.is_electing && !matches!(guard, Some(Guard::IsRemembered(_))) {
+                continue;
+            }
             let holds = guard.is_none_or(|guard| self.holds(guard));
             let change = change.filter(|_| holds);
             let roster = change.clone().map(|change| self.apply(change)).unwrap_or_default();
@@ -67,7 +71,7 @@ impl Etcd {
     fn holds(&self, guard: Guard) -> bool {
         match guard {
             Guard::Unchanged(sight) => sight == self.sight,
-            Guard::Leads(name) => self.leader == Some(name),
+            Guard::Leads(name) | Guard::IsRemembered(name) => self.leader == Some(name),
         }
     }
 

@@ -166,6 +166,45 @@ fn a_verdict_comes_in_time_through_a_second_takeover() {
 }
 
 #[test]
+fn a_leader_is_kept_through_an_election_within_etcd() {
+    for_each_seed(|rng| {
+        let mut world = calm(rng);
+        let term = world.etcd.term();
+        world.inflict(Fault::EtcdElecting);
+        // On its default settings, a round takes 1 to 2 s. This allows for a split vote.
+        world.pass_up_to(seconds(4.0));
+        world.heal(|_, _| true);
+        world.pass(seconds(5.0));
+        assert!(world.etcd.term() == term && world.is_whole());
+        Duration::ZERO
+    });
+}
+
+#[test]
+fn a_leader_that_is_lost_during_an_election_within_etcd_is_replaced_as_soon_after_it() {
+    check_each(&LOSSES, seconds(2.8), |world, loss| {
+        let lost = world.leader();
+        world.inflict(Fault::EtcdElecting);
+        world.pass_up_to(seconds(2.0));
+        lose_leader(world, loss);
+        world.pass_up_to(seconds(2.0));
+        world.heal(|fault, _| *fault == Fault::EtcdElecting);
+        world.wait_until(|world| world.leader() != lost)
+    });
+}
+
+#[test]
+fn a_leader_lets_the_nodes_go_if_etcd_stays_without_one_of_its_own() {
+    for_each_seed(|rng| {
+        let mut world = calm(rng);
+        world.inflict(Fault::EtcdElecting);
+        let kept = world.wait_until(|world| world.machines.iter().all(|machine| machine.line.is_none()));
+        assert!(kept < VERDICT_AFTER, "{kept:?}");
+        kept
+    });
+}
+
+#[test]
 fn a_leader_that_most_nodes_reach_is_kept_and_at_little_cost_to_etcd() {
     const SPAN_S: i64 = 30;
     for_each_seed(|rng| {

@@ -29,6 +29,8 @@ pub enum Fault {
     },
     NodePaused(usize),
     EtcdDown,
+    /// It has no leader, and drops all that needs one.
+    EtcdElecting,
     EtcdRough,
 }
 
@@ -151,6 +153,7 @@ impl World {
 
     fn run_etcd(&mut self) {
         (self.etcd.is_down, self.etcd.is_rough) = (self.has(Fault::EtcdDown), self.has(Fault::EtcdRough));
+        self.etcd.is_electing = self.has(Fault::EtcdElecting);
         while let Some((head, change)) = self.etcd.next_change(self.now, &mut self.rng) {
             self.oracle.on_change(head, &change, &self.etcd, self.now);
         }

@@ -2,16 +2,23 @@
 //!
 //! It is driven apart from the head's loop, and dismisses challenges only while that loop is turning and
 //! hears most of the nodes. So a head that is stuck, or cut off from them, is replaced like a dead one.
+//!
+//! When etcd does not answer, either this head is cut off and should make way, or etcd is electing a leader of its
+//! own and no standby could do better. Its members, asked one by one, tell which.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{Answer, Batch, Change, DOUBT_LIMIT, Guard, PAUSE, Revision, Step, TermName, Transaction};
-use crate::timing::HEAD_SILENCE;
+use crate::timing::{CATCH_UP, HEAD_SILENCE, VERDICT_AFTER};
 use crate::{RosterRecord, Time};
 
 /// How often it looks for a challenge, and makes sure that it still leads.
 const LOOK_INTERVAL: Duration = Duration::from_millis(125);
+
+/// It waits this long for an election within etcd, which takes 1 to 2 s a round. If it has been replaced after all, it
+/// still lets the nodes go before its successor can find them silent.
+const ELECTION_LIMIT: Duration = VERDICT_AFTER.saturating_sub(CATCH_UP);
 
 /// This keeps a request far below etcd's limit of 1.5 MiB.
 const RECORDS_PER_BATCH: usize = 1000;
@@ -20,7 +27,7 @@ const RECORDS_PER_BATCH: usize = 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deposed {
     Replaced,
-    /// etcd has not confirmed it for [`DOUBT_LIMIT`].
+    /// etcd has been out of reach for [`DOUBT_LIMIT`], or without a leader of its own for too long.
     InDoubt,
 }
 
@@ -34,6 +41,9 @@ pub struct Leader {
     asked: (Errand, Time),
     /// When the term lapses, unless etcd confirms it again.
     lapses: Result<Time, Deposed>,
+    confirmed: Time,
+    /// Whether the last question went unanswered, and it has yet to find out why.
+    must_canvass: bool,
     /// Until when the head's loop counts as turning, and as hearing most nodes.
     fit_until: Time,
     is_challenged: bool,
@@ -46,6 +56,7 @@ enum Errand {
     Look,
     Dismiss,
     Save,
+    Canvass,
 }
 
 impl Leader {
@@ -56,6 +67,8 @@ impl Leader {
             unsaved: VecDeque::new(),
             asked: (Errand::Look, now),
             lapses: Ok(now + DOUBT_LIMIT),
+            confirmed: now,
+            must_canvass: false,
             fit_until: now + HEAD_SILENCE,
             is_challenged: false,
             look_at: now,
@@ -91,6 +104,7 @@ impl Leader {
     pub fn poll(&mut self, now: Time) -> Result<Step, Deposed> {
         let time_left = self.time_left(now)?;
         let (errand, change) = match self.unsaved.front() {
+            _ if self.must_canvass => (Errand::Canvass, None),
             _ if now < self.retry_at => return Ok(Step::Wait(self.retry_at)),
             _ if self.is_challenged && now < self.fit_until => (Errand::Dismiss, Some(Change::Dismiss)),
             Some(change) => (Errand::Save, Some(change.clone())),
@@ -98,15 +112,25 @@ impl Leader {
             None => (Errand::Look, None),
         };
         self.asked = (errand, now);
-        let transaction = Transaction { guard: Some(Guard::Leads(self.name)), change };
+        let transaction = match errand {
+            Errand::Canvass => Transaction { guard: Some(Guard::IsRemembered(self.name)), change: None },
+            _ => Transaction { guard: Some(Guard::Leads(self.name)), change },
+        };
         let patience = transaction.patience().min(time_left);
         Ok(Step::Ask(transaction, patience))
     }
 
     pub fn on_answer(&mut self, now: Time, answer: Answer) {
         let (errand, asked_at) = self.asked;
+        self.must_canvass = answer == Answer::Unknown && errand != Errand::Canvass;
         match answer {
+            Answer::Done { .. } if errand == Errand::Canvass => {
+                let respite = (asked_at + DOUBT_LIMIT).min(self.confirmed + ELECTION_LIMIT);
+                self.lapses = self.lapses.map(|_| respite);
+            }
+            _ if errand == Errand::Canvass => {}
             Answer::Done { sight, .. } => {
+                self.confirmed = asked_at;
                 // Not from now, since the answer may have waited out a pause.
                 self.lapses = self.lapses.map(|_| asked_at + DOUBT_LIMIT);
                 self.is_challenged = sight.challenge.is_some();

@@ -26,7 +26,7 @@ use crate::Time;
 /// has kept waiting for this long is stranded: it is from somebody with no leader.
 pub const STRANDED_AFTER: Duration = Duration::from_millis(100);
 
-/// A leader that has had no word from etcd for this long lets the nodes go, to look for another.
+/// A leader that has had no word from most of etcd for this long lets the nodes go, to look for another.
 pub const DOUBT_LIMIT: Duration = Duration::from_secs(2);
 
 /// Between a standby's looks, and before anything that has failed is tried again.

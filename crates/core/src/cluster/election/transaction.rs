@@ -42,6 +42,9 @@ pub struct Transaction {
 pub enum Guard {
     Unchanged(Sight),
     Leads(TermName),
+    /// Most members, each asked for what it last knew, name this term. They can say that while they have no
+    /// leader of their own, but it may be out of date, so it guards no change.
+    IsRemembered(TermName),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +75,7 @@ impl Transaction {
     /// A member of etcd that takes longer is passed over for the next.
     pub fn patience(&self) -> Duration {
         Duration::from_millis(match self.change {
+            None if matches!(self.guard, Some(Guard::IsRemembered(_))) => 250,
             None => 500,
             Some(Change::Claim(_)) => 3_000,
             Some(_) => 1_000,
