@@ -64,7 +64,6 @@ replaced after 1.1 to 1.6 s rather than 2.1 to 2.6, which costs every node a `He
 |---|---|
 | Hanging up on the head sooner | A head that is only slow would get the whole fleet's `Hello`s, even with no standbys. |
 | Counting the wait in the lobby as catching up | It gains 0.25 s, and weakens the guard against an etcd restored from a backup. |
-| Replacing a stuck loop sooner than after 2 s | It looks the same as a loop that is busy with a thousand `Hello`s. |
 
 On real processes, two runs of the 16 cases in `tests/test_heads.py`, at loads of about 280 and 40, each gave at worst 8.0 s
 to `OwnerLostError` and 18.6 s to reclaim. Just before the change the worst was 9.1 s, at a load of 50. With 1,000 nodes
@@ -93,6 +92,16 @@ so it stays, for up to 5 s. A head that reaches only a minority goes after 2 s, 
 Killing, pausing and unplugging etcd's leader, eight times each, caused 7 takeovers in 24 before, at a load of about 100,
 and none in 24 after, at 30 to 70. No simulated failover changed. A leader that has a line to save during the election
 still falls silent until it is saved, and may be replaced.
+
+## A stuck loop, and a fourth takeover
+
+A loop counted as stuck only after 2 s without a turn, since a turn with a thousand `Hello`s is long. That made the verdict's
+6 s into 9.8. Now the loop reports after each event, so that busy and stuck differ, and it is stuck after 0.75 s. Over 3,000
+simulated seeds the worst is 8.5 s, as for a paused head. With 1 s, which was tried first, it was 8.76 in 1,000 seeds.
+With 1,000 real nodes on one quiet machine, one run before and one after, joining and two takeovers caused no needless one.
+
+The wait still doubles from the third takeover in 30 s. Any cap that kept a fourth verdict within 10 s would be 1.5 s, with no
+slack and little protection from a run of takeovers. Instead [reads no longer wait for the verdict](giving-up.md).
 
 ## Not restarting the clock
 

@@ -69,10 +69,14 @@ impl Shell {
         lobby.open(self.post.clone());
         let (mut arrived, mut effects, mut arrears) = (Vec::new(), Vec::new(), ArrearsGauge::default());
         loop {
-            arrived.drain(..).for_each(|inbound| self.take(inbound));
+            for inbound in arrived.drain(..) {
+                self.take(inbound);
+                // A fleet's `Hello`s make a long turn, which must not look like a stuck one.
+                self.go_on()?;
+            }
             self.core.note_arrears(self.now(), arrears.measure(Instant::now().into_std()));
             let next_poll = self.core.poll(self.now(), &mut effects);
-            self.term.go_on(self.core.hears_most(self.now()))?;
+            self.go_on()?;
             effects.drain(..).try_for_each(|effect| self.carry_out(effect))?;
             let until_poll = Duration::from_micros(next_poll.micros).saturating_sub(self.started.elapsed());
             let _ = timeout(until_poll, self.inbox.recv_many(&mut arrived, INBOX_EVENTS)).await;
@@ -81,6 +85,10 @@ impl Shell {
 
     fn now(&self) -> Time {
         Time::default() + self.started.elapsed()
+    }
+
+    fn go_on(&mut self) -> Result<(), Deposed> {
+        self.term.go_on(self.core.hears_most(self.now()))
     }
 
     fn take(&mut self, inbound: Inbound) {

@@ -10,7 +10,7 @@ pub(crate) trait Term: Send {
     /// The same, and drops all that was saved before.
     fn replace(&mut self, records: &[RosterRecord]) -> Result<(), Deposed>;
 
-    /// Called at every turn of the head's loop, with whether it hears most of the nodes. It does not wait.
+    /// Called whenever the head's loop gets anything done, with whether it hears most of the nodes. It does not wait.
     fn go_on(&mut self, _hears_most: bool) -> Result<(), Deposed> {
         Ok(())
     }

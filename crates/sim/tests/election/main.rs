@@ -30,7 +30,7 @@ const LOSSES: [(&str, Loss); 5] = [
     ("unplugged", |head, nodes| cuts(head, nodes).chain([Fault::CutFromEtcd(head)]).collect()),
 ];
 
-/// These look like overload, so the leader is given longer.
+/// These look like overload.
 const AILMENTS: [(&str, Loss); 2] = [
     ("stuck", |head, _| vec![Fault::Stuck(head)]),
     ("cut from most nodes", |head, nodes| cuts(head, if nodes > 3 { nodes - 1 } else { nodes }).collect()),
@@ -38,7 +38,6 @@ const AILMENTS: [(&str, Loss); 2] = [
 
 /// `docs/guarantees.md` adds these up.
 const VERDICT_THROUGH_A_LOSS: Duration = Duration::from_millis(8_700);
-const VERDICT_THROUGH_AN_AILMENT: Duration = Duration::from_millis(9_900);
 
 fn cuts(head: usize, nodes: usize) -> impl Iterator<Item = Fault> {
     (0..nodes).map(move |node| Fault::Cut { head, node })
@@ -139,7 +138,7 @@ fn a_standby_takes_over_in_time() {
 #[test]
 fn a_verdict_comes_in_time_through_a_takeover() {
     check_each(&LOSSES, VERDICT_THROUGH_A_LOSS, time_to_verdict);
-    check_each(&AILMENTS, VERDICT_THROUGH_AN_AILMENT, time_to_verdict);
+    check_each(&AILMENTS, VERDICT_THROUGH_A_LOSS, time_to_verdict);
 }
 
 #[test]
@@ -161,7 +160,7 @@ fn a_verdict_comes_in_time_through_a_second_takeover() {
     };
     for scenario in [first_stays_away, first_is_back] {
         check_each(&LOSSES, VERDICT_THROUGH_A_LOSS, scenario);
-        check_each(&AILMENTS, VERDICT_THROUGH_AN_AILMENT, scenario);
+        check_each(&AILMENTS, VERDICT_THROUGH_A_LOSS, scenario);
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{Answer, Batch, Change, DOUBT_LIMIT, Guard, PAUSE, Revision, Step, TermName, Transaction};
-use crate::timing::{CATCH_UP, HEAD_SILENCE, VERDICT_AFTER};
+use crate::timing::{CATCH_UP, VERDICT_AFTER};
 use crate::{RosterRecord, Time};
 
 /// How often it looks for a challenge, and makes sure that it still leads.
@@ -19,6 +19,10 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(125);
 /// It waits this long for an election within etcd, which takes 1 to 2 s a round. If it has been replaced after all, it
 /// still lets the nodes go before its successor can find them silent.
 const ELECTION_LIMIT: Duration = VERDICT_AFTER.saturating_sub(CATCH_UP);
+
+/// A loop that has done nothing for this long is stuck. Nodes call the standbys after 0.5 to 1 s, so it is
+/// replaced about as soon as a paused head would be.
+const STUCK_AFTER: Duration = Duration::from_millis(750);
 
 /// This keeps a request far below etcd's limit of 1.5 MiB.
 const RECORDS_PER_BATCH: usize = 1000;
@@ -69,16 +73,16 @@ impl Leader {
             lapses: Ok(now + DOUBT_LIMIT),
             confirmed: now,
             must_canvass: false,
-            fit_until: now + HEAD_SILENCE,
+            fit_until: now + STUCK_AFTER,
             is_challenged: false,
             look_at: now,
             retry_at: now,
         }
     }
 
-    /// The head's loop calls this at every turn, before it tells any node anything.
+    /// The head's loop calls this after each event, and before it tells any node anything.
     pub fn go_on(&mut self, now: Time, hears_most: bool) -> Result<(), Deposed> {
-        self.fit_until = if hears_most { now + HEAD_SILENCE } else { now };
+        self.fit_until = if hears_most { now + STUCK_AFTER } else { now };
         self.time_left(now).map(drop)
     }
 
