@@ -4,7 +4,6 @@
 //! passes between the core and the socket on one thread. Strangers, tunnels and bulk bytes are kept
 //! off that thread. No method here waits, so the loop must yield to its runtime for links to move.
 
-use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::thread;
@@ -25,7 +24,7 @@ use crate::bulk::{Downloads, Grants, Uploader};
 use crate::control::Links;
 use crate::departed::Departed;
 use crate::greeting::{Purpose, Rebuff};
-use crate::inbox::{self, Inbound, Post};
+use crate::inbox::{self, Inbound, Inbox, Post};
 use crate::listener::Call;
 use crate::route::Router;
 use crate::{BindError, Credentials, HeadError, Heads, Inquirer, Listener, head, inquiry, tunnel};
@@ -59,9 +58,7 @@ pub struct Network {
     id: NodeId,
     address: SocketAddr,
     router: Arc<Router>,
-    inbox: mpsc::Receiver<Inbound>,
-    /// The ends of transfers that never began.
-    refused: VecDeque<Event>,
+    inbox: Inbox,
     dead: Departed,
     links: Links,
     downloads: Downloads,
@@ -72,7 +69,7 @@ pub struct Network {
 
 /// It has a thread and an inbox of its own, so that no arrears on the links make either end seem silent.
 struct HeadLine {
-    inbox: mpsc::Receiver<Inbound>,
+    inbox: Inbox,
     _thread: Background,
     sender: Option<mpsc::Sender<ToHead>>,
     is_late: watch::Sender<bool>,
@@ -111,7 +108,6 @@ impl Network {
             id,
             address,
             inbox,
-            refused: VecDeque::new(),
             dead: Departed::default(),
             links: Links::new(address, router.clone()),
             downloads: Downloads::new(background.handle().clone(), router.clone(), arena),
@@ -160,7 +156,7 @@ impl Network {
 
     pub fn download(&mut self, download: Download) {
         if self.is_dead(download.from.incarnation) {
-            self.refused.push_back(Event::Downloaded(download.transfer, Err(DownloadError::Broken)));
+            self.router.post.report(Event::Downloaded(download.transfer, Err(DownloadError::Broken)));
         } else {
             self.downloads.start(download);
         }
@@ -173,7 +169,7 @@ impl Network {
     pub fn upload(&mut self, transfer: TransferId, extent: Option<Extent>) {
         let grants = self.uploads.remove(&transfer).expect("each upload is asked for, and answered once");
         if grants.send((transfer, extent)).is_err() && extent.is_some() {
-            self.refused.push_back(Event::Uploaded(transfer));
+            self.router.post.report(Event::Uploaded(transfer));
         }
     }
 
@@ -183,9 +179,6 @@ impl Network {
 
     /// The next notice. Nothing is lost if the wait is abandoned.
     pub async fn recv(&mut self) -> Notice {
-        if let Some(event) = self.refused.pop_front() {
-            return Notice::Event(event);
-        }
         loop {
             let inbound = tokio::select! {
                 biased;
@@ -199,11 +192,8 @@ impl Network {
     }
 
     pub fn try_recv(&mut self) -> Option<Notice> {
-        if let Some(event) = self.refused.pop_front() {
-            return Some(Notice::Event(event));
-        }
         loop {
-            let inbound = self.head.inbox.try_recv().or_else(|_| self.inbox.try_recv()).ok()?;
+            let inbound = self.head.inbox.try_recv().or_else(|| self.inbox.try_recv())?;
             if let Some(notice) = self.sort(inbound) {
                 return Some(notice);
             }

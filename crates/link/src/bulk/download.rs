@@ -121,7 +121,7 @@ impl Fetch {
             outcome = self.fetch() => outcome,
         };
         *self.target.extent.write().expect("no writer panics") = None;
-        self.post.event(Event::Downloaded(self.download.transfer, outcome)).await;
+        self.post.report(Event::Downloaded(self.download.transfer, outcome));
     }
 
     async fn fetch(&self) -> Outcome {
@@ -135,7 +135,7 @@ impl Fetch {
             done.await.unwrap_or(Err(DownloadError::Broken))?;
             asked.extend(unasked.next().map(|it| self.ask(it)));
             if piece.end < into.len {
-                self.post.event(Event::Progressed(transfer, piece.end)).await;
+                self.post.report(Event::Progressed(transfer, piece.end));
             }
             self.check_to(piece.end).await?;
         }

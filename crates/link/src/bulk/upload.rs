@@ -81,7 +81,7 @@ impl Session {
         // When the downloader last had reason to think that all is well.
         let mut reassured = Instant::now();
         loop {
-            self.fill(&mut wire).await;
+            self.fill(&mut wire);
             let deadline = match wire.blocked_since() {
                 Some(since) => since + STALL,
                 None if self.waiting.is_empty() => reassured + 2 * IDLE,
@@ -89,7 +89,7 @@ impl Session {
             };
             tokio::select! {
                 biased;
-                Some((transfer, extent)) = self.granted.recv() => self.on_grant(transfer, extent, &mut wire).await,
+                Some((transfer, extent)) = self.granted.recv() => self.on_grant(transfer, extent, &mut wire),
                 turn = wire.turn() => match turn? {
                     Turn::Frame(body) => {
                         if self.waiting.is_empty() {
@@ -121,7 +121,7 @@ impl Session {
         Ok(())
     }
 
-    async fn on_grant(&mut self, transfer: TransferId, extent: Option<Extent>, wire: &mut Wire) {
+    fn on_grant(&mut self, transfer: TransferId, extent: Option<Extent>, wire: &mut Wire) {
         let Request { number, at, len, .. } = self.waiting.remove(&transfer).expect("each is answered once");
         match extent {
             Some(whole) if at.checked_add(len).is_some_and(|end| end <= whole.len) => {
@@ -133,13 +133,13 @@ impl Session {
             }
             Some(_) => {
                 wire.queue(&Response::Missing(number));
-                self.release(transfer).await;
+                self.release(transfer);
             }
             None => wire.queue(&Response::Missing(number)),
         }
     }
 
-    async fn fill(&mut self, wire: &mut Wire) {
+    fn fill(&mut self, wire: &mut Wire) {
         while wire.has_room()
             && let Some(mut upload) = self.sending.pop_front()
         {
@@ -149,18 +149,18 @@ impl Session {
             let queue = |bytes: &[u8]| wire.queue_bytes(&header, bytes);
             match super::read(&self.uploader.arena, chunk, queue) {
                 Ok(()) if upload.rest.len > 0 => self.sending.push_front(upload),
-                Ok(()) => self.release(upload.transfer).await,
+                Ok(()) => self.release(upload.transfer),
                 Err(error) => {
                     warn!("cannot read a copy from the spill file: {error}");
                     wire.queue(&Response::Missing(upload.number));
-                    self.release(upload.transfer).await;
+                    self.release(upload.transfer);
                 }
             }
         }
     }
 
-    async fn release(&self, transfer: TransferId) {
-        self.uploader.post.event(Event::Uploaded(transfer)).await;
+    fn release(&self, transfer: TransferId) {
+        self.uploader.post.report(Event::Uploaded(transfer));
     }
 
     /// A grant that comes after this is refused by the closed queue, and released by its sender.
@@ -168,11 +168,11 @@ impl Session {
         self.granted.close();
         while let Some((transfer, extent)) = self.granted.recv().await {
             if extent.is_some() {
-                self.release(transfer).await;
+                self.release(transfer);
             }
         }
         for upload in &self.sending {
-            self.release(upload.transfer).await;
+            self.release(upload.transfer);
         }
     }
 }
