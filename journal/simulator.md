@@ -118,6 +118,32 @@ another million may well find something.
 
 `chaos.py` passed on seeds 301 to 320 on 384d552, and 401 to 420 on 6aaff3d, of 120 s each. None was run twice.
 
+## Arrears and memory
+
+Two rules of the core were out of its reach, and had only unit tests. The audit had found a bug in one.
+
+- **A swamped node or head** goes round its connections in 0.1 to 8 s, reads four batches from each, and tells its core how
+  far behind it is. Our first model read every connection at the end of a round. The head then heard nobody in between and
+  took itself for cut off, which we reasoned would hide the rule under test. Now each connection has its own moment.
+- **A worker that leaks** takes 1 to 200 GB a second, and the kernel kills it if its node does not. The alarm must come within
+  0.2 s, must cost no other worker, and the error must name the right cause.
+
+A fifth of the seeds have swamps, and an eighth have leaks. A tenth now lose the head for long while workers read from
+owners that fall silent. A long outage alone misled 4 workers in 1,000 seeds, and with programs written for it, 97.
+
+| Seed | Fault |
+|---|---|
+| 44286538, by reading on from it | A node that is behind counts no silence, so it never pinged. But its clock for giving up ran on. A driver with no head, 2 s behind, got **`OwnerLostError` for a healthy owner** whose task was merely long. It now pings after 1.2 s. To ping only when there is no head would be cheaper, but the head may go when the 8 s have already passed. |
+| 3172, 44286538, 45114634 | A worker with no head waited for ever if its driver took a second to answer, since that counted as a break in their contact. A break is now 4 s. |
+| 45124666 | The oracle's. A node whose welcome was lost is given tasks, but cannot ask its driver anything. |
+| 45078241, 45226540, 44313265 | The new models'. A worker crashed between the signal and its death, and a pause put off the end of a round. |
+
+The memory alarm itself had no fault.
+
+**Not mended.** An owner that is 10 s behind lets the slack run out while a new holder's word lies unread (44129284). That
+worker is killed, as it is behind a cut. To stop the slack during arrears would spare it, but a node may be behind for
+ever, and would then never free what the dead had held.
+
 ## What it excuses
 
 Each of these was first reported as a violation. The check was then narrowed, so each is a limit of the promises.
@@ -130,6 +156,7 @@ Each of these was first reported as a violation. The check was then narrowed, so
 - What the owner's own disk has damaged, and has no recipe, reads as an error. So does what descends from a damaged pack.
 - A worker whose task waited past the slack, with a dead owner's value as an input, is killed if a handle inside has gone.
 - A rebuild is given up after nine crashes or exceptions.
+- A node that is behind is out of reach by as much as it is behind, and a head that is behind counts as none.
 
 It does not model `Want` and `Supply`, printing, or several heads, and a detour round a cut is only a cut
 that ends after 2.2 s.
