@@ -354,7 +354,8 @@ impl Placement {
         }
     }
 
-    /// The slow nodes whose work should now be done again elsewhere, because other CPUs have none.
+    /// The nodes whose work should now be done again elsewhere: the slow if other CPUs have none, and the shunned in
+    /// any case, since whatever more they make will be stranded.
     pub fn stragglers(&mut self, now: Time) -> Vec<NodeId> {
         for node in self.paces.lapse(now) {
             self.fleet.update(node, |seat| seat.is_slow = false);
@@ -363,15 +364,16 @@ impl Placement {
         for node in lapsed.map(|(&node, _)| node).collect::<Vec<_>>() {
             self.fleet.pardon(node);
         }
-        if !self.has_cpu_to_spare() {
-            return Vec::new();
+        let mut laggards: Vec<_> = self.fleet.shunned().keys().copied().collect();
+        if self.has_cpu_to_spare() {
+            for node in self.stalls.find(&self.outstanding, &self.fleet, now) {
+                self.paces.condemn(node, now);
+                self.fleet.update(node, |seat| seat.is_slow = true);
+            }
+            laggards.extend(self.paces.slow());
         }
-        for node in self.stalls.find(&self.outstanding, &self.fleet, now) {
-            self.paces.condemn(node, now);
-            self.fleet.update(node, |seat| seat.is_slow = true);
-        }
-        let laggards = self.paces.slow().chain(self.fleet.shunned().keys().copied());
-        laggards.filter(|node| self.outstanding.contains_key(node)).collect()
+        laggards.retain(|node| self.outstanding.contains_key(node));
+        laggards
     }
 
     /// Whether a CPU would still be free once all the work that is waiting, here or on a runner, had been given one.
