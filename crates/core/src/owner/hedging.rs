@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::books::Books;
-use super::entry::{Entry, Value};
+use super::entry::{Entry, Stored, Value};
 use super::{packs, starting};
 use crate::context::Services;
 use crate::timing::PING_AFTER;
@@ -43,23 +43,54 @@ pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, servi
     let others = stored.copies.iter().copied().filter(|&node| is_fit(node));
     if let Some(to) = others.min_by_key(|&node| node != reader) {
         cx.send(reader, Message::Divert { copy, to });
-    } else if is_laggard && !stored.is_hedged && !stored.is_irreplaceable {
-        hedge(books, crawl, idle_cpus.max(1), services);
+    } else if is_laggard && can_be_hedged(stored) {
+        let size = stored.size;
+        if hedge(books, crawl, idle_cpus.max(1), services) {
+            hedge_neighbours(books, crawl, size, services);
+        }
+    }
+}
+
+fn can_be_hedged(stored: &Stored) -> bool {
+    !stored.is_hedged && !stored.is_irreplaceable
+}
+
+/// Hedges the other values that are only on that source, and that pending tasks will read. They are likely to share
+/// ancestors, which would be freed and made again if each waited for its own reader's report. Since nobody is
+/// waiting for them yet, each must be worth it on a single CPU.
+fn hedge_neighbours(books: &mut Books, crawl: Crawl, size: u64, services: &mut Services) {
+    let stranded = books.results.stored_on(crawl.source).take(TASKS_LIMIT).filter_map(|seq| {
+        let entry = books.results.get(seq).filter(|entry| entry.task_holds > 0)?;
+        let stored = entry.stored().filter(|stored| stored.copies.len() == 1 && can_be_hedged(stored))?;
+        let own_wait = crawl.own_wait.mul_f64(stored.size as f64 / size as f64);
+        let copy = books.results.copy(seq, stored.checksum);
+        Some(Crawl { copy, wait: crawl.wait + own_wait, own_wait, ..crawl })
+    });
+    let mut stranded: Vec<_> = stranded.collect();
+    // The older have fewer ancestors, so the first that is too dear ends the search.
+    stranded.sort_unstable_by_key(|crawl| crawl.copy);
+    for crawl in stranded {
+        if !hedge(books, crawl, 1, services) {
+            break;
+        }
     }
 }
 
 /// The rebuild must end before the download would, and these CPUs must make values faster than the source sends them.
-fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) {
+/// Returns whether the value is being made again.
+fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) -> bool {
     let seq = crawl.copy.result.seq;
-    let Some(task) = books.results.task_of(seq).filter(|&task| books.tasks.phase(task).is_none()) else {
-        return;
-    };
-    if cost(books, task, services)
-        .is_some_and(|cost| cost.longest <= crawl.wait && cost.total / cpus as u32 <= crawl.own_wait)
-    {
-        books.results.entry(seq).stored_mut().expect("it is being read").is_hedged = true;
+    let Some(task) = books.results.task_of(seq) else { return false };
+    if books.tasks.phase(task).is_some() {
+        return true;
+    }
+    let is_worth_it = cost(books, task, services)
+        .is_some_and(|cost| cost.longest <= crawl.wait && cost.total / cpus as u32 <= crawl.own_wait);
+    if is_worth_it {
+        books.results.entry(seq).stored_mut().expect("it is on the source").is_hedged = true;
         starting::rebuild(books, task, services);
     }
+    is_worth_it
 }
 
 /// What it would take to run the task, with the ancestors that it would need and that are not running already.

@@ -90,6 +90,12 @@ fn a_very_slow_link_does_not_set_the_finish_time() {
 }
 
 #[test]
+fn the_values_that_it_has_stranded_are_made_again_together() {
+    let script = Script::new(NODES, rounds(12, 2, &anywhere(0.1, MIB)));
+    script.at(0.5, slow(1, Part::Link, 10_000)).check(|report| saw(report, "task: run again", 1..=17));
+}
+
+#[test]
 fn a_very_slow_disk_does_not_set_the_finish_time() {
     let mut script = Script::new(NODES, rounds(12, 1, &anywhere(0.1, MIB)));
     script.0.nodes[1].store_bytes = 6 * MIB;

@@ -139,6 +139,10 @@ impl Results {
         self.get_mut(copy.result.seq)?.stored_mut().filter(|stored| stored.checksum == copy.checksum)
     }
 
+    pub fn stored_on(&self, node: NodeId) -> impl Iterator<Item = Seq> {
+        self.copies.0.get(&node).into_iter().flat_map(SeqSet::iter)
+    }
+
     pub fn nodes_with_copies(&self) -> impl Iterator<Item = NodeId> {
         self.copies.nodes()
     }
