@@ -108,12 +108,57 @@ Four things went wrong on the way:
 
   The second is better on a moderately slow link, but its worst timings on the others took 14.9 s, against 12.5.
 
+### Tests that failed by chance
+
+I ran them confined to four cores beside busy loops, on a machine with a load average of 30 to 260.
+
+**Draining under load** failed 2 times in 272.
+
+- Once 28 steps ran twice, which is what two chains have left at its gate. I did not catch that again with tracing on,
+  but found a fault that fits. An heir's memory fills with the copies on their way to it, so an output is written straight
+  to disk. It then counted as unchecked, and all that its worker had run ahead with was thrown away. In the simulator
+  a chain of 30 that has no room in memory ran 435 tasks again. A worker may now go on with what it has just written.
+- Once the test read a note that was half written: an append that crosses a page can be seen in part.
+- It also came close in another way. In half of the runs two gated tasks made their node look stalled, and only the lack of a
+  free CPU kept them from running again. A CPU is free whenever the submitter is behind, so it now counts only if no waiting
+  work needs it.
+
+**`stutter`** failed 4 times in 8. Its own fault was at fault: each stop and start read the machine's process table, so the
+node was stopped for seconds, not 0.45. It now lists the processes once. But that showed a weakness. A node that is silent
+long enough for suspicion, and not for a verdict, was trusted again each time, and each time stranded its outputs. The
+second suspicion in 40 s now shuns it. Simulated `stencil` of 24 rounds, which takes 12 s without that node, as the mean of 12
+timings in seconds, and the extra runs:
+
+| Stopped, then running | Before | After |
+|---|---|---|
+| 1.3 s, 0.2 s | 14.8, 192 | 12.3, 9 |
+| 2 s, 0.5 s | 21.4, 839 | 12.9, 63 |
+| 5 s, 0.5 s | 21.0, 690 | 14.6, 195 |
+| 2 s, only once | 10.3, 7 | 10.3, 7 |
+| 0.45 s, 0.05 s | 21.4, 393 | 21.4, 393 |
+
+The last is never suspected. Real nodes lose nothing to it, and I take the difference to be the simulator's, whose transfers look
+for a paused node only every 250 ms.
+
+**`link`** had never been seen to fail, but 2 runs in 128 went over its limit of 23 extra runs. Each stranded value was hedged
+only when its own reader had waited a second, so the ancestors that they share were made, freed, and made again. Simulated
+`stencil`, as the mean of 200 timings, with a link that is slow from the start or from 2 s into the job:
+
+| | Very slow, from the start | Very slow, from 2 s | 10 MB/s, from 2 s |
+|---|---|---|---|
+| Before | 6.8, 17 | 8.9, 145 | |
+| A shunned node's work is moved at once, free CPU or not | 6.7, 18 | 8.6, 138 | 6.9, 61 |
+| and its other values are hedged too, on the idle CPUs | 6.6, 13 | 7.6, 111 | 7.4, 102 |
+| or only at the first report | 6.6, 13 | 7.9, 119 | 7.1, 80 |
+| or only those that are worth it on one CPU (chosen) | 6.6, 13 | 7.9, 109 | 7.0, 72 |
+
 ### Not handled
 
 - **A hedge can lose.** In the table's first column it does, since stranded values have dozens of ancestors to be made again.
 - **Some values are still waited for:** those with no recipe, with a packed one, or that are not yet secured.
 - **One late task on a node that has been on time is never run elsewhere,** so nor is one that hangs. A node of one CPU
-  that slows down in mid-job costs two of its tasks' time.
+  that slows down in mid-job costs two of its tasks' time. Times alone cannot tell it from a long task. The sign that could is
+  how long its worker has waited for a core, which the kernel counts. Nothing reads that yet.
 - **Long tasks that happen to share a node** can still make it look slow.
 - **Two slow sources among a reader's last few** can hide each other, and at most an eighth of the nodes are shunned.
 - Each submitter judges for itself, so a job of a few tasks learns nothing.

@@ -37,6 +37,33 @@ links capped at 50 MB/s each way. One transfer took 2.15 s. Each row is one run.
 `bench.py broadcast` took 0.56 s before and 0.51 s after (medians of three, on the busy machine). Its eight readers
 share a machine with the value, so they all still read the one finished copy.
 
+## Mending it
+
+Whoever left a source went to a finished copy. One failure cost little, but each added its readers to the root, whose
+link then set the pace for everybody. Now a reader is named up to four relays: its own, that one's elder readers, and
+then that one's relays. So the eldest reader takes a failed relay's place, and the others turn to the eldest. Hops now
+count every relay that could come before a reader, so they still fall along every way that it may take. When its
+relay is slow to answer a ping, a reader pings the rest, so that several silences are waited out together.
+
+I reasoned about two other designs, and built neither. Asking the tree's maker for a new source takes a message, and
+that node alive, and cannot do better, since a reader cannot go under one with more hops. Turning to the node that
+joined just before spreads the load best, but a rack that fails leaves all its readers in one chain.
+
+Two nodes a machine and 100 MB, on a machine with a load average of 30 to 200. Each figure is one run, in transfers,
+with the most copies that any machine sent in brackets.
+
+| | Before | After |
+|---|---|---|
+| 24 machines at 25 MB/s, no fault | 3.3 (2.0) | 3.1 (2.0) |
+| The first below the root is paused | 4.6 (3.1) | 4.7 (2.7) |
+| Six lower down are paused (`--failing 3 4 5 6 7 8`) | stopped after 110 s | 4.8 (3.4) |
+| 16 machines at 50 MB/s, `--failing 3 4 5 6` paused | 8.3 (8.5), 8.2 (8.5) | 3.5 (2.5), 3.8 (2.7) |
+
+In the simulator, with ten of 40 nodes failing, the most readers of any node fell from 18 to 6.
+
+`test_spreading[pause]` had once failed on a swamped machine. I could not make it fail again, in four runs of the old
+code on four busy cores, so I do not know that this was the cause.
+
 ## What a transfer costs
 
 Two nodes, 16 MiB values, warm stores: 1.9 to 2.2 CPU-seconds a GB over both ends, on the busy machine. With 256 KiB
@@ -65,6 +92,7 @@ Together that is a few percent, less than the totals vary by from run to run her
 ## Not handled
 
 - A node that is slow but keeps sending holds back those below it. They leave only if nothing comes for 2 s a hop.
-- A node that is told of a value and never fetches it costs its readers a second, before they go to a finished copy.
-- Everybody who leaves a source goes to a finished copy, so many failures at once load the root again.
+- A relay that is not fetching the value costs its readers a second. If the only finished copy dies, all four may.
+- A reader whose four relays have all failed goes to a finished copy. If the whole top of a tree fails, half of the
+  readers just below it do.
 - The tree knows machines, but not racks or sites.
