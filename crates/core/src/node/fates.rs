@@ -148,10 +148,10 @@ impl Node {
         self.services.cx.effects.push(Effect::Forget(old));
         self.kill_workers(|_| true);
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
-        peers.iter().for_each(|&node| self.part_from(node, Departure::Outlawed));
+        peers.iter().for_each(|&node| self.part_from(node, Departure::Final));
         self.route_signals();
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
-            driver.on_reborn();
+            driver.on_reborn(self.services.cx.now);
         }
 
         let Services { cx, borrows, locator, placement, store, .. } = &mut self.services;

@@ -26,9 +26,6 @@ pub(crate) enum Departure {
     Final,
     /// It has a driver, and was only silent.
     MayReturn,
-    /// It is this node that has been declared dead. Its borrowers may since have passed handles on, to nodes
-    /// that could not ask to be listed, so no listing shows that the last of them has been heard from.
-    Outlawed,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -66,11 +63,15 @@ impl Holders {
     /// Strikes a dead node from every list that it is on.
     pub fn strike(&mut self, node: NodeId, departure: Departure, results: &mut Results, now: Time) {
         let Some(held) = self.listed.remove(&node) else { return };
-        if departure != Departure::Final {
-            let driver = if departure == Departure::Outlawed { results.owner.node } else { node };
-            held.iter().for_each(|seq| self.retain_for(driver, seq, results, now));
+        if departure == Departure::MayReturn {
+            held.iter().for_each(|seq| self.retain_for(node, seq, results, now));
         }
         self.lingering.push(now + SLACK, held);
+    }
+
+    /// What is held only for the slack.
+    pub fn lingering(&self) -> impl Iterator<Item = Seq> {
+        self.lingering.iter().flat_map(SeqSet::iter)
     }
 
     pub fn retain_for(&mut self, driver: NodeId, seq: Seq, results: &mut Results, now: Time) {

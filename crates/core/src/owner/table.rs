@@ -19,7 +19,7 @@ use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, Message, Need, NodeId,
     Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes, Stop,
-    Template,
+    Template, Time,
 };
 
 /// A chain is measured no further than this.
@@ -275,9 +275,17 @@ impl Owner {
         self.books.tasks.prolong_cover(task, &mut self.books.results, services);
     }
 
-    /// Borrowers were told that this owner was dead, and some may have let go too soon on that account.
-    pub fn on_reborn(&mut self) {
+    /// Borrowers were told that this owner was dead, and may since have passed handles on, to nodes that could not
+    /// ask to be listed. So no listing shows that the last of them has been heard from, and whatever is in its slack
+    /// is retained. Call it after parting from every peer, which puts there all that had been lent.
+    pub fn on_reborn(&mut self, now: Time) {
         self.lapsed_below = self.next_seq;
+        let Books { results, tasks, .. } = &mut self.books;
+        let given =
+            tasks.prolonged().filter(|&handle| results.own(handle).is_some()).map(|handle| handle.seq);
+        for seq in self.holders.lingering().chain(given).collect::<Vec<_>>() {
+            self.holders.retain_for(results.owner.node, seq, results, now);
+        }
     }
 
     /// Tells all who need to know that the process has died.

@@ -288,6 +288,11 @@ impl Tasks {
         }
     }
 
+    /// The handles of the tasks that are covered for the slack.
+    pub fn prolonged(&self) -> impl Iterator<Item = ResultId> {
+        self.prolonged.iter().filter_map(|&(_, seq)| self.get(seq)).flat_map(Task::handles).copied()
+    }
+
     pub fn tick(&mut self, results: &mut Results, services: &mut Services) {
         while let Some(&(_, seq)) = self.prolonged.front().filter(|(until, _)| *until <= services.cx.now) {
             self.prolonged.pop_front();

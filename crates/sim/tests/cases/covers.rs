@@ -145,3 +145,25 @@ fn a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed
         .at(13.0, Fault::Cut { from, to, span: Duration::from_secs(5) })
         .check(|report| saw(report, "hold: name's owner lost", 1..=1));
 }
+
+#[test]
+fn what_only_an_attempt_covered_at_a_drivers_verdict_is_there_for_a_borrower_that_comes_late() {
+    // Neither the attempt's node nor the borrower's, which is of another job, has ever been listed.
+    let wrap = task_on(1, [put(SMALL, &[0]), publish(1), sleep(8.0)], value(SMALL, &[]));
+    let borrow = task_on(2, [Step::Load(0), get(0), sleep(70.0), get(1)], value(SMALL, &[]));
+    let cut = |slot, seconds| Fault::Cut {
+        from: Some(Place::Node(slot)),
+        to: Some(Place::Node(3)),
+        span: Duration::from_secs(seconds),
+    };
+    Script::new(2, [sleep(1.0), submit(borrow, &[], &[]), release(0), sleep(120.0)])
+        .driver([put(LARGE, &[]), sleep(0.5), submit(wrap, &[], &[0]), release(0), release(1), sleep(120.0)])
+        .at(0.4, cut(1, 10))
+        .at(0.4, cut(2, 60))
+        .at(1.5, Fault::Pause(Place::Node(3), Duration::from_secs(8)))
+        .check(|report| {
+            saw(report, "verdict: live driver", 1..=1);
+            saw(report, "get: values", 2..=2);
+            saw(report, "error", ..1);
+        });
+}
