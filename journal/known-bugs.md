@@ -73,6 +73,13 @@ The store is one file, which lasts as long as any mapping of it. A node that sto
 driver has not pinned. It does not punch out each view as it goes later: a child that was forked since may be
 reading it, and there is no node left to count that.
 
+## A loan could lapse though its driver came back
+
+A driver that returned from its verdict retained what nodes had been *listed* for. A handle that had gone out in an
+attempt, and from there to another job, had no listing, and was freed after the slack. We had listed this as a limit, by
+reasoning alone. A script reproduced it, and the cure is shorter than what it replaced: the driver retains whatever is in its
+slack. The simulator had excused every loss of anything that a driver made before its verdict. That excuse is now gone.
+
 ## The digest does not see a dict's order: left
 
 A deterministic task's dict could come back in another order only if the order came from addresses, as when it

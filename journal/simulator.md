@@ -151,7 +151,6 @@ Each of these was first reported as a violation. The check was then narrowed, so
 - While the disk is full, a kept value that only a recipe needs stays in memory.
 - A read may succeed just after the owner's death, on an answer that was already on its way.
 - A reader gives up on a silent owner, or one whose address it lacks, until a head that has just returned has listened long enough to vouch.
-- A result that was made before its driver was declared dead may have lapsed for its borrowers.
 - A worker's read of a dead owner's handle waits while it can reach neither a head nor its driver ([giving-up](giving-up.md)).
 - What the owner's own disk has damaged, and has no recipe, reads as an error. So does what descends from a damaged pack.
 - A worker whose task waited past the slack, with a dead owner's value as an input, is killed if a handle inside has gone.

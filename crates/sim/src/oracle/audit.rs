@@ -73,10 +73,7 @@ impl Oracle {
         let was_unpacked_late =
             self.history.life(holder).unpacked_late.get(&result).is_some_and(|&at| at <= hold.since);
         let may_be_late = !is_driver(holder) && (was_unpacked_late || self.may_be_late(owner, hold, env));
-        // What borrowers were told was lost may have lapsed for good, though its owner came back.
-        let may_have_lapsed =
-            self.history.outlawed_until(owner.node) >= self.results[&result].announced.or(Some(env.now()));
-        may_have_lapsed || was_outlawed(owner) || was_outlawed(holder) || may_be_late
+        was_outlawed(owner) || was_outlawed(holder) || may_be_late
     }
 
     /// Whether a worker's cover may have gone before its node could be listed: because the owner was out of

@@ -119,9 +119,7 @@ impl Oracle {
         if owner == driver_of(self.history.life(reader).job) {
             return false;
         }
-        let made = self.results[&result].announced.unwrap_or_default();
-        let may_have_lapsed = self.history.outlawed_until(owner.node).is_some_and(|back| made <= back);
-        may_have_lapsed || self.may_seem_outlawed(owner, reader, env) || self.may_give_up(reader, owner, env)
+        self.may_seem_outlawed(owner, reader, env) || self.may_give_up(reader, owner, env)
     }
 
     /// Whether the owner has been declared dead, and the reader may not have had the news that it is back.
