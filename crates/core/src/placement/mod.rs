@@ -240,8 +240,20 @@ impl Placement {
         }
         if ran_us > 0 {
             self.stalls.on_returned(turn, ran_us.into(), now);
+            let is_busy = |other: &&NodeId| {
+                **other != node && self.fleet.seat(**other).is_some_and(|seat| !seat.has_excuse())
+            };
+            let others_are_idle =
+                || self.outstanding.keys().filter(is_busy).count() < self.fleet.most_laggards();
             let is_slow = took_us.map(|took_us| {
-                self.paces.on_attempt(node, turn.template, ran_us.into(), took_us.into(), now)
+                self.paces.on_attempt(
+                    node,
+                    turn.template,
+                    ran_us.into(),
+                    took_us.into(),
+                    now,
+                    others_are_idle,
+                )
             });
             self.fleet.on_returned(node, is_slow);
         }

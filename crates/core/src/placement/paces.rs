@@ -36,7 +36,8 @@ pub(super) struct Paces {
 #[derive(Clone, Copy, Debug)]
 struct Usual {
     mean_us: u64,
-    last_on_time: (NodeId, Time),
+    /// The last attempt that was on time: its node, its end and how long it took.
+    last_on_time: (NodeId, Time, Duration),
     /// The node of the last attempt that was not on time.
     last_over: Option<NodeId>,
     /// The longest runs of late, on two different nodes, the longer first. They fade with every attempt.
@@ -54,7 +55,7 @@ impl Paces {
         *mean = (7 * *mean + ran_us) / 8;
     }
 
-    /// Returns whether the node is slow.
+    /// Returns whether the node is slow. `others_are_idle` is asked only about an attempt that is very late.
     pub fn on_attempt(
         &mut self,
         node: NodeId,
@@ -62,11 +63,16 @@ impl Paces {
         ran_us: u64,
         took_us: u64,
         now: Time,
+        others_are_idle: impl FnOnce() -> bool,
     ) -> bool {
-        let at_first =
-            Usual { mean_us: took_us, last_on_time: (node, now), last_over: None, peaks: [(node, 0); 2] };
+        let at_first = Usual {
+            mean_us: took_us,
+            last_on_time: (node, now, Duration::ZERO),
+            last_over: None,
+            peaks: [(node, 0); 2],
+        };
         let usual = self.attempts.of(template, at_first);
-        let penalty = usual.judge(node, took_us, now);
+        let penalty = usual.judge(node, took_us, now, others_are_idle);
         let score = self.scores.get(&node).map_or(0, |(score, _)| *score);
         // Two slow nodes must not excuse each other.
         if score < SLOW_SCORE / 2 {
@@ -109,18 +115,28 @@ impl Paces {
 
 impl Usual {
     /// What the attempt adds to its node's score, if it is late.
-    fn judge(&mut self, node: NodeId, took_us: u64, now: Time) -> Option<u8> {
+    fn judge(
+        &mut self,
+        node: NodeId,
+        took_us: u64,
+        now: Time,
+        others_are_idle: impl FnOnce() -> bool,
+    ) -> Option<u8> {
+        let took = Duration::from_micros(took_us);
         let limit_us = late_after_us(self.mean_us);
         let is_very_late = took_us > very_late_after_us(self.mean_us);
         self.mean_us = (31 * self.mean_us + took_us.min(limit_us)) / 32;
         if took_us <= limit_us {
-            self.last_on_time = (node, now);
+            self.last_on_time = (node, now, took);
             return None;
         }
-        let (other, when) = self.last_on_time;
+        let (other, ended, other_took) = self.last_on_time;
         // At the end of a job the others have nothing left to be on time with.
-        let is_alone = self.last_over.replace(node).is_none_or(|last| last == node) && is_very_late;
-        let is_late = other != node && (is_alone || now - when <= Duration::from_micros(took_us));
+        let is_alone =
+            self.last_over.replace(node).is_none_or(|last| last == node) && is_very_late && others_are_idle();
+        // One that began before this did may have ended just as every node slowed down.
+        let was_overtaken = now - ended + other_took <= took;
+        let is_late = other != node && (is_alone || was_overtaken);
         let stands_out = self.peaks.iter().all(|&(other, peak_us)| other == node || took_us > 2 * peak_us);
         is_late.then_some(match (stands_out, is_very_late) {
             (false, _) => 0,
@@ -189,7 +205,7 @@ mod tests {
     fn run(paces: &mut Paces, seconds: std::ops::Range<u64>, took_ms: [u64; 2]) {
         for second in seconds {
             for (node, took_ms) in NODES.into_iter().zip(took_ms) {
-                paces.on_attempt(node, KIND, took_ms * 1000, took_ms * 1000, at_ms(second * 1000));
+                paces.on_attempt(node, KIND, took_ms * 1000, took_ms * 1000, at_ms(second * 1000), || false);
             }
         }
     }

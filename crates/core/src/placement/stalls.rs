@@ -6,7 +6,7 @@
 //! - every lane that is running there has lasted ten times the longest of its kind of late, and twice the longest ever;
 //! - since they fell behind it has ended nothing, while other nodes have ended tasks of those kinds;
 //! - two are running, or else the node has never been timed;
-//! - few other nodes are in the same state.
+//! - few other nodes are in the same state, or half-way to it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,6 +36,13 @@ struct Record {
     last_ended: Time,
 }
 
+impl Record {
+    /// An attempt that has lasted longer than this is far behind.
+    fn limit(&self) -> Duration {
+        Duration::from_micros(very_late_after_us(self.peak_us)).max(2 * self.longest)
+    }
+}
+
 impl Stalls {
     pub fn on_returned(&mut self, turn: Turn, ran_us: u64, now: Time) {
         let Some(lasted) = turn.lasted else { return };
@@ -62,7 +69,7 @@ impl Stalls {
             Some((node, precedents?, fleet.seat(node).filter(|seat| !seat.has_excuse())?, lanes))
         });
         let behind: Vec<_> = behind.collect();
-        if behind.len() > fleet.most_laggards() {
+        if behind.is_empty() || self.nearly_behind(outstanding, fleet, now) > fleet.most_laggards() {
             return Vec::new();
         }
         let stalled = behind.iter().filter(|(_, precedents, seat, lanes)| {
@@ -71,13 +78,21 @@ impl Stalls {
         stalled.map(|(node, ..)| *node).collect()
     }
 
+    /// When all nodes slow down at once, a few still pass the limit a moment before the rest.
+    fn nearly_behind(&self, outstanding: &BTreeMap<NodeId, Lanes>, fleet: &Fleet, now: Time) -> usize {
+        let is_near = |&Lane { front: (template, since), .. }: &Lane| {
+            self.kinds.get(template).is_some_and(|record| now - since > record.limit() / 2)
+        };
+        let unexcused = |node| fleet.seat(node).is_some_and(|seat| !seat.has_excuse());
+        outstanding.iter().filter(|(node, lanes)| unexcused(**node) && lanes.running().all(is_near)).count()
+    }
+
     /// The record of the lane's kind, if the lane is far behind that. Its node last ended something at `progressed`.
     fn far_behind(&self, lane: &Lane, progressed: Time, now: Time) -> Option<&Record> {
         let (template, since) = lane.front;
         let record = self.kinds.get(template)?;
-        let limit = Duration::from_micros(very_late_after_us(record.peak_us)).max(2 * record.longest);
         let was_late_by_then = progressed - since > Duration::from_micros(late_after_us(record.mean_us));
-        (now - since > limit && !was_late_by_then && record.last_ended > since.max(progressed))
+        (now - since > record.limit() && !was_late_by_then && record.last_ended > since.max(progressed))
             .then_some(record)
     }
 }
