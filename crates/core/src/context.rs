@@ -4,6 +4,7 @@
 //! before it takes the next event. A message to the node itself travels the same way, so a local owner,
 //! runner or store is no special case.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -15,10 +16,11 @@ use crate::placement::Placement;
 use crate::processes::Processes;
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
+use crate::timing::{PING_AFTER, TICK};
 use crate::trees::Trees;
 use crate::{
-    Answer, Cancellation, Effect, Extent, Happening, Incarnation, Message, NodeId, ProcessId, Refusal, Reply,
-    RequestId, ResultId, Seq, StoreFull, Time,
+    Answer, Cancellation, CopyId, Effect, Extent, Happening, Incarnation, Message, NodeId, ProcessId,
+    Refusal, Reply, RequestId, ResultId, Seq, StoreFull, Time,
 };
 
 #[derive(Clone, Debug)]
@@ -67,6 +69,7 @@ pub(crate) struct Context {
     pub messages_total: u64,
     pub memoirs: Memoirs,
     outbox: BTreeMap<NodeId, Batch>,
+    last_sent: Time,
     /// The peers that have been told of every node that is known to have rejoined.
     briefed: BTreeSet<NodeId>,
 }
@@ -76,13 +79,19 @@ pub(crate) struct Context {
 const GATHER_FOR: Duration = Duration::from_millis(20);
 const GATHER_UP_TO: usize = 16;
 
-/// News of a larger value is never held back, since its memory is better used again while it is warm.
+/// A store that is to free some small copies is told along with the next message, which is a ping at the latest
+/// if it has tasks of this node's.
+const FREE_WITHIN: Duration = PING_AFTER.saturating_add(TICK.saturating_mul(2));
+
+/// News of more bytes than this is not held back, since their memory is better used again while it is warm.
 const GATHER_BELOW_BYTES: u64 = 512 << 10;
 
 #[derive(Clone, Debug)]
 struct Batch {
     messages: Vec<Message>,
     due: Time,
+    /// Of the values that its unhurried messages are about.
+    bytes: u64,
 }
 
 /// The parts that owners, reads and the runner all draw on.
@@ -123,30 +132,41 @@ impl Context {
             messages_total: 0,
             memoirs: Memoirs::default(),
             outbox: BTreeMap::new(),
+            last_sent: now,
             briefed: BTreeSet::new(),
         }
     }
 
     /// Sends to whichever incarnation of the node is alive now, if any is.
     pub fn send(&mut self, to: NodeId, message: Message) {
-        self.send_by(self.now, to, message);
+        self.send_within(Duration::ZERO, to, message, 0);
     }
 
     /// Sends news of a value of this size, which nobody is waiting for. It keeps its place in the order.
     pub fn send_unhurried(&mut self, to: NodeId, message: Message, size: u64) {
-        let is_unhurried = size < GATHER_BELOW_BYTES;
-        self.send_by(if is_unhurried { self.now + GATHER_FOR } else { self.now }, to, message);
+        // A node that says so little would wake only to send this alone.
+        let is_quiet = self.now - self.last_sent > GATHER_FOR;
+        self.send_within(if is_quiet { Duration::ZERO } else { GATHER_FOR }, to, message, size);
     }
 
-    fn send_by(&mut self, due: Time, to: NodeId, message: Message) {
+    pub fn free(&mut self, at: NodeId, copy: CopyId, size: u64) {
+        self.send_within(FREE_WITHIN, at, Message::Free(copy), size);
+    }
+
+    fn send_within(&mut self, span: Duration, to: NodeId, message: Message, size: u64) {
         if to == self.me.node {
-            self.signal(Signal::Loopback(message));
-        } else if let Some(batch) = self.outbox.get_mut(&to) {
-            batch.messages.push(message);
-            batch.due = batch.due.min(if batch.messages.len() < GATHER_UP_TO { due } else { self.now });
-        } else if !self.roster.is_dead(to) {
-            self.outbox.insert(to, Batch { messages: vec![message], due });
+            return self.signal(Signal::Loopback(message));
         }
+        let due = self.now + span;
+        let batch = match self.outbox.entry(to) {
+            Entry::Occupied(batch) => batch.into_mut(),
+            Entry::Vacant(_) if self.roster.is_dead(to) => return,
+            Entry::Vacant(vacant) => vacant.insert(Batch { messages: Vec::new(), due, bytes: 0 }),
+        };
+        batch.messages.push(message);
+        batch.bytes += size;
+        let is_full = batch.messages.len() >= GATHER_UP_TO || batch.bytes >= GATHER_BELOW_BYTES;
+        batch.due = batch.due.min(if is_full { self.now } else { due });
     }
 
     pub fn reply(&mut self, to: ProcessId, reply: Reply) {
@@ -180,7 +200,7 @@ impl Context {
     /// names them.
     pub fn flush(&mut self) -> Option<Time> {
         let mut next = None::<Time>;
-        self.outbox.retain(|&node, Batch { messages, due }| {
+        self.outbox.retain(|&node, Batch { messages, due, .. }| {
             if *due > self.now {
                 next = Some(next.map_or(*due, |next| next.min(*due)));
                 return true;
@@ -190,6 +210,7 @@ impl Context {
             if rejoined.peek().is_some() && self.briefed.insert(node) {
                 messages.insert(0, Message::Rejoined(rejoined.collect()));
             }
+            self.last_sent = self.now;
             self.messages_total += messages.len() as u64;
             self.effects.push(Effect::Send { from: self.me, to, messages: std::mem::take(messages) });
             false

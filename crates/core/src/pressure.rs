@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::timing::HEARTBEAT;
 use crate::{Event, Exit, ProcessId, Time};
 
 /// Memory is low when less than this share of it is available.
@@ -26,6 +27,7 @@ pub struct MemoryReading {
 #[derive(Clone, Debug)]
 pub struct Pressure {
     read_at: Time,
+    read_from: Time,
     /// Those that are accounted for.
     kernel_kills: u64,
 }
@@ -33,7 +35,7 @@ pub struct Pressure {
 impl Pressure {
     /// `kernel_kills` is how many processes the kernel has killed here for lack of memory.
     pub fn new(kernel_kills: u64, now: Time) -> Self {
-        Self { read_at: now, kernel_kills }
+        Self { read_at: now, read_from: now, kernel_kills }
     }
 
     /// When the next readings are wanted.
@@ -41,11 +43,17 @@ impl Pressure {
         self.read_at
     }
 
+    /// Whether to take them now. While memory is plentiful they come with a heartbeat, and wake nobody.
+    pub fn is_due(&self, now: Time) -> bool {
+        now >= self.read_from
+    }
+
     /// Returns whether memory is low. The workers are then to be measured, for [`alarm`](Self::alarm).
     pub fn on_readings(&mut self, now: Time, readings: &[MemoryReading]) -> bool {
         let headroom_bytes = headroom_bytes(readings);
         let gap = Duration::from_secs_f64(headroom_bytes as f64 / GROWTH_BYTES_PER_SECOND);
         self.read_at = now + gap.clamp(SHORTEST_GAP, LONGEST_GAP);
+        self.read_from = if gap < LONGEST_GAP { self.read_at } else { now + (LONGEST_GAP - HEARTBEAT) };
         headroom_bytes == 0
     }
 

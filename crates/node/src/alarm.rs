@@ -1,29 +1,49 @@
 //! The loop's one timer. It may ring early, which costs an empty turn, but never late.
+//!
+//! It is the kernel's. The runtime's timers wake their thread twice for most waits, once only to sort them, and
+//! waking is most of what a quiet node costs.
 
-use std::pin::Pin;
-use std::task::Context;
-use std::time::{Duration, Instant};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::task::{Context, Poll};
+use std::time::Instant;
 
-use tokio::time::{Sleep, sleep};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use rustix::time::{timerfd_create, timerfd_settime};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
-pub struct Alarm(Pin<Box<Sleep>>);
+use crate::watch::watch;
+
+pub struct Alarm {
+    timer: AsyncFd<OwnedFd>,
+    set_for: Instant,
+}
 
 impl Alarm {
-    pub fn new() -> Self {
-        Self(Box::pin(sleep(Duration::ZERO)))
+    pub fn new() -> io::Result<Self> {
+        let timer =
+            timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        Ok(Self { timer: watch(timer, Interest::READABLE)?, set_for: Instant::now() })
     }
 
     /// Has the loop woken at `deadline` or before.
     pub fn wake_by(&mut self, deadline: Instant, cx: &mut Context) {
-        if deadline <= Instant::now() {
+        let now = Instant::now();
+        if deadline <= now {
             return cx.waker().wake_by_ref();
         }
-        // Setting a timer can cost a system call, and under load the deadline moves on every turn.
-        if self.0.is_elapsed() || deadline < self.0.deadline().into_std() {
-            self.0.as_mut().reset(deadline.into());
+        // Setting it costs a system call, and under load the deadline moves on every turn.
+        if self.set_for <= now || deadline < self.set_for {
+            let it_value =
+                Timespec::try_from(deadline - now).expect("the core asks for a turn within seconds");
+            let once = Itimerspec { it_value, it_interval: Timespec::default() };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once).expect("the timer is valid");
+            self.set_for = deadline;
         }
-        if self.0.as_mut().poll(cx).is_ready() {
-            cx.waker().wake_by_ref();
+        // Each ring is reported afresh, so the timer is never read.
+        while let Poll::Ready(Ok(mut rung)) = self.timer.poll_read_ready(cx) {
+            rung.clear_ready();
         }
     }
 }

@@ -21,6 +21,7 @@ mod options;
 mod phase;
 mod running;
 mod shell;
+mod watch;
 pub mod wire;
 mod workers;
 

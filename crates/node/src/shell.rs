@@ -109,7 +109,7 @@ impl Shell {
             tether,
             network,
             workers,
-            alarm: Alarm::new(),
+            alarm: Alarm::new()?,
             lulls: LullWatch::new(Instant::now()),
             patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
             notice: None,

@@ -260,7 +260,8 @@ impl Node {
         if has_signals || !self.owners.is_idle() {
             return now;
         }
-        let tick = self.ticked + if self.needs_ticks() { TICK } else { HEARTBEAT };
+        // A tick that can wait comes with the next heartbeat, and so needs no waking of its own.
+        let tick = self.ticked + if self.needs_ticks() { TICK } else { HEARTBEAT + TICK };
         [recall, expiry, dispatch, self.membership.next_beat()].into_iter().flatten().fold(tick, Time::min)
     }
 
@@ -313,9 +314,12 @@ impl Node {
         self.route_signals();
     }
 
+    /// Whether some wait is timed more finely than by heartbeats. A node that only runs tasks has none.
     fn needs_ticks(&self) -> bool {
-        let Services { cx, borrows, store, .. } = &self.services;
-        self.has_had_events
+        let Services { cx, borrows, locator, store, .. } = &self.services;
+        let depends_on_others =
+            || !self.owners.is_empty() || locator.awaited().chain(borrows.awaited()).next().is_some();
+        (self.has_had_events && depends_on_others())
             || cx.suspicion.is_watching()
             || borrows.has_news()
             || store.needs_ticks()

@@ -68,6 +68,16 @@ impl Dispatch {
         hopeless.map(|(_, id, _)| id).collect()
     }
 
+    /// Whether the clock may change what becomes of the queue. It cannot while one job's attempts only wait for its
+    /// running tasks to end.
+    pub fn needs_ticks(&self, slots: &Slots, pool: &Pool) -> bool {
+        slots.queue.len() > 0
+            && (pool.has_cpu(1)
+                || slots.queue.jobs() > 1
+                || slots.queue.has_any(|needs| needs.cpu == 0 || !needs.named.is_empty())
+                || pool.iter().any(|worker| !worker.reads.is_empty()))
+    }
+
     fn start_next(&mut self, slots: &mut Slots, pool: &mut Pool, services: &mut Services) -> bool {
         let (now, roster) = (services.cx.now, &services.cx.roster);
         let is_stalled = now - self.progressed >= STALLED;

@@ -219,7 +219,9 @@ impl Runner {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        self.slots.queue.len() > 0 || self.slots.demand.has_invitations() || !self.shelved.is_empty()
+        self.dispatch.needs_ticks(&self.slots, &self.pool)
+            || self.slots.demand.has_invitations()
+            || !self.shelved.is_empty()
     }
 
     /// Whether what a process says still counts.

@@ -134,6 +134,10 @@ impl Queue {
         self.jobs.len()
     }
 
+    pub fn has_any(&self, mut is_wanted: impl FnMut(&Resources) -> bool) -> bool {
+        self.jobs.values().flat_map(Share::heads).any(|(needs, _)| is_wanted(needs))
+    }
+
     pub fn has_other_than(&self, job: NodeId) -> bool {
         self.len > self.jobs.get(&job).map_or(0, |share| share.len)
     }

@@ -26,8 +26,9 @@ use crate::wire::{Gauge, Turn, Wire};
 
 const GAUGE: Gauge = Gauge { frame_limit_bytes: SEGMENT_BYTES + 64, buffer_bytes: 32 * 1024 };
 
-/// An acknowledgement waits this long for a message to ride on, unless this much is owed.
-const ACK_DELAY: Duration = Duration::from_millis(200);
+/// An acknowledgement waits this long for a message to ride on, unless this much is owed. That is longer than the
+/// pause between pings, so a peer that is being watched is never woken for one.
+const ACK_DELAY: Duration = Duration::from_millis(400);
 const ACK_BYTES: usize = 1 << 20;
 /// With no acknowledgement for this long, a new connection beats TCP's back-off on the old.
 const STALL: Duration = Duration::from_secs(1);
@@ -200,7 +201,8 @@ impl Link {
         )?;
         self.last_used = Instant::now();
         if self.ledger.acked() > acked {
-            self.stall = (3 * (self.last_used - self.waiting_since)).clamp(STALL, LONGEST_STALL);
+            let lateness = (self.last_used - self.waiting_since).saturating_sub(ACK_DELAY);
+            self.stall = (STALL + 3 * lateness).min(LONGEST_STALL);
             (self.last_progress, self.waiting_since) = (self.last_used, self.last_used);
             self.pause = Duration::ZERO;
         }

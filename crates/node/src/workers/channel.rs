@@ -9,7 +9,7 @@ use tenure_core::{Reply, Request};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::watch;
+use crate::watch::watch;
 use crate::wire::{FrameError, Inbox, Outbox, READ_BYTES};
 
 #[derive(Debug, thiserror::Error)]

@@ -11,16 +11,12 @@ mod pressure;
 mod tests;
 mod worker;
 
-use std::io;
-use std::os::fd::OwnedFd;
 use std::task::Context;
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use tenure_core::{Event, Exit, ProcessId, Reply};
 use tenure_store::Arena;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 
 use self::bells::Bells;
 pub use self::nursery::Launch;
@@ -142,14 +138,6 @@ impl Drop for Workers {
     fn drop(&mut self) {
         self.live.values_mut().for_each(Worker::kill);
     }
-}
-
-#[expect(
-    deprecated,
-    reason = "it is unsound only for a descriptor that may be closed under it; this is owned"
-)]
-fn watch(descriptor: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
-    AsyncFd::with_interest(descriptor, interest)
 }
 
 fn never_ran(process: ProcessId, exit: Exit) -> Event {

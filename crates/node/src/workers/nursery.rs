@@ -19,7 +19,7 @@ use tenure_store::Arena;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::watch;
+use crate::watch::watch;
 use crate::wire::Pass;
 use crate::wire::packets::{self, Fork, Report};
 

@@ -30,7 +30,7 @@ impl PressureWatch {
     /// Takes readings if they are due.
     pub fn poll(&mut self, now: Instant, workers: &FxHashMap<ProcessId, Worker>) -> Option<Event> {
         let now = Time::default() + (now - self.started);
-        if now < self.core.read_at() || !self.core.on_readings(now, &self.memory.readings()) {
+        if !self.core.is_due(now) || !self.core.on_readings(now, &self.memory.readings()) {
             return None;
         }
         let measure = |worker: &Worker| memory::private_bytes(worker.pid()).filter(|_| !worker.is_dying());

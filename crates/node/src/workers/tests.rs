@@ -55,7 +55,7 @@ impl Rig {
     }
 
     async fn run_until(&mut self, done: impl Fn(&Self) -> bool) {
-        let mut alarm = Alarm::new();
+        let mut alarm = Alarm::new().unwrap();
         let turns = poll_fn(|cx| {
             self.workers.gather(cx, &mut self.events);
             self.events.retain(|event| !matches!(event, Event::MemoryLow(_)));

@@ -14,7 +14,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::channel::{Broken, Channel};
-use super::watch;
+use crate::watch::watch;
 
 pub struct Worker {
     process: ProcessId,

@@ -108,7 +108,7 @@ impl Machine {
 
     /// Says how the workers that these effects kill will have died.
     pub fn poll(&mut self, effects: &mut Vec<Effect>, env: &mut Env) -> Death {
-        self.is_stirred = false;
+        env.coverage.add("node: woken by its clock", u64::from(!std::mem::take(&mut self.is_stirred)));
         self.core.note_arrears(env.now() + self.clock_offset, self.inbox.arrears(env.now()));
         let next = self.core.poll(env.now() + self.clock_offset, effects);
         let next = Time { micros: next.micros.saturating_sub(self.clock_offset.as_micros() as u64) };

@@ -11,6 +11,7 @@ mod headless;
 mod laggards;
 mod memory;
 mod packs;
+mod quiet;
 mod script;
 mod seeds;
 mod trees;

@@ -131,7 +131,7 @@ impl Results {
         let Some(Stored { checksum, size, copies, .. }) = self.entry(seq).stored().cloned() else { return };
         for node in copies.into_iter().filter(|&node| is_freed(node)) {
             self.forget_copy(seq, node);
-            cx.send_unhurried(node, Message::Free(self.copy(seq, checksum)), size);
+            cx.free(node, self.copy(seq, checksum), size);
         }
     }
 
