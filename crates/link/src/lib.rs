@@ -23,6 +23,7 @@ mod inbox;
 mod inquiry;
 mod listener;
 mod network;
+mod read_ahead;
 mod roster;
 mod route;
 mod search;

@@ -7,9 +7,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
+
+use crate::read_ahead::ReadAhead;
 
 /// Ends connections to machines that have vanished, where no deadline above would.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -21,7 +23,7 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 const TC_PRIO_BULK: u32 = 2;
 
 pub(crate) enum Transport {
-    Direct(BufReader<TcpStream>),
+    Direct(ReadAhead),
     Tunnel(Box<TlsStream<Transport>>),
 }
 
@@ -36,18 +38,16 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
 impl Transport {
     /// It reads nothing ahead until it is [settled](Self::settle), so a stranger is given no buffer.
     pub(crate) fn direct(socket: TcpStream) -> Self {
-        // Any read is at least this large, and so bypasses the buffer.
-        Self::Direct(BufReader::with_capacity(1, socket))
+        Self::Direct(ReadAhead::new(socket, 0))
     }
 
-    /// Moves the socket to the current runtime, and starts to read ahead: rustls by itself asks for
-    /// 4 KiB at a time, which would be a system call each.
+    /// Moves the socket to the current runtime, and starts to read ahead.
     pub(crate) fn settle(&mut self, read_ahead_bytes: usize) -> io::Result<()> {
         match self {
-            Self::Direct(socket) => {
-                assert!(socket.buffer().is_empty(), "a transport is settled once");
-                let moved = TcpStream::from_std(socket.get_ref().as_fd().try_clone_to_owned()?.into())?;
-                *socket = BufReader::with_capacity(read_ahead_bytes, moved);
+            Self::Direct(direct) => {
+                assert!(direct.is_empty(), "a transport is settled once");
+                let moved = TcpStream::from_std(direct.socket.as_fd().try_clone_to_owned()?.into())?;
+                *direct = ReadAhead::new(moved, read_ahead_bytes);
                 Ok(())
             }
             Self::Tunnel(outer) => outer.get_mut().0.settle(read_ahead_bytes),
@@ -56,7 +56,7 @@ impl Transport {
 
     pub(crate) fn give_way(&self) -> io::Result<()> {
         match self {
-            Self::Direct(socket) => SockRef::from(socket.get_ref()).set_priority(TC_PRIO_BULK),
+            Self::Direct(direct) => SockRef::from(&direct.socket).set_priority(TC_PRIO_BULK),
             Self::Tunnel(outer) => outer.get_ref().0.give_way(),
         }
     }

@@ -87,7 +87,7 @@ impl Wire {
     /// `None` through a tunnel, or once it has broken.
     pub(crate) fn far_end(&self) -> Option<SocketAddr> {
         match self.stream.get_ref().0 {
-            Transport::Direct(socket) => socket.get_ref().peer_addr().ok(),
+            Transport::Direct(direct) => direct.socket.peer_addr().ok(),
             Transport::Tunnel(_) => None,
         }
     }
