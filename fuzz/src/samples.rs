@@ -34,7 +34,7 @@ pub fn versions() -> Versions {
 
 /// Each target's name, and its samples.
 pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
-    let request = bulk::Request { number: 1, copy: COPY, at: 0, len: 9, hops: 1 };
+    let request = bulk::Request { number: 1, copy: COPY, at: 0, len: 9, hops: 1, upstream: None };
     let ended = Report::Ended { process: ProcessId(1), exit: Exit::Signal(9) };
     let quiet = vec![(peer().incarnation, timing::HEAD_SILENCE)];
     let unheard = Unheard {

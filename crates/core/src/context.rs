@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use crate::borrows::{Borrows, Gate};
 use crate::cluster::{Roster, Suspicion};
+use crate::hubs::Hubs;
 use crate::locator::{Asker, Locator};
 use crate::memoirs::Memoirs;
 use crate::placement::Placement;
@@ -99,6 +100,7 @@ struct Batch {
 pub(crate) struct Services {
     pub cx: Context,
     pub borrows: Borrows,
+    pub hubs: Hubs,
     pub locator: Locator,
     pub placement: Placement,
     pub processes: Processes,

@@ -11,7 +11,7 @@
 //! | `placement` | which node a task goes to |
 //! | `runner` | which worker it goes to, and when |
 //! | `store` | what is in shared memory, and what on disk |
-//! | `trees` | who downloads a popular value from whom |
+//! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 //! | `prints` | how much of its tasks' output a driver is sent |
 //! | `pressure` | when memory is low, and whether the kernel killed a worker for it |
 //! | `cluster` | who is suspected, who is dead, and which head says so |
@@ -28,6 +28,7 @@ mod cluster;
 mod context;
 #[cfg(test)]
 mod fixtures;
+mod hubs;
 mod locator;
 mod memoirs;
 mod node;

@@ -276,6 +276,7 @@ impl World {
             address: head::peer(node).address,
             profile: scenario.profile(seat),
             recipe_budget_bytes: u64::MAX,
+            neighbourhood: 16,
         };
         let driver = OwnerId { node: node.node, process: ProcessId::DRIVER };
         let processes =

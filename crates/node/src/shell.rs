@@ -34,6 +34,9 @@ const NETWORK_BITE: usize = 64;
 /// About 400,000 recipes. Beyond this an owner keeps values or recipes on its disk.
 const RECIPE_BUDGET_BYTES: u64 = 128 << 20;
 
+/// A hub opens connections for this many nodes, and all of them wait if it is slow.
+const NEIGHBOURHOOD: usize = 16;
+
 /// What the loop shares with its [`RunningNode`](crate::RunningNode).
 pub struct Tether {
     pub id: NodeId,
@@ -100,6 +103,7 @@ impl Shell {
                     address: network.address(),
                     profile,
                     recipe_budget_bytes: RECIPE_BUDGET_BYTES,
+                    neighbourhood: NEIGHBOURHOOD,
                 },
                 Time::default(),
             ),

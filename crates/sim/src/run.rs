@@ -37,6 +37,8 @@ pub struct Report {
     pub most_workers: usize,
     /// The most nodes that downloaded from any one node.
     pub widest_fan_out: usize,
+    /// The pairs of nodes of which the first downloaded from the second.
+    pub connections: usize,
     /// What each node knew of the result at fault, or else what it had left over.
     pub explanation: Vec<String>,
     /// Empty, but for a replay.
@@ -71,6 +73,7 @@ fn conduct(mut world: World) -> Report {
         took: world.oracle.history.finished_at - Time::default(),
         most_workers: world.oracle.history.most_workers,
         widest_fan_out: world.transfers.widest_fan_out(),
+        connections: world.transfers.connections(),
         explanation,
         story: world.env.story.unwrap_or_default(),
     }

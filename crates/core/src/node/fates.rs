@@ -181,6 +181,7 @@ impl Node {
         let services = &mut self.services;
         services.cx.suspicion.forget(node);
         services.cx.drop_unsent(node);
+        services.hubs.forget(node);
         self.prints.forget(node);
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);

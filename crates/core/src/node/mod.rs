@@ -24,6 +24,7 @@ use self::presumption::Bearings;
 use crate::borrows::Borrows;
 use crate::cluster::Membership;
 use crate::context::{Context, Services};
+use crate::hubs::Hubs;
 use crate::locator::Locator;
 use crate::owner::Owners;
 use crate::placement::{Placement, Ticket};
@@ -51,6 +52,8 @@ pub struct NodeConfig {
     pub profile: Profile,
     /// For each owner, how much memory the recipes of results that nothing holds may take.
     pub recipe_budget_bytes: u64,
+    /// How many nodes share a hub for small, popular inputs. At least 1.
+    pub neighbourhood: usize,
 }
 
 /// One node. Call `handle` for each event that is at hand, then `poll`, and start the effects.
@@ -71,10 +74,12 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(NodeConfig { id, address, profile, recipe_budget_bytes }: NodeConfig, now: Time) -> Self {
+    pub fn new(config: NodeConfig, now: Time) -> Self {
+        let NodeConfig { id, address, profile, recipe_budget_bytes, neighbourhood } = config;
         let mut services = Services {
             cx: Context::new(Incarnation { node: id, number: 0 }, now),
             borrows: Borrows::default(),
+            hubs: Hubs::new(neighbourhood),
             locator: Locator::default(),
             placement: Placement::new(id),
             processes: Processes::default(),

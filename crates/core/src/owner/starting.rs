@@ -10,7 +10,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::books::Books;
-use super::entry::Value;
+use super::entry::{Entry, Value};
 use super::tasks::{Phase, RunKind, Task};
 use super::{failing, packs};
 use crate::context::Services;
@@ -301,7 +301,15 @@ fn send(
     let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(books, leader, task));
     let inputs = task.inputs().iter().map(|&input| {
         let answer = match books.results.own(input) {
-            Some(_) => books.results.answer(input.seq, Need::Value, &mut services.cx),
+            Some(&Entry { retains, .. }) => {
+                let mut answer = books.results.answer(input.seq, Need::Value, &mut services.cx);
+                if let Some(Answer::Stored(location)) = &mut answer {
+                    services
+                        .hubs
+                        .route(location, retains as usize, node, |hub| services.placement.is_well(hub));
+                }
+                answer
+            }
             None => task.run.as_ref().and_then(|run| run.borrowed[&input].clone()),
         };
         match (answer.map(|answer| services.route(answer, node)), leader) {

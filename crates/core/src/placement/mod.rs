@@ -406,6 +406,11 @@ impl Placement {
         self.fleet.shun(node, now);
     }
 
+    /// Whether the node is staying, and nothing is known against it.
+    pub fn is_well(&self, node: NodeId) -> bool {
+        self.fleet.seat(node).is_some_and(Seat::is_well)
+    }
+
     pub fn is_shunned(&self, node: NodeId) -> bool {
         self.fleet.shunned().contains_key(&node)
     }

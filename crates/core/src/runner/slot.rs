@@ -116,6 +116,7 @@ impl Slot {
     }
 
     /// Starts on the inputs that other nodes may be sent here for, though the attempt does not need them yet.
+    /// So too those that come through a hub, which are cheaper together.
     pub fn join_trees(&self, services: &mut Services) {
         for input in &self.attempt.inputs {
             if let Input::Stored(location @ Location { hops: 1.., .. }) = input

@@ -21,7 +21,7 @@ use crate::timing::{HICCUP, PING_AFTER, TICK};
 use crate::trees::WORTH_A_TREE_BYTES;
 use crate::{
     CopyId, Crawl, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Set, Sizes, Time,
-    TransferId,
+    TransferId, Upstream,
 };
 
 /// An unfinished source that sends nothing for this long, and this much more for each hop, is given up. So
@@ -149,7 +149,7 @@ impl Arrivals {
 
     /// Downloads the rest from the next source that seems alive.
     fn download(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
-        let Arrival { relays, sources, hops, filled, size, divertible, is_diverted, .. } =
+        let Arrival { relays, sources, hops, filled, size, job, divertible, is_diverted, .. } =
             self.pending.get_mut(&copy).expect("an arrival outlasts its download");
         let from = loop {
             if relays.is_empty() {
@@ -172,7 +172,8 @@ impl Arrivals {
             }
         };
         if *size < WORTH_A_TREE_BYTES && !self.turns.enter(from.incarnation.node, copy) {
-            return sources.push(from.incarnation.node);
+            let node = from.incarnation.node;
+            return if *hops > 0 { relays.push(node) } else { sources.push(node) };
         }
         let (filled, hops, transfer) = (*filled, *hops, TransferId(self.next_transfer));
         self.next_transfer += 1;
@@ -184,7 +185,10 @@ impl Arrivals {
             self.meters.on_asked(source, *size - filled, now);
         }
         cx.expect(source);
-        cx.effects.push(Effect::Download(Download { transfer, from, copy, into, filled, hops }));
+        // Large copies flow down trees, whose members are all readers. A small one's relay is a hub.
+        let finished = sources.last().filter(|_| hops > 0 && *size < WORTH_A_TREE_BYTES);
+        let upstream = finished.map(|&source| Upstream { source, size: *size, job: *job });
+        cx.effects.push(Effect::Download(Download { transfer, from, copy, into, filled, hops, upstream }));
     }
 
     pub fn on_progressed(&mut self, transfer: TransferId, filled: u64, now: Time) {
@@ -215,7 +219,8 @@ impl Arrivals {
         room: &mut Room,
         cx: &mut Context,
     ) {
-        let Running { copy, from, .. } = self.downloads.remove(&transfer).expect("a download ends once");
+        let Running { copy, from, began, .. } =
+            self.downloads.remove(&transfer).expect("a download ends once");
         let arrival = self.arrival(copy);
         let into = arrival.into.expect("a download has room");
         arrival.divertible = None;
@@ -226,6 +231,10 @@ impl Arrivals {
             Err(_) => self.meters.on_broken(from, rest),
         }
         if size < WORTH_A_TREE_BYTES {
+            // All of a slow hub's readers wait, and none of them is to be taken for slow.
+            if hops > 0 && cx.now - began >= HICCUP {
+                self.crawled = Some(cx.now);
+            }
             self.end_turn(from, shelf, cx);
         }
         if result.is_ok() {

@@ -3,6 +3,8 @@
 //! Each is granted once its part has arrived. One waits only for a download that is fewer hops from a
 //! finished copy than its own, so no cycle of nodes can wait for each other, whoever named their sources.
 //! The part has not been checked yet, but whoever gets it checks the whole.
+//!
+//! A request to a [hub](crate::hubs) starts the download itself.
 
 use std::time::Duration;
 
@@ -28,13 +30,13 @@ pub(super) enum Prospect {
 
 impl Forward {
     pub fn prospect(&self, arrivals: &Arrivals, now: Time) -> Prospect {
-        let Wanted { copy, end, hops } = self.wanted;
+        let Wanted { copy, end, hops, upstream } = self.wanted;
         if let Some(extent) = arrivals.filled_to(copy, end) {
             return Prospect::Here(extent);
         }
         let is_coming = match arrivals.hops(copy) {
             Some(own_hops) => own_hops < hops,
-            None => hops > 0 && now - self.since < START_WITHIN,
+            None => hops > 0 && upstream.is_none() && now - self.since < START_WITHIN,
         };
         if is_coming { Prospect::Coming } else { Prospect::Hopeless }
     }

@@ -32,13 +32,15 @@ use forwarding::{Forward, Prospect};
 use handover::Handover;
 use room::{Applicant, Purpose, Room};
 use shelf::{Finished, Lookup, Shelf};
+use smallvec::smallvec;
 
 use crate::context::{Context, Signal};
 use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::{
     AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, Message, NodeId, OwnerId,
-    ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, Time, TransferId, Usage, Wanted,
+    ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, Time, TransferId, Upstream, Usage,
+    Wanted,
 };
 
 /// Who wants a copy pinned on this node.
@@ -252,6 +254,15 @@ impl Store {
     // Transfers and the disk
 
     pub fn on_upload_wanted(&mut self, transfer: TransferId, wanted: Wanted, cx: &mut Context) {
+        if let Wanted { copy, upstream: Some(Upstream { source, size, job }), .. } = wanted
+            && !self.has(copy)
+        {
+            self.acquire(
+                &Location { copy, size, job, sources: smallvec![source], hops: 0 },
+                Taker::Nobody,
+                cx,
+            );
+        }
         self.serve(Forward { transfer, wanted, since: cx.now }, cx);
     }
 
@@ -507,7 +518,7 @@ mod tests {
         store.insert(copy, extent, job);
         store.park(copy, cx);
         store.on_disk_done(true, cx);
-        store.on_upload_wanted(TransferId(7), Wanted { copy, end: size, hops: 0 }, cx);
+        store.on_upload_wanted(TransferId(7), Wanted { copy, end: size, hops: 0, upstream: None }, cx);
 
         store.tick(cx);
         assert!(cx.effects.iter().any(|effect| matches!(effect, Effect::Abort(TransferId(0)))));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Blob, Checksum, CopyId, Exit, Extent, FromHead, Incarnation, Job, Message, NodeId, Peer, Printed,
-    ProcessId, Reply, Request, ToHead, TransferId,
+    ProcessId, Reply, Request, ToHead, TransferId, Upstream,
 };
 
 /// About the most that can have come from one source without [`Event::Progressed`] saying so.
@@ -67,6 +67,7 @@ pub struct Wanted {
     pub end: u64,
     /// Those of the peer's download.
     pub hops: u8,
+    pub upstream: Option<Upstream>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -79,6 +80,8 @@ pub struct Download {
     pub filled: u64,
     /// As in [`Location::hops`](crate::Location::hops).
     pub hops: u8,
+    /// Present if the source is a hub.
+    pub upstream: Option<Upstream>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

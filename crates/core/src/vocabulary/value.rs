@@ -83,6 +83,14 @@ impl Location {
     }
 }
 
+/// Where a hub can get a copy that it is asked for, and lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Upstream {
+    pub source: NodeId,
+    pub size: u64,
+    pub job: NodeId,
+}
+
 /// A serialised value on its way from a process to its node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sealed {

@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
-use tenure_core::{BLOCK_BYTES, Checksum, CopyId, Download, DownloadError, Event, Extent, UNREPORTED_BYTES};
+use tenure_core::{
+    BLOCK_BYTES, Checksum, CopyId, Download, DownloadError, Event, Extent, UNREPORTED_BYTES, Upstream,
+};
 use tenure_store::Arena;
 use tokio::sync::oneshot;
 use tracing::warn;
@@ -29,6 +31,7 @@ struct Target {
     arena: Arena,
     copy: CopyId,
     hops: u8,
+    upstream: Option<Upstream>,
     /// `None` once the download has ended. A lane holds the read lock while it writes.
     extent: RwLock<Option<Extent>>,
     checked: Mutex<Checked>,
@@ -60,7 +63,8 @@ pub(super) struct Piece {
 
 impl Piece {
     pub(super) fn request(&self, number: u64) -> Request {
-        Request { number, copy: self.target.copy, at: self.at, len: self.len, hops: self.target.hops }
+        let Target { copy, hops, upstream, .. } = *self.target;
+        Request { number, copy, at: self.at, len: self.len, hops, upstream }
     }
 
     pub(super) fn remaining_bytes(&self) -> u64 {
@@ -103,11 +107,12 @@ pub(super) struct Fetch {
 
 impl Fetch {
     pub(super) fn new(download: Download, road: Arc<Road>, arena: Arena, post: Post) -> Self {
-        let Download { copy, hops, into, .. } = download;
+        let Download { copy, hops, upstream, into, .. } = download;
         let target = Arc::new(Target {
             arena,
             copy,
             hops,
+            upstream,
             extent: RwLock::new(Some(into)),
             checked: Mutex::default(),
         });

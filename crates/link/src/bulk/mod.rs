@@ -14,7 +14,7 @@ use std::{array, io};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tenure_core::{CopyId, Download, Extent, Incarnation, Peer, TransferId};
+use tenure_core::{CopyId, Download, Extent, Incarnation, Peer, TransferId, Upstream};
 use tenure_store::Arena;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -45,6 +45,7 @@ pub struct Request {
     pub len: u64,
     /// How many unfinished copies the downloader expects the bytes to pass through.
     pub hops: u8,
+    pub upstream: Option<Upstream>,
 }
 
 /// Requests are answered in any order, so one that the source's core holds back delays no other.

@@ -115,8 +115,12 @@ impl Session {
         }
         let transfer = TransferId(self.uploader.next_transfer.fetch_add(1, Ordering::Relaxed));
         self.waiting.insert(transfer, request);
-        let wanted =
-            Wanted { copy: request.copy, end: request.at.saturating_add(request.len), hops: request.hops };
+        let wanted = Wanted {
+            copy: request.copy,
+            end: request.at.saturating_add(request.len),
+            hops: request.hops,
+            upstream: request.upstream,
+        };
         self.uploader.post.send(Inbound::UploadWanted(transfer, wanted, self.grants.clone())).await;
         Ok(())
     }

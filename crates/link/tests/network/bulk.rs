@@ -36,7 +36,15 @@ fn download(node: &Node, number: u64, from: Peer, stored: Stored) -> Extent {
 
 fn resume(node: &Node, number: u64, from: Peer, stored: Stored, filled: u64) -> Extent {
     let into = node.extent(stored.copy.result.seq.0, stored.extent.len);
-    let download = Download { transfer: TransferId(number), from, copy: stored.copy, into, filled, hops: 0 };
+    let download = Download {
+        transfer: TransferId(number),
+        from,
+        copy: stored.copy,
+        into,
+        filled,
+        hops: 0,
+        upstream: None,
+    };
     node.effect(move |network| network.download(download));
     into
 }

@@ -25,6 +25,9 @@ use crate::violation::{Checked, ensure};
 /// How long a poll takes when it has more to do at once.
 const BUSY_POLL: Duration = Duration::from_micros(20);
 
+/// The smallest in which a hub serves anybody, so that small clusters have hubs too.
+const NEIGHBOURHOOD: usize = 2;
+
 pub struct Machine {
     pub id: NodeId,
     pub slot: Slot,
@@ -71,7 +74,7 @@ impl Machine {
             slot,
             address,
             core: Node::new(
-                NodeConfig { id, address, profile, recipe_budget_bytes },
+                NodeConfig { id, address, profile, recipe_budget_bytes, neighbourhood: NEIGHBOURHOOD },
                 env.now() + clock_offset,
             ),
             store: Store::new(id),

@@ -58,7 +58,7 @@ pub struct Transfers(Vec<Transfer>);
 
 impl Transfers {
     pub fn download(&mut self, machine: &mut Machine, download: Download, env: &mut Env) -> Checked {
-        let Download { copy, into, filled, hops, .. } = download;
+        let Download { copy, into, filled, hops, upstream, .. } = download;
         if filled == 0 {
             machine.store.begin_write(into).map_err(|broken| broken.about(copy.result))?;
         } else {
@@ -68,6 +68,7 @@ impl Transfers {
             env.coverage.count("download: resumed");
         }
         env.coverage.add("download: from an unfinished copy", u64::from(hops > 0));
+        env.coverage.add("download: through a hub", u64::from(upstream.is_some()));
         self.start(machine.id, download, env.now(), env);
         Ok(())
     }
@@ -99,6 +100,11 @@ impl Transfers {
             readers.entry(transfer.from).or_default().insert(transfer.to);
         }
         readers.values().map(BTreeSet::len).max().unwrap_or(0)
+    }
+
+    /// How many pairs of reader and source there have been.
+    pub fn connections(&self) -> usize {
+        self.0.iter().map(|transfer| (transfer.to, transfer.from)).collect::<BTreeSet<_>>().len()
     }
 
     /// Whether a download of a value that is owned on this node is taking more than a hiccup, or has just done so.
@@ -214,7 +220,8 @@ impl Transfer {
     }
 
     fn wanted(&self) -> Wanted {
-        Wanted { copy: self.download.copy, end: self.end(), hops: self.download.hops }
+        let Download { copy, hops, upstream, .. } = self.download;
+        Wanted { copy, end: self.end(), hops, upstream }
     }
 
     fn end_download(&mut self, outcome: Result<(), DownloadError>, machines: &mut Machines, env: &mut Env) {

@@ -8,6 +8,7 @@ mod covers;
 mod drains;
 mod found;
 mod headless;
+mod hubs;
 mod laggards;
 mod memory;
 mod packs;

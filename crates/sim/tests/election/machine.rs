@@ -40,7 +40,13 @@ impl Machine {
             resources,
             store_bytes: 1 << 20,
         };
-        let config = NodeConfig { id, address: ([127, 0, 0, 1], 1).into(), profile, recipe_budget_bytes: 1 };
+        let config = NodeConfig {
+            id,
+            address: ([127, 0, 0, 1], 1).into(),
+            profile,
+            recipe_budget_bytes: 1,
+            neighbourhood: 1,
+        };
         let (line, calls, buried, joined) = Default::default();
         Self { core: Node::new(config, now), is_paused: false, line, calls, buried, joined }
     }

@@ -95,7 +95,13 @@ impl<P: Program> World<P> {
             resources,
             store_bytes: 1 << 30,
         };
-        let config = NodeConfig { id, address: address(id), profile, recipe_budget_bytes: 128 << 20 };
+        let config = NodeConfig {
+            id,
+            address: address(id),
+            profile,
+            recipe_budget_bytes: 128 << 20,
+            neighbourhood: 16,
+        };
         self.cores.push(Some((Node::new(config, self.now), self.now)));
         self.has_driver.push(has_driver);
         self.after(DELAY, Step::Node(id, Event::HeadConnected));

@@ -56,7 +56,13 @@ impl Cluster {
             resources,
             store_bytes: 1 << 20,
         };
-        let config = NodeConfig { id, address: ([127, 0, 0, 1], 1).into(), profile, recipe_budget_bytes: 1 };
+        let config = NodeConfig {
+            id,
+            address: ([127, 0, 0, 1], 1).into(),
+            profile,
+            recipe_budget_bytes: 1,
+            neighbourhood: 1,
+        };
         let (core, buried) = (Node::new(config, self.now), Vec::new());
         self.machines
             .insert(id, Machine { core, is_paused: false, connection: None, buried, joined: None, lines: 0 });
