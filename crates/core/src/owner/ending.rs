@@ -1,8 +1,8 @@
 //! From an attempt's outcome to results that are ready.
 //!
-//! The first outputs to arrive are accepted, from whichever attempt. Once a value may have been seen, no
-//! other replaces it. Outputs that could not be rebuilt from this owner's results alone go through
-//! `securing` first, and an attempt that has no outputs goes to `failing`.
+//! The first outputs to arrive are accepted, from whichever attempt, unless they would be stranded. Once a
+//! value may have been seen, no other replaces it. Outputs that could not be rebuilt from this owner's results alone
+//! go through `securing` first, and an attempt that has no outputs goes to `failing`.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{failing, lineage, securing, starting};
+use super::{failing, hedging, lineage, securing, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::Taker;
@@ -40,8 +40,12 @@ pub(super) fn on_ended(
     }
     let mut can_be_followed = false;
     match outcome {
-        Outcome::Returned { outputs, reach, .. } => {
-            if ended.is_void || matches!(phase, None | Some(Phase::Securing { .. })) {
+        Outcome::Returned { outputs, reach, ran_us, .. } => {
+            let is_unwanted = ended.is_void
+                || matches!(phase, None | Some(Phase::Securing { .. }))
+                || (!is_current
+                    && hedging::is_better_made_elsewhere(books, seq, runner, &outputs, ran_us, services));
+            if is_unwanted {
                 discard(books, runner, ended, &outputs, &mut services.cx);
             } else {
                 accept(books, runner, ended, &outputs, reach, services);

@@ -10,8 +10,8 @@ use super::books::Books;
 use super::entry::{Entry, Stored, Value};
 use super::{packs, starting};
 use crate::context::Services;
-use crate::timing::PING_AFTER;
-use crate::{Crawl, Message, NodeId, Seq, Set};
+use crate::timing::{HICCUP, PING_AFTER};
+use crate::{Crawl, Message, NodeId, Output, Seq, Set};
 
 /// A value that would take more tasks than this to make again is waited for.
 const TASKS_LIMIT: usize = 256;
@@ -49,6 +49,26 @@ pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, servi
             hedge_neighbours(books, crawl, size, services);
         }
     }
+}
+
+/// Whether to turn down the outputs of a replaced attempt on a shunned node. If accepted, they would be hedged only
+/// after a hiccup, and their inputs freed by then. The replacement is the better bet if it takes less than that, and
+/// needs nothing more from that node.
+pub(super) fn is_better_made_elsewhere(
+    books: &Books,
+    task: Seq,
+    runner: NodeId,
+    outputs: &[Output],
+    ran_us: u32,
+    services: &Services,
+) -> bool {
+    let is_stranded = |stored: &Stored| stored.copies[..] == [runner] && !stored.is_hedged;
+    let is_within_reach =
+        |&input| books.results.own(input).is_some_and(|entry| !entry.stored().is_some_and(is_stranded));
+    services.placement.is_shunned(runner)
+        && Duration::from_micros(ran_us.into()) < HICCUP
+        && outputs.iter().any(|output| output.stored_bytes() > 0)
+        && books.tasks.get(task).is_some_and(|task| task.inputs().iter().all(is_within_reach))
 }
 
 fn can_be_hedged(stored: &Stored) -> bool {

@@ -96,6 +96,26 @@ fn the_values_that_it_has_stranded_are_made_again_together() {
 }
 
 #[test]
+fn what_it_finishes_after_it_has_been_left_behind_is_not_waited_for() {
+    // Two waves read a value that is dear to make again. The link is found slow while the second is running, just
+    // after a node has joined on which to run it again.
+    const WAVE: usize = 2 * NODES;
+    let wave = |seconds| vec![submit(anywhere(seconds, MIB), &[0], &[]); WAVE];
+    let read = |first| Step::Get((first..first + WAVE).map(Pick::At).collect());
+    let steps = [
+        vec![submit(task_on(2, [sleep(30.0)], value(2048, &[])), &[], &[]), sleep(32.0)],
+        wave(0.1),
+        vec![fork(&Vec::from_iter(1..=WAVE), [read(0)]), sleep(0.7)],
+        wave(0.9),
+        vec![release(0), read(1 + WAVE)],
+    ];
+    let mut script = Script::new(NODES + 1, steps.concat());
+    script.0.nodes[NODES + 1].starts_after = Duration::from_secs_f32(32.9);
+    script.0.nodes[NODES + 1].resources = Resources::cpus(1);
+    script.at(0.5, slow(1, Part::Link, 10_000)).check(|report| took_under(34.0, report));
+}
+
+#[test]
 fn a_very_slow_disk_does_not_set_the_finish_time() {
     let mut script = Script::new(NODES, rounds(12, 1, &anywhere(0.1, MIB)));
     script.0.nodes[1].store_bytes = 6 * MIB;
