@@ -31,6 +31,8 @@ answered for the last 6 s. That also keeps it from taking its own driver for los
 **What is not gained.** Whoever reads the *task's* handle still waits for a head, as does a task with the dead owner's
 handle as an argument. Those are outcomes.
 
+On real processes, with the head killed and the owner's node paused or killed, six reads failed after 8.05 to 8.16 s.
+
 ## What it found
 
 The simulator's deadline for workers used to start when a head was back. With that excuse narrowed, seed 40009706 failed:
