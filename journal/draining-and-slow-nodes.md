@@ -152,6 +152,10 @@ only when its own reader had waited a second, so the ancestors that they share w
 | or only at the first report | 6.6, 13 | 7.9, 119 | 7.1, 80 |
 | or only those that are worth it on one CPU (chosen) | 6.6, 13 | 7.9, 109 | 7.0, 72 |
 
+On real nodes 1 run in 128 still went over, with 26. Traces showed an attempt that ended just after it had been replaced: its
+output was accepted, its inputs were freed, and a second later all were made again. Such an output is now turned down if the
+task is short. In 128 more runs the mean was 9.0 (11.6 at first) and the most 17, which is as many as the slow node had run.
+
 ### Not handled
 
 - **A hedge can lose.** In the table's first column it does, since stranded values have dozens of ancestors to be made again.
