@@ -8,6 +8,8 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use crate::borrows::{Borrows, Gate};
 use crate::cluster::{Roster, Suspicion};
 use crate::hubs::Hubs;
@@ -20,7 +22,7 @@ use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{PING_AFTER, TICK};
 use crate::trees::Trees;
 use crate::{
-    Answer, Cancellation, CopyId, Effect, Extent, Happening, Incarnation, Message, NodeId, ProcessId,
+    Answer, Cancellation, CopyId, Effect, Extent, Happening, Incarnation, Message, NodeId, Peer, ProcessId,
     Refusal, Reply, RequestId, ResultId, Seq, StoreFull, Time,
 };
 
@@ -70,6 +72,8 @@ pub(crate) struct Context {
     pub messages_total: u64,
     pub memoirs: Memoirs,
     outbox: BTreeMap<NodeId, Batch>,
+    /// When each batch is due. A driver may have one gathering for every node of the fleet.
+    agenda: BTreeSet<(Time, NodeId)>,
     last_sent: Time,
     /// The peers that have been told of every node that is known to have rejoined.
     briefed: BTreeSet<NodeId>,
@@ -134,6 +138,7 @@ impl Context {
             messages_total: 0,
             memoirs: Memoirs::default(),
             outbox: BTreeMap::new(),
+            agenda: BTreeSet::new(),
             last_sent: now,
             briefed: BTreeSet::new(),
         }
@@ -163,12 +168,19 @@ impl Context {
         let batch = match self.outbox.entry(to) {
             Entry::Occupied(batch) => batch.into_mut(),
             Entry::Vacant(_) if self.roster.is_dead(to) => return,
-            Entry::Vacant(vacant) => vacant.insert(Batch { messages: Vec::new(), due, bytes: 0 }),
+            Entry::Vacant(vacant) => {
+                self.agenda.insert((due, to));
+                vacant.insert(Batch { messages: Vec::new(), due, bytes: 0 })
+            }
         };
         batch.messages.push(message);
         batch.bytes += size;
         let is_full = batch.messages.len() >= GATHER_UP_TO || batch.bytes >= GATHER_BELOW_BYTES;
-        batch.due = batch.due.min(if is_full { self.now } else { due });
+        let due = if is_full { self.now } else { due };
+        if due < batch.due {
+            self.agenda.remove(&(std::mem::replace(&mut batch.due, due), to));
+            self.agenda.insert((due, to));
+        }
     }
 
     pub fn reply(&mut self, to: ProcessId, reply: Reply) {
@@ -201,23 +213,21 @@ impl Context {
     /// Sends the batches that are due, and says when the next is. Messages for strangers wait until the head
     /// names them.
     pub fn flush(&mut self) -> Option<Time> {
-        let mut next = None::<Time>;
-        self.outbox.retain(|&node, Batch { messages, due, .. }| {
-            if *due > self.now {
-                next = Some(next.map_or(*due, |next| next.min(*due)));
-                return true;
-            }
-            let Some(to) = self.roster.peer(node) else { return true };
+        let due = self.agenda.iter().take_while(|(due, _)| *due <= self.now);
+        let mut peers: SmallVec<[Peer; 8]> = due.filter_map(|&(_, node)| self.roster.peer(node)).collect();
+        peers.sort_unstable_by_key(|peer| peer.incarnation.node);
+        for to in peers {
+            let node = to.incarnation.node;
+            let mut messages = self.take_unsent(node);
             let mut rejoined = self.roster.rejoined().filter(|peer| *peer != to).peekable();
             if rejoined.peek().is_some() && self.briefed.insert(node) {
                 messages.insert(0, Message::Rejoined(rejoined.collect()));
             }
             self.last_sent = self.now;
             self.messages_total += messages.len() as u64;
-            self.effects.push(Effect::Send { from: self.me, to, messages: std::mem::take(messages) });
-            false
-        });
-        next
+            self.effects.push(Effect::Send { from: self.me, to, messages });
+        }
+        self.agenda.iter().map(|&(due, _)| due).find(|&due| due > self.now)
     }
 
     /// A node has rejoined, perhaps this one, so what peers were told is out of date or lost.
@@ -230,6 +240,12 @@ impl Context {
     }
 
     pub fn drop_unsent(&mut self, node: NodeId) {
-        self.outbox.remove(&node);
+        self.take_unsent(node);
+    }
+
+    fn take_unsent(&mut self, node: NodeId) -> Vec<Message> {
+        let Some(Batch { messages, due, .. }) = self.outbox.remove(&node) else { return Vec::new() };
+        self.agenda.remove(&(due, node));
+        messages
     }
 }
