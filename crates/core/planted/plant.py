@@ -80,7 +80,8 @@ class Tree:
     def _search(self, pattern: str, cargo: str) -> re.Match[str] | None:
         verb, *args = cargo.split()
         command = ["cargo", verb, "--release", f"--jobs={self.threads}", *args]
-        env = os.environ | {"CARGO_TARGET_DIR": str(self.path / "target"), "CARGO_PROFILE_RELEASE_LTO": "off"}
+        quickly = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "16"}
+        env = os.environ | quickly | {"CARGO_TARGET_DIR": str(self.path / "target")}
         ran = subprocess.run(command, cwd=self.path, env=env, capture_output=True, text=True, check=False)
         if not ran.stdout:
             sys.exit(ran.stderr)
