@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [baseline](baseline.md) | The first working commit, the latest, and Ray, side by side. |
 | [main-job](main-job.md) | Each bottleneck of the nightly job in turn. |
+| [task-cost](task-cost.md) | Fewer cache misses for each task, and a queue in which a busy node starved its peers. |
 | [spares](spares.md) | Second copies of costly results cost as much as they saved, and were taken out. |
 | [scheduling](scheduling.md) | Owners push. Nodes pulling was built too, and tied. |
 | [other-shapes](other-shapes.md) | Fourteen other programs, against Ray. |
