@@ -39,3 +39,8 @@ The simulator's deadline for workers used to start when a head was back. With th
 the reader's node had forgotten the owner's, and nobody counted the silence of a stranger. A driver would have waited too.
 A stranger that owns something is now watched like anybody else. The price is that a live owner whose address a headless
 node was never told looks lost to it.
+
+Review found that each task which gave up left a worker behind, and that the next was given a new one: a shelved attempt no
+longer counted as blocked. In the simulator, 600 such tasks had 70 workers at once on two CPUs, against a bound of 48, and 600
+if each left a thread running. It now counts as blocked again. So a node that is full of workers which cannot be retired starts
+no more tasks of that depth until the owner answers or a head is back, as it did before they could give up.

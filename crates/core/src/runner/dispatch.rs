@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::pool::Pool;
 use super::slot::{Leader, SlotId, Stage};
 use super::slots::Slots;
-use super::worker::State;
+use super::worker::{State, Worker};
 use crate::context::Services;
 use crate::{ProcessId, Rank, Resources, Time, UNIT};
 
@@ -141,10 +141,12 @@ fn is_only_briefly_free(rank: Rank, needs: &Resources, slots: &Slots, pool: &Poo
 }
 
 /// The rank that a task must exceed to get a new process on a crowded node. Whatever the highest blocked
-/// task waits for is hurried above it, so this bounds the processes and cannot deadlock.
+/// task waits for is hurried above it, so this bounds the processes and cannot deadlock. A shelved attempt
+/// counts as blocked, since the worker that it has left behind takes no other.
 fn bar(slots: &Slots, pool: &Pool) -> Option<Rank> {
     let blocked = pool.is_crowded().then(|| pool.iter().filter(|worker| !worker.reads.is_empty()))?;
-    blocked.filter_map(|worker| slots.get(worker.running()?)).map(|slot| slot.attempt.rank).max()
+    let waiting = blocked.filter_map(Worker::running).chain(slots.shelved.iter().map(|&(id, _)| id));
+    waiting.filter_map(|id| slots.get(id)).map(|slot| slot.attempt.rank).max()
 }
 
 /// What a busy worker should be sent now, if anything.

@@ -39,7 +39,7 @@ impl Runner {
             Some(lost) => {
                 slot.stage = Stage::Shelved;
                 self.slots.set_activity(id, Activity::Blocked);
-                self.shelved.push((id, lost));
+                self.slots.shelved.push((id, lost));
             }
             None => self.slots.end(id, Outcome::HandedBack, services),
         }
@@ -47,7 +47,8 @@ impl Runner {
 
     /// Hands back the attempts that waited on a node which has since answered, or is now for a head to judge.
     pub fn unshelve(&mut self, presumed_lost: &[NodeId], services: &mut Services) {
-        for (id, _) in self.shelved.extract_if(.., |(_, lost)| !presumed_lost.contains(lost)) {
+        let freed = self.slots.shelved.extract_if(.., |(_, lost)| !presumed_lost.contains(lost));
+        for (id, _) in freed.collect::<Vec<_>>() {
             if self.slots.get(id).is_some_and(|slot| slot.stage == Stage::Shelved) {
                 self.slots.end(id, Outcome::HandedBack, services);
             }

@@ -54,8 +54,6 @@ pub(crate) struct Runner {
     pool: Pool,
     dispatch: Dispatch,
     service: Service,
-    /// Void attempts, each with the node whose fate it waits on.
-    shelved: Vec<(SlotId, NodeId)>,
     templates: Map<NodeId, Map<TemplateId, Arc<Template>>>,
 }
 
@@ -66,7 +64,6 @@ impl Runner {
             pool: Pool::new(offer),
             dispatch: Dispatch::default(),
             service: Service::Open,
-            shelved: Vec::new(),
             templates: Map::default(),
         }
     }
@@ -221,7 +218,7 @@ impl Runner {
     pub fn needs_ticks(&self) -> bool {
         self.dispatch.needs_ticks(&self.slots, &self.pool)
             || self.slots.demand.has_invitations()
-            || !self.shelved.is_empty()
+            || !self.slots.shelved.is_empty()
     }
 
     /// Whether what a process says still counts.

@@ -32,12 +32,14 @@ pub(super) struct Slots {
     arrivals: u64,
     pub recent: Recent,
     pub unsettled: Unsettled,
+    /// Void attempts, each with the node whose fate it waits on.
+    pub shelved: Vec<(SlotId, NodeId)>,
 }
 
 impl Slots {
     pub fn new(cpus: u64) -> Self {
-        let (all, queue, recent, unsettled) = Default::default();
-        Self { all, queue, demand: Demand::new(cpus), withheld: 0, arrivals: 0, recent, unsettled }
+        let (all, queue, recent, unsettled, shelved) = Default::default();
+        Self { all, queue, demand: Demand::new(cpus), withheld: 0, arrivals: 0, recent, unsettled, shelved }
     }
 
     pub fn get(&self, id: SlotId) -> Option<&Slot> {

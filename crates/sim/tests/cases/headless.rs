@@ -108,3 +108,18 @@ fn a_worker_gives_up_on_a_dead_owner_that_its_node_has_forgotten() {
         .at(forgotten, Fault::CrashHead { manner: Silent, restart_after: OUTAGE, folder: Folder::Current })
         .check(|report| saw(report, "task: run again", 1..=1));
 }
+
+#[test]
+fn five_hundred_tasks_that_give_up_do_not_need_five_hundred_processes() {
+    // The thread keeps each worker from being retired.
+    let reader = task_on(2, [fork(&[], [sleep(40.0)]), get(0)], value(SMALL, &[]));
+    let mut steps =
+        vec![submit(task_on(1, [put(SMALL, &[])], value(SMALL, &[0])), &[], &[]), get(0), sleep(3.0)];
+    steps.extend(vec![submit(reader, &[], &[1]); 500]);
+    steps.extend([release(1), finish(501)]);
+    let script = Script::new(2, steps)
+        .at(1.0, Fault::CrashHead { manner: Silent, restart_after: OUTAGE, folder: Folder::Current })
+        .at(2.0, crash(1, Silent));
+    let report = passes(&script.0);
+    assert!(report.most_workers <= 32 + 8 * 2, "{} workers at once", report.most_workers);
+}
