@@ -117,10 +117,11 @@ impl Oracle {
         for &result in &read.results {
             let Some(died) = self.history.life(result.owner).died else { continue };
             let since = died.max(read.asked).max(self.hindered_until(reader, result.owner, env));
-            // Only its node can tell of a worker's death, and the question and the answer may each lie unread.
+            // If a worker dies alone only its node can tell, and the question and the answer may each lie unread.
+            let died_alone = !is_driver(result.owner) && !self.history.life(result.owner).died_with_node;
             let arrears =
                 [reader, result.owner].map(|it| env.troubles.worst_arrears(Site::Node(it.node), since));
-            let unread = if is_driver(result.owner) { Duration::ZERO } else { arrears.iter().sum() };
+            let unread = if died_alone { arrears.iter().sum() } else { Duration::ZERO };
             let waited = env.now() - since;
             ensure!(
                 waited <= OWNER_LOST_LIMIT + unread,

@@ -143,7 +143,8 @@ impl Oracle {
         // Nobody answers a node that has been declared dead.
         let is_shunned = self.history.outlawed_until(reader.node).is_some_and(|until| until > since);
         // Nor can it ask one whose address it has not been told.
-        let unknown = self.history.introduced(reader.node, owner.node).unwrap_or(env.now()) - since;
+        let known_from = self.history.introduced(reader.node, owner.node).unwrap_or(env.now());
+        let unknown = known_from - since.max(self.history.joined_at(owner.node).unwrap_or(env.now()));
         // An answer shows life as of its ping, so the silence may span two pings and their answers.
         let (there, arrears) = (Site::Node(owner.node), |site| env.troubles.worst_arrears(site, since));
         let unread = 2 * (arrears(here) + arrears(there));

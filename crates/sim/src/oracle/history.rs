@@ -24,6 +24,7 @@ pub struct Life {
     pub is_doomed: bool,
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
+    pub died_with_node: bool,
     /// When its node learnt of its death.
     pub mourned: Option<Time>,
     pub ran: Vec<ResultId>,
@@ -80,6 +81,7 @@ impl History {
                 died: None,
                 is_doomed: false,
                 was_retired: false,
+                died_with_node: false,
                 mourned: None,
                 ran: Vec::new(),
                 misled_about: Vec::new(),

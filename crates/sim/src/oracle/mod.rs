@@ -257,6 +257,7 @@ impl Oracle {
         self.history.has_been_shaken |= !matches!(death, Death::Retired | Death::Killed);
         let life = self.history.life_mut(process);
         (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
+        life.died_with_node = death == Death::WithNode;
         self.holds.end_all(process, env.now());
         self.reads.retain(|&(reader, _), _| reader != process);
         Ok(())
