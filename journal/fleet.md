@@ -7,7 +7,7 @@ What was shown, what was missed, and what broke on the way. The benchmarks are `
 
 | Target | What happened |
 |---|---|
-| CPU per task does not double from 8 to 1,000 nodes | It grows 15 times, with the job and the cores fixed. See below. |
+| CPU per task does not double from 8 to 1,000 nodes | It grows 6 times, with the job and the cores fixed. See below. |
 | An idle node takes at most 20 MB | Only until it works for a driver that stays connected, and again 5 minutes later. See below. |
 
 ## On real machines (measured)
@@ -97,28 +97,20 @@ It tracks processes by parentage: `proctrack/cgroup` and separate machines were 
 
 ![CPU per task against nodes](fleet-cpu.svg)
 
-Measured on four 8-core machines and a fifth for the driver, in place of one large one: the same 175,734 tasks,
-no faults, commit 5a3cb82. It counts the nodes' processes and the driver, and not workers or the head.
+`fleet.py night --largest-mib 2`, with no faults, before and after the changes in [quiet-nodes](quiet-nodes.md). It counts the
+nodes' processes and the driver, and not workers or the head. Each figure is one run of 177,204 tasks, or of 45,369 on 8 nodes.
+No other tests ran, but builds and simulator sweeps did.
 
-| Nodes | Nodes' µs | Driver's µs | Seconds |
-|---|---|---|---|
-| 8, of 4 CPUs | 151 | 43 | 60 |
-| 64 | 388 | 60 | 60 |
-| 256 | 1,176 | 118 | 77 |
-| 1,000 | 2,758 | 242 | 81 |
+| Nodes | Nodes' µs, before | after | Driver's µs, before | after | Seconds, before | after |
+|---|---|---|---|---|---|---|
+| 8, of 4 CPUs | 132 | 128 | 44 | 42 | 27 | 25 |
+| 64 | 255 | 237, 261 | 45 | 55, 57 | 65 | 68, 78 |
+| 256 | 706 | 435 | 66 | 50 | 71 | 68 |
+| 1,000 | 1,582 | 984 | 107 | 87 | 90 | 78 |
 
-That is about 0.5 s for each node, and 1,000 nodes run only 176 tasks each. With 2,200 tasks each, on 200 machines, it was
-1,025 µs for nodes and 54 for the driver. A profile of 250 nodes on 8 cores shows two things that a node pays however
-little it runs:
-
-- **Two fifths is in the threads that download.** Each node opened 40 connections, since the job's 48 shared inputs are
-  made on as many nodes. Handshakes are the largest single item. Fetching all small popular values through one neighbour
-  would remove most of them.
-- **Three fifths is the loop,** whose profile is flat. We infer that it is wake-ups with cold caches: a node that shares its
-  core with 30 others ends three tasks a second, but ticks 20 times and is pinged. Exact deadlines in place of ticks would
-  remove most of those.
-
-Neither was built. We doubt that both together would keep it from doubling.
+So it grew 9.6 times, and now grows 6.3 times. With 50 of the 1,000 killed it was 969 and 84 µs, and exactly those 50 were
+declared dead. An earlier build, on four 8-core machines and a fifth for the driver, grew 15 times, from 151 and 43 µs to
+2,758 and 242. Here 1,000 nodes run only 177 tasks each. With 2,200 each, on 200 machines, that build took 1,025 and 54.
 
 ## In the simulator (simulated)
 
