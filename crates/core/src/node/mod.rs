@@ -319,12 +319,12 @@ impl Node {
         self.route_signals();
     }
 
-    /// Whether some wait is timed more finely than by heartbeats. A node that only runs tasks has none.
+    /// Whether some wait is timed more finely than by heartbeats. A node that only runs one job's tasks has none.
     fn needs_ticks(&self) -> bool {
         let Services { cx, borrows, locator, store, .. } = &self.services;
         let depends_on_others =
             || !self.owners.is_empty() || locator.awaited().chain(borrows.awaited()).next().is_some();
-        (self.has_had_events && depends_on_others())
+        (self.has_had_events && (depends_on_others() || self.runner.is_shared()))
             || cx.suspicion.is_watching()
             || borrows.has_news()
             || store.needs_ticks()

@@ -215,6 +215,11 @@ impl Runner {
         self.slots.len()
     }
 
+    /// Whether several jobs have lately had work here.
+    pub fn is_shared(&self) -> bool {
+        self.slots.queue.jobs() > 1
+    }
+
     pub fn needs_ticks(&self) -> bool {
         self.dispatch.needs_ticks(&self.slots, &self.pool)
             || self.slots.demand.has_invitations()
