@@ -14,7 +14,6 @@ const RESERVE_PERCENT: u64 = 5;
 const GROWTH_BYTES_PER_SECOND: f64 = 16e9;
 const SHORTEST_GAP: Duration = Duration::from_millis(100);
 const LONGEST_GAP: Duration = Duration::from_secs(1);
-const SIGKILL: Exit = Exit::Signal(9);
 
 /// Of the machine, or of one limit within it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +66,7 @@ impl Pressure {
 
     /// The kernel does not say whom it has killed, so each of its kills explains the next `SIGKILL`.
     pub fn explain(&mut self, exit: Exit, kernel_kills: u64) -> Exit {
-        if exit != SIGKILL || kernel_kills <= self.kernel_kills {
+        if exit != Exit::SIGKILL || kernel_kills <= self.kernel_kills {
             return exit;
         }
         self.kernel_kills += 1;
@@ -86,6 +85,7 @@ fn headroom_bytes(readings: &[MemoryReading]) -> u64 {
 mod tests {
     use super::*;
 
+    const SIGKILL: Exit = Exit::SIGKILL;
     const GB: u64 = 1_000_000_000;
     const ROOMY: MemoryReading = MemoryReading { total_bytes: 100 * GB, available_bytes: 50 * GB };
     const TIGHT: MemoryReading = MemoryReading { total_bytes: GB, available_bytes: GB / 25 };

@@ -76,7 +76,10 @@ impl Runner {
         let death = match worker.state {
             State::Doomed(Doom::Unwanted) => Outcome::HandedBack,
             State::Doomed(Doom::TooLate(handle)) => Outcome::TooLate(handle),
-            State::Doomed(Doom::OutOfMemory) => Outcome::WorkerDied(Exit::OutOfMemory),
+            // It may have died of something else before the signal came.
+            State::Doomed(Doom::OutOfMemory) if matches!(exit, Exit::SIGKILL | Exit::Unknown) => {
+                Outcome::WorkerDied(Exit::OutOfMemory)
+            }
             _ => Outcome::WorkerDied(exit),
         };
         // A task that finished while its worker was being killed for memory is not the one to blame.

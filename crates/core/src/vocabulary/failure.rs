@@ -46,6 +46,10 @@ pub enum Exit {
     Unknown,
 }
 
+impl Exit {
+    pub(crate) const SIGKILL: Self = Self::Signal(9);
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoreFull {
     /// If this exceeds the capacity, the value can never fit. Otherwise the disk is full too.

@@ -56,8 +56,8 @@ pub struct Process {
     worker: Worker,
     threads: BTreeMap<ThreadId, Thread>,
     threads_started: u32,
-    /// It has been sent the signal that will kill it so.
-    doom: Option<Death>,
+    /// It has been sent the signal that will kill it.
+    is_deaf: bool,
     death: Option<Death>,
 }
 
@@ -69,7 +69,7 @@ impl Process {
             worker: Worker::default(),
             threads: BTreeMap::new(),
             threads_started: 0,
-            doom: None,
+            is_deaf: false,
             death: None,
         }
     }
@@ -80,7 +80,7 @@ impl Process {
 
     /// Whether it is dead, or has been sent the signal.
     pub fn is_dying(&self) -> bool {
-        self.doom.is_some() || !self.is_alive()
+        self.is_deaf || !self.is_alive()
     }
 
     /// Whether a thread has more to do.
@@ -112,14 +112,14 @@ impl Process {
     }
 
     pub fn post(&mut self, reply: Reply, env: &mut Env) {
-        if self.doom.is_none() {
+        if !self.is_deaf {
             self.client.replies.push_back(reply);
             env.soon(env.pace.channel, Action::ToProcess(self.client.id));
         }
     }
 
-    pub fn doom(&mut self, death: Death) {
-        self.doom = Some(death);
+    pub fn deafen(&mut self) {
+        self.is_deaf = true;
     }
 
     pub fn next_event(&mut self) -> Option<Event> {
@@ -138,12 +138,6 @@ impl Process {
     }
 
     pub fn die(&mut self, death: Death, scene: &mut Scene) -> Checked {
-        // One that crashes as it is being killed for memory has still used too much.
-        let death = if (death, self.doom) == (Death::Crashed, Some(Death::OutOfMemory)) {
-            Death::OutOfMemory
-        } else {
-            death
-        };
         let id = self.client.id;
         let site = Site::Node(id.node);
         match death {

@@ -187,7 +187,7 @@ impl Machine {
     pub fn kill(&mut self, process: ProcessId, death: Death, env: &mut Env, oracle: &mut Oracle) -> Checked {
         let id = OwnerId { node: self.id, process };
         if let Some(worker) = self.processes.get_mut(&process) {
-            worker.doom(death);
+            worker.deafen();
             env.soon(env.pace.channel, Action::Die(id, death));
             oracle.doomed(id, env)?;
         }

@@ -12,6 +12,18 @@ fn leaking(bytes_per_second: u64) -> Script {
 }
 
 #[test]
+fn a_worker_that_crashes_before_it_can_be_killed_for_memory_is_reported_as_crashed() {
+    let task = Task { max_retries: Some(0), ..task_on(1, [sleep(9.0)], value(SMALL, &[])) };
+    Script::new(1, [submit(task, &[], &[])])
+        .at(1.0, Fault::CrashWorker(1))
+        .at(1.0, Fault::MemoryLow(1))
+        .check(|report| {
+            saw(report, "error: worker died", 1..=1);
+            saw(report, "error: worker died for memory", ..1);
+        });
+}
+
+#[test]
 fn a_slow_leak_is_stopped_by_its_node() {
     leaking(1 << 30).check(|report| {
         saw(report, "process: killed for memory", 1..=1);
