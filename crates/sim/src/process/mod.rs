@@ -83,9 +83,9 @@ impl Process {
         self.is_deaf || !self.is_alive()
     }
 
-    /// Whether a thread has more to do.
+    /// Whether a thread has more to do, or its node has yet to hear all that it has said.
     pub fn is_busy(&self) -> bool {
-        self.threads.values().any(|thread| !thread.is_parked())
+        self.threads.values().any(|thread| !thread.is_parked()) || !self.client.events.is_empty()
     }
 
     /// What each thread that has more to do is waiting for.
