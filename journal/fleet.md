@@ -126,7 +126,9 @@ roster, so this says nothing of the memory that a whole roster takes. All that w
 | 200 | 200 ms | 78% | 5.9 | 4.9, 11 | 2 | 9 ms |
 
 The head has 4 messages a second for each node, whatever the tasks do, and sends each node each line of the
-roster 1.04 to 1.08 times. All four rows are of commit 3b87769.
+roster 1.04 to 1.08 times. The rows are of commit 3b87769.
+When runners stopped ticking, the third rose to 6.3 messages and failed its test, mostly in recalls. We did not find by which path;
+it was not a stale rivalry. A node that jobs share ticks again, which restored it.
 
 The test of fair shares failed at first, with 0.65 on 32 nodes. We lengthened its warm-up to 45 s, and
 [the audit](audit.md) put it back and limited a job's debt instead, by a figure that was fitted to two fleets.

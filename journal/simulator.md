@@ -136,9 +136,8 @@ owners that fall silent. A long outage alone misled 4 workers in 1,000 seeds, an
 | 44286538, by reading on from it | A node that is behind counts no silence, so it never pinged. But its clock for giving up ran on. A driver with no head, 2 s behind, got **`OwnerLostError` for a healthy owner** whose task was merely long. It now pings after 1.2 s. To ping only when there is no head would be cheaper, but the head may go when the 8 s have already passed. |
 | 3172, 44286538, 45114634 | A worker with no head waited for ever if its driver took a second to answer, since that counted as a break in their contact. A break is now 4 s. |
 | 45124666 | The oracle's. A node whose welcome was lost is given tasks, but cannot ask its driver anything. |
-| 45078241, 45226540, 44313265 | The new models'. A worker crashed between the signal and its death, and a pause put off the end of a round. |
-
-The memory alarm itself had no fault.
+| 45078241, 45226540, 45806305 | A worker that crashed as it was being killed for memory was reported as out of memory. We first blamed the model, and the third seed showed that the node should go by the exit. |
+| 44313265, 45822705 | The simulator's. A pause put off the end of a round, and a run ended with a `Submit` still in its channel. |
 
 **Not mended.** An owner that is 10 s behind lets the slack run out while a new holder's word lies unread (44129284). That
 worker is killed, as it is behind a cut. To stop the slack during arrears would spare it, but a node may be behind for
@@ -162,38 +161,41 @@ that ends after 2.2 s.
 
 ## Planted bugs
 
-All 45 of `crates/core/planted/bugs.toml` were planted on commit 61485fe, each alone, and all are found. Seeds run from 0.
-16 name the scripted case or the election's test that must find them, and are not in the table. 5 others are too narrow
-for 12,000 seeds. Two of those were missed when first tried, and their scripts were written for that reason.
+All 63 of `crates/core/planted/bugs.toml` were planted on commit f701e83, each alone, and all are found. Seeds run from 0.
+32 name the scripted case or the election's test that must find them, and are not in the table. 4 others are too narrow
+for 12,000 seeds. Two of those were missed when first tried, and their scripts were written for that reason. Two scripts
+for arrears missed their bugs at first, and were sharpened.
 
 | Planted bug | Seeds to find it | Found by |
 |---|---|---|
 | A runner sends its outcome without waiting to be listed | 2 | ErrorsHaveCause |
-| A result is ready before its owner's node is listed for the handles inside | 3 | NeverFreedWhileHeld |
-| A dead owner's covers end at once | 2312 | NeverFreedWhileHeld |
-| A dead node's holds get no slack | 45 | NeverFreedWhileHeld |
-| A dead node's holds get 40 s of slack | 64 | Reclaimed |
+| A result is ready before its owner's node is listed for the handles inside | 2 | NeverFreedWhileHeld |
+| A dead owner's covers end at once | 1680 | NeverFreedWhileHeld |
+| A dead node's holds get no slack | 16 | NeverFreedWhileHeld |
+| A dead node's holds get 40 s of slack | 16 | Reclaimed |
 | A silent driver's loans are not retained | 189 | NeverFreedWhileHeld |
-| Borrowers do not register again with a driver that is back | 3108 | ErrorsHaveCause |
+| Borrowers do not register again with a driver that is back | 902 | ErrorsHaveCause |
 | A message from a dead incarnation is accepted | 23 | NoPanic |
 | A message for an earlier incarnation is accepted | 15 | NoPanic |
 | A dead driver's workers are not killed | 23 | ErrorsHaveCause |
 | A rebuild's digest is not checked | 16 | RunsWithOneValue |
-| A follower counts though its leader's output was not accepted | 69 | RunsWithOneValue |
+| A follower counts though its leader's output was not accepted | 179 | RunsWithOneValue |
 | An output with a borrowed input is not kept | 3 | NoPanic |
 | An output is not kept though its task could reach a borrowed handle | 946 | ReadsRight |
-| A lost node uses up a retry | 71 | ErrorsHaveCause |
+| A lost node uses up a retry | 3 | ErrorsHaveCause |
 | A store does not report a download | 2 | NoLeftovers |
-| A spilled copy is read without being checked | 167 | ReadsRight |
-| An upload does not pin its extent | 8 | MemorySafety |
+| A spilled copy is read without being checked | 135 | ReadsRight |
+| An upload does not pin its extent | 3 | MemorySafety |
 | A head counts its own pause as the nodes' silence | 2 | NoFalseDeath |
-| A driver with no head waits for ever for a dead owner | 5922 | OwnerLossIsReported |
+| A driver with no head waits for ever for a dead owner | 2 | OwnerLossIsReported |
 | A pack forgets that a value was seen | 2000 | RunsWithOneValue |
-| A worker that is refused a handle is not killed | 45 | NeverFreedWhileHeld |
-| A dead submitter's outputs are never settled | 23 | NoLeftovers |
+| A worker that is refused a handle is not killed | 7614 | NeverFreedWhileHeld |
+| A dead submitter's outputs are never settled | 20 | NoLeftovers |
 | A pack takes a recipe that another task descends from | 3 | PackedOnce |
+| Memory: readings come no faster as the reserve nears | 66 | MemoryAlarm |
+| Memory: the alarm is given while a worker is dying | 1115 | MemoryAlarm |
+| Memory: a kill by the kernel is taken for a crash | 2591 | ErrorsHaveCause |
 | A reader lets go of a value before it is listed for the handles inside | not in 12000 | `covers::a_value_is_held_until_its_reader_is_listed_for_the_handle_inside` |
-| An attempt that died with its node gets no slack | not in 12000 | `covers::an_attempt_that_dies_unlisted_still_covers_those_to_whom_it_lent` |
+| An attempt that died with its node gets no slack | not in 12000 | `covers::what_only_an_attempt_covered_at_a_drivers_verdict_is_there_for_a_borrower_that_comes_late` |
 | Word of a rejoin is not passed on | not in 12000 | `found::an_owner_on_a_node_that_has_rejoined_is_not_taken_for_lost` |
-| A name is granted while its owner seems dead | not in 12000 | `covers::a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed` |
 | A late answer to a ping counts as fresh | not in 12000 | `found::an_answer_that_a_cut_held_up_does_not_delay_word_of_a_lost_owner` |
