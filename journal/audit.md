@@ -305,3 +305,27 @@ Reading 7d591ca and 86fd5de found no mistake. These were found by reading the ot
   head's news keeps the node from dialling again. A `Hello` that is held up after its handshake counts as fresh.
 - **568d8e1 tries broken nodes in turn**, so four that are broken for good can use up a task's tries before one that has
   recovered gets its turn.
+
+## Tests that were changed since fa29b21
+
+They were read by somebody who had written none of them. No limit was raised, and no existing case of the simulator was
+edited. Its new faults are drawn last, so each seed keeps the faults that it had, and about a third gain more.
+
+| Change | Verdict |
+|---|---|
+| 22f31af: a worker may give up with no head | The deadline is stricter: it used to start when a head was back. A worker may now be wrongly told, which is looser and allowed, since an exception that follows no longer excuses anything. The excuse for an unknown address was **too wide**, as it ran from before the owner had joined. Narrowed in 8a5dd92. |
+| 326f2a0, d07b7c0: arrears | Allowances for a new fault, each a listed limit. The one for late word of a worker's death was **too wide**, as it also covered the death of its node, which the head tells. Narrowed in 8a5dd92. A wrong guess is excused from 3 s of arrears, and can really come from 4. The limits did not say so, and now do. |
+| f3f2d33, e3bbeaa: a slow driver, and a missed welcome | Each was made after seeds failed. Both are looser than 22f31af and allowed: they are listed limits, and the deadline is never later than it was at fa29b21. |
+| a893330, 315e150: deaths for memory | Stricter. 315e150 bent the simulator to fit the core, and 5600384 took that back and mended the core. |
+| 0c45cb5, f2b704c, 05aa91f | Stricter. Each removes an excuse or a longer limit. The judge still tells `WorkerStartError` from its new base class. |
+| 4b7be22: one clock for the tests of heads | As strict. The steps and the 60 s are the same. |
+| 9c77637: a run ends only once requests are heard | As strict. The limits on a stall still apply. |
+| b697d17: the stuttering node | Its timing was changed after it failed, to what it was meant to be, and is milder. It hides nothing: the weakness was mended (108d4e1), and the test **as it was** passed 4 runs of 4, with 19 tasks there and 5 extra at most, against 48 and 24. |
+| 29fe111, 4e59cb9, 3b87769: a half-written note, an empty file, several victims | As strict. |
+| Five planted bugs that were reworded or moved | Each is still caught. |
+
+The narrowed excuses had hidden nothing: 60,000 seeds pass, and so do 40,000 in which most have an outage and arrears. In
+40,000 seeds, every wrong guess that needed arrears for its excuse had over 7 s of them.
+
+Reading the code found one fault, which the seeds could not see because the oracle does not count workers: see the end of
+[giving-up.md](giving-up.md).

@@ -41,7 +41,7 @@ pub const HICCUP: Duration = millis(1_000);
 /// The head's verdict comes after this much silence. It is most of promise 4's 10 seconds.
 pub const VERDICT_AFTER: Duration = millis(6_000);
 
-/// With no head to give a verdict, a driver gives up on an owner after this much silence.
+/// With no head to give a verdict, a reader gives up on an owner after this much silence.
 pub const PRESUME_LOST_AFTER: Duration = millis(8_000);
 
 /// A `get` that waits with results in hand or on their way asks this often whether their owners live. With
