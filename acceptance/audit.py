@@ -1,6 +1,6 @@
 """An audit of the promises, written apart from the code and from chaos.py. journal/audit.md lists them.
 
-    python audit.py [--seed N] [--seconds 75] [--standbys] [--without NAME ...]
+    python audit.py [--seed N] [--seconds 75] [--standbys] [--crowd] [--without NAME ...]
     python audit.py --judge FOLDER
 
 Drivers on hosts of their own lend to each other, while drivers, nodes, workers, disks and the head fail
@@ -37,7 +37,8 @@ def main() -> int:
     parser.add_argument(
         "--seconds", type=float, default=75, help="of faults; the ending takes up to a minute"
     )
-    parser.add_argument("--standbys", action="store_true", help="three heads, and an etcd")
+    parser.add_argument("--standbys", action="store_true", help="three heads, and three members of etcd")
+    parser.add_argument("--crowd", action="store_true", help="24 more nodes, so that there are hubs")
     parser.add_argument(
         "--without", nargs="+", default=[], choices=[*client.MOVES, *nemesis.FAULTS], metavar="NAME"
     )
@@ -49,7 +50,7 @@ def main() -> int:
 
     folder = Path(tempfile.mkdtemp(prefix="audit"))
     os.environ["AUDIT_FOLDER"] = str(folder)
-    arguments = [options.seed, options.seconds, options.without, options.standbys]
+    arguments = [options.seed, options.seconds, options.without, options.standbys, options.crowd]
     ending = sandbox.run("auditing.site:run", arguments, "tenure", options.seconds + AFTERMATH_S)
     print(f"seed {options.seed}: {ending.detail}")
     if report(folder) and ending.passed:

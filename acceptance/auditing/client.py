@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import itertools
 import os
 import pickle
 import random
@@ -32,7 +31,7 @@ MOVES = {
     "put": 4, "blend": 12, "split": 5, "chain": 0.5, "delegate": 5, "close_over": 4, "carry": 3, "sublet": 4,
     "box": 3, "lend": 6, "borrow": 12, "keep": 2, "forget": 3, "cancel": 2, "fragile": 2, "fail": 1, "gamble": 1,
     "read": 16, "gather": 3, "view": 2, "fork": 0.3,
-    "toil": 3, "storm": 0.4, "chatter": 0.15, "brood": 1, "stray": 0.5, "visit": 0.3,
+    "toil": 3, "storm": 0.4, "chatter": 0.15, "brood": 1, "stray": 0.5, "visit": 0.3, "broadcast": 1.5,
 }  # fmt: skip
 
 
@@ -62,6 +61,16 @@ class Client:
                 note("refused", job=self.name, move=move, error=type(error).__name__, text=str(error)[-400:])
             self.withdraw(now() - OFFER_S)
             time.sleep(0.03)
+
+    def pester(self) -> None:
+        """Has workers read all the time. The players are soon all waiting for a silent owner."""
+        with ThreadPoolExecutor(64) as readers:
+            while not (folder() / "stop").exists():
+                for item in self.some(3):
+                    salt, loan, free = self.draw()[0], [item.handle], {"num_cpus": 0}
+                    handle = submit(tasks.shrug, self.name, salt, loan, options=free)
+                    readers.submit(self.check, self.made(handle, tag_from(salt, item.tag), 64, [item]))
+                time.sleep(0.3)
 
     def finish(self) -> None:
         """Reads all that is still held, now that every fault has healed."""
@@ -143,6 +152,16 @@ class Client:
 
     def close_over(self):
         self.derive(lambda salt, size, loan: submit(lambda: tasks.blend(salt, size, *tenure.get(loan))))
+
+    def broadcast(self):
+        """Many tasks read one value: through hubs if it is small, and down a tree if it is large."""
+        (salt, _), size = self.draw(), self.random.choice([128 * KIB, 128 * KIB, 3072 * KIB])
+        handle = submit(tasks.blend, salt, size) if salt % 2 else tenure.put(tasks.value(tag_from(salt), size))
+        source, spread = self.made(handle, tag_from(salt), size), {"scheduling_strategy": "SPREAD"}
+        turns = range(salt, salt + 64)
+        handles = {turn: submit(tasks.blend, turn, 64, handle, seconds=0.01, options=spread) for turn in turns}
+        for item in [self.made(handles[turn], tag_from(turn, source.tag), 64, [source]) for turn in turns]:
+            self.check(item)
 
     def carry(self):
         (salt, size), cargo = self.draw(), [item.handle for item in self.some(4)]
@@ -348,8 +367,9 @@ def main(name: str, address: str, seed: str, *without: str) -> None:
     tenure.init(address=address, object_store_memory=32 << 20)
     note("joined", job=name)
     client = Client(name, address, int(seed), list(without))
-    with ThreadPoolExecutor(THREADS) as threads:
-        list(threads.map(Client.play, itertools.repeat(client, THREADS)))
+    with ThreadPoolExecutor(THREADS + 1) as threads:
+        for turn in [threads.submit(part, client) for part in [Client.pester, *[Client.play] * THREADS]]:
+            turn.result()
     client.finish()
     del client
     gc.collect()

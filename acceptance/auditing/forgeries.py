@@ -10,7 +10,7 @@ def _made(id, job="d0", needs=(), **traits):
 
 def _read(id, start, error=None, seconds=1, tag=7, reader="d0"):
     outcome = {"error": [error]} if error else {"tag": tag, "size": 8}
-    return Event(kind="read", at=start + seconds, start=start, id=id, job="d0", reader=reader, **outcome)
+    return Event(kind="read", at=start + seconds, start=start, id=id, job="d0", reader=reader, node="n2", **outcome)
 
 
 def _outage(fault, victim, start, end):
@@ -44,6 +44,10 @@ SOUND = [
     _made("prompt", "d4"), *_outage("deafen", "d4", 35.7, 41),
     _made("later", "d5"), *_outage("throttle", "d5", 32, 40), *_outage("deafen", "d5", 36.5, 41),
     *_outage("restart_all", "n0", 44, 46), *_outage("poison", "n1", 45, 48),
+    _made("dark", "d6"), _made("dim", needs=["dark"]), _made("gone", "d7"),
+    *_outage("restart", "head", 14, 31), *_outage("eclipse", "d6", 14.1, 28), *_outage("pause", "n3", 20, 30),
+    Event(kind="fault", at=18, fault="kill_driver", victim="d7"), Event(kind="killed", at=18, victim="d7"),
+    _read("dark", 22, "OwnerLostError", reader="worker"),
     Event(kind="let_go", at=50, job="d0"), _status(51),
 ]  # fmt: skip
 
@@ -70,6 +74,9 @@ FORGERIES = [
     ("P3", _status(52, repairs=1)),
     ("P4", _read("lent", 21, "OwnerLostError", seconds=10.5)),
     ("P4", _read("lent", 31)),
+    ("P4", _read("gone", 18, "OwnerLostError", seconds=10.5, reader="worker")),
+    ("P1", _read("dark", 18, "OwnerLostError", reader="worker")),
+    ("P1", _read("dim", 23, "OwnerLostError")),
     ("P5", _read("gamble", 15, tag=8)),
     ("P5", Event(kind="forgotten", at=5, job="d0", salt=1)),
     ("views", Event(kind="viewed", at=5, is_right=False)),

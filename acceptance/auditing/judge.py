@@ -12,6 +12,7 @@ LEAST_SILENCE_S = 4.5  # The verdict takes "about 6 seconds".
 HEARSAY_S = 2  # A new head takes this much of a silence on the word of a node, which may be the deaf one.
 REJOIN_S = 5  # After a cut has healed, until the victim is heard again.
 TAKEOVER_S = 3
+GIVE_UP_S = 7  # It is 8 since the last word, and heartbeats are not sent all the time.
 REDIAL_S = 1  # A new head listens this long for the nodes that are dialling.
 SILENCES = {"pause", "unplug", "deafen", "mute"}
 
@@ -147,6 +148,8 @@ class Judge:
     def is_allowed(self, read: Event, made: Event, error: str) -> bool:
         if error == "OwnerLostError" and self.may_seem_lost(made, read.job, read.reader == "worker", read.at):
             return True
+        if error == "OwnerLostError" and self.may_give_up(read, made):
+            return True
         if error == "ObjectFreedError" and self.was_stale(made.id, read):
             return True
         if error == "NondeterministicTaskError":
@@ -175,6 +178,14 @@ class Judge:
             case "ObjectFreedError":
                 return any(self.was_stale(it.id, read) for _, it in self.unsecured(made))
         return False
+
+    def may_give_up(self, read: Event, made: Event) -> bool:
+        """An eclipse has no verdict. So it excuses a read across it, and never a task's outcome."""
+        sides = {read.reader, None if hasattr(made, "worker") else made.job}
+        if made.job == read.job and not hasattr(made, "worker"):
+            return False
+        eclipses = (it for side in sides for it in self.outages[side] if it.fault == "eclipse")
+        return any(it.start + GIVE_UP_S < read.at < it.end + REJOIN_S for it in eclipses)
 
     def unsecured(self, made: Event) -> Iterator[tuple[Event, Event]]:
         """Each task and input on the way up, as far as inputs that were ready before the task was submitted."""
@@ -268,11 +279,17 @@ class Judge:
         )
 
     def deadline(self, read: Event, since: float) -> float:
-        """The clock stops for a paused driver. A worker waits for a head, and its own node may be in trouble."""
-        victims = (
-            [read.reader] if read.reader != "worker" else [it for it in self.outages if str(it)[0] in "hn"]
-        )
-        stops = SILENCES | {"restart", "restart_empty"} if read.reader == "worker" else {"pause"}
+        """The clock stops for a paused driver, and for a worker whose node is silent.
+
+        A worker waits for a head only if it is out of touch with its own driver.
+        """
+        victims, stops = [read.reader], {"pause"}
+        if read.reader == "worker":
+            victims, stops = [read.node], SILENCES | {"restart", "restart_empty"}
+            cuts = SILENCES | {"eclipse", "cut_one_way", "kill_driver"}
+            troubles = (it for it in self.outages[read.job] + self.outages[read.node] if it.fault in cuts)
+            if any(it.start < read.at and since < it.end + REJOIN_S for it in troubles):
+                victims.append("head")
         for it in sorted((it for victim in victims for it in self.outages[victim]), key=lambda it: it.start):
             if it.fault in stops and it.start < since + OWNER_LOST_S:
                 since = max(since, it.end)

@@ -13,20 +13,23 @@ import psutil
 
 from auditing import stranger
 from auditing.record import folder, note
-from cluster import wait_until
+from cluster import kill_all, wait_until
 from spreading import port_of, throttle
 
 # On both sides of suspicion, of the verdict, and of the slack after it.
 OUTAGES_S = [1, 2, 5, 5.8, 6.3, 7, 9, 14, 18, 24]
 RESTARTS = ["restart", "restart_empty", "restart_all", "restart_alone", "restart_by_ctrl_c"]
-TAKEOVERS = ["restart", "pause", "unplug", "deafen", "mute"]
+TAKEOVERS = ["restart", "pause", "unplug", "deafen", "mute", "eclipse", "eclipse"]
+ECLIPSE_S = 14  # Long enough for a read to give up, or to be late.
 THROTTLED_BYTES_PER_S = 2_000_000
 LANES = {
     "drivers": (4, ["pause", "unplug", "deafen", "mute"]),
     "nodes": (3, [*RESTARTS, "drain", "pause", "unplug", "deafen", "mute"]),
     "drags": (3, ["crawl", "throttle", "kill_fork_server", "poison"]),
     "disks": (5, ["fill_disk"]),
-    "heads": (12, ["restart", "restart_empty", "pause"]),
+    "heads": (12, ["restart", "restart_empty", "pause", "eclipse", "eclipse"]),
+    "etcds": (8, ["restart", "pause"]),
+    "crowd": (4, ["restart_third", "pause_third"]),
     "strangers": (10, ["besiege"]),
     "links": (8, ["cut_one_way"]),
     "workers": (5, ["kill_lender"]),
@@ -51,6 +54,7 @@ class Nemesis:
     def __init__(self, site, seed: int, without: list[str]):
         self.site, self.seed, self.without = site, seed, without
         self.calm = threading.Event()
+        self.doom = threading.Lock()
 
     def rage(self, seconds: float) -> None:
         """Returns once every fault has healed."""
@@ -59,23 +63,28 @@ class Nemesis:
             lane.start()
         first_s = seconds * random.Random(self.seed).uniform(0.3, 0.7)
         time.sleep(first_s)
-        if "kill_driver" not in self.without:
-            note("fault", fault="kill_driver", victim=self.site.doomed.name)
-            self.site.doomed.kill()
-            note("killed", victim=self.site.doomed.name)
+        self.kill_driver()
         time.sleep(seconds - first_s)
         self.calm.set()
         for lane in lanes:
             lane.join()
 
+    def kill_driver(self) -> None:
+        with self.doom:
+            if "kill_driver" not in self.without and not self.site.doomed.killed:
+                note("fault", fault="kill_driver", victim=self.site.doomed.name)
+                self.site.doomed.kill()
+                note("killed", victim=self.site.doomed.name)
+
     def run_lane(self, lane: str) -> None:
         choices, (gap_s, faults) = random.Random(f"{self.seed} {lane}"), LANES[lane]
         site = self.site
-        victims = {"drivers": site.drivers, "nodes": site.nodes, "drags": site.nodes}
-        victims = victims.get(lane, site.drivers + site.nodes)
+        few = [node for node in site.nodes if node not in site.crowd]
+        victims = {"drivers": site.drivers, "nodes": few, "drags": site.nodes, "crowd": site.crowd}
+        victims = (victims | {"etcds": site.heads.etcds}).get(lane, site.drivers + site.nodes)
         if lane == "heads" and len(site.heads.hosts) > 1:
             faults = TAKEOVERS
-        while not self.calm.wait(gap_s * choices.uniform(0.3, 1.7)):
+        while victims and not self.calm.wait(gap_s * choices.uniform(0.3, 1.7)):
             fault, victim, seconds = (
                 choices.choice(faults),
                 choices.choice(victims),
@@ -84,6 +93,8 @@ class Nemesis:
             other = choices.choice([it for it in site.drivers + site.nodes if it is not victim])
             if lane in ("heads", "strangers"):
                 victim = site.heads.leader()
+            if lane == "etcds":
+                victim = site.heads.etcd_leader()
             if fault in self.without:
                 continue
             if fault == "kill_lender":
@@ -91,6 +102,9 @@ class Nemesis:
                 continue
             if lane in ("nodes", "heads") and victim.process.poll() is not None:
                 note("refused", job=victim.name, error="exited by itself", text=victim.log.read_text()[-400:])
+            if fault == "eclipse":
+                self.eclipse_with_no_head(choices.choice(site.drivers))
+                continue
             with self.strike(fault, victim, other):
                 self.calm.wait({"restart": seconds / 3, "kill": 0}.get(fault.split("_")[0], seconds))
 
@@ -100,6 +114,18 @@ class Nemesis:
         with getattr(self, fault)(victim, other):
             yield
         note("healed", fault=fault, victim=victim.name)
+
+    def eclipse_with_no_head(self, driver) -> None:
+        """One driver dies, and another is cut off and comes back, while no head is there to give a verdict."""
+        note("fault", fault="restart", victim="head")
+        kill_all(list(self.site.heads.hosts))
+        self.kill_driver()
+        with self.strike("eclipse", driver, driver):
+            self.calm.wait(ECLIPSE_S)
+        time.sleep(3)
+        for head in self.site.heads.hosts:
+            head.start()
+        note("healed", fault="restart", victim="head")
 
     def kill_lender(self) -> None:
         for path in sorted((folder() / "lenders").iterdir(), key=os.path.getmtime)[-1:]:
@@ -193,11 +219,20 @@ class Nemesis:
         with stranger.siege(address):
             yield
 
-    @contextlib.contextmanager
     def restart_all(self, _, other):
-        with contextlib.ExitStack() as restarts:
-            for node in self.site.nodes:
-                restarts.enter_context(self.strike("restart", node, other))
+        return self.strike_each("restart", [it for it in self.site.nodes if it not in self.site.crowd], other)
+
+    def restart_third(self, victim, other):
+        return self.strike_each("restart", self.site.crowd[self.site.crowd.index(victim) % 3 :: 3], other)
+
+    def pause_third(self, victim, other):
+        return self.strike_each("pause", self.site.crowd[self.site.crowd.index(victim) % 3 :: 3], other)
+
+    @contextlib.contextmanager
+    def strike_each(self, fault: str, victims: list, other):
+        with contextlib.ExitStack() as strikes:
+            for victim in victims:
+                strikes.enter_context(self.strike(fault, victim, other))
             yield
 
     @contextlib.contextmanager
@@ -223,6 +258,8 @@ class Nemesis:
     def unplug(self, victim, _):
         others = self.others(victim)
         return self.drop([(self.site.hosts[victim], it) for it in others], both_ways=True)
+
+    eclipse = unplug
 
     def deafen(self, victim, _):
         return self.drop([(it, self.site.hosts[victim]) for it in self.others(victim)])

@@ -18,6 +18,7 @@ from network import Network
 
 DRIVERS = 3
 STORES_MIB = [8, 12, 24, 64]  # The largest result has 3.
+CROWD_STORES_MIB = [24] * 24
 DISK_BYTES = 2048 * MIB
 WATCH_S = 60
 TOTALS = ["store_objects", "repairs_total", "spilled_bytes_total", "tasks_rebuilt_total"]
@@ -30,17 +31,19 @@ os.register_at_fork(after_in_child=lambda: os.path.exists(flag) and os._exit(7))
 
 
 class Site:
-    def __init__(self, network: Network, cluster: Cluster, has_standbys: bool):
+    def __init__(self, network: Network, cluster: Cluster, has_standbys: bool, has_crowd: bool):
         self.network, self.cluster, self.nodes = network, cluster, cluster.nodes
         self.heads = Heads(network, cluster, has_standbys)
         self.hosts, self.drivers = dict(self.heads.hosts), []
         (folder() / "hooks" / "sitecustomize.py").write_text(POISON)
         hooked = ["env", f"PYTHONPATH={folder() / 'hooks'}:{os.environ['PYTHONPATH']}"]
-        for index, store_mib in enumerate(STORES_MIB):
+        for index, store_mib in enumerate(STORES_MIB + CROWD_STORES_MIB * has_crowd):
             host = network.add_host()
             self.mount_disk(f"n{index}")
-            node = cluster.add_node(2, store_mib * MIB, host=host.address, prefix=[*host.prefix, *hooked])
+            cpus = 2 if index < len(STORES_MIB) else 1
+            node = cluster.add_node(cpus, store_mib * MIB, host=host.address, prefix=[*host.prefix, *hooked])
             self.hosts[node] = host
+        self.crowd = self.nodes[len(STORES_MIB) :]
         cluster.wait_for_nodes()
 
     def mount_disk(self, name: str):
@@ -91,13 +94,13 @@ class Site:
             note("shown", line=it.line, is_right=it.line in logs[it.job].read_text())
 
 
-def run(seed: int, seconds: float, without: list[str], has_standbys: bool) -> str:
+def run(seed: int, seconds: float, without: list[str], has_standbys: bool, has_crowd: bool) -> str:
     os.environ["ACCEPTANCE_ISOLATED"] = "1"
     for name in ("record", "offers", "lenders", "hooks"):
         (folder() / name).mkdir()
     with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
         try:
-            return _run(Site(network, cluster, has_standbys), seed, seconds, without)
+            return _run(Site(network, cluster, has_standbys, has_crowd), seed, seconds, without)
         finally:
             for log in cluster.folder.glob("*.log"):
                 shutil.copy(log, folder())

@@ -48,6 +48,7 @@ def try_every_door(site, key: str) -> None:
     for machine, _ in machines:
         with contextlib.suppress(OSError):  # It has just been killed.
             _look_around(machine)
+            _pick_pockets(machine)
 
 
 @contextlib.contextmanager
@@ -120,6 +121,23 @@ def _look_around(machine) -> None:
     found = subprocess.run(search, cwd=machine.folder, capture_output=True, text=True).stdout.split()
     found = [path for path in found if machine.name != "head" and (machine.folder / path).stat().st_size]
     note("door", door=f"{machine.name}'s files", leaked=", ".join(found) or None)
+
+
+def _pick_pockets(machine) -> None:
+    """The secret is in each process's variables, and in the nameless file that a node hands its workers."""
+    pockets = []
+    for process in machine.processes():
+        with contextlib.suppress(OSError):
+            files = Path(f"/proc/{process.pid}/fd").iterdir()
+            pockets += [it for it in files if "tenure-pass" in os.readlink(it)]
+        pockets += [f"/proc/{process.pid}/{name}" for name in ("environ", "cmdline")]
+
+    def search(*prefix: str) -> list[str]:
+        grep = [*prefix, "grep", "-lsFf-", "/dev/null", *pockets]
+        return subprocess.run(grep, input=os.environ["TENURE_TOKEN"], capture_output=True, text=True).stdout.split()
+
+    leaked = ", ".join(search(*AS_NOBODY)) or None
+    note("door", door=f"{machine.name}'s processes", leaked=leaked, root_finds=search())
 
 
 if __name__ == "__main__":

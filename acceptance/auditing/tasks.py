@@ -34,11 +34,15 @@ def tag_of(array: np.ndarray) -> int:
 
 def outcome_of(read) -> dict:
     try:
-        array = read()
+        if isinstance(array := read(), Exception):
+            raise array  # See `shrug`.
         return {"tag": tag_of(array), "size": array.nbytes}
     except Exception as error:
-        classes = [each.__name__ for each in type(error).__mro__]
-        return {"error": classes, "text": str(error)[-400:]}
+        return _failure(error)
+
+
+def _failure(error: Exception) -> dict:
+    return {"error": [each.__name__ for each in type(error).__mro__], "text": str(error)[-400:]}
 
 
 def blend(salt, size, *inputs, seconds=0.0, ballast=None):
@@ -55,6 +59,16 @@ def delegate(salt, size, loan, depth):
     if depth == 0:
         return blend(salt, size, *tenure.get(loan))
     return tenure.get(submit(delegate, salt, size, loan, depth - 1))
+
+
+def shrug(job, salt, loan):
+    """Turns an owner's loss into a value, which must not count unless there was a verdict."""
+    start = time.monotonic()
+    try:
+        return blend(salt, 64, *tenure.get(loan))
+    except tenure.exceptions.OwnerLostError as error:
+        _note_read("worker", job, loan[0], start, _failure(error))
+        return error
 
 
 def carry(salt, size, _never_read):
@@ -81,8 +95,13 @@ def keep(reader, job, loan, seconds):
 def read(reader: str, job: str, handle, how=lambda handle: tenure.get(handle)) -> dict:
     start = time.monotonic()
     outcome = outcome_of(lambda: how(handle))
-    note("read", reader=reader, job=job, id=handle.hex(), start=start, **outcome)
+    _note_read(reader, job, handle, start, outcome)
     return outcome
+
+
+def _note_read(reader: str, job: str, handle, start: float, outcome: dict) -> None:
+    node = os.environ["ACCEPTANCE_NODE"]
+    note("read", reader=reader, node=node, job=job, id=handle.hex(), start=start, **outcome)
 
 
 def fail(salt):
