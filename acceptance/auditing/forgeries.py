@@ -48,6 +48,8 @@ SOUND = [
     *_outage("restart", "head", 14, 31), *_outage("eclipse", "d6", 14.1, 28), *_outage("pause", "n3", 20, 30),
     Event(kind="fault", at=18, fault="kill_driver", victim="d7"), Event(kind="killed", at=18, victim="d7"),
     _read("dark", 22, "OwnerLostError", reader="worker"),
+    _made("orphan", "d7", worker={"pid": 70, "node": "n4", "since": 0}), _read("orphan", 30),
+    _made("slain", "d7", worker={"pid": 71, "node": "n4", "since": 0}), Event(kind="killed", at=19, victim=71),
     Event(kind="let_go", at=50, job="d0"), _status(51),
 ]  # fmt: skip
 
@@ -74,6 +76,9 @@ FORGERIES = [
     ("P3", _status(52, repairs=1)),
     ("P4", _read("lent", 21, "OwnerLostError", seconds=10.5)),
     ("P4", _read("lent", 31)),
+    ("P4", _read("gone", 30)),
+    ("P4", _read("slain", 30)),
+    ("P4", _read("orphan", 42)),
     ("P4", _read("gone", 18, "OwnerLostError", seconds=10.5, reader="worker")),
     ("P1", _read("dark", 18, "OwnerLostError", reader="worker")),
     ("P1", _read("dim", 23, "OwnerLostError")),

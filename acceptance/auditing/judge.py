@@ -273,10 +273,13 @@ class Judge:
         """When its owner was certainly dead."""
         worker = getattr(made, "worker", {"pid": None, "node": None, "since": 0})
         hosts = (made.job, worker["pid"], worker["node"])
-        return min(
-            (it.at for it in self.of["killed"] if it.victim in hosts and it.at > worker["since"]),
-            default=math.inf,
-        )
+        deaths = []
+        for kill in (it for it in self.of["killed"] if it.victim in hosts and it.at > worker["since"]):
+            # A worker outlives its driver until there is a head to give the verdict.
+            is_indirect = hasattr(made, "worker") and kill.victim == made.job
+            absences = (it for it in self.outages["head"] if is_indirect and it.fault != "takeover")
+            deaths.append(next((it.end for it in absences if it.start < kill.at < it.end), kill.at))
+        return min(deaths, default=math.inf)
 
     def deadline(self, read: Event, since: float) -> float:
         """The clock stops for a paused driver, and for a worker whose node is silent.
