@@ -139,6 +139,9 @@ owners that fall silent. A long outage alone misled 4 workers in 1,000 seeds, an
 | 45078241, 45226540, 45806305 | A worker that crashed as it was being killed for memory was reported as out of memory. We first blamed the model, and the third seed showed that the node should go by the exit. |
 | 44313265, 45822705 | The simulator's. A pause put off the end of a round, and a run ended with a `Submit` still in its channel. |
 
+Seeds 45,000,000 to 46,099,999 were run on eleven commits while the code was changing, and seven failed, all in these ways.
+That is not a clean million.
+
 **Not mended.** An owner that is 10 s behind lets the slack run out while a new holder's word lies unread (44129284). That
 worker is killed, as it is behind a cut. To stop the slack during arrears would spare it, but a node may be behind for
 ever, and would then never free what the dead had held.
