@@ -4,8 +4,8 @@ from auditing import judge
 from auditing.record import Event
 
 
-def _made(id, job="d0", needs=(), **traits):
-    return Event(kind="made", at=1, id=id, job=job, needs=needs, **{"tag": 7, "size": 8} | traits)
+def _made(id, job="d0", needs=(), at=1, **traits):
+    return Event(kind="made", at=at, id=id, job=job, needs=needs, **{"tag": 7, "size": 8} | traits)
 
 
 def _read(id, start, error=None, seconds=1, tag=7, reader="d0"):
@@ -50,6 +50,9 @@ SOUND = [
     _read("dark", 22, "OwnerLostError", reader="worker"),
     _made("orphan", "d7", worker={"pid": 70, "node": "n4", "since": 0}), _read("orphan", 30),
     _made("slain", "d7", worker={"pid": 71, "node": "n4", "since": 0}), Event(kind="killed", at=19, victim=71),
+    *_outage("deafen", "d8", 60, 70), *_outage("deafen", "d9", 63, 70), *_outage("pause", "head", 65.5, 90),
+    _made("overdue", "d8", at=89), _made("spared", "d9", at=89), _made("afresh", "d8", at=96),
+    _read("overdue", 90, "OwnerLostError"),
     Event(kind="let_go", at=50, job="d0"), _status(51),
 ]  # fmt: skip
 
@@ -72,7 +75,9 @@ FORGERIES = [
     ("P1", Event(kind="stormed", at=5, is_right=False)),
     ("P1", Event(kind="strayed", at=5, start=4, is_right=False, error=["TaskCancelledError"])),
     ("P2", _read("other", 15, "ObjectFreedError")),
-    ("P3", _status(81, objects=1)),
+    ("P1", _read("spared", 90, "OwnerLostError")),
+    ("P1", _read("afresh", 96, "OwnerLostError")),
+    ("P3", _status(122, objects=1)),
     ("P3", _status(52, repairs=1)),
     ("P4", _read("lent", 21, "OwnerLostError", seconds=10.5)),
     ("P4", _read("lent", 31)),

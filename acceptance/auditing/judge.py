@@ -250,9 +250,15 @@ class Judge:
             )
             least_s = VERDICT_S - HEARSAY_S - 0.1 if has_new_head else LEAST_SILENCE_S
             is_long = it.fault in SILENCES and unheard_s > least_s
-            if (is_kill or is_long) and it.start < until and it.end + REJOIN_S > since:
+            if (is_kill or is_long) and it.start < until and self.heard_again(it) + REJOIN_S > since:
                 return True
         return False
+
+    def heard_again(self, outage: Outage) -> float:
+        """A head that was paused with a verdict nearly due gives it on waking, though the silence has ended."""
+        pauses = (it for it in self.outages["head"] if it.fault == "pause" and outage.fault in SILENCES)
+        due = (it.end for it in pauses if outage.start + LEAST_SILENCE_S < it.start < outage.end < it.end)
+        return next(due, outage.end)
 
     def unheard_from(self, victim, silence: Outage) -> float:
         """A node on a capped link may not have reached a head that started just before its silence did."""
