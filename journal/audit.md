@@ -322,6 +322,9 @@ edited. Its new faults are drawn last, so each seed keeps the faults that it had
 | 9c77637: a run ends only once requests are heard | As strict. The limits on a stall still apply. |
 | b697d17: the stuttering node | Its timing was changed after it failed, to what it was meant to be, and is milder. It hides nothing: the weakness was mended (108d4e1), and the test **as it was** passed 4 runs of 4, with 19 tasks there and 5 extra at most, against 48 and 24. |
 | 29fe111, 4e59cb9, 3b87769: a half-written note, an empty file, several victims | As strict. |
+| 8a768e3: the audit's new faults | Stricter about workers' deadlines. Its one new excuse is for a new fault, and never for a task's outcome. |
+| 0846661: a worker outlives its driver | Looser, and allowed. That owner is alive and answers rightly, it is a listed limit, and the clock starts when a head is back. It takes two findings from seed 515's record. |
+| be3222b: a verdict from a head that was paused | Looser, and allowed. The silence must still be long enough for a verdict before the pause began. It takes eight findings from seed 528's record. One forgery of promise 3 moved, and is 1 s past its limit as before. |
 | Five planted bugs that were reworded or moved | Each is still caught. |
 
 The narrowed excuses had hidden nothing: 60,000 seeds pass, and so do 40,000 in which most have an outage and arrears. In
