@@ -80,6 +80,11 @@ attempt, and from there to another job, had no listing, and was freed after the 
 reasoning alone. A script reproduced it, and the cure is shorter than what it replaced: the driver retains whatever is in its
 slack. The simulator had excused every loss of anything that a driver made before its verdict. That excuse is now gone.
 
+## A small output was refused after the disk had room again
+
+Found by the audit, seed 521. A disk that fails a write is believed full for a second. A large output waits three for room,
+but a small one is refused at once, and its four tries took a few milliseconds. Its task now rests a second between tries.
+
 ## The digest does not see a dict's order: left
 
 A deterministic task's dict could come back in another order only if the order came from addresses, as when it

@@ -61,6 +61,9 @@ pub const DORMANCY: Duration = millis(3_600_000);
 /// A failed rebuild is reported for this long. After that, a read tries again.
 pub const REBUILD_FAILURE_LASTS: Duration = millis(10_000);
 
+/// After a write has failed, the disk is taken to be full for this long.
+pub const DISK_REST: Duration = millis(1_000);
+
 /// A node that has left may be back within this long, even if its machine is rebooting. Until then, no task that
 /// it fits fails because the other nodes cannot start workers.
 pub const EXPECTED_BACK_FOR: Duration = millis(300_000);

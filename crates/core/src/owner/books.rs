@@ -24,6 +24,8 @@ pub(super) struct Books {
     pub stirred: VecDeque<Seq>,
     /// Results whose rebuild has failed, and when each may be tried again.
     pub failed_rebuilds: Timers<Seq>,
+    /// Tasks that are resting, and until when.
+    pub resting: Timers<Seq>,
     pub attempts_outstanding: usize,
     pub tally: Tally,
     pub sites: Sites,
@@ -47,6 +49,7 @@ impl Books {
             waiters: Waiters::default(),
             stirred: VecDeque::new(),
             failed_rebuilds: Timers::default(),
+            resting: Timers::default(),
             attempts_outstanding: 0,
             tally: Tally::default(),
             sites: Sites::default(),

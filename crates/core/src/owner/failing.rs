@@ -8,11 +8,13 @@ use std::sync::Arc;
 use super::books::Books;
 use super::ending::RunEnd;
 use super::entry::{Stage, Value};
-use super::{ending, securing};
+use super::tasks::Phase;
+use super::{ending, securing, starting};
 use crate::context::Services;
-use crate::timing::REBUILD_FAILURE_LASTS;
+use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
-    Cancellation, Cause, Failure, Happening, Message, NodeId, Outcome, ResultId, Seq, Stop, StoreFull, Time,
+    CARRIED_BYTES, Cancellation, Cause, Failure, Happening, Message, NodeId, Outcome, ResultId, Seq, Stop,
+    StoreFull, Time,
 };
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
@@ -57,6 +59,11 @@ pub(super) fn on_setback(
         Outcome::NoWorker(exit) => (Cause::NoWorker(exit), &mut run.times_no_worker, NO_WORKER_RETRIES),
         Outcome::NoRoom(full @ StoreFull { size, capacity, .. }) => {
             let limit = if size <= capacity { NO_ROOM_RETRIES } else { 0 };
+            // A small output is refused without waiting, so its tries would all be spent in an instant.
+            if size <= CARRIED_BYTES {
+                run.phase = Phase::Resting;
+                books.resting.push(services.cx.now + DISK_REST, seq);
+            }
             (Cause::StoreFull(full), &mut run.times_no_room, limit)
         }
         Outcome::TooLate(handle) => return on_too_late(books, seq, handle, services),
@@ -143,8 +150,13 @@ pub(super) fn fail_rebuild(books: &mut Books, result: Seq, failure: &Arc<Failure
     books.waiters.wake(result);
 }
 
-/// Lets the results whose rebuilds failed long enough ago be tried again.
+/// Lets the tasks that have rested, and the results whose rebuilds failed long enough ago, be tried again.
 pub(super) fn expire(books: &mut Books, now: Time) {
+    while let Some(seq) = books.resting.pop_due(now) {
+        if books.tasks.phase(seq) == Some(Phase::Resting) {
+            starting::restart(books, seq);
+        }
+    }
     while let Some(seq) = books.failed_rebuilds.pop_due(now) {
         if let Some(entry) = books.results.get_mut(seq)
             && matches!(entry.value, Value::Failed(_))

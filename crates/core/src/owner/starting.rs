@@ -127,7 +127,7 @@ pub(super) fn hurry(books: &mut Books, result: Seq, depth: u16, services: &mut S
         match phase {
             Phase::Ready => enqueue(books, seq, services),
             Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, depth }),
-            Phase::Waiting { .. } | Phase::Securing { .. } => {}
+            Phase::Waiting { .. } | Phase::Resting | Phase::Securing { .. } => {}
         }
     }
 }

@@ -73,6 +73,8 @@ pub(super) enum Phase {
     Waiting {
         input: u32,
     },
+    /// For a disk that turned its output away to be worth trying again.
+    Resting,
     /// For room on a node.
     Ready,
     Placed(NodeId, AttemptId),

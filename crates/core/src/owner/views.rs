@@ -198,7 +198,7 @@ fn step(books: &Books, task: &Task) -> Option<Step> {
         Phase::Waiting { input } => {
             task.inputs().get(input as usize).map_or(Step::AwaitsRoom, |&input| Step::AwaitsInput(input))
         }
-        Phase::Ready => Step::AwaitsRoom,
+        Phase::Resting | Phase::Ready => Step::AwaitsRoom,
         Phase::Placed(node, _) => {
             let followed = task.inputs().iter().take(INPUTS).find(is_being_made);
             followed.map_or(Step::SentTo(node), |&input| Step::AwaitsInput(input))

@@ -9,10 +9,8 @@ use super::copies::{Copies, Copy, Kind};
 use super::extents::Extents;
 use super::room::Applicant;
 use crate::context::Context;
+use crate::timing::DISK_REST;
 use crate::{CopyId, DiskOp, Effect, Extent, Message, NodeId, Round, Time};
-
-/// After a write has failed, the disk is left alone for this long.
-const DISK_REST: Duration = Duration::from_secs(1);
 
 /// A copy on disk that has lain unused for this long is checked before it is read again.
 const TRUST_DISK_FOR: Duration = Duration::from_secs(1);

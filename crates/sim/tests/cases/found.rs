@@ -290,3 +290,19 @@ fn heartbeats_that_a_cut_held_up_do_not_delay_the_verdict() {
         .at(2.3, crash(2, Silent))
         .check(|report| saw(report, "error: owner lost", 1..));
 }
+
+#[test]
+fn a_small_output_outwaits_the_belief_that_a_disk_is_full() {
+    // Outputs that are refused keep the belief fresh until the disk has room, just before the last task comes.
+    let small = || submit(task_on(1, [], value(60_000, &[])), &[], &[]);
+    let fill = (0..30).map(|_| small());
+    let probe = (0..24).flat_map(|_| [sleep(0.2), small()]);
+    let last = [sleep(0.3), small(), get(54)];
+    let steps: Vec<_> = fill.chain(probe).chain(last).chain((0..55).map(release)).collect();
+    let mut script = Script::new(1, steps).at(0.0, Fault::FillDisk(1, Duration::from_secs(5)));
+    script.0.nodes[1].store_bytes = 1 << 20;
+    script.check(|report| {
+        saw(report, "disk: full", 1..);
+        saw(report, "get: values", 1..=1);
+    });
+}
