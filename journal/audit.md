@@ -332,3 +332,36 @@ The narrowed excuses had hidden nothing: 60,000 seeds pass, and so do 40,000 in 
 
 Reading the code found one fault, which the seeds could not see because the oracle does not count workers: see the end of
 [giving-up.md](giving-up.md).
+
+## The fourth audit
+
+It was made by somebody who had written none of the runtime, and aimed at what is new since fa29b21. The promises were
+listed again from the contract and from what has changed in `docs/`. The judge now catches 40 forgeries.
+
+| Promise | Attack |
+|---|---|
+| With no head, reads fail within 10 s in workers too | An *eclipse*: every head is killed for 17 s, one driver dies, and another is cut off for 14. A worker's read now gets more time only if its own node is in trouble, or there is no head and it is out of touch with its driver. |
+| What a worker makes of a wrong guess does not count | Tasks read all the time, and return `OwnerLostError` as their value. An eclipse never excuses a task's outcome. With the workers' doubts taken out of the core, the first form of this attack missed that in two runs. The present one caught it in its one run. |
+| Hubs and trees cost only time | Four nodes are too few for a hub. `--crowd` adds 24, of which eight at a time are killed or paused, while 64 tasks read one value. A build that counted them saw 373 fetches by hubs in one run. |
+| An election within etcd costs only time | etcd has three members, and its leader is killed or paused. That excuses nothing. |
+| The secret stays with the node and its workers | Another user tries the nameless file, and the variables and command line of every process. Root finds the secret there, and that user does not. |
+
+Sleeping nodes, the wait before `WorkerStartError` and a returning driver's loans meet the faults that were there already.
+But the judge allows any borrower `OwnerLostError` once a driver has looked dead, so only the simulator shows that such loans
+read again. Not attacked: a restart of over 5 minutes, the loss of etcd's quorum, and the rest of the first audit's list.
+
+| Commit | Seeds | Outcome |
+|---|---|---|
+| ab9a2c1, then 0846661 | 501 to 531 | Three runs failed, in 382,446 reads and 2,916 faults. The attack grew until seed 509. |
+| **5ffe0d1**, the final code | 551 to 565 | **No findings**, in 195,949 reads, 1,360 faults (18 of them eclipses) and 42,615 tries at a door. |
+
+Of the last 15, the even seeds had standbys, and 553, 554, 557, 558, 561, 562 and 565 had the crowd. Four ran side by
+side, and none was run twice.
+
+| Seed | What happened | Outcome |
+|---|---|---|
+| 521 | A result of 2 KiB failed with `ObjectStoreFullError` 0.8 s after its node's disk had room again. A full disk is left alone for 1 s, and a small output spent all its tries in 30 ms. | **Fixed** in 5ffe0d1. The seed then passed once, which shows little, as the window is under a second. A case in the simulator pins it. |
+| 515 | With no head, a worker outlived its driver, and its value was read, rightly, 13 and 15 s after the driver's death. | The judge was wrong, and is looser (0846661). |
+| 528 | A node was deaf for 18 s. The head was paused 5.9 s into that, and gave its verdict on waking, 12 s after the node could hear again. | The judge was wrong, and is looser (be3222b). |
+
+Those two were judged again from their records, and not run again. Somebody else checked both changes, above.
