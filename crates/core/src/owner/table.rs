@@ -318,7 +318,8 @@ impl Owner {
             books.waiters.next_changed(&mut books.results, services)
         {
             books.stirred.extend(tasks);
-            if is_wanted {
+            // If nothing holds it the waiters have lost interest, and it may be in a pack that is yet to be swept.
+            if is_wanted && books.results.is_held(seq) {
                 starting::demand(books, seq, services);
             }
         } else if let Some(task) = books.stirred.pop_front() {

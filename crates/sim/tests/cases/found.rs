@@ -306,3 +306,28 @@ fn a_small_output_outwaits_the_belief_that_a_disk_is_full() {
         saw(report, "get: values", 1..=1);
     });
 }
+
+/// Its history may be packed before it is swept, and a run would then outlive the recipe that is put back.
+#[test]
+fn a_read_that_was_given_up_rebuilds_nothing_that_is_no_longer_held() {
+    let slow = submit(task_on(1, [sleep(1.0)], value(LARGE, &[])), &[], &[]);
+    let peek = Step::Peek(vec![Pick::At(0)], Duration::from_millis(100));
+    // The driver wakes to hear, in one turn, that both tasks have ended and that their values are lost.
+    let mut script = Script::new(
+        1,
+        [
+            slow,
+            submit(task_on(1, [], value(SMALL, &[])), &[0], &[]),
+            peek,
+            release(0),
+            release(1),
+            sleep(30.0),
+        ],
+    )
+    .at(0.5, Fault::Pause(Place::Node(0), Duration::from_secs(8)));
+    script.0.pace.poll = Duration::from_millis(5);
+    script.check(|report| {
+        saw(report, "verdict: live driver", 1..=1);
+        saw(report, "task: rebuilt", ..1);
+    });
+}
