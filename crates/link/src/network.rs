@@ -103,7 +103,7 @@ impl Network {
         background.handle().spawn(listener.serve(credentials.clone(), PORCH_PLACES, answer, |_| async {}));
 
         let head = HeadLine::open(credentials.clone(), heads.clone())?;
-        let router = Arc::new(Router { credentials, heads, relays: watch::Sender::default(), post });
+        let router = Arc::new(Router::new(credentials, heads, post));
         Ok(Self {
             id,
             address,

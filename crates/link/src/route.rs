@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::Peer;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
@@ -26,14 +26,39 @@ const RELAYS_TRIED: usize = 3;
 const NAMING_TIMEOUT: Duration = Duration::from_millis(200);
 const DETOUR_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A dial that goes round makes five connections. If every link of a machine whose network is clogged kept trying,
+/// the tries alone would keep it clogged.
+const REDIALS_AT_ONCE: usize = 32;
+
 pub(crate) struct Router {
     pub(crate) credentials: Credentials,
     pub(crate) heads: Heads,
     pub(crate) relays: watch::Sender<Vec<Peer>>,
     pub(crate) post: Post,
+    redials: Semaphore,
 }
 
 impl Router {
+    pub(crate) fn new(credentials: Credentials, heads: Heads, post: Post) -> Self {
+        Self {
+            credentials,
+            heads,
+            post,
+            relays: watch::Sender::default(),
+            redials: Semaphore::new(REDIALS_AT_ONCE),
+        }
+    }
+
+    /// For a peer that the last dial did not reach. These take turns, and a first dial waits for none of them.
+    pub(crate) async fn reach_again(
+        self: Arc<Self>,
+        peer: Peer,
+        purpose: Purpose,
+    ) -> Result<Wire, DialError> {
+        let _turn = self.redials.acquire().await.expect("it is never closed");
+        self.clone().reach(peer, purpose).await
+    }
+
     pub(crate) async fn reach(self: Arc<Self>, peer: Peer, purpose: Purpose) -> Result<Wire, DialError> {
         let mut detour = pin!(async {
             sleep(HEAD_START).await;

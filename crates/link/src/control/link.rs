@@ -222,7 +222,8 @@ impl Link {
         self.dial = Some(Dial {
             rank: Rank { generation, dialler: self.us.incarnation.node },
             outcome: match path {
-                Path::Any => Box::pin(router.reach(peer, purpose)),
+                Path::Any if self.pause.is_zero() => Box::pin(router.reach(peer, purpose)),
+                Path::Any => Box::pin(router.reach_again(peer, purpose)),
                 Path::Direct => {
                     Box::pin(async move { dial::direct(peer.address, purpose, &router.credentials).await })
                 }

@@ -1,7 +1,9 @@
 use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tenure_core::{Event, Incarnation, Message, Peer, Resources, Warning};
+use tenure_core::{Event, Incarnation, Message, NodeId, Peer, Resources, Warning};
 use tenure_link::{Listener, Notice, serve_as_head};
 use tokio::net::TcpListener;
 
@@ -206,4 +208,35 @@ async fn what_was_sent_before_closing_arrives() {
     a.send(b.peer, numbered(1));
     drop(a);
     assert_eq!(b.received().await, numbered(1));
+}
+
+#[tokio::test]
+async fn links_that_must_dial_again_take_turns_and_hold_up_no_first_dial() {
+    const LINKS: usize = 80;
+    const AT_ONCE: usize = 32;
+    let (a, mut b) = (Node::start(), Node::start());
+    let calls_open = Arc::new(AtomicUsize::new(0));
+    let mut peers = Vec::new();
+    for number in 0..LINKS as u64 {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let incarnation = Incarnation { node: NodeId(number), number: 0 };
+        peers.push(Peer { incarnation, address: listener.local_addr().unwrap() });
+        let calls_open = calls_open.clone();
+        // It hangs up on the first call, and never answers the others.
+        tokio::spawn(async move {
+            drop(listener.accept().await);
+            while let Ok((mut call, _)) = listener.accept().await {
+                calls_open.fetch_add(1, Ordering::Relaxed);
+                let _ = tokio::io::copy(&mut call, &mut tokio::io::sink()).await;
+                calls_open.fetch_sub(1, Ordering::Relaxed);
+            }
+        });
+    }
+    peers.into_iter().for_each(|peer| a.send(peer, numbered(0)));
+    until(|| calls_open.load(Ordering::Relaxed) >= AT_ONCE).await;
+    a.send(b.peer, numbered(1));
+    assert_eq!(b.received().await, numbered(1));
+    // That no more come can only be seen by waiting. A call that times out may overlap the next.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(calls_open.load(Ordering::Relaxed) <= 2 * AT_ONCE);
 }
