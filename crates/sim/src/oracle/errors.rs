@@ -142,9 +142,10 @@ impl Oracle {
         let apart = |other| env.troubles.total(since, env.now(), |trouble| trouble.parts(here, other));
         // Nobody answers a node that has been declared dead.
         let is_shunned = self.history.outlawed_until(reader.node).is_some_and(|until| until > since);
-        // Nor can it ask one whose address it has not been told.
+        // Nor can it ask one whose address it has not been told, or be answered by one that has yet to be admitted.
         let known_from = self.history.introduced(reader.node, owner.node).unwrap_or(env.now());
-        let unknown = known_from - since.max(self.history.joined_at(owner.node).unwrap_or(env.now()));
+        let joined = self.history.joined_at(owner.node).unwrap_or(env.now());
+        let unknown = known_from.max(joined) - since.max(known_from.min(joined));
         // An answer shows life as of its ping, so the silence may span two pings and their answers.
         let (there, arrears) = (Site::Node(owner.node), |site| env.troubles.worst_arrears(site, since));
         let unread = 2 * (arrears(here) + arrears(there));
