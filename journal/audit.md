@@ -365,3 +365,19 @@ side, and none was run twice.
 | 528 | A node was deaf for 18 s. The head was paused 5.9 s into that, and gave its verdict on waking, 12 s after the node could hear again. | The judge was wrong, and is looser (be3222b). |
 
 Those two were judged again from their records, and not run again. Somebody else checked both changes, above.
+
+## The fifth audit
+
+Two more fixes followed (0ad80c9, eaa7c02), so somebody who had written none of the code ran the same attack and the same
+judge on **6cc85fb**. Seeds 571 to 582 had **no findings**, in 156,863 reads, 1,064 faults (12 of them eclipses) and 28,158
+tries at a door. 572, 575, 578 and 581 had standbys, and 573, 576, 579 and 582 the crowd. Three ran side by side, and none
+was run twice.
+
+Reading the changes found what those runs did not.
+
+| Change | Verdict |
+|---|---|
+| 0ad80c9: no rebuild of what nothing holds | **It let a read hang for good.** It left the waiter to the sweep, but a rebuild can hold the result again first. Then the question is neither answered nor refused, and that node's next read shares it. A script in the simulator stuck in 6 timings of 400, and in none without the change. Refusing the waiter at once cures it. |
+| eaa7c02: turns for redials | No wrong answer follows from it. By reading alone: a redial to a live peer waits behind those to silent ones, 3 to 5 s for each 32, and a relay that is dialling 128 silent peers refuses tunnels to live ones too. The relay's bound has no test, and 28 nodes are too few to reach the bound on redials. |
+| 6cc85fb: an owner that is named, but not yet admitted | Looser, and allowed. In seed 52208503 the owner's welcome was lost with the head, so it said nothing for 26 s. Only that span is excused, and only if the reader lacked a head. A core that gives up after 2 s fails 10 of the first 4,000 or so seeds, with the change and without. The read failed 30 ms after the owner was heard again, and with a new head in touch: a late answer proves no life, and a new head does not yet vouch. |
+| 8a5dd92, 0c45cb5 | Only stricter. Each shortens an excuse or removes one. |
