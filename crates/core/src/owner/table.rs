@@ -319,8 +319,11 @@ impl Owner {
         {
             books.stirred.extend(tasks);
             // If nothing holds it the waiters have lost interest, and it may be in a pack that is yet to be swept.
+            // They are told now, since a rebuild may hold it again before the sweep would tell them.
             if is_wanted && books.results.is_held(seq) {
                 starting::demand(books, seq, services);
+            } else if is_wanted {
+                books.waiters.refuse(seq, &books.results, Refusal::Freed, &mut services.cx);
             }
         } else if let Some(task) = books.stirred.pop_front() {
             starting::advance(books, task, services);

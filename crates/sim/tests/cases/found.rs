@@ -331,3 +331,21 @@ fn a_read_that_was_given_up_rebuilds_nothing_that_is_no_longer_held() {
         saw(report, "task: rebuilt", ..1);
     });
 }
+
+/// A rebuild holds it again before it is swept, and the next read shares the question of one that was given up.
+#[test]
+fn a_result_that_is_held_again_before_it_is_swept_can_be_read() {
+    let slow = |seconds| submit(task_on(1, [sleep(seconds)], value(LARGE, &[])), &[], &[]);
+    let peek = |place| Step::Peek(vec![Pick::At(place)], Duration::from_millis(100));
+    let tasks = [slow(1.0), slow(2.0), submit(leaf(1), &[1], &[0]), submit(leaf(1), &[2], &[])];
+    let give_up = [peek(0), peek(3), publish(0), release(0)];
+    let read_again = [sleep(8.8), Step::Load(0), get(4), sleep(30.0)];
+    // The driver must wake to hear, in one turn, that all four have ended and then that their values are lost.
+    let mut script = Script::new(1, [&tasks[..], &give_up, &read_again].concat())
+        .at(0.5, Fault::Pause(Place::Node(0), Duration::from_secs(8)));
+    script.0.pace.poll = Duration::from_millis(5);
+    for seed in 0..400 {
+        script.0.seed = seed;
+        passes(&script.0);
+    }
+}
