@@ -43,8 +43,8 @@ a small loss. The two bold shares are weak evidence, since the seconds beside th
 | `owner`: driver's bytes for each | 354, 354, 355 | **306, 305, 306** | 3,194 |
 
 A pause ran 3.2, 4.0 and 2.6 s over its limit, and a kill 2.0, 2.2 and 1.8 s. Only 5ffe0d1 is built as one code unit, which
-[would speed up the Baseline too](task-cost.md#compiler-settings). Two fixes to the product came after it, 0ad80c9 (rebuilding)
-and eaa7c02 (redials), and were not timed here.
+[would speed up the Baseline too](task-cost.md#compiler-settings). Three small fixes came after it. With the first two, 0ad80c9 and eaa7c02,
+one run gave 18.6 s and 0.96 for `nightly`, and 334,000 for `tasks`. The third, 6dfd28f, was not timed.
 
 Ray's figures are from earlier runs, on other machines of the same kind. Its `nightly` ran in turn with commit 5a3cb82, which
 took 21.0, 20.0 and 20.7 s. Its `owner` had a machine to itself, and we stopped its first run at 690 s.

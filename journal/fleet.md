@@ -50,7 +50,28 @@ cores, and read by one. It took 1.4 GiB, and no node was declared dead (`fleet.p
 | hold | 5 | 0.05 | 264 |
 | reclaim | 15 | 0.99 | 276,000 |
 
+### Again for the release, on fewer and larger machines
+
+Machines of 8 cores, and one more for the driver and the head. 200 small ones were not to be had. The job is the same 2.2
+million tasks, every answer was right, and nothing leaked.
+
+| | Commit | Seconds | Million an hour | Live nodes declared dead |
+|---|---|---|---|---|
+| 20 machines, 1,000 nodes; one loses power and one is cut off, 60 s in | 5ffe0d1 | 182 | 43.4 | 0 |
+| ...no such loss, but 20 ms and 1% loss between the halves | 5ffe0d1 | 166 | 47.7 | 0 |
+| 34 machines, 2,006 nodes | eaa7c02 | 96 | **82.1** | 0 |
+
+- For the two lost machines, `OwnerLostError` came after 4.9 and 5.7 s, and what only they held was freed after 15.2 and 16.0 s.
+  The pace fell to a third for one sample of 5 s, and 52,375 tasks were rebuilt.
+- 200 MiB reached 19 other machines in 1.55 times one transfer.
+- Two million loans among 1,000 nodes took 20 s to create, 66 s to lend and 7 s to reclaim, on 1.1, 0.5 and 0.9 of the driver's
+  cores, at 198,000, 133,000 and 577,000 messages a second. **One machine's 50 live nodes were declared dead** on the way,
+  and rejoined: see [links](links.md#a-storm-of-dials).
+
 ## On one 32-core machine (measured)
+
+On 6cc85fb, one run each: 1,000 nodes reached **0.96** of the limit with 50 killed. They were up in 4.9 s, and idle took 0.45 cores
+and 17 MB each. 300 drivers had all of their 30,000 tasks a second. The rest of this section is from earlier commits.
 
 - `bench.py nightly --nodes 1000 --cpus 1 --largest-mib 2 --task-ms 10` reached 0.77 and 0.80 of the limit, with no live
   node declared dead. At first it never finished: see [starvation](starvation.md).

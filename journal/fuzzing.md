@@ -37,6 +37,8 @@ search of the crates for every call that decodes.
 | visit | A request to the dashboard | 7,677,751 | 650 |
 | logs | The files in which a node keeps what was printed | 33,707,227 | 156 |
 
+All 18 ran for 10 minutes again on 5ffe0d1, 227 million times in all. Nothing failed.
+
 ## Findings
 
 All three came from reading the decoders in order to write their targets. They were fixed, each with a test,

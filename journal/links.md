@@ -17,6 +17,25 @@ paused node's kernel still completes a TCP handshake, so the two differ at the n
 for a paused node, and troubles no relay. The price: a cut that falls between the TCP and TLS handshakes
 takes one 5 s timeout to notice.
 
+## A storm of dials
+
+With 50 nodes on each of 20 machines, each reading from all the others (`fleet.py loans`), one machine's network clogged and
+**had not recovered** when we stopped it, two minutes later. It had 24,000 connections being opened. Each link that could not get through tried five ways every few
+seconds, which kept it clogged. Everybody else's tries ended at the head, which ran out of its 20,000 descriptors.
+
+Now a node's redials go 32 at a time, and a relay dials at most 128 peers at once for others. First dials wait for nothing, so
+that silent peers do not delay the first word to a live one. One run each:
+
+| | Before | After |
+|---|---|---|
+| No fault | 50 live nodes declared dead, and none of them alive 100 s later | 50 declared dead and back; right answer |
+| One machine cut off for 15 s | 162 verdicts on three other machines; unfinished 100 s later | 50 on one other; right answer 72 s later |
+| The head out of descriptors | in both | not with the cut; not looked at in the other |
+
+So the storm now ends, but it still begins. That machine made 29,000 tunnels in 50 s, which we take to be for downloads: they go
+round after 0.3 s and are not bounded, though going round cannot help when the fault is at either end. That is the next thing to try. With
+26 nodes a machine, on an earlier build, it did not happen. The relay's bound has no test of its own.
+
 ## Measured
 
 Two processes on loopback with no core, release build, 32 cores shared with other work (load 11 to 13).

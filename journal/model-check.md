@@ -25,7 +25,8 @@ too soon).
 ## States explored
 
 25.0 million states and 128 million transitions, in about five minutes on 24 cores shared with other work.
-No property is broken. An empty cell is not part of `make model-check`.
+No property is broken. An empty cell is not part of `make model-check`. The core has since gained fields, which tell more states
+apart: on 5ffe0d1 all 25 runs passed, with 352 million states, the largest with 118 million.
 
 | Scenario | No fault | `worker,haste` | `crash,haste` | `silence` | Two faults |
 |---|---|---|---|---|---|

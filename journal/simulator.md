@@ -100,7 +100,7 @@ until each borrower had registered again. But a borrower may meanwhile have pass
 ask to be listed. If that one was cut off for longer than the slack, the result was freed under it, and read as freed when
 the handle came home. Loans are now retained for the whole hour, which costs recipes and disk, and no shared memory.
 Retaining all that the driver held would also cover a handle that was on its way at the verdict, but that may be
-millions of values for an hour. So that case stays a listed limit.
+millions of values for an hour. It [now retains](known-bugs.md) only what its attempts were given, which is enough.
 
 ### Six runs of a million
 
@@ -140,7 +140,15 @@ owners that fall silent. A long outage alone misled 4 workers in 1,000 seeds, an
 | 44313265, 45822705 | The simulator's. A pause put off the end of a round, and a run ended with a `Submit` still in its channel. |
 
 Seeds 45,000,000 to 46,099,999 were run on eleven commits while the code was changing, and seven failed, all in these ways.
-That is not a clean million.
+That is not a clean million. These came after:
+
+| Seeds from | Commit | Failures |
+|---|---|---|
+| 50,000,000, a million | 5ffe0d1 | **A panic**, in 50240020. A read that had been given up rebuilt a result that nothing held, just as its recipe was packed. Unpacking then found the task still there. |
+| 52,000,000, 1.4 million | eaa7c02 | The oracle's, in 52208503: an owner whose welcome was lost could not speak. |
+| 54,000,000, a million | 6cc85fb | **None.** Yet our fix for the panic had let a read hang, which [a reader found](audit.md) and 2.4 million seeds had not. |
+
+`chaos.py` passed on seeds 421 to 440 on 5ffe0d1, and 441 to 460 on 6cc85fb. So did the five minutes of saturation on the first.
 
 **Not mended.** An owner that is 10 s behind lets the slack run out while a new holder's word lies unread (44129284). That
 worker is killed, as it is behind a cut. To stop the slack during arrears would spare it, but a node may be behind for
