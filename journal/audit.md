@@ -381,3 +381,14 @@ Reading the changes found what those runs did not.
 | eaa7c02: turns for redials | No wrong answer follows from it. By reading alone: a redial to a live peer waits behind those to silent ones, 3 to 5 s for each 32, and a relay that is dialling 128 silent peers refuses tunnels to live ones too. The relay's bound has no test, and 28 nodes are too few to reach the bound on redials. |
 | 6cc85fb: an owner that is named, but not yet admitted | Looser, and allowed. In seed 52208503 the owner's welcome was lost with the head, so it said nothing for 26 s. Only that span is excused, and only if the reader lacked a head. A core that gives up after 2 s fails 10 of the first 4,000 or so seeds, with the change and without. The read failed 30 ms after the owner was heard again, and with a new head in touch: a late answer proves no life, and a new head does not yet vouch. |
 | 8a5dd92, 0c45cb5 | Only stricter. Each shortens an excuse or removes one. |
+
+## The sixth audit
+
+**6dfd28f** is the cure that the row for 0ad80c9 names. Somebody who had written none of the code ran the same attack and the
+same judge on it. Seeds 591 to 602 had **one finding**, in 141,020 reads, 1,138 faults (13 of them eclipses) and 28,093 tries at a
+door. 592, 595, 598 and 601 had standbys, and 593, 596, 599 and 602 the crowd. Three ran side by side, and none was run twice.
+
+| What | Verdict |
+|---|---|
+| Seed 594: a worker got `OwnerLostError` for a live driver, on which there was no verdict. | **Open.** The head had been paused for 5.8 s, and does not vouch until 6 s after it wakes. The read gave up 5 s into those, with the head in touch. The owner had been cut off from the worker's node for 7 s, until 3 s before, while that node was throttled and two possible relays restarted. That it went unproven for 8 s is inferred: the logs do not show pings. The task's handle had already been read, rightly, so the error counted for nothing. The core means to do this, but the guarantees and the judge allow it only where no head can be reached, or one is behind. 6dfd28f has no part in it. |
+| 6dfd28f: can the early `Freed` reach a read that holds the result? | No, by reading. A borrower believes only a refusal to list it, and otherwise asks again. The owner's own process gets the refusal in the same turn, before it can come by a new handle. The commit's case fails without it. |
