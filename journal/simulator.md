@@ -147,8 +147,9 @@ That is not a clean million. These came after:
 | 50,000,000, a million | 5ffe0d1 | **A panic**, in 50240020. A read that had been given up rebuilt a result that nothing held, just as its recipe was packed. Unpacking then found the task still there. |
 | 52,000,000, 1.4 million | eaa7c02 | The oracle's, in 52208503: an owner whose welcome was lost could not speak. |
 | 54,000,000, a million | 6cc85fb | **None.** Yet our fix for the panic had let a read hang, which [a reader found](audit.md) and 2.4 million seeds had not. |
+| 56,000,000, a million | 6dfd28f | **One, left failing:** 56850916. A worker was given a value whose owner had died 13 s before, with one of the worker's own freed handles inside. It is killed as too late before it can see the gap, as the protocol says. But the oracle excuses that only for a borrower. With the excuse widened, as a trial, the seed passes. |
 
-`chaos.py` passed on seeds 421 to 440 on 5ffe0d1, and 441 to 460 on 6cc85fb. So did the five minutes of saturation on the first.
+`chaos.py` passed on seeds 421 to 440 on 5ffe0d1, 441 to 460 on 6cc85fb, and 461 to 470 on 6dfd28f. So did the five minutes of saturation on the first.
 
 **Not mended.** An owner that is 10 s behind lets the slack run out while a new holder's word lies unread (44129284). That
 worker is killed, as it is behind a cut. To stop the slack during arrears would spare it, but a node may be behind for
