@@ -46,5 +46,5 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [model-check](model-check.md) | The holding protocol in every interleaving. |
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |
-| [known-bugs](known-bugs.md) | Four listed limits that were bugs, and one that is not. |
+| [known-bugs](known-bugs.md) | Listed limits that were bugs, how each was mended, and one that is not. |
 | [review](review.md) | The code, read as by its next maintainer: the core, and then all round it. |

@@ -70,7 +70,7 @@ million tasks, every answer was right, and nothing leaked.
 
 ## On one 32-core machine (measured)
 
-On 6cc85fb, one run each: 1,000 nodes reached **0.96** of the limit with 50 killed. They were up in 4.9 s, and idle took 0.45 cores
+On 6cc85fb, one run each: 1,000 nodes reached **0.96** of the limit with 50 killed (verdicts were not counted). They were up in 4.9 s, and idle took 0.45 cores
 and 17 MB each. 300 drivers had all of their 30,000 tasks a second. The rest of this section is from earlier commits.
 
 - `bench.py nightly --nodes 1000 --cpus 1 --largest-mib 2 --task-ms 10` reached 0.77 and 0.80 of the limit, with no live
