@@ -18,6 +18,7 @@ from support import MIB, privileges  # noqa: E402
 from support.clusters import Cluster  # noqa: E402
 from support.processes import MARK, Program, started_by_this_test  # noqa: E402
 from support.projects import Project  # noqa: E402
+from support.sites import running_site  # noqa: E402
 from support.trace import Trace  # noqa: E402
 
 TESTS = Path(__file__).parent
@@ -88,6 +89,13 @@ def pair(cluster):
 def project(tmp_path):
     with Project(tmp_path / "project") as project:
         yield project
+
+
+@pytest.fixture
+def site(tmp_path):
+    """A head with no nodes yet. Nodes and drivers get separate files, as on separate machines."""
+    with running_site(tmp_path / "site") as site:
+        yield site
 
 
 @pytest.fixture
