@@ -31,7 +31,7 @@ pub struct NodeOptions {
     pub port: u16,
     /// By default a new folder in the temporary one.
     pub dir: Option<PathBuf>,
-    /// By default as many as this process may use. A node with none runs no tasks.
+    /// By default as many as this process may use. A node with none, and no other resources, runs no tasks.
     pub cpus: Option<f64>,
     /// Other resources. `"memory"` is in bytes, and is by default all that the store leaves.
     pub resources: BTreeMap<String, f64>,
@@ -87,7 +87,7 @@ impl NodeOptions {
             None => thread::available_parallelism()?.get() as u64 * UNIT,
         };
         let mut named = BTreeMap::new();
-        if cpu > 0 {
+        if cpu > 0 || !self.resources.is_empty() {
             named.insert("memory".to_owned(), spare_memory_bytes.min(AMOUNT_LIMIT) * UNIT);
         }
         for (name, &amount) in &self.resources {

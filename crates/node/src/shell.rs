@@ -93,7 +93,7 @@ impl Shell {
             code_folder: folder.code_path(),
         };
         let mut workers = Workers::new(launch, tether.arena.clone(), memory);
-        if profile.resources.cpu > 0 {
+        if profile.resources.runs_tasks() {
             workers.warm_up();
         }
         Ok(Self {

@@ -50,9 +50,9 @@ impl Node {
                     owner.cancel(result.seq, how, services);
                 }
             }
-            Message::Hurry { result, depth } => {
+            Message::Hurry { result, rank } => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
-                    owner.hurry(result.seq, depth, services);
+                    owner.hurry(result.seq, rank, services);
                 }
             }
 
@@ -63,8 +63,8 @@ impl Node {
             Message::Ended { attempt, outcome } => self.on_ended(from, attempt, outcome),
             Message::Settled(attempt) => self.runner.on_settled(slot(attempt), services),
             Message::Stop { attempt, how } => self.runner.on_stop(slot(attempt), how, services),
-            Message::Promote { attempt, depth } => {
-                self.runner.on_promote(slot(attempt), depth, services.cx.now)
+            Message::Promote { attempt, rank } => {
+                self.runner.on_promote(slot(attempt), rank, services.cx.now)
             }
             Message::Served { cpu_us, claim } => self.runner.on_served(from, cpu_us, claim),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),

@@ -276,11 +276,10 @@ impl Node {
             self.owners.of(ticket.owner).map_or(0, |owner| owner.links_behind(ticket.task.0))
         };
         self.services.placement.put_long_chains_first(links);
-        for needs in self.services.placement.kinds() {
-            while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.next(&needs) {
-                if let Some(owner) = self.owners.of(owner) {
-                    owner.place(task.0, best, &mut self.services);
-                }
+        let mut round = self.services.placement.begin_round(self.services.cx.now);
+        while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.next(&mut round) {
+            if let Some(owner) = self.owners.of(owner) {
+                owner.place(task.0, best, &mut self.services);
             }
         }
     }
@@ -305,10 +304,10 @@ impl Node {
             |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
             cx,
         );
-        for (read, depth) in self.runner.overdue_reads(now) {
+        for (read, rank) in self.runner.overdue_reads(now) {
             self.reads
                 .awaited(read)
-                .for_each(|result| cx.send(result.owner.node, Message::Hurry { result, depth }));
+                .for_each(|result| cx.send(result.owner.node, Message::Hurry { result, rank }));
         }
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());

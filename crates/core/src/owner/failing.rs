@@ -43,6 +43,13 @@ pub(super) fn on_setback(
     {
         return;
     }
+    if let Outcome::NoRoom(StoreFull { size, capacity, .. }) = outcome
+        && size > capacity
+        && services.placement.has_store_for(template, size)
+    {
+        books.tasks.run(seq).store_bytes = size;
+        return;
+    }
     let max_retries = template.max_retries;
     let run = books.tasks.run(seq);
     let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };

@@ -17,8 +17,8 @@ use crate::context::Services;
 use crate::locator::Asker;
 use crate::placement::Ticket;
 use crate::{
-    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Refusal, ResultId,
-    Seq,
+    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
+    ResultId, Seq,
 };
 
 /// Smaller inputs are as cheap to fetch as to go to.
@@ -108,25 +108,26 @@ pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
     }
 }
 
-/// Raises the rank of every task that a result waits for, so that they go before whoever is blocked on it.
-pub(super) fn hurry(books: &mut Books, result: Seq, depth: u16, services: &mut Services) {
-    if books.results.get(result).is_none() {
-        return;
-    }
-    let mut awaited = vec![books.results.owner.result(result)];
+/// Priority inheritance: raises the rank of every task that a result waits for, so that they go before whoever is
+/// blocked on it.
+pub(super) fn hurry(books: &mut Books, result: ResultId, rank: Rank, services: &mut Services) {
+    let mut awaited = vec![result];
     while let Some(result) = awaited.pop() {
         if books.results.own(result).is_none() {
-            services.cx.send(result.owner.node, Message::Hurry { result, depth });
+            services.cx.send(result.owner.node, Message::Hurry { result, rank });
             continue;
         }
         let Some(seq) = books.results.task_of(result.seq) else { continue };
         let task = books.tasks.task(seq);
-        let Some(phase) = task.phase().filter(|_| task.depth < depth) else { continue };
-        task.depth = depth;
+        let Some(run) = task.run.as_mut().filter(|run| run.inherited.raised_to(rank) != run.inherited) else {
+            continue;
+        };
+        run.inherited = run.inherited.raised_to(rank);
+        let phase = run.phase;
         awaited.extend(task.inputs());
         match phase {
             Phase::Ready => enqueue(books, seq, services),
-            Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, depth }),
+            Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, rank }),
             Phase::Waiting { .. } | Phase::Resting | Phase::Securing { .. } => {}
         }
     }
@@ -141,8 +142,9 @@ fn enqueue(books: &mut Books, seq: Seq, services: &mut Services) {
         seniority: Reverse(task.seniority(seq)),
         task: Reverse(seq),
         owner: books.results.owner.process,
+        store_bytes: task.store_bytes(),
     };
-    services.placement.enqueue(ticket, &task.template, services.cx.now);
+    services.placement.enqueue(ticket, &task.template);
     books.tasks.run(seq).phase = Phase::Ready;
 }
 
@@ -174,12 +176,14 @@ pub(super) fn place(books: &mut Books, seq: Seq, best: NodeId, services: &mut Se
         return restart(books, seq);
     }
     let sources = near(books, seq);
-    let node = services.placement.choose(best, &books.tasks.task(seq).template, &sources);
+    let task = books.tasks.task(seq);
+    let node = services.placement.choose(best, &task.template, task.store_bytes(), &sources);
     send(books, seq, node, None, services);
     extend_lane(books, seq, services);
     for companion in companions(books, seq) {
         let is_worth_it = books.tasks.phase(companion) == Some(Phase::Ready)
             && near(books, companion).is_empty()
+            && books.tasks.task(companion).store_bytes() == 0
             && services.placement.can_overfill(node, &books.tasks.task(companion).template)
             && matches!(readiness(books, companion, 0, None, services), Readiness::Ready);
         if is_worth_it {
@@ -211,6 +215,7 @@ fn follow(books: &mut Books, leader: Seq, seq: Seq, services: &mut Services) -> 
     };
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
+        && task.store_bytes() == 0
         && ahead.handles().iter().all(|handle| handle.owner == books.results.owner)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
@@ -259,13 +264,19 @@ fn failure_of(answer: &Answer, input: ResultId) -> Option<Arc<Failure>> {
 fn ask_for(books: &mut Books, seq: Seq, index: usize, services: &mut Services) {
     let input = books.tasks.task(seq).inputs()[index];
     if books.results.own(input).is_some() {
-        return demand(books, input.seq, services);
+        demand(books, input.seq, services);
+    } else {
+        books.tasks.run(seq).borrowed.entry(input).or_insert_with(|| {
+            let asker = Asker::Task { owner: books.results.owner.process, task: seq };
+            services.locator.ask(input, Need::Value, asker, &mut services.cx);
+            None
+        });
     }
-    books.tasks.run(seq).borrowed.entry(input).or_insert_with(|| {
-        let asker = Asker::Task { owner: books.results.owner.process, task: seq };
-        services.locator.ask(input, Need::Value, asker, &mut services.cx);
-        None
-    });
+    // The input may have been lost after this task was hurried, and its rebuild is as urgent.
+    let inherited = books.tasks.run(seq).inherited;
+    if inherited != Rank::default() {
+        hurry(books, input, inherited, services);
+    }
 }
 
 /// The nodes that have the task's largest input, of those that few nodes have.

@@ -139,8 +139,11 @@ impl Owner {
     // Tasks
 
     /// A task is blocked on the result, so whatever makes it should run at this depth or more.
-    pub fn hurry(&mut self, seq: Seq, depth: u16, services: &mut Services) {
-        starting::hurry(&mut self.books, seq, depth, services);
+    pub fn hurry(&mut self, seq: Seq, rank: crate::Rank, services: &mut Services) {
+        if self.books.results.get(seq).is_some() {
+            let result = self.books.results.owner.result(seq);
+            starting::hurry(&mut self.books, result, rank, services);
+        }
     }
 
     /// How many tasks wait one upon another behind this one, counting only so far.

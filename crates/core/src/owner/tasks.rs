@@ -55,6 +55,10 @@ pub(super) struct Task {
 pub(super) struct Run {
     pub phase: Phase,
     pub is_rebuild: bool,
+    /// The highest rank that blocked tasks which wait for it have passed on.
+    pub inherited: Rank,
+    /// The size of an input or output that has proved too large for some node's store, or zero.
+    pub store_bytes: u64,
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
     pub times_no_worker: u32,
@@ -137,7 +141,13 @@ impl Task {
     }
 
     pub fn rank(&self) -> Rank {
-        Rank { depth: self.depth, rebuild: self.run.as_ref().is_some_and(|run| run.is_rebuild) }
+        let own = Rank { depth: self.depth, ..Rank::default() };
+        self.run.as_ref().map_or(own, |run| Rank { rebuild: run.is_rebuild, ..own }.raised_to(run.inherited))
+    }
+
+    /// The smallest store that it could run beside, as far as is known.
+    pub fn store_bytes(&self) -> u64 {
+        self.run.as_ref().map_or(0, |run| run.store_bytes)
     }
 }
 
@@ -235,6 +245,8 @@ impl Tasks {
         let run = Run {
             phase: Phase::Waiting { input: 0 },
             is_rebuild: kind == RunKind::Rebuild,
+            inherited: Rank::default(),
+            store_bytes: 0,
             failures: 0,
             times_no_worker: 0,
             times_raised: 0,

@@ -23,13 +23,17 @@ pub(super) struct Absentees {
 
 impl Absentees {
     pub fn add(&mut self, profile: &Arc<Profile>, now: Time) {
-        if profile.resources.cpu > 0 {
+        if profile.resources.runs_tasks() {
             self.left.push_back((now, profile.clone()));
         }
     }
 
     pub fn can_run(&self, needs: &Resources) -> bool {
-        self.left.iter().any(|(_, profile)| profile.resources.can_run(needs))
+        self.profiles().any(|profile| profile.resources.can_run(needs))
+    }
+
+    pub fn profiles(&self) -> impl Iterator<Item = &Profile> {
+        self.left.iter().map(|(_, profile)| &**profile)
     }
 
     /// A task of this job has found no worker, and waits for an absentee. Returns whether that is news.

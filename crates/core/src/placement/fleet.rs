@@ -38,7 +38,7 @@ pub(super) struct Fleet {
     last_heir: NodeId,
 }
 
-/// Suspects, the broken and the shunned are left out, and so are contended nodes that are not homes.
+/// Suspects, the broken and the shunned are left out. So are nodes with no CPUs, and contended nodes that are not homes.
 #[derive(Clone, Debug, Default)]
 struct Ranking {
     by_room: BTreeSet<Standing>,
@@ -88,6 +88,10 @@ struct Standing {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Request<'a> {
     pub needs: &'a Resources,
+    /// The smallest store that will do.
+    pub store_bytes: u64,
+    /// See [`Rank::inherits_resources`](crate::Rank::inherits_resources).
+    pub inherits_resources: bool,
     /// How many lanes may queue behind each CPU, in sixteenths.
     pub backlog_16ths: u64,
     pub may_be_cold: bool,
@@ -135,6 +139,9 @@ impl Seat {
     /// The CPU that this node can count on. A node that others keep busy still gets some work, or a
     /// newcomer could never claim its fair share. Once that is known it gets twice that, to be able to catch up.
     fn share(&self) -> u64 {
+        if self.cpus() == 0 {
+            return UNIT;
+        }
         let deserved = (self.cpus() * self.claim).checked_div(self.load.rivalry).filter(|_| self.claim > 0);
         let least = deserved.map_or(self.cpus().div_ceil(2), |cpu| (2 * cpu).max(UNIT).min(self.cpus()));
         self.cpus().saturating_sub(self.load.others).max(least)
@@ -171,11 +178,21 @@ impl Seat {
 
     /// Named resources get no backlog: nobody would know to recall it.
     fn has_room(&self, request: Request) -> bool {
-        let offer = &self.profile.resources;
+        let may_inherit = request.inherits_resources && self.load.blocked > 0;
         !self.is_suspect
             && self.has_window(request)
-            && offer.cpu >= request.needs.cpu
-            && offer.has_named(request.needs, &self.mine)
+            && self.fits(request)
+            && (may_inherit || self.profile.resources.has_named(request.needs, &self.mine))
+    }
+
+    /// Whether the node could run the task if it had nothing else to do.
+    fn fits(&self, request: Request) -> bool {
+        self.profile.resources.can_run(request.needs) && self.profile.store_bytes >= request.store_bytes
+    }
+
+    /// Whether the task would probably wait there for a named resource that other submitters' tasks hold.
+    fn is_short_of(&self, request: Request) -> bool {
+        self.load.lacks_named && !request.needs.named.is_empty()
     }
 }
 
@@ -197,7 +214,7 @@ impl Fleet {
     }
 
     pub fn add(&mut self, node: NodeId, profile: &Arc<Profile>, is_suspect: bool) {
-        if profile.resources.cpu == 0 || self.nodes.contains_key(&node) {
+        if !profile.resources.runs_tasks() || self.nodes.contains_key(&node) {
             return;
         }
         for name in profile.resources.named.keys() {
@@ -328,39 +345,46 @@ impl Fleet {
 
     /// The node with the most room for this task, if any has room.
     pub fn best(&self, request: Request) -> Option<NodeId> {
-        if !self.broken.is_empty() && !self.has_sound_node_for(request.needs) {
+        let some_fit = |is_eligible: fn(&Seat) -> bool| {
+            self.can_run(request.needs, |seat| is_eligible(seat) && seat.fits(request))
+        };
+        if !self.broken.is_empty() && !some_fit(|seat| !seat.is_broken) {
             // The one that failed longest ago may have recovered. The others would only use up the task's tries.
-            let fits = |seat: &Seat| !seat.is_suspect && seat.profile.resources.can_run(request.needs);
+            let fits = |seat: &Seat| !seat.is_suspect && seat.fits(request);
             let likeliest = self.broken.iter().copied().find(|node| fits(&self.nodes[node]));
             return likeliest.filter(|node| self.nodes[node].has_room(request));
         }
-        if !self.shunned.is_empty()
-            && !self.can_run(request.needs, |seat| !seat.is_broken && !seat.is_shunned)
-        {
+        if !self.shunned.is_empty() && !some_fit(|seat| !seat.is_broken && !seat.is_shunned) {
             let mut sound = self.shunned.keys().copied().filter(|node| !self.nodes[node].is_broken);
             return sound.find(|node| self.nodes[node].has_room(request));
         }
         if let Some(rare) = self.rare(request.needs) {
-            let takers = rare.filter(|node| self.nodes[node].takes(request));
-            return takers.min_by_key(|node| (self.nodes[node].fill(), *node <= self.turn));
+            return self.best_among(rare, request);
         }
         let firsts = self.rankings(request.may_be_cold).filter_map(|ranking| {
-            let mut open = ranking
-                .iter()
-                .take_while(|each| each.fill == 0 || self.nodes[&each.node].has_window(request));
-            open.find(|each| self.nodes[&each.node].takes(request))
+            let seats = ranking.iter().map(|each| (each, &self.nodes[&each.node]));
+            let mut open = seats.take_while(|(each, seat)| each.fill == 0 || seat.has_window(request));
+            open.find(|(_, seat)| seat.takes(request) && !seat.is_short_of(request)).map(|(each, _)| each)
         });
-        firsts.min().map(|first| first.node).or_else(|| self.best_away(request))
+        firsts.min().map(|first| first.node).or_else(|| {
+            // The rankings are only a preference. A task that none of their nodes could run goes elsewhere.
+            let mut ranked = self.rankings(request.may_be_cold).flatten().map(|each| &self.nodes[&each.node]);
+            let will_have_room = ranked.any(|seat| seat.fits(request) && !seat.is_short_of(request));
+            (!will_have_room).then(|| self.best_among(self.nodes.keys().copied(), request))?
+        })
     }
 
-    /// A task that no home can run must queue somewhere else.
-    fn best_away(&self, request: Request) -> Option<NodeId> {
-        let can_run = |seat: &Seat| seat.is_usable() && seat.profile.resources.can_run(request.needs);
-        if self.homes.is_empty() || self.homes.iter().any(|home| can_run(&self.nodes[home])) {
-            return None;
-        }
-        let takers = self.nodes.iter().filter(|(_, seat)| seat.takes(request));
-        takers.min_by_key(|(_, seat)| seat.fill()).map(|(&node, _)| node)
+    fn best_among(&self, nodes: impl Iterator<Item = NodeId>, request: Request) -> Option<NodeId> {
+        let takers = nodes.map(|node| (node, &self.nodes[&node])).filter(|(_, seat)| seat.takes(request));
+        let best = takers.min_by_key(|&(node, seat)| {
+            (
+                seat.is_short_of(request),
+                seat.fill(),
+                request.needs.named.is_empty().then(|| preference(self.me, node)),
+                node <= self.turn,
+            )
+        });
+        best.map(|(node, _)| node)
     }
 
     /// Makes homes of about this many nodes, or of all. Every move costs a worker, so small changes are ignored.
@@ -390,7 +414,11 @@ impl Fleet {
 
     /// Whether the task would start on `node` about as soon as on `best`.
     pub fn is_as_good(&self, node: NodeId, best: NodeId, request: Request) -> bool {
-        let is_good = |seat: &Seat| seat.takes(request) && (seat.fill() == 0 || self.nodes[&best].fill() > 0);
+        let is_good = |seat: &Seat| {
+            seat.takes(request)
+                && !seat.is_short_of(request)
+                && (seat.fill() == 0 || self.nodes[&best].fill() > 0)
+        };
         self.nodes.get(&node).is_some_and(is_good)
     }
 
@@ -480,6 +508,10 @@ impl Fleet {
         self.nodes.get(&node).is_some_and(Seat::is_contended)
     }
 
+    pub fn profiles(&self) -> impl Iterator<Item = &Profile> {
+        self.nodes.values().map(|seat| &*seat.profile)
+    }
+
     pub fn seat(&self, node: NodeId) -> Option<&Seat> {
         self.nodes.get(&node)
     }
@@ -494,7 +526,7 @@ impl Fleet {
 
 fn standing(me: NodeId, node: NodeId, seat: &Seat) -> Option<Standing> {
     let preference = preference(me, node);
-    (seat.is_usable() && !seat.is_avoided()).then(|| Standing {
+    (seat.cpus() > 0 && seat.is_usable() && !seat.is_avoided()).then(|| Standing {
         fill: seat.fill(),
         is_cold: !seat.is_warm,
         preference,

@@ -212,6 +212,10 @@ impl Lanes {
         sorted(self.attempts.iter().map(|(&id, placed)| (id, placed.task)))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Lane> {
+        self.lanes.values()
+    }
+
     /// The lanes that should have a CPU.
     pub fn running(&self) -> impl Iterator<Item = &Lane> {
         self.lanes.iter().filter(|(first, _)| self.place_in_queue(**first).is_none()).map(|(_, lane)| lane)

@@ -24,7 +24,8 @@ mod ready;
 mod share;
 mod stalls;
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,15 +36,14 @@ pub(crate) use lanes::Ended;
 use lanes::{FIRST_RECALL_AFTER, Lanes, Recall};
 use paces::{Paces, SCORE_LASTS};
 pub(crate) use ready::Ticket;
-use ready::{Line, Ready};
+use ready::{QueueId, Ready, ReadyQueue, ReadyTask};
 use share::Share;
 use stalls::Stalls;
 
 use crate::context::Context;
-use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{
-    Attempt, AttemptId, Defined, Definition, Exit, Load, Map, Message, NodeId, Outcome, OwnerId, Profile,
-    Resources, ResultId, Set, Sizes, Template, Time, Warning,
+    Attempt, AttemptId, Defined, Definition, Exit, JobId, Load, Map, Message, NodeId, Outcome, OwnerId,
+    Profile, ResultId, Set, Sizes, Template, Time, UNIT, Warning,
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
@@ -66,6 +66,8 @@ pub(crate) struct Placement {
     footprint: Footprint,
     /// Only the nodes with attempts outstanding.
     outstanding: BTreeMap<NodeId, Lanes>,
+    /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
+    cpu_by_job: Map<JobId, u64>,
     defined: Map<NodeId, Defined>,
     /// They are not in the fleet, though they may have attempts outstanding.
     draining: Set<NodeId>,
@@ -80,6 +82,10 @@ pub(crate) struct Placement {
     share: Share,
 }
 
+/// The queues that may still have a task to place in this round. The job that has least outstanding for its weight
+/// goes first, and within a job the most urgent task.
+pub(crate) struct Round(BinaryHeap<(Reverse<u64>, Ticket, QueueId)>);
+
 impl Placement {
     pub fn new(me: NodeId) -> Self {
         Self {
@@ -87,6 +93,7 @@ impl Placement {
             fleet: Fleet::new(me),
             footprint: Footprint::default(),
             outstanding: BTreeMap::new(),
+            cpu_by_job: Map::default(),
             defined: Map::default(),
             draining: Set::default(),
             absentees: Absentees::default(),
@@ -103,8 +110,8 @@ impl Placement {
 
     // Choosing
 
-    pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>, now: Time) {
-        self.ready.push(ticket, template, now);
+    pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>) {
+        self.ready.push(ReadyTask { ticket, template: template.clone() });
     }
 
     /// Call it before each round of choosing.
@@ -120,25 +127,36 @@ impl Placement {
         self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.cpus(), links);
     }
 
-    /// The kinds of task that are waiting and that some node has room for, the most urgent first.
-    pub fn kinds(&self) -> Vec<Resources> {
-        self.ready.kinds(|line| self.best(line).is_some())
+    pub fn begin_round(&mut self, now: Time) -> Round {
+        let (mut open, mut closed) = (BinaryHeap::new(), Vec::new());
+        for (id, queue) in self.ready.queues() {
+            if self.best(queue).is_some() {
+                open.push(self.turn_of(id, queue));
+            } else if !self.fleet.can_run(&queue.first().template.needs, |_| true) {
+                closed.push(id);
+            }
+        }
+        for id in closed {
+            self.ready.park(id, now, |needs| self.fleet.can_run(needs, |_| true));
+            open.extend(self.ready.get(id).map(|queue| self.turn_of(id, queue)));
+        }
+        Round(open)
     }
 
-    /// The next task with these needs and a node with room for it, if there are both.
-    pub fn next(&mut self, needs: &Resources) -> Option<(Ticket, NodeId)> {
-        let node = self.best(self.ready.lines.get(needs)?)?;
-        Some((self.ready.pop(needs)?, node))
+    /// The next task and a node with room for it, if there are both.
+    pub fn next(&mut self, Round(open): &mut Round) -> Option<(Ticket, NodeId)> {
+        loop {
+            let (.., id) = open.pop()?;
+            let Some(node) = self.ready.get(id).and_then(|queue| self.best(queue)) else { continue };
+            let task = self.ready.pop(id)?;
+            open.extend(self.ready.get(id).map(|queue| self.turn_of(id, queue)));
+            return Some((task.ticket, node));
+        }
     }
 
     /// Improves on the node from [`Self::next`], given those that have the task's bytes.
-    pub fn choose(&mut self, best: NodeId, template: &Arc<Template>, near: &[NodeId]) -> NodeId {
-        if let Some(line) =
-            self.ready.lines.get_mut(&template.needs).filter(|line| line.template.id != template.id)
-        {
-            line.template = template.clone();
-        }
-        let request = self.request(template);
+    pub fn choose(&mut self, best: NodeId, template: &Template, store_bytes: u64, near: &[NodeId]) -> NodeId {
+        let request = Request { store_bytes, ..self.request(template) };
         if template.spread {
             return self.fleet.take_turn(best, request);
         }
@@ -153,7 +171,7 @@ impl Placement {
     /// Whether a task may go to a node whose window is full, for the sake of the bytes. That costs nothing
     /// while plenty of other work is waiting, since no CPU elsewhere will go short.
     pub fn can_overfill(&self, node: NodeId, template: &Template) -> bool {
-        let waiting = self.ready.lines.get(&template.needs).map_or(0, |line| line.tickets.len());
+        let waiting = self.ready.get(QueueId::of(template, 0)).map_or(0, ReadyQueue::len);
         let request = self.request(template);
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
         !template.spread && waiting > 2 * self.fleet.cpus() && self.fleet.takes(node, doubled)
@@ -190,6 +208,7 @@ impl Placement {
             if is_drivers {
                 self.share.adopt(&template.job, self.fleet.homes());
             }
+            *self.cpu_by_job.entry(template.job.id()).or_default() += template.needs.weight();
             self.footprint.on_sent(self.paces.lane_us(template.id), cx.now);
             self.fleet.update(node, |seat| {
                 seat.is_warm = true;
@@ -258,6 +277,7 @@ impl Placement {
             self.fleet.on_returned(node, is_slow);
         }
         if let Some(lane) = finished {
+            self.uncount(&lane.template);
             let cpu_us = if lane.is_charged { lane.ran_us * lane.template.needs.weight() } else { 0 };
             self.share.served_cpu_us += cpu_us;
             self.fleet.update(node, |seat| {
@@ -281,6 +301,7 @@ impl Placement {
     pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, cx: &Context) {
         if !self.is_draining(node) {
             self.fleet.add(node, profile, cx.suspicion.is_suspect(node));
+            self.ready.unpark(&profile.resources);
         }
     }
 
@@ -359,6 +380,12 @@ impl Placement {
         must_wait
     }
 
+    /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
+    pub fn has_store_for(&self, template: &Template, size: u64) -> bool {
+        let mut profiles = self.fleet.profiles().chain(self.absentees.profiles());
+        profiles.any(|profile| profile.store_bytes >= size && profile.resources.can_run(&template.needs))
+    }
+
     pub fn review_broken(&mut self, now: Time) {
         self.absentees.expire(now);
         if self.forgive_at.take_if(|due| *due <= now).is_some() {
@@ -393,8 +420,9 @@ impl Placement {
         if self.fleet.free_cpu(1, true) == 0 {
             return false;
         }
-        let placeable = self.ready.lines.iter().filter(|(_, line)| self.best(line).is_some());
-        let here = placeable.map(|(needs, line)| needs.cpu.saturating_mul(line.tickets.len() as u64));
+        let placeable = self.ready.queues().filter(|(_, queue)| self.best(queue).is_some());
+        let here =
+            placeable.map(|(_, queue)| queue.first().template.needs.cpu.saturating_mul(queue.len() as u64));
         let seats = self.outstanding.keys().filter_map(|&node| self.fleet.seat(node));
         let there = seats.filter(|seat| seat.is_usable()).map(Seat::excess);
         let waiting = here.chain(there).fold(0, u64::saturating_add);
@@ -436,9 +464,10 @@ impl Placement {
         self.defined.remove(&node);
         self.draining.remove(&node);
         self.paces.forget(node);
-        let attempts = self.outstanding.remove(&node).map(|lanes| lanes.attempts()).unwrap_or_default();
+        let lanes = self.outstanding.remove(&node).unwrap_or_default();
+        lanes.iter().for_each(|lane| self.uncount(&lane.template));
         let ended = |(id, task)| Ended { id, task, is_void: true, follower: None, extend: None };
-        attempts.into_iter().map(ended).collect()
+        lanes.attempts().into_iter().map(ended).collect()
     }
 
     /// Drops a dead owner's ready tasks, and returns the nodes that have attempts of it.
@@ -531,41 +560,50 @@ impl Placement {
     }
 
     /// Warns drivers of tasks that no node can fit. `is_waiting` tells a ticket from a stale one.
-    pub fn warn(&mut self, mut is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
-        self.ready.lines.retain(|needs, line| {
-            while line.tickets.peek().is_some_and(|ticket| !is_waiting(ticket)) {
-                line.tickets.pop();
-            }
-            if self.fleet.can_run(needs, |_| true) {
-                line.unplaceable_since = Some(cx.now);
-            } else if line
-                .unplaceable_since
-                .take_if(|since| cx.now - *since >= WARN_UNPLACEABLE_AFTER)
-                .is_some()
-            {
-                let warning = Warning::Unplaceable { task: line.template.name.clone(), needs: needs.clone() };
-                cx.send(line.template.job.driver, Message::Warn(warning));
-            }
-            !line.tickets.is_empty()
-        });
+    pub fn warn(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
+        self.ready.drop_stale(is_waiting);
+        for template in self.ready.take_warnings(cx.now) {
+            let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
+            cx.send(template.job.driver, Message::Warn(warning));
+        }
     }
 
     pub fn sizes(&self) -> Sizes {
         vec![("ready tasks", self.ready.len()), ("attempts", self.outstanding.values().map(Lanes::len).sum())]
     }
 
-    fn best(&self, Line { template, tickets, .. }: &Line) -> Option<NodeId> {
+    fn turn_of(&self, id: QueueId, queue: &ReadyQueue) -> (Reverse<u64>, Ticket, QueueId) {
+        let ReadyTask { ticket, template } = queue.first();
+        let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
+        (Reverse(cpu.saturating_mul(UNIT) / template.job.weight.max(1)), *ticket, id)
+    }
+
+    /// A lane that began with this template is over.
+    fn uncount(&mut self, template: &Template) {
+        let cpu = self.cpu_by_job.get_mut(&template.job.id()).expect("its lane was counted");
+        *cpu -= template.needs.weight();
+        if *cpu == 0 {
+            self.cpu_by_job.remove(&template.job.id());
+        }
+    }
+
+    fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
+        let ReadyTask { ticket, template } = queue.first();
         if self.absentees.is_pausing(&template.needs) && !self.fleet.has_sound_node_for(&template.needs) {
             return None;
         }
-        let (request, lane_us) = (self.request(template), self.paces.lane_us(template.id));
+        // If the larger stores have gone for good, the task must run again to fail with the right error.
+        let has_store = ticket.store_bytes > 0 && self.has_store_for(template, ticket.store_bytes);
+        let request = Request {
+            store_bytes: if has_store { ticket.store_bytes } else { 0 },
+            inherits_resources: ticket.rank.inherits_resources,
+            ..self.request(template)
+        };
         let is_choosy = template.spread || !template.needs.named.is_empty();
-        if is_choosy || self.footprint.should_grow(lane_us, tickets.len(), self.fleet.warm_cpus()) {
-            return self.fleet.best(request);
-        }
-        let warm = self.fleet.best(Request { may_be_cold: false, ..request });
-        // With nothing outstanding every window is open, so no warm node can fit it.
-        warm.or_else(|| self.outstanding.is_empty().then(|| self.fleet.best(request))?)
+        let lane_us = self.paces.lane_us(template.id);
+        let may_be_cold =
+            is_choosy || self.footprint.should_grow(lane_us, queue.len(), self.fleet.warm_cpus());
+        self.fleet.best(Request { may_be_cold, ..request })
     }
 
     fn request<'a>(&self, template: &'a Template) -> Request<'a> {
@@ -573,6 +611,8 @@ impl Placement {
         Request {
             needs: &template.needs,
             backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
+            store_bytes: 0,
+            inherits_resources: false,
             may_be_cold: true,
         }
     }

@@ -1,19 +1,29 @@
 //! The tasks of this node's owners that have all their inputs, and wait for room on some node.
 //!
-//! Tasks with the same needs wait in one line, so one that cannot be placed blocks no other kind. The
-//! most senior goes first, which finishes chains before it starts new ones. But when a line is running
-//! out, its long chains go first, so that the job does not end with one of them running alone.
+//! Each job has a queue for each class of needs, so a task that cannot be placed blocks no other job and no other
+//! class. Needs that differ by less than an eighth are one class. Otherwise a job that asks for a different amount
+//! of memory in each call would have as many queues as tasks, and every round of placement would visit them all.
+//!
+//! Within a queue the most senior task goes first, which finishes chains before it starts new ones. But when a
+//! queue is running out, its long chains go first, so that the job does not end with one of them running alone.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::cmp::{Ordering, Reverse};
+use std::collections::{BTreeMap, BinaryHeap};
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use crate::{Map, ProcessId, Rank, Resources, Seq, Template, Time};
+use rustc_hash::FxHasher;
+
+use crate::timing::WARN_UNPLACEABLE_AFTER;
+use crate::{JobId, ProcessId, Rank, Resources, Seq, Template, Time};
 
 /// Chains that differ by less keep their order. A tree's branches are all shorter, so it stays depth first.
 const LINKS_THAT_MATTER: usize = 10;
 
-/// The greatest goes first. It may be stale: its owner checks when it comes up.
+/// Amounts are in one class if this many of their leading bits agree.
+const CLASS_BITS: u32 = 4;
+
+/// A task's place in its queue. The greatest goes first. It may be stale: its owner checks when it comes up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket {
     pub rank: Rank,
@@ -23,84 +33,198 @@ pub(crate) struct Ticket {
     pub task: Reverse<Seq>,
     pub owner: ProcessId,
     pub is_measured: bool,
+    /// The size of a value of this task's that has proved too large for some node's store, or zero.
+    pub store_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct ReadyTask {
+    pub ticket: Ticket,
+    pub template: Arc<Template>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct QueueId {
+    pub job: JobId,
+    /// A hash of the rounded needs. A collision only makes two classes share a queue.
+    class: u64,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Ready {
-    pub lines: Map<Resources, Line>,
+    /// None is empty.
+    queues: BTreeMap<QueueId, ReadyQueue>,
+    /// The tasks that no live node fits. They cost nothing until a node joins.
+    parked: BTreeMap<QueueId, Parked>,
 }
 
-#[derive(Clone, Debug)]
-pub(super) struct Line {
-    pub tickets: BinaryHeap<Ticket>,
-    /// That of its first task, and then of the one most lately placed, which stands for the line.
-    pub template: Arc<Template>,
-    /// Since when no node could run these tasks. `None` once the driver has been warned.
-    pub unplaceable_since: Option<Time>,
+#[derive(Clone, Debug, Default)]
+pub(super) struct ReadyQueue {
+    tasks: BinaryHeap<ReadyTask>,
     /// Since it was last reordered: one up for each task that has left, and two down for each that has joined.
-    /// So it grows only while the line is running out.
+    /// So it grows only while the queue is running out.
     outflow: usize,
 }
 
+#[derive(Clone, Debug)]
+struct Parked {
+    tasks: Vec<ReadyTask>,
+    /// `None` once the driver has been warned.
+    warn_at: Option<Time>,
+}
+
+impl ReadyQueue {
+    pub fn first(&self) -> &ReadyTask {
+        self.tasks.peek().expect("no queue is empty")
+    }
+
+    pub fn len(&self) -> usize {
+        self.tasks.len()
+    }
+}
+
 impl Ready {
-    pub fn push(&mut self, ticket: Ticket, template: &Arc<Template>, now: Time) {
-        if let Some(line) = self.lines.get_mut(&template.needs) {
-            line.outflow = line.outflow.saturating_sub(2);
-            return line.tickets.push(ticket);
+    pub fn push(&mut self, task: ReadyTask) {
+        let queue = self.queues.entry(QueueId::of(&task.template, task.ticket.store_bytes)).or_default();
+        queue.outflow = queue.outflow.saturating_sub(2);
+        queue.tasks.push(task);
+    }
+
+    pub fn pop(&mut self, id: QueueId) -> Option<ReadyTask> {
+        let queue = self.queues.get_mut(&id)?;
+        let task = queue.tasks.pop();
+        queue.outflow += 1;
+        if queue.tasks.is_empty() {
+            self.queues.remove(&id);
         }
-        let line = Line {
-            tickets: [ticket].into(),
-            template: template.clone(),
-            unplaceable_since: Some(now),
-            outflow: 0,
+        task
+    }
+
+    pub fn get(&self, id: QueueId) -> Option<&ReadyQueue> {
+        self.queues.get(&id)
+    }
+
+    pub fn queues(&self) -> impl Iterator<Item = (QueueId, &ReadyQueue)> {
+        self.queues.iter().map(|(&id, queue)| (id, queue))
+    }
+
+    /// Sets aside the tasks at the front of a queue that no node fits, so that they do not block the rest.
+    pub fn park(&mut self, id: QueueId, now: Time, some_node_fits: impl Fn(&Resources) -> bool) {
+        let mut unfit = None::<Arc<Template>>;
+        while let Some(ReadyTask { template, .. }) = self.get(id).map(ReadyQueue::first) {
+            // Asking searches the whole cluster, and usually every task in a queue has the same needs.
+            if unfit.is_none_or(|last| last.needs != template.needs) && some_node_fits(&template.needs) {
+                return;
+            }
+            unfit = Some(template.clone());
+            let task = self.pop(id);
+            let new = Parked { tasks: Vec::new(), warn_at: Some(now + WARN_UNPLACEABLE_AFTER) };
+            self.parked.entry(id).or_insert(new).tasks.extend(task);
+        }
+    }
+
+    /// A node has joined. Puts back every class of parked tasks that it might fit.
+    pub fn unpark(&mut self, offer: &Resources) {
+        let might_fit = |_: &QueueId, parked: &mut Parked| {
+            parked.tasks.first().is_none_or(|task| offer.can_run(&least_of_class(&task.template.needs)))
         };
-        self.lines.insert(template.needs.clone(), line);
-    }
-
-    /// The needs of the lines that `can_move`, the one with the most urgent task first.
-    pub fn kinds(&self, can_move: impl Fn(&Line) -> bool) -> Vec<Resources> {
-        let mut lines: Vec<_> = self.lines.iter().filter(|(_, line)| can_move(line)).collect();
-        lines.sort_by_key(|(_, line)| Reverse(line.tickets.peek().copied()));
-        lines.into_iter().map(|(needs, _)| needs.clone()).collect()
-    }
-
-    pub fn pop(&mut self, needs: &Resources) -> Option<Ticket> {
-        let line = self.lines.get_mut(needs)?;
-        let ticket = line.tickets.pop();
-        line.outflow += 1;
-        if line.tickets.is_empty() {
-            self.lines.remove(needs);
+        let classes: Vec<_> =
+            self.parked.iter_mut().filter_map(|(id, it)| might_fit(id, it).then_some(*id)).collect();
+        for id in classes {
+            self.parked.remove(&id).into_iter().flat_map(|it| it.tasks).for_each(|task| self.push(task));
         }
-        ticket
     }
 
-    /// Measures the chains in each line that is running out and has no more than `last` left.
+    /// Returns a task of each class whose driver should now be warned that no node fits it.
+    pub fn take_warnings(&mut self, now: Time) -> Vec<Arc<Template>> {
+        let due = self.parked.values_mut().filter_map(|parked| {
+            parked.warn_at.take_if(|due| *due <= now)?;
+            Some(parked.tasks.last()?.template.clone())
+        });
+        due.collect()
+    }
+
+    /// Drops stale tickets from the front of each queue. The rest are dropped when they come up.
+    pub fn drop_stale(&mut self, mut is_waiting: impl FnMut(&Ticket) -> bool) {
+        self.queues.retain(|_, ReadyQueue { tasks, .. }| {
+            while tasks.peek().is_some_and(|task| !is_waiting(&task.ticket)) {
+                tasks.pop();
+            }
+            !tasks.is_empty()
+        });
+        self.parked.retain(|_, Parked { tasks, .. }| {
+            while tasks.pop_if(|task| !is_waiting(&task.ticket)).is_some() {}
+            !tasks.is_empty()
+        });
+    }
+
+    /// Measures the chains in each queue that is running out and has no more than `last` left.
     pub fn put_long_chains_first(&mut self, last: usize, mut links: impl FnMut(&Ticket) -> usize) {
-        for line in self.lines.values_mut() {
-            if line.tickets.len() > last || line.outflow <= line.tickets.len() / 32 {
+        for queue in self.queues.values_mut() {
+            if queue.tasks.len() > last || queue.outflow <= queue.tasks.len() / 32 {
                 continue;
             }
-            line.outflow = 0;
-            let mut tickets = std::mem::take(&mut line.tickets).into_vec();
-            for ticket in tickets.iter_mut().filter(|ticket| !ticket.is_measured) {
+            queue.outflow = 0;
+            let mut tasks = std::mem::take(&mut queue.tasks).into_vec();
+            for ReadyTask { ticket, .. } in tasks.iter_mut().filter(|task| !task.ticket.is_measured) {
                 ticket.length = u8::try_from(links(ticket) / LINKS_THAT_MATTER).unwrap_or(u8::MAX);
                 ticket.is_measured = true;
             }
-            line.tickets = tickets.into();
+            queue.tasks = tasks.into();
         }
     }
 
     pub fn retain(&mut self, mut is_wanted: impl FnMut(&Ticket) -> bool) {
-        self.lines.retain(|_, line| {
-            line.tickets.retain(&mut is_wanted);
-            !line.tickets.is_empty()
-        });
+        self.queues.values_mut().for_each(|queue| queue.tasks.retain(|task| is_wanted(&task.ticket)));
+        self.parked.values_mut().for_each(|parked| parked.tasks.retain(|task| is_wanted(&task.ticket)));
+        self.drop_stale(|_| true);
     }
 
     pub fn len(&self) -> usize {
-        self.lines.values().map(|line| line.tickets.len()).sum()
+        let parked = self.parked.values().map(|parked| parked.tasks.len());
+        self.queues.values().map(ReadyQueue::len).chain(parked).sum()
     }
 }
+
+impl QueueId {
+    pub fn of(template: &Template, store_bytes: u64) -> Self {
+        let mut hasher = FxHasher::default();
+        (round_down(template.needs.cpu), round_down(store_bytes)).hash(&mut hasher);
+        template.needs.named.iter().for_each(|(name, &amount)| (name, round_down(amount)).hash(&mut hasher));
+        Self { job: template.job.id(), class: hasher.finish() }
+    }
+}
+
+/// The smallest needs that are in the same class as these.
+fn least_of_class(needs: &Resources) -> Resources {
+    let named = needs.named.iter().map(|(name, &amount)| (name.clone(), round_down(amount)));
+    Resources { cpu: round_down(needs.cpu), named: named.collect() }
+}
+
+fn round_down(amount: u64) -> u64 {
+    let dropped = (u64::BITS - amount.leading_zeros()).saturating_sub(CLASS_BITS);
+    amount >> dropped << dropped
+}
+
+impl Ord for ReadyTask {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.ticket.cmp(&other.ticket)
+    }
+}
+
+impl PartialOrd for ReadyTask {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for ReadyTask {
+    fn eq(&self, other: &Self) -> bool {
+        self.ticket == other.ticket
+    }
+}
+
+impl Eq for ReadyTask {}
 
 #[cfg(test)]
 mod tests {
@@ -108,27 +232,36 @@ mod tests {
     use crate::UNIT;
     use crate::fixtures::{at_ms, template};
 
-    fn push(ready: &mut Ready, task: u64, depth: u16, cpus: u64) {
+    fn push(ready: &mut Ready, task: u64, depth: u16, needs: Resources) -> QueueId {
         let ticket = Ticket {
-            rank: Rank { depth, rebuild: false },
+            rank: Rank { depth, ..Rank::default() },
             length: 0,
             seniority: Reverse(Seq(task)),
             task: Reverse(Seq(task)),
             owner: ProcessId::DRIVER,
             is_measured: false,
+            store_bytes: 0,
         };
-        ready.push(ticket, &template(1, UNIT, Resources::cpus(cpus)), at_ms(0));
+        let template = template(1, UNIT, needs);
+        let id = QueueId::of(&template, 0);
+        ready.push(ReadyTask { ticket, template });
+        id
     }
 
     fn drain(ready: &mut Ready) -> Vec<u64> {
-        std::iter::from_fn(|| ready.pop(&Resources::cpus(1))).map(|ticket| ticket.task.0.0).collect()
+        let Some((id, _)) = ready.queues().next() else { return Vec::new() };
+        std::iter::from_fn(|| ready.pop(id)).map(|task| task.ticket.task.0.0).collect()
     }
 
-    /// The order of tasks 1 to 3, if the last heads a chain this long and lines of `last` are reordered.
+    fn memory(amount: u64) -> Resources {
+        Resources { cpu: UNIT, named: [("memory".to_owned(), amount)].into() }
+    }
+
+    /// The order of tasks 1 to 3, if the last heads a chain this long and queues of `last` are reordered.
     fn order_with_chain(links: usize, last: usize) -> Vec<u64> {
         let mut ready = Ready::default();
-        (0..4).for_each(|task| push(&mut ready, task, 0, 1));
-        ready.pop(&Resources::cpus(1));
+        let ids: Vec<_> = (0..4).map(|task| push(&mut ready, task, 0, Resources::cpus(1))).collect();
+        ready.pop(ids[0]);
         ready.put_long_chains_first(last, |ticket| if ticket.task.0 == Seq(3) { links } else { 0 });
         drain(&mut ready)
     }
@@ -137,24 +270,36 @@ mod tests {
     fn the_deepest_goes_first_and_then_the_most_senior() {
         let mut ready = Ready::default();
         for (task, depth) in [(2, 0), (3, 1), (1, 0)] {
-            push(&mut ready, task, depth, 1);
+            push(&mut ready, task, depth, Resources::cpus(1));
         }
         assert_eq!(drain(&mut ready), [3, 1, 2]);
-        assert!(ready.lines.is_empty());
+        assert_eq!(ready.queues().count(), 0);
     }
 
     #[test]
-    fn the_kind_with_the_most_urgent_task_comes_first() {
-        let mut ready = Ready::default();
-        push(&mut ready, 1, 0, 1);
-        push(&mut ready, 2, 1, 8);
-        assert_eq!(ready.kinds(|_| true), [Resources::cpus(8), Resources::cpus(1)]);
-    }
-
-    #[test]
-    fn only_a_long_chain_in_a_line_that_is_running_out_goes_ahead() {
+    fn only_a_long_chain_in_a_queue_that_is_running_out_goes_ahead() {
         assert_eq!(order_with_chain(LINKS_THAT_MATTER, 3), [3, 1, 2]);
         assert_eq!(order_with_chain(LINKS_THAT_MATTER - 1, 3), [1, 2, 3]);
         assert_eq!(order_with_chain(LINKS_THAT_MATTER, 2), [1, 2, 3]);
+    }
+
+    #[test]
+    fn many_different_amounts_make_few_queues() {
+        let mut ready = Ready::default();
+        (0..10_000).for_each(|task| _ = push(&mut ready, task, 0, memory(1_000_000 + 1_000 * task)));
+        assert!(ready.queues().count() < 32);
+    }
+
+    #[test]
+    fn a_task_that_no_node_fits_blocks_no_other_and_returns_when_one_joins() {
+        let mut ready = Ready::default();
+        let id = push(&mut ready, 1, 0, memory(1030));
+        assert_eq!(push(&mut ready, 2, 0, memory(1025)), id);
+        ready.park(id, at_ms(0), |needs| memory(1027).can_run(needs));
+        assert_eq!(drain(&mut ready), [2]);
+        ready.unpark(&memory(1000));
+        assert_eq!(drain(&mut ready), []);
+        ready.unpark(&memory(1030));
+        assert_eq!(drain(&mut ready), [1]);
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::Context;
-use crate::{Load, Message, NodeId, UNIT};
+use crate::{Load, Message, NodeId, Resources, UNIT};
 
 /// When the node has CPU to spare, this many who think otherwise are told at a time.
 const INVITATIONS: usize = 2;
@@ -34,6 +34,8 @@ pub(super) struct Demand {
     /// Those who were last told that others want something.
     warned: BTreeSet<NodeId>,
     last_invited: NodeId,
+    /// For each submitter that has been short of a named resource here, the needs that did not fit.
+    shortages: BTreeMap<NodeId, Resources>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -46,8 +48,8 @@ struct Submitter {
 
 impl Demand {
     pub fn new(cpus: u64) -> Self {
-        let (submitters, changed, warned, last_invited) = Default::default();
-        Self { cpus, submitters, active: 0, rivalry: 0, changed, warned, last_invited }
+        let (submitters, changed, warned, last_invited, shortages) = Default::default();
+        Self { cpus, submitters, active: 0, rivalry: 0, changed, warned, last_invited, shortages }
     }
 
     pub fn shift(&mut self, node: NodeId, cpu: u64, from: Activity, to: Activity) {
@@ -72,8 +74,24 @@ impl Demand {
         }
     }
 
+    /// One of a submitter's attempts lacks a named resource. Returns whether that is news to the submitter.
+    pub fn note_shortage(&mut self, node: NodeId, needs: &Resources) -> bool {
+        self.changed.insert(node);
+        self.shortages.insert(node, needs.clone()).is_none()
+    }
+
+    pub fn end_shortages(&mut self, fits: impl Fn(&Resources) -> bool) {
+        self.changed.extend(self.shortages.iter().filter(|(_, needs)| fits(needs)).map(|(&node, _)| node));
+        self.shortages.retain(|_, needs| !fits(needs));
+    }
+
+    pub fn has_shortages(&self) -> bool {
+        !self.shortages.is_empty()
+    }
+
     /// The node's next incarnation will know nothing of what this one was told.
     pub fn forget_told(&mut self, node: NodeId) {
+        self.shortages.remove(&node);
         if let Some(submitter) = self.submitters.get_mut(&node) {
             submitter.told = Load::default();
             self.changed.insert(node);
@@ -96,6 +114,7 @@ impl Demand {
                 others,
                 blocked: submitter.blocked,
                 fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
+                lacks_named: self.shortages.contains_key(&node),
                 rivalry: if others > 0 { self.rivalry } else { 0 },
             };
             if std::mem::replace(&mut submitter.told, load) != load {

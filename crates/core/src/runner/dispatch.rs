@@ -7,9 +7,11 @@
 use std::time::Duration;
 
 use super::pool::Pool;
+use super::reservation::Reservation;
 use super::slot::{Leader, SlotId, Stage};
 use super::slots::Slots;
-use super::worker::{State, Worker};
+use super::worker::State;
+use super::worker_limit::WorkerLimit;
 use crate::context::Services;
 use crate::{ProcessId, Rank, Resources, Time, UNIT};
 
@@ -24,19 +26,20 @@ const LINE_LIMIT: usize = 64;
 /// A task that has run this long has lost the bet.
 const LONG: Duration = Duration::from_millis(4);
 
-/// When nothing has started or finished for this long, the rules that make attempts wait are relaxed.
+/// When nothing has started for this long, a crowded node allows one more worker.
 const STALLED: Duration = Duration::from_millis(250);
 
 /// A task that has been blocked for less than this may be about to want its CPU back.
 const BRIEF_READ: Duration = Duration::from_millis(30);
 
-/// An attempt that has lacked a named resource for this long is handed back.
+/// An attempt that has lacked a named resource for this long is handed back, though its submitter knew.
 const NAMED_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Dispatch {
-    /// When a task last started on free resources, or finished.
-    pub progressed: Time,
+    /// When a task last started on free resources.
+    started: Time,
+    reservation: Option<Reservation>,
 }
 
 impl Dispatch {
@@ -55,17 +58,33 @@ impl Dispatch {
     }
 
     /// The queued attempts that should go back, to try another node or to let a more urgent one into the
-    /// window: those that have long lacked a named resource or a process.
-    pub fn hopeless(&self, slots: &Slots, pool: &Pool, now: Time) -> Vec<SlotId> {
-        let is_barred = pool.running.is_empty() && now - self.progressed >= STALLED / 2 && pool.is_crowded();
-        if !is_barred && pool.in_use.named.values().all(|amount| *amount == 0) {
+    /// window: those that lack a named resource, or have long lacked a process.
+    pub fn hopeless(&mut self, slots: &mut Slots, pool: &Pool, now: Time) -> Vec<SlotId> {
+        self.reservation.take_if(|it| it.has_lapsed(&slots.queue, now));
+        slots.demand.end_shortages(|needs| pool.offer.has_named(needs, &pool.in_use));
+        if !pool.is_crowded() && pool.in_use.named.values().all(|amount| *amount == 0) {
             return Vec::new();
         }
-        let hopeless = slots.queue.backwards().filter(|&(needs, _, since)| {
-            let lacks_named = now - since >= NAMED_PATIENCE && !pool.offer.has_named(needs, &pool.in_use);
-            lacks_named || (is_barred && now - since >= STALLED)
-        });
-        hopeless.map(|(_, id, _)| id).collect()
+        let workers = WorkerLimit::of(slots, pool);
+        let (mut hopeless, mut short) = (Vec::new(), Vec::new());
+        for (needs, id, since) in slots.queue.backwards() {
+            let slot = slots.get(id).expect("it is queued");
+            let job = slot.template.job.id();
+            let is_reserved = |it: &Reservation| it.is_holding() && it.is_for(job, needs);
+            if !pool.has_named(needs, slot.attempt.rank)
+                && !self.reservation.as_ref().is_some_and(is_reserved)
+            {
+                short.push((id, needs.clone(), since));
+            } else if now - since >= STALLED && workers.is_stuck(job, needs, slot.attempt.rank) {
+                hopeless.push(id);
+            }
+        }
+        for (id, needs, since) in short {
+            if slots.demand.note_shortage(id.submitter, &needs) || now - since >= NAMED_PATIENCE {
+                hopeless.push(id);
+            }
+        }
+        hopeless
     }
 
     /// Whether the clock may change what becomes of the queue. It cannot while one job's attempts only wait for its
@@ -74,33 +93,39 @@ impl Dispatch {
         slots.queue.len() > 0
             && (pool.has_cpu(1)
                 || slots.queue.jobs() > 1
-                || slots.queue.has_any(|needs| needs.cpu == 0 || !needs.named.is_empty())
+                || slots.queue.has_any(|_, needs| needs.cpu == 0 || !needs.named.is_empty())
                 || pool.iter().any(|worker| !worker.reads.is_empty()))
     }
 
     fn start_next(&mut self, slots: &mut Slots, pool: &mut Pool, services: &mut Services) -> bool {
         let (now, roster) = (services.cx.now, &services.cx.roster);
-        let is_stalled = now - self.progressed >= STALLED;
         let is_full = !pool.has_cpu(1);
-        // The workers of a dead driver would be shown its death, and it may be coming back.
         let is_cold = |job| slots.queue.jobs() >= pool.crowd() && !pool.has_idle(job);
-        let heads = slots.queue.heads(now, is_cold, |job, needs| {
-            (needs.cpu == 0 || !is_full) && !roster.is_dead(job) && pool.offer.has_named(needs, &pool.in_use)
-        });
-        let mut is_reserved = false;
+        // The workers of a dead driver would be shown its death, and it may be coming back.
+        let heads = slots
+            .queue
+            .heads(now, is_cold, |job, needs| (needs.cpu == 0 || !is_full) && !roster.is_dead(job));
+        let mut has_reserved = false;
         for place in heads {
-            let template = slots.slot(place.slot).template.clone();
-            if !pool.has_cpu(template.needs.cpu) || (is_reserved && template.needs.cpu > 0) {
-                // CPUs are saved up for a large task, unless those in use show no sign of coming free.
-                is_reserved |= !is_stalled;
+            let (template, rank) = (slots.slot(place.slot).template.clone(), place.rank.0);
+            let (job, needs) = (template.job.id(), &template.needs);
+            if !pool.fits(needs, rank) {
+                if !std::mem::replace(&mut has_reserved, true) {
+                    self.reservation.take_if(|it| !it.is_for(job, needs));
+                    self.reservation
+                        .get_or_insert_with(|| Reservation::new(job, needs, now))
+                        .renew(pool, now);
+                }
+                continue;
+            }
+            if has_reserved && self.reservation.as_ref().is_some_and(|it| it.excludes(needs, pool)) {
                 continue;
             }
             if let Some(process) = pool.take_idle(template.job.driver, now) {
                 pool.grant(process, &template, &mut slots.queue, now);
                 assign(place.slot, process, slots, pool, services);
-            } else if is_only_briefly_free(place.rank.0, &template.needs, slots, pool, now) {
-                continue;
-            } else if (is_stalled && !pool.is_full()) || bar(slots, pool).is_none_or(|bar| place.rank.0 > bar)
+            } else if !is_only_briefly_free(rank, needs, slots, pool, now)
+                && WorkerLimit::of(slots, pool).allows(job, needs, rank, now - self.started >= STALLED)
             {
                 let process = pool.spawn(place.slot, &template, &mut services.cx);
                 pool.grant(process, &template, &mut slots.queue, now);
@@ -108,7 +133,8 @@ impl Dispatch {
             } else {
                 continue;
             }
-            self.progressed = now;
+            self.reservation.take_if(|it| it.is_for(job, needs));
+            self.started = now;
             return true;
         }
         false
@@ -140,15 +166,6 @@ fn is_only_briefly_free(rank: Rank, needs: &Resources, slots: &Slots, pool: &Poo
     !pool.has_cpu(needs.cpu + lenders.map(|slot| slot.template.needs.cpu).sum::<u64>())
 }
 
-/// The rank that a task must exceed to get a new process on a crowded node. Whatever the highest blocked
-/// task waits for is hurried above it, so this bounds the processes and cannot deadlock. A shelved attempt
-/// counts as blocked, since the worker that it has left behind takes no other.
-fn bar(slots: &Slots, pool: &Pool) -> Option<Rank> {
-    let blocked = pool.is_crowded().then(|| pool.iter().filter(|worker| !worker.reads.is_empty()))?;
-    let waiting = blocked.filter_map(Worker::running).chain(slots.shelved.iter().map(|&(id, _)| id));
-    waiting.filter_map(|id| slots.get(id)).map(|slot| slot.attempt.rank).max()
-}
-
 /// What a busy worker should be sent now, if anything.
 fn next_in_line(
     process: ProcessId,
@@ -162,6 +179,10 @@ fn next_in_line(
         return None;
     }
     let last = slots.get(worker.line.back()?.slot).filter(|last| last.halt.is_none())?;
+    // What a task has inherited from a blocked one must not pass to an unrelated task.
+    if !last.template.needs.named.is_empty() && pool.is_overcommitted() {
+        return None;
+    }
     let head = slots.queue.head_of(job);
     let Some(id) = last.follower else {
         let is_short = worker.backlog() < BACKLOG && services.cx.now - worker.since < LONG;

@@ -51,7 +51,6 @@ impl Runner {
             outputs::discard(process, ending, services);
             self.void(id, services);
         }
-        self.dispatch.progressed = services.cx.now;
         self.rest_if_done(process, &services.cx);
         self.interrupt_if_halted(process, services);
     }

@@ -6,8 +6,8 @@
 //! | `recent`, `unsettled` | what outlasts it: outputs for a late follower, and the handles inside them |
 //! | `halting` | attempts that are no longer wanted |
 //! | `doubts` | attempts that may have acted on a wrong `OwnerLostError` |
-//! | `queue`, `dispatch` | whose turn it is |
-//! | `pool`, `worker` | the processes, and what they have been given |
+//! | `queue`, `dispatch`, `reservation` | whose turn it is |
+//! | `pool`, `worker`, `worker_limit` | the processes, what they have been given, and how many there may be |
 //! | `lives`, `running` | what becomes of a worker, and what its running task does |
 //! | `demand` | what submitters are told of the load |
 //! | `service` | whether more are taken |
@@ -22,6 +22,7 @@ mod outputs;
 mod pool;
 mod queue;
 mod recent;
+mod reservation;
 mod running;
 mod service;
 mod slot;
@@ -29,6 +30,7 @@ mod slots;
 mod unsettled;
 mod views;
 mod worker;
+mod worker_limit;
 
 use std::sync::Arc;
 
@@ -44,7 +46,7 @@ use worker::State;
 use crate::context::{Services, Signal};
 use crate::store::Unavailable;
 use crate::{
-    Attempt, Extent, Map, Message, NodeId, Outcome, ProcessId, Resources, ResultId, Sizes, Template,
+    Attempt, Extent, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId, Sizes, Template,
     TemplateId, Time, Usage,
 };
 
@@ -94,8 +96,8 @@ impl Runner {
         );
     }
 
-    pub fn on_promote(&mut self, id: SlotId, depth: u16, now: Time) {
-        if let Some(process) = self.slots.promote(id, depth, now) {
+    pub fn on_promote(&mut self, id: SlotId, rank: Rank, now: Time) {
+        if let Some(process) = self.slots.promote(id, rank, now) {
             self.pool.worker(process).hurry_at = now;
         }
     }
@@ -185,7 +187,7 @@ impl Runner {
         for worker in self.pool.iter().filter(|worker| worker.kill_at.is_some_and(|due| due <= now)) {
             services.cx.signal(Signal::Kill(worker.id, Doom::Unwanted));
         }
-        for id in self.dispatch.hopeless(&self.slots, &self.pool, now) {
+        for id in self.dispatch.hopeless(&mut self.slots, &self.pool, now) {
             self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
@@ -223,6 +225,7 @@ impl Runner {
     pub fn needs_ticks(&self) -> bool {
         self.dispatch.needs_ticks(&self.slots, &self.pool)
             || self.slots.demand.has_invitations()
+            || self.slots.demand.has_shortages()
             || !self.slots.shelved.is_empty()
     }
 

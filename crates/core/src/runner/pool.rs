@@ -11,7 +11,7 @@ use super::SlotId;
 use super::queue::Queue;
 use super::worker::{State, Worker};
 use crate::context::Context;
-use crate::{Effect, Map, NodeId, ProcessId, Resources, Template, Time, UNIT};
+use crate::{Effect, Map, NodeId, ProcessId, Rank, Resources, Template, Time, UNIT};
 
 /// Workers beyond one for each CPU are retired once they have been idle this long.
 const SURPLUS_AFTER: Duration = Duration::from_secs(10);
@@ -66,14 +66,41 @@ impl Pool {
         cpu == 0 || self.in_use.cpu + cpu <= self.offer.cpu
     }
 
+    /// Whether an attempt could start now.
+    pub fn fits(&self, needs: &Resources, rank: Rank) -> bool {
+        self.has_cpu(needs.cpu) && self.has_named(needs, rank)
+    }
+
+    pub fn has_named(&self, needs: &Resources, rank: Rank) -> bool {
+        self.offer.has_named(needs, &self.in_use)
+            || (rank.inherits_resources
+                && self.offer.has_named(needs, &self.held_by(|worker| self.running.contains(&worker.id))))
+    }
+
+    /// Whether an attempt could start if only these workers kept what they have.
+    pub fn fits_beside(&self, needs: &Resources, is_staying: impl Fn(&Worker) -> bool) -> bool {
+        let held = self.held_by(is_staying);
+        (needs.cpu == 0 || held.cpu + needs.cpu <= self.offer.cpu) && self.offer.has_named(needs, &held)
+    }
+
+    /// Whether some task is using a named resource that it has inherited from a blocked one.
+    pub fn is_overcommitted(&self) -> bool {
+        self.in_use.named.iter().any(|(name, amount)| *amount > self.offer.amount(name))
+    }
+
+    fn held_by(&self, is_counted: impl Fn(&Worker) -> bool) -> Resources {
+        let mut held = Resources::default();
+        for worker in self.iter().filter(|worker| is_counted(worker)) {
+            let Some(template) = &worker.grant else { continue };
+            held.add_named(&template.needs);
+            held.cpu += if self.running.contains(&worker.id) { template.needs.cpu } else { 0 };
+        }
+        held
+    }
+
     /// Beyond this many processes, a new one needs a good reason.
     pub fn is_crowded(&self) -> bool {
         self.workers.len() >= self.crowd()
-    }
-
-    /// Beyond this many, only a task that a blocked one may be waiting for gets a new one.
-    pub fn is_full(&self) -> bool {
-        self.workers.len() >= 2 * self.crowd()
     }
 
     pub fn crowd(&self) -> usize {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::SlotId;
-use crate::{Job, NodeId, Rank, Resources, Template, Time, UNIT};
+use crate::{Job, JobId, NodeId, Rank, Resources, Template, Time, UNIT};
 
 /// A running task is charged this much in advance, so that several free CPUs go to several jobs.
 const ADVANCE_US: u64 = 5_000;
@@ -134,8 +134,8 @@ impl Queue {
         self.jobs.len()
     }
 
-    pub fn has_any(&self, mut is_wanted: impl FnMut(&Resources) -> bool) -> bool {
-        self.jobs.values().flat_map(Share::heads).any(|(needs, _)| is_wanted(needs))
+    pub fn has_any(&self, mut is_wanted: impl FnMut(JobId, &Resources) -> bool) -> bool {
+        self.jobs.iter().any(|(&job, share)| share.heads().any(|(needs, _)| is_wanted(JobId(job), needs)))
     }
 
     pub fn has_other_than(&self, job: NodeId) -> bool {
@@ -235,7 +235,7 @@ mod tests {
 
     fn place(job: &Template, arrival: u64, depth: u16) -> Place {
         let slot = SlotId { submitter: job.job.driver, attempt: AttemptId(arrival) };
-        Place { rank: Reverse(Rank { depth, rebuild: false }), arrival, slot }
+        Place { rank: Reverse(Rank { depth, ..Rank::default() }), arrival, slot }
     }
 
     /// Runs tasks of 100 ms on one CPU for jobs that always have one waiting, and counts each job's.

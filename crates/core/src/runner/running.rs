@@ -1,6 +1,7 @@
 //! What a task does while it runs: it submits others, takes up handles, and blocks on reads.
 //!
-//! A blocked task lends out its CPU until its last read is answered.
+//! A blocked task lends out its CPU until its last read is answered. It keeps its memory and custom resources, but
+//! the tasks that it waits for may use those too.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use super::Runner;
 use super::demand::Activity;
 use crate::context::Context;
 use crate::reads::ReadId;
-use crate::{Caller, ProcessId, Reach, RequestId, ResultId, Seq, Time};
+use crate::{Caller, ProcessId, Rank, Reach, RequestId, ResultId, Seq, Time};
 
 /// What a task has been blocked on for this long is hurried, and again after each longer pause.
 const HURRY_AFTER: Duration = Duration::from_millis(100);
@@ -59,15 +60,21 @@ impl Runner {
         }
     }
 
-    /// The reads that have blocked their tasks for long, each with the depth that its results deserve.
-    pub fn overdue_reads(&mut self, now: Time) -> Vec<(ReadId, u16)> {
+    /// The reads that have blocked their tasks for long, each with the rank that its results' tasks inherit.
+    pub fn overdue_reads(&mut self, now: Time) -> Vec<(ReadId, Rank)> {
         let mut overdue = Vec::new();
         for worker in self.pool.iter_mut().filter(|worker| !worker.reads.is_empty() && worker.hurry_at <= now)
         {
             let Some(id) = worker.running() else { continue };
-            let depth = self.slots.slot(id).attempt.rank.depth.saturating_add(1);
+            let slot = self.slots.slot(id);
+            let rank = Rank {
+                inherits_resources: slot.attempt.rank.inherits_resources
+                    || !slot.template.needs.named.is_empty(),
+                depth: slot.attempt.rank.depth.saturating_add(1),
+                rebuild: false,
+            };
             overdue
-                .extend(worker.reads.iter().map(|&request| (ReadId { process: worker.id, request }, depth)));
+                .extend(worker.reads.iter().map(|&request| (ReadId { process: worker.id, request }, rank)));
             worker.hurry_at = now + HURRY_AGAIN_AFTER;
         }
         overdue

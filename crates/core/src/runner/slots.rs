@@ -15,8 +15,8 @@ use crate::borrows::Gate;
 use crate::context::Services;
 use crate::store::{Taker, Unavailable};
 use crate::{
-    Attempt, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Reach, Sizes, Template, Time,
-    View,
+    Attempt, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Rank, Reach, Sizes, Template,
+    Time, View,
 };
 
 /// Inputs that come more slowly than this count against the node.
@@ -127,12 +127,12 @@ impl Slots {
         self.slot(id).stage = Stage::Assigned(process);
     }
 
-    /// Raises an attempt's depth, and returns the worker that has it, if one does.
-    pub fn promote(&mut self, id: SlotId, depth: u16, now: Time) -> Option<ProcessId> {
+    /// Raises an attempt's rank, and returns the worker that has it, if one does.
+    pub fn promote(&mut self, id: SlotId, rank: Rank, now: Time) -> Option<ProcessId> {
         self.get(id)?;
         self.dequeue(id);
         let slot = self.all.get_mut(&id)?;
-        slot.attempt.rank.depth = depth.max(slot.attempt.rank.depth);
+        slot.attempt.rank = slot.attempt.rank.raised_to(rank);
         match slot.stage {
             Stage::Queued => self.queue.push(slot.place(id), &slot.template, now),
             Stage::Assigned(process) => return Some(process),

@@ -20,6 +20,10 @@ id! {
     NodeId(u64)
 }
 id! {
+    /// A driver and all the tasks that descend from it. It is named after the node that the driver embeds.
+    JobId(NodeId)
+}
+id! {
     /// A driver or a worker, numbered by its node.
     ProcessId(u32)
 }

@@ -36,10 +36,10 @@ pub enum Message {
         answer: Answer,
     },
     Cancel(ResultId, Cancellation),
-    /// A task has been blocked on this result for a while. What it needs should have at least this depth.
+    /// A task has been blocked on this result for a while. The tasks that it needs inherit this rank.
     Hurry {
         result: ResultId,
-        depth: u16,
+        rank: Rank,
     },
 
     // An owner and a runner
@@ -57,10 +57,10 @@ pub enum Message {
         attempt: AttemptId,
         how: Stop,
     },
-    /// Raises an attempt's depth.
+    /// Raises an attempt's rank.
     Promote {
         attempt: AttemptId,
-        depth: u16,
+        rank: Rank,
     },
     /// The sender's driver has had this much CPU on other nodes since it last sent work here, in `UNIT`s times
     /// microseconds. It is said only to a node where it must queue behind others.
@@ -149,6 +149,8 @@ pub struct Load {
     /// How much of its own is blocked in reads, and how much is waiting for inputs.
     pub blocked: u64,
     pub fetching: u64,
+    /// One of its attempts found too little of a named resource there, and that has not changed since.
+    pub lacks_named: bool,
     /// The sum of the claims of the jobs that queue there, or zero if there is no contest. It is a sample of
     /// how much weight competes for each node of the fleet.
     pub rivalry: u64,
@@ -196,11 +198,25 @@ pub struct Attempt {
 /// The order in which a job's attempts start: the greatest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Rank {
+    /// A blocked task that holds memory or a custom resource is waiting for this one, which may therefore use what
+    /// blocked tasks hold. Otherwise each could wait for the other for ever.
+    pub inherits_resources: bool,
     /// How many tasks, one upon another, are taken to wait for this one: its ancestors, or more if others
     /// have been blocked on it.
     pub depth: u16,
     /// Somebody waits for every rebuild.
     pub rebuild: bool,
+}
+
+impl Rank {
+    /// The lowest rank that is at least as high as both in every respect.
+    pub(crate) fn raised_to(self, other: Self) -> Self {
+        Self {
+            inherits_resources: self.inherits_resources || other.inherits_resources,
+            depth: self.depth.max(other.depth),
+            rebuild: self.rebuild || other.rebuild,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

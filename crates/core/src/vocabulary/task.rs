@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, NodeId, TemplateId};
+use crate::{Blob, JobId, NodeId, TemplateId};
 
 /// A driver, and all the tasks that descend from it. A worker serves one job.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,6 +16,12 @@ pub struct Job {
     pub weight: u64,
     /// How to prepare a worker. Only Python reads it.
     pub setup: Blob,
+}
+
+impl Job {
+    pub fn id(&self) -> JobId {
+        JobId(self.driver)
+    }
 }
 
 /// A function and its options. It is sent once to each node and worker that needs it.
@@ -56,9 +62,14 @@ impl Resources {
         Self { cpu: count * UNIT, named: BTreeMap::new() }
     }
 
-    /// Whether a node that offers these could ever run a task. One with no CPUs runs none.
+    /// Whether a node that offers these starts workers at all. One that only hosts a driver offers nothing.
+    pub fn runs_tasks(&self) -> bool {
+        self.cpu > 0 || !self.named.is_empty()
+    }
+
+    /// Whether a node that offers these could ever run a task.
     pub fn can_run(&self, needs: &Self) -> bool {
-        self.cpu > 0 && self.cpu >= needs.cpu && self.has_named(needs, &Self::default())
+        self.runs_tasks() && self.cpu >= needs.cpu && self.has_named(needs, &Self::default())
     }
 
     /// The CPU that a task counts for when load is compared. Even one that asks for none takes a process.
@@ -88,7 +99,7 @@ impl Resources {
         }
     }
 
-    fn amount(&self, name: &str) -> u64 {
+    pub(crate) fn amount(&self, name: &str) -> u64 {
         self.named.get(name).copied().unwrap_or(0)
     }
 }
