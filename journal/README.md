@@ -18,6 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [small-results](small-results.md) | Results of 1 KiB and more stay where they were made. |
 | [spilling](spilling.md) | Read a spilled value where it lies, and never restore it. |
 | [blocked-tasks](blocked-tasks.md) | Bound processes by ranking what blocked tasks wait for, not by killing them. |
+| [starving-tasks](starving-tasks.md) | Queue by job, divide the workers, and let a rebuild inherit what its blocked reader holds. |
 | [memory-bounds](memory-bounds.md) | The figures for what must stay bounded, misses included. |
 
 | Speed | |
