@@ -12,15 +12,14 @@ use smallvec::SmallVec;
 
 use crate::borrows::{Borrows, Gate};
 use crate::cluster::{Roster, Suspicion};
-use crate::hubs::Hubs;
 use crate::locator::{Asker, Locator};
 use crate::memoirs::Memoirs;
 use crate::placement::Placement;
+use crate::policy::{ClusterView, Hubs, Trees};
 use crate::processes::Processes;
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{PING_AFTER, TICK};
-use crate::trees::Trees;
 use crate::{
     Answer, Cancellation, CopyId, Effect, Extent, Happening, Incarnation, Message, NodeId, Peer, ProcessId,
     Refusal, Reply, RequestId, ResultId, Seq, StoreFull, Time,
@@ -116,11 +115,17 @@ impl Services {
     /// Fits an answer to the node that will act on it.
     pub fn route(&mut self, mut answer: Answer, reader: NodeId) -> Answer {
         if let Answer::Stored(location) = &mut answer {
-            let is_shunned = |node| self.placement.is_shunned(node);
+            let is_shunned = |node| self.placement.policy.is_shunned(node);
             if location.hops == 0 {
                 location.sources.sort_by_key(|&source| is_shunned(source));
             }
-            self.trees.route(location, reader, is_shunned, &self.cx);
+            let Context { me, now, roster, suspicion, .. } = &self.cx;
+            self.trees.route(
+                location,
+                reader,
+                is_shunned,
+                ClusterView { me: me.node, now: *now, roster, suspicion },
+            );
         }
         answer
     }

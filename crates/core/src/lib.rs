@@ -8,10 +8,10 @@
 //! | `owner` | who holds a result, where its copies are, and when its task runs again |
 //! | `borrows` | when this node is listed for other owners' results, and what waits for that |
 //! | `locator`, `reads` | what `get` and `wait` answer |
-//! | `placement` | which node a task goes to |
+//! | `placement`, `lanes` | when an attempt is over, and which may follow another |
+//! | `policy` | nothing: it advises where tasks and downloads should go |
 //! | `runner` | which worker it goes to, and when |
 //! | `store` | what is in shared memory, and what on disk |
-//! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 //! | `prints` | how much of its tasks' output a driver is sent |
 //! | `pressure` | when memory is low, and whether the kernel killed a worker for it |
 //! | `cluster` | who is suspected, who is dead, and which head says so |
@@ -28,12 +28,13 @@ mod cluster;
 mod context;
 #[cfg(test)]
 mod fixtures;
-mod hubs;
+mod lanes;
 mod locator;
 mod memoirs;
 mod node;
 mod owner;
 mod placement;
+mod policy;
 mod pressure;
 mod prints;
 mod processes;
@@ -41,7 +42,6 @@ mod reads;
 mod runner;
 mod store;
 pub mod timing;
-mod trees;
 mod vocabulary;
 
 pub use cluster::{Head, HeadConfig, HeadEffect, HeadEvent, Origin, election};

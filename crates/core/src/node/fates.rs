@@ -39,7 +39,7 @@ impl Node {
 
     pub(super) fn on_heard(&mut self, node: NodeId) {
         if self.services.cx.suspicion.on_heard(node, self.services.cx.now) {
-            self.services.placement.on_cleared(node);
+            self.services.placement.policy.on_cleared(node);
             self.owners.on_cleared();
         }
     }
@@ -55,7 +55,7 @@ impl Node {
         let Services { cx, placement, store, .. } = &mut self.services;
         to_ping.into_iter().for_each(|node| cx.send(node, Message::Ping));
         for node in suspected {
-            placement.on_suspected(node, cx);
+            placement.policy.on_suspected(node, &cx.suspicion, cx.now);
             store.abort_downloads(|source| source == node, cx);
         }
     }

@@ -69,7 +69,7 @@ impl Node {
             Message::Served { cpu_us, claim } => self.runner.on_served(from, cpu_us, claim),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.on_load(from, load, &mut services.cx),
-            Message::Cooled => services.placement.on_cooled(from),
+            Message::Cooled => services.placement.policy.on_cooled(from),
 
             // Copies
             Message::Copied(copy) => self.on_copied(from, copy),

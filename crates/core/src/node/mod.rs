@@ -24,17 +24,16 @@ use self::presumption::Bearings;
 use crate::borrows::Borrows;
 use crate::cluster::Membership;
 use crate::context::{Context, Services};
-use crate::hubs::Hubs;
 use crate::locator::Locator;
 use crate::owner::Owners;
-use crate::placement::{Placement, Ticket};
+use crate::placement::Placement;
+use crate::policy::{Hubs, Ticket, Trees};
 use crate::prints::Prints;
 use crate::processes::Processes;
 use crate::reads::Reads;
 use crate::runner::Runner;
 use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
-use crate::trees::Trees;
 use crate::{
     Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes,
     Time, ToHead, Usage,
@@ -275,9 +274,9 @@ impl Node {
         let links = |ticket: &Ticket| {
             self.owners.of(ticket.owner).map_or(0, |owner| owner.links_behind(ticket.task.0))
         };
-        self.services.placement.put_long_chains_first(links);
-        let mut round = self.services.placement.begin_round(self.services.cx.now);
-        while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.next(&mut round) {
+        self.services.placement.policy.put_long_chains_first(links);
+        let mut round = self.services.placement.policy.begin_round(self.services.cx.now);
+        while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.policy.next(&mut round) {
             if let Some(owner) = self.owners.of(owner) {
                 owner.place(task.0, best, &mut self.services);
             }
@@ -298,9 +297,7 @@ impl Node {
         if !self.runner.is_withholding() {
             store.audit(cx);
         }
-        placement.review_broken(now);
-        placement.review_homes(cx);
-        placement.warn(
+        placement.tick(
             |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
             cx,
         );

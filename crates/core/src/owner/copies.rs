@@ -31,7 +31,7 @@ pub(super) fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services
         .stored_as(copy)
         .and_then(|stored| stored.copies.iter().copied().find(|&node| is_fit(node)));
     let last_resort = (!placement.is_draining(me)).then_some(me);
-    let heir = with_copy.or_else(|| placement.next_heir()).or(last_resort);
+    let heir = with_copy.or_else(|| placement.policy.next_heir()).or(last_resort);
     if let (Some(heir), Some(location)) = (heir, books.results.location(copy.result.seq, cx)) {
         cx.send(heir, Message::Adopt(location));
     }

@@ -12,7 +12,7 @@ use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
 use super::{failing, hedging, lineage, securing, starting};
 use crate::context::{Context, Services};
-use crate::placement::Ended;
+use crate::lanes::Ended;
 use crate::store::Taker;
 use crate::{
     AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, Progress, Reach, ResultId,

@@ -45,7 +45,7 @@ pub(super) fn on_setback(
     }
     if let Outcome::NoRoom(StoreFull { size, capacity, .. }) = outcome
         && size > capacity
-        && services.placement.has_store_for(template, size)
+        && services.placement.policy.has_store_for(template, size)
     {
         books.tasks.run(seq).store_bytes = size;
         return;

@@ -25,21 +25,22 @@ struct Cost {
 pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, services: &mut Services) {
     let Crawl { copy, source, .. } = crawl;
     let Services { cx, placement, .. } = services;
-    if !crawl.is_compared && !placement.is_shunned(source) {
+    if !crawl.is_compared && !placement.policy.is_shunned(source) {
         return;
     }
     // Every source seems slow to a reader whose own link is.
-    let Some(stored) = books.results.stored_as(copy).filter(|_| !placement.is_shunned(reader)) else {
+    let Some(stored) = books.results.stored_as(copy).filter(|_| !placement.policy.is_shunned(reader)) else {
         return;
     };
-    let idle_cpus = placement.idle_cpus_besides(source, TASKS_LIMIT);
+    let idle_cpus = placement.policy.idle_cpus_besides(source, TASKS_LIMIT);
     // While every CPU is busy a wait costs nothing. And a node that has stopped is for suspicion to deal with.
     let is_answering = cx.suspicion.silence(source, cx.now) < 2 * PING_AFTER;
-    let is_laggard = (idle_cpus > 0 && is_answering) || placement.is_shunned(source);
+    let is_laggard = (idle_cpus > 0 && is_answering) || placement.policy.is_shunned(source);
     if is_laggard {
-        placement.shun(source, cx.now);
+        placement.policy.shun(source, cx.now);
     }
-    let is_fit = |node| node != source && !placement.is_shunned(node) && !cx.suspicion.is_suspect(node);
+    let is_fit =
+        |node| node != source && !placement.policy.is_shunned(node) && !cx.suspicion.is_suspect(node);
     let others = stored.copies.iter().copied().filter(|&node| is_fit(node));
     if let Some(to) = others.min_by_key(|&node| node != reader) {
         cx.send(reader, Message::Divert { copy, to });
@@ -65,7 +66,7 @@ pub(super) fn is_better_made_elsewhere(
     let is_stranded = |stored: &Stored| stored.copies[..] == [runner] && !stored.is_hedged;
     let is_within_reach =
         |&input| books.results.own(input).is_some_and(|entry| !entry.stored().is_some_and(is_stranded));
-    services.placement.is_shunned(runner)
+    services.placement.policy.is_shunned(runner)
         && Duration::from_micros(ran_us.into()) < HICCUP
         && outputs.iter().any(|output| output.stored_bytes() > 0)
         && books.tasks.get(task).is_some_and(|task| task.inputs().iter().all(is_within_reach))
@@ -118,9 +119,10 @@ fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) 
 fn cost(books: &Books, task: Seq, services: &Services) -> Option<Cost> {
     let Services { cx, placement, .. } = services;
     let is_at_hand = |entry: &Entry| match &entry.value {
-        Value::Stored(stored) => {
-            stored.copies.iter().any(|&node| !placement.is_shunned(node) && !cx.suspicion.is_suspect(node))
-        }
+        Value::Stored(stored) => stored
+            .copies
+            .iter()
+            .any(|&node| !placement.policy.is_shunned(node) && !cx.suspicion.is_suspect(node)),
         Value::Inline(_) => true,
         Value::Absent | Value::Failed(_) => false,
     };
@@ -132,7 +134,7 @@ fn cost(books: &Books, task: Seq, services: &Services) -> Option<Cost> {
         if task.run.is_some() || !seen.insert(seq) {
             continue;
         }
-        let time = placement.time_elsewhere(&task.template).filter(|_| seen.len() <= TASKS_LIMIT)?;
+        let time = placement.policy.time_elsewhere(&task.template).filter(|_| seen.len() <= TASKS_LIMIT)?;
         (total, longest) = (total + time, longest.max(after + time));
         for &input in task.inputs() {
             // Nobody knows what the recipes in a pack would cost.

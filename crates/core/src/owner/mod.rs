@@ -46,7 +46,7 @@ pub(crate) use holders::Departure;
 pub(crate) use table::Owner;
 
 use crate::context::Services;
-use crate::placement::Ended;
+use crate::lanes::Ended;
 use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes};
 
 #[derive(Clone, Debug)]

@@ -11,7 +11,7 @@ use super::tasks::Phase;
 use super::{ending, failing, starting};
 use crate::borrows::Gate;
 use crate::context::Services;
-use crate::placement::Ended;
+use crate::lanes::Ended;
 use crate::store::{Keeping, Taker, Unavailable};
 use crate::{AttemptId, Cause, CopyId, Extent, Message, Output, ResultId, Seq};
 

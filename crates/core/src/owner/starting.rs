@@ -15,7 +15,7 @@ use super::tasks::{Phase, RunKind, Task};
 use super::{failing, packs};
 use crate::context::Services;
 use crate::locator::Asker;
-use crate::placement::Ticket;
+use crate::policy::Ticket;
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
     ResultId, Seq,
@@ -144,7 +144,7 @@ fn enqueue(books: &mut Books, seq: Seq, services: &mut Services) {
         owner: books.results.owner.process,
         store_bytes: task.store_bytes(),
     };
-    services.placement.enqueue(ticket, &task.template);
+    services.placement.policy.enqueue(ticket, &task.template);
     books.tasks.run(seq).phase = Phase::Ready;
 }
 
@@ -177,14 +177,14 @@ pub(super) fn place(books: &mut Books, seq: Seq, best: NodeId, services: &mut Se
     }
     let sources = near(books, seq);
     let task = books.tasks.task(seq);
-    let node = services.placement.choose(best, &task.template, task.store_bytes(), &sources);
+    let node = services.placement.policy.choose(best, &task.template, task.store_bytes(), &sources);
     send(books, seq, node, None, services);
     extend_lane(books, seq, services);
     for companion in companions(books, seq) {
         let is_worth_it = books.tasks.phase(companion) == Some(Phase::Ready)
             && near(books, companion).is_empty()
             && books.tasks.task(companion).store_bytes() == 0
-            && services.placement.can_overfill(node, &books.tasks.task(companion).template)
+            && services.placement.policy.can_overfill(node, &books.tasks.task(companion).template)
             && matches!(readiness(books, companion, 0, None, services), Readiness::Ready);
         if is_worth_it {
             send(books, companion, node, None, services);
@@ -315,9 +315,9 @@ fn send(
             Some(&Entry { retains, .. }) => {
                 let mut answer = books.results.answer(input.seq, Need::Value, &mut services.cx);
                 if let Some(Answer::Stored(location)) = &mut answer {
-                    services
-                        .hubs
-                        .route(location, retains as usize, node, |hub| services.placement.is_well(hub));
+                    services.hubs.route(location, retains as usize, node, |hub| {
+                        services.placement.policy.is_well(hub)
+                    });
                 }
                 answer
             }

@@ -14,7 +14,7 @@ use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{copies, ending, failing, hedging, lineage, packs, starting};
 use crate::context::{Context, Services};
-use crate::placement::Ended;
+use crate::lanes::Ended;
 use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, Message, Need, NodeId,

@@ -17,8 +17,8 @@ use super::shelf::{Lookup, Shelf};
 use super::sources::Sources;
 use super::{Taker, Unavailable};
 use crate::context::{Context, Signal};
+use crate::policy::WORTH_A_TREE_BYTES;
 use crate::timing::{HICCUP, PING_AFTER, TICK};
-use crate::trees::WORTH_A_TREE_BYTES;
 use crate::{
     CopyId, Crawl, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Set, Sizes, Time,
     TransferId, Upstream,

@@ -7,7 +7,7 @@
 //!
 //! A hub is only advice. Finished copies are always named too.
 
-use crate::trees::WORTH_A_TREE_BYTES;
+use super::trees::WORTH_A_TREE_BYTES;
 use crate::{Location, Map, NodeId};
 
 #[derive(Clone, Debug)]

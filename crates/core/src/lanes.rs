@@ -3,40 +3,27 @@
 //! An attempt may follow another there, and wait for its outputs. Such a line of attempts is a *lane*.
 //! It runs one attempt at a time, so it takes one place in the window however long it is.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{AttemptId, Map, ResultId, Template, TemplateId, Time};
+use crate::{AttemptId, Map, NodeId, ResultId, Template, TemplateId, Time};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
 const LANE_LIMIT: u32 = 64;
 
-/// A node must have been overloaded for this long before work is recalled. While that does no good, as
-/// when the work can run nowhere else, the pause grows to the second figure.
-pub(super) const FIRST_RECALL_AFTER: Duration = Duration::from_millis(2);
-const LAST_RECALL_AFTER: Duration = Duration::from_secs(1);
+/// Only the nodes that have attempts outstanding.
+pub(crate) type Outstanding = BTreeMap<NodeId, Lanes>;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Lanes {
+pub(crate) struct Lanes {
     attempts: Map<AttemptId, Placed>,
     /// By their first attempts.
     lanes: Map<AttemptId, Lane>,
     /// The lanes that came when no CPU was free, in order. The first is taken to start when another lane ends.
     queued: VecDeque<AttemptId>,
-    pub recall: Option<Recall>,
     /// When the node last ran one of them to its end, or had an excuse not to.
     pub progressed: Time,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Recall {
-    pub due: Time,
-    pause: Duration,
-    /// The excess when work was last recalled.
-    excess: u64,
-    /// Whether the node has finished anything since then.
-    pub has_progressed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -49,7 +36,7 @@ struct Placed {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Lane {
+pub(crate) struct Lane {
     /// That of its first attempt. All of them have the same needs.
     pub template: Arc<Template>,
     pub ran_us: u64,
@@ -66,7 +53,7 @@ pub(super) struct Lane {
 
 /// How long an attempt was at the front of its lane. `None` if the lane had been given up.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Turn {
+pub(crate) struct Turn {
     pub template: TemplateId,
     pub lasted: Option<Duration>,
 }
@@ -81,24 +68,6 @@ pub(crate) struct Ended {
     pub follower: Option<AttemptId>,
     /// The last task of its lane, if it is time to top that up.
     pub extend: Option<ResultId>,
-}
-
-impl Recall {
-    pub fn new(now: Time) -> Self {
-        Self {
-            due: now + FIRST_RECALL_AFTER,
-            pause: FIRST_RECALL_AFTER,
-            excess: u64::MAX,
-            has_progressed: false,
-        }
-    }
-
-    /// Work has just been recalled.
-    pub fn note(&mut self, excess: u64, now: Time) {
-        let pause =
-            if excess < self.excess { FIRST_RECALL_AFTER } else { LAST_RECALL_AFTER.min(2 * self.pause) };
-        *self = Self { due: now + pause, pause, excess, has_progressed: false };
-    }
 }
 
 impl Lanes {
@@ -147,9 +116,6 @@ impl Lanes {
     pub fn end(&mut self, id: AttemptId, ran_us: u32, now: Time) -> Option<(Ended, Turn, Option<Lane>)> {
         let Placed { task, template, lane: first, follower, is_void } = self.attempts.remove(&id)?;
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
-        if let Some(recall) = &mut self.recall {
-            recall.has_progressed |= ran_us > 0;
-        }
         let turn = Turn { template, lasted: (!lane.is_abandoned).then(|| now - lane.front.1) };
         if ran_us > 0 {
             self.progressed = now;

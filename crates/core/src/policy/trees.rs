@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::context::Context;
+use crate::cluster::{Roster, Suspicion};
 use crate::{CopyId, Location, Map, NodeId, Sizes, Time};
 
 /// A smaller value is not worth waiting for a node that may be slow to start.
@@ -34,6 +34,15 @@ const LINGER_BYTES_PER_US: u64 = 50;
 pub(crate) struct Trees {
     my_machine: IpAddr,
     by_copy: Map<CopyId, Tree>,
+}
+
+/// What a node knows of the others.
+#[derive(Clone, Copy)]
+pub(crate) struct ClusterView<'a> {
+    pub me: NodeId,
+    pub now: Time,
+    pub roster: &'a Roster,
+    pub suspicion: &'a Suspicion,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -76,14 +85,14 @@ impl Trees {
         location: &mut Location,
         reader: NodeId,
         is_slow: impl Fn(NodeId) -> bool,
-        cx: &Context,
+        cluster: ClusterView,
     ) {
         if location.size < WORTH_A_TREE_BYTES {
             return;
         }
         if location.hops > 0 {
             // The owner chose those relays for this node. They are not for passing on.
-            if reader == cx.me.node {
+            if reader == cluster.me {
                 return;
             }
             location.sources = location.finished().into();
@@ -93,7 +102,11 @@ impl Trees {
             return;
         }
         let machine_of = |node| {
-            if node == cx.me.node { Some(self.my_machine) } else { Some(cx.roster.peer(node)?.address.ip()) }
+            if node == cluster.me {
+                Some(self.my_machine)
+            } else {
+                Some(cluster.roster.peer(node)?.address.ip())
+            }
         };
         let Some(machine) = machine_of(reader) else { return };
         let tree = self.by_copy.entry(location.copy).or_default();
@@ -103,9 +116,10 @@ impl Trees {
                     tree.add(root, machine, None);
                 }
             }
-            let is_fit = |node| !is_slow(node) && !cx.suspicion.is_suspect(node) && !cx.roster.is_dead(node);
+            let is_fit =
+                |node| !is_slow(node) && !cluster.suspicion.is_suspect(node) && !cluster.roster.is_dead(node);
             tree.join(reader, machine, is_fit);
-            tree.ends = cx.now + LINGER + Duration::from_micros(location.size / LINGER_BYTES_PER_US);
+            tree.ends = cluster.now + LINGER + Duration::from_micros(location.size / LINGER_BYTES_PER_US);
         }
         let Some(Way { sources, hops }) = &tree.members[&reader] else { return };
         let Some(&first) = sources.first() else { return };

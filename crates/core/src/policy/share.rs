@@ -5,8 +5,10 @@
 //! its share. Its turn then puts it about as far ahead on a fleet of any size. A free CPU it takes anywhere.
 
 use super::fleet::Seat;
-use crate::context::Context;
-use crate::{Job, Message, NodeId};
+use crate::Job;
+
+/// The fields of [`Message::Served`](crate::Message::Served).
+pub(crate) type Served = (u64, u64);
 
 /// Homes are random, so they must overlap well for every job to find its share in its own, and for no node
 /// to be left to jobs that deserve less than it has.
@@ -42,12 +44,10 @@ impl Share {
     }
 
     /// Brings a node up to date, if the driver queues behind others there.
-    pub fn report(&self, node: NodeId, seat: &mut Seat, cx: &mut Context) {
+    pub fn report(&self, seat: &mut Seat) -> Option<Served> {
         let cpu_us = self.served_cpu_us - std::mem::replace(&mut seat.served_cpu_us, self.served_cpu_us);
         let claim = if seat.load.others > 0 && seat.excess() > 0 { self.claim } else { 0 };
         let is_news = std::mem::replace(&mut seat.claim, claim) != claim || cpu_us > 0;
-        if claim > 0 && is_news {
-            cx.send(node, Message::Served { cpu_us, claim });
-        }
+        (claim > 0 && is_news).then_some((cpu_us, claim))
     }
 }

@@ -8,12 +8,11 @@
 //! - two are running, or else the node has never been timed;
 //! - few other nodes are in the same state, or half-way to it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::fleet::{Fleet, Seat};
-use super::lanes::{Lane, Lanes, Turn};
 use super::paces::{Estimates, fade, late_after_us, very_late_after_us};
+use crate::lanes::{Lane, Lanes, Outstanding, Turn};
 use crate::{NodeId, TemplateId, Time};
 
 /// For each node that is called stalled, this many attempts must have shown how long the kind takes.
@@ -61,7 +60,7 @@ impl Stalls {
     }
 
     /// The stalled nodes that are not yet known to be slow.
-    pub fn find(&self, outstanding: &BTreeMap<NodeId, Lanes>, fleet: &Fleet, now: Time) -> Vec<NodeId> {
+    pub fn find(&self, outstanding: &Outstanding, fleet: &Fleet, now: Time) -> Vec<NodeId> {
         let behind = outstanding.iter().filter_map(|(&node, lanes)| {
             let precedents = lanes.running().try_fold(u64::MAX, |least, lane| {
                 Some(least.min(self.far_behind(lane, lanes.progressed, now)?.count))
@@ -79,7 +78,7 @@ impl Stalls {
     }
 
     /// When all nodes slow down at once, a few still pass the limit a moment before the rest.
-    fn nearly_behind(&self, outstanding: &BTreeMap<NodeId, Lanes>, fleet: &Fleet, now: Time) -> usize {
+    fn nearly_behind(&self, outstanding: &Outstanding, fleet: &Fleet, now: Time) -> usize {
         let is_near = |&Lane { front: (template, since), .. }: &Lane| {
             self.kinds.get(template).is_some_and(|record| now - since > record.limit() / 2)
         };

@@ -1,0 +1,220 @@
+//! Sends attempts to the nodes that the [scheduler](crate::policy) advises, and keeps track of them.
+//!
+//! Every attempt is remembered until its runner has ended it, or has had its verdict.
+
+use std::sync::Arc;
+
+use crate::context::Context;
+use crate::lanes::{Ended, Lanes, Outstanding};
+use crate::policy::{Scheduler, Ticket, WithoutWorkers};
+use crate::{
+    Attempt, AttemptId, Defined, Definition, Exit, Load, Map, Message, NodeId, Outcome, OwnerId, Profile,
+    ResultId, Set, Sizes, Template, Time, Warning,
+};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Placement {
+    pub policy: Scheduler,
+    outstanding: Outstanding,
+    defined: Map<NodeId, Defined>,
+    /// They get no more attempts, though they may have some outstanding.
+    draining: Set<NodeId>,
+    next_attempt: u64,
+}
+
+impl Placement {
+    pub fn new(me: NodeId) -> Self {
+        let (outstanding, defined, draining, next_attempt) = Default::default();
+        Self { policy: Scheduler::new(me), outstanding, defined, draining, next_attempt }
+    }
+
+    // Attempts
+
+    pub fn can_follow(&self, node: NodeId, leader: AttemptId, template: &Template) -> bool {
+        !template.spread
+            && self.outstanding.get(&node).is_some_and(|lanes| lanes.can_follow(leader, template))
+    }
+
+    pub fn new_attempt(&mut self) -> AttemptId {
+        self.next_attempt += 1;
+        AttemptId(self.next_attempt)
+    }
+
+    /// `is_second` if another attempt of the task is still out.
+    pub fn send(
+        &mut self,
+        node: NodeId,
+        attempt: Attempt,
+        template: &Arc<Template>,
+        is_second: bool,
+        cx: &mut Context,
+    ) {
+        let lanes = self.outstanding.entry(node).or_default();
+        if let Some(leader) = attempt.follows {
+            lanes.follow(leader, attempt.id, attempt.task, template.id);
+        } else {
+            let is_charged = self.policy.is_charged(template);
+            lanes.start(attempt.id, attempt.task, template.clone(), is_charged, is_second, cx.now);
+            let (must_wait, served) = self.policy.on_lane_started(node, template, cx.now);
+            if must_wait {
+                lanes.note_queued(attempt.id);
+            }
+            served.into_iter().for_each(|(cpu_us, claim)| cx.send(node, Message::Served { cpu_us, claim }));
+        }
+        let definition = self.defined.entry(node).or_default().add(template);
+        if definition != Definition::Known {
+            if definition == Definition::NewAfterForgetting {
+                cx.send(node, Message::UndefineAll);
+            }
+            cx.send(node, Message::Define(template.clone()));
+        }
+        cx.send(node, Message::Run(attempt));
+    }
+
+    pub fn on_ended(
+        &mut self,
+        node: NodeId,
+        attempt: AttemptId,
+        outcome: &Outcome,
+        now: Time,
+    ) -> Option<Ended> {
+        let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
+        let lanes = self.outstanding.get_mut(&node)?;
+        let (ended, turn, finished) = lanes.end(attempt, ran_us, now)?;
+        if lanes.len() == 0 {
+            self.outstanding.remove(&node);
+        }
+        self.policy.on_attempt_ended(node, turn, outcome, &self.outstanding, now);
+        if let Some(lane) = finished {
+            self.policy.on_lane_ended(node, &lane, ran_us > 0);
+        }
+        Some(ended)
+    }
+
+    pub fn void(&mut self, node: NodeId, attempt: AttemptId) -> Vec<(AttemptId, ResultId)> {
+        self.outstanding.get_mut(&node).map(|lanes| lanes.void(attempt)).unwrap_or_default()
+    }
+
+    /// The attempts on a suspect or a straggler that should now be made elsewhere. They stay outstanding.
+    pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, ResultId)> {
+        let can_move = |template: &Template| self.policy.has_well_node_for(template);
+        self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
+    }
+
+    /// Drops a dead owner's ready tasks, and returns the nodes that have attempts of it.
+    pub fn on_owner_gone(&mut self, owner: OwnerId) -> impl Iterator<Item = NodeId> {
+        self.policy.on_owner_gone(owner.process);
+        let has_attempts = move |lanes: &Lanes| lanes.attempts().iter().any(|(_, task)| task.owner == owner);
+        self.outstanding.iter().filter(move |(_, lanes)| has_attempts(lanes)).map(|(&node, _)| node)
+    }
+
+    /// It looks at every attempt, so it is for rare occasions.
+    pub fn attempts_of(&self, task: ResultId) -> Vec<(NodeId, AttemptId)> {
+        let all = self
+            .outstanding
+            .iter()
+            .flat_map(|(&node, lanes)| lanes.attempts().into_iter().map(move |each| (node, each)));
+        all.filter(|(_, (_, of))| *of == task).map(|(node, (attempt, _))| (node, attempt)).collect()
+    }
+
+    /// No worker could start for a task on `node`. Returns whether a sound node fits it, or one that is expected back.
+    pub fn can_do_better(&mut self, template: &Template, node: NodeId, exit: Exit, cx: &mut Context) -> bool {
+        let advice = self.policy.without_workers(template, cx.now);
+        if advice == (WithoutWorkers::Wait { warn_driver: true }) {
+            let warning = Warning::NoWorkers { task: template.name.clone(), node, exit };
+            cx.send(template.job.driver, Message::Warn(warning));
+        }
+        advice != WithoutWorkers::NoBetterNode
+    }
+
+    // Nodes
+
+    pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, cx: &Context) {
+        if !self.is_draining(node) {
+            self.policy.on_joined(node, profile, cx.suspicion.is_suspect(node));
+        }
+    }
+
+    pub fn on_draining(&mut self, node: NodeId, cx: &Context) {
+        if !self.is_draining(node) {
+            self.expect_back(node, cx);
+            self.draining.insert(node);
+            self.policy.on_draining(node);
+        }
+    }
+
+    /// A node is leaving the fleet, or left before this one joined.
+    pub fn expect_back(&mut self, node: NodeId, cx: &Context) {
+        if let Some(profile) = cx.roster.get(node).and_then(|member| member.profile.as_ref())
+            && !self.is_draining(node)
+        {
+            self.policy.expect_back(node, profile, cx.now);
+        }
+    }
+
+    pub fn is_draining(&self, node: NodeId) -> bool {
+        self.draining.contains(&node)
+    }
+
+    pub fn on_load(&mut self, node: NodeId, reported: Load, cx: &mut Context) {
+        if self.policy.has_excuse(node) {
+            self.outstanding.entry(node).and_modify(|lanes| lanes.progressed = cx.now);
+        }
+        if let Some((cpu_us, claim)) = self.policy.on_load(node, reported) {
+            cx.send(node, Message::Served { cpu_us, claim });
+        }
+    }
+
+    /// Forgets a node, and returns the attempts that it will never end.
+    pub fn on_lost(&mut self, node: NodeId) -> Vec<Ended> {
+        self.defined.remove(&node);
+        self.draining.remove(&node);
+        let lanes = self.outstanding.remove(&node).unwrap_or_default();
+        self.policy.on_lost(node, &lanes);
+        let ended = |(id, task)| Ended { id, task, is_void: true, follower: None, extend: None };
+        lanes.attempts().into_iter().map(ended).collect()
+    }
+
+    /// The nodes that should be heard from.
+    pub fn awaited(&mut self, now: Time) -> impl Iterator<Item = NodeId> {
+        self.policy.awaited(&self.outstanding, now)
+    }
+
+    /// The nodes whose work should now be done again elsewhere.
+    pub fn stragglers(&mut self, now: Time) -> Vec<NodeId> {
+        self.policy.stragglers(&self.outstanding, now)
+    }
+
+    // Clocks
+
+    /// Call it before each round of choosing.
+    pub fn advance(&mut self, now: Time) {
+        self.policy.advance(&self.outstanding, now);
+    }
+
+    /// Recalls work that has waited while a CPU is free elsewhere. Says when to be called again.
+    pub fn rebalance(&mut self, cx: &mut Context) -> Option<Time> {
+        let plan = self.policy.plan_recalls(&self.outstanding, cx.now);
+        plan.cpu_by_node.into_iter().for_each(|(node, cpu)| cx.send(node, Message::Recall { cpu }));
+        plan.wake
+    }
+
+    /// `is_waiting` tells a ticket from a stale one.
+    pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
+        self.policy.review_broken(cx.now);
+        for (node, cpu) in self.policy.review_homes(&self.outstanding) {
+            cx.send(node, Message::Recall { cpu });
+        }
+        for template in self.policy.review_ready(is_waiting, cx.now) {
+            let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
+            cx.send(template.job.driver, Message::Warn(warning));
+        }
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        vec![
+            ("ready tasks", self.policy.ready_tasks()),
+            ("attempts", self.outstanding.values().map(Lanes::len).sum()),
+        ]
+    }
+}

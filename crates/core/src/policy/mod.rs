@@ -1,0 +1,34 @@
+//! Advice: choices that make the cluster fast and fair, and that no promise depends on.
+//!
+//! A policy is told what has happened, is shown read-only views, and returns choices. It has no way to send a message,
+//! free a value or kill a process. So a mistake here can delay a job, but cannot change or lose its results.
+//!
+//! | File | Advises |
+//! |---|---|
+//! | `scheduler` | which task goes to which node, drawing on the files below |
+//! | `ready` | which task goes next |
+//! | `fleet` | which node has room for it |
+//! | `footprint` | whether it is worth a new worker |
+//! | `share` | where to queue behind other jobs |
+//! | `recalls` | which queued tasks to take back for a free CPU |
+//! | `paces` | how long tasks take, and which nodes are slow |
+//! | `stalls` | which nodes are so slow that nothing of theirs ends |
+//! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
+//! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
+
+mod absentees;
+mod fleet;
+mod footprint;
+mod hubs;
+mod paces;
+mod ready;
+mod recalls;
+mod scheduler;
+mod share;
+mod stalls;
+mod trees;
+
+pub(crate) use hubs::Hubs;
+pub(crate) use ready::Ticket;
+pub(crate) use scheduler::{Scheduler, WithoutWorkers};
+pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

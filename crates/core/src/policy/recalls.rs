@@ -1,0 +1,102 @@
+//! Which queued tasks to take back from their nodes, because a CPU is free elsewhere.
+
+use std::time::Duration;
+
+use super::fleet::Fleet;
+use crate::lanes::Outstanding;
+use crate::{Map, NodeId, Time};
+
+/// A node must have been overloaded for this long before work is recalled. While that does no good, as
+/// when the work can run nowhere else, the pause grows to the second figure.
+const FIRST_RECALL_AFTER: Duration = Duration::from_millis(2);
+const LAST_RECALL_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Recalls {
+    overloaded: Map<NodeId, Backoff>,
+    next_review: Time,
+}
+
+/// What to recall now, and when to ask again.
+#[derive(Debug, Default)]
+pub(crate) struct RecallPlan {
+    pub cpu_by_node: Vec<(NodeId, u64)>,
+    pub wake: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Backoff {
+    due: Time,
+    pause: Duration,
+    /// The excess when work was last recalled.
+    excess: u64,
+    /// Whether the node has finished anything since then.
+    has_progressed: bool,
+}
+
+impl Recalls {
+    pub fn on_progress(&mut self, node: NodeId) {
+        if let Some(backoff) = self.overloaded.get_mut(&node) {
+            backoff.has_progressed = true;
+        }
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.overloaded.remove(&node);
+    }
+
+    pub fn plan(
+        &mut self,
+        outstanding: &Outstanding,
+        fleet: &mut Fleet,
+        may_be_cold: bool,
+        now: Time,
+    ) -> RecallPlan {
+        let mut plan = RecallPlan::default();
+        if fleet.free_cpu(1, may_be_cold) == 0 {
+            return plan;
+        }
+        if now < self.next_review {
+            return RecallPlan { wake: Some(self.next_review), ..plan };
+        }
+        self.next_review = now + FIRST_RECALL_AFTER;
+        let mut free = fleet.free_cpu(outstanding.keys().map(|&node| fleet.excess(node)).sum(), may_be_cold);
+        for &node in outstanding.keys() {
+            let excess = fleet.excess(node);
+            if excess == 0 {
+                self.forget(node);
+                continue;
+            }
+            let backoff = self.overloaded.entry(node).or_insert(Backoff::new(now));
+            if now >= backoff.due && free > 0 {
+                // A node that is getting on keeps half of its backlog.
+                let is_stuck = !backoff.has_progressed;
+                let cpu = if is_stuck { excess } else { free.clamp(excess / 2, excess) };
+                plan.cpu_by_node.push((node, cpu));
+                fleet.update(node, |seat| seat.is_stuck = is_stuck);
+                free = free.saturating_sub(cpu);
+                backoff.note_recall(excess, now);
+            }
+            let due = backoff.due.max(self.next_review);
+            plan.wake = Some(plan.wake.map_or(due, |wake| wake.min(due)));
+        }
+        plan
+    }
+}
+
+impl Backoff {
+    fn new(now: Time) -> Self {
+        Self {
+            due: now + FIRST_RECALL_AFTER,
+            pause: FIRST_RECALL_AFTER,
+            excess: u64::MAX,
+            has_progressed: false,
+        }
+    }
+
+    fn note_recall(&mut self, excess: u64, now: Time) {
+        let pause =
+            if excess < self.excess { FIRST_RECALL_AFTER } else { LAST_RECALL_AFTER.min(2 * self.pause) };
+        *self = Self { due: now + pause, pause, excess, has_progressed: false };
+    }
+}

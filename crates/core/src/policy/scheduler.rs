@@ -1,0 +1,494 @@
+//! Which node each of this node's tasks should go to.
+//!
+//! Tasks are pushed straight to runners, within a window on each that is just deep enough to hide a round
+//! trip. When a CPU is free somewhere and nothing is left to send there, queued work is recalled.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::absentees::Absentees;
+use super::fleet::{Fleet, Request, Seat};
+use super::footprint::Footprint;
+use super::paces::{Paces, SCORE_LASTS};
+use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
+use super::recalls::{RecallPlan, Recalls};
+use super::share::{Served, Share};
+use super::stalls::Stalls;
+use crate::cluster::Suspicion;
+use crate::lanes::{Lane, Lanes, Outstanding, Turn};
+use crate::{JobId, Load, Map, NodeId, Outcome, ProcessId, Profile, Template, Time, UNIT};
+
+/// A window holds about this much work for each CPU, beyond what is running.
+const WINDOW_US: u64 = 4_000;
+const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
+
+/// A line is running out when it has no more than this many tasks for each CPU.
+const LAST_ROUNDS: usize = 16;
+
+/// Broken nodes are tried again once none has failed for this long. If each had a clock of its own, a job
+/// whose workers can start nowhere would go round a large cluster for ever.
+const FORGIVE_AFTER: Duration = Duration::from_secs(30);
+
+const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Scheduler {
+    ready: Ready,
+    fleet: Fleet,
+    footprint: Footprint,
+    /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
+    cpu_by_job: Map<JobId, u64>,
+    absentees: Absentees,
+    paces: Paces,
+    stalls: Stalls,
+    recalls: Recalls,
+    next_roll_call: Time,
+    forgive_at: Option<Time>,
+    me: NodeId,
+    share: Share,
+}
+
+/// The queues that may still have a task to place in this round. The job that has least outstanding for its weight
+/// goes first, and within a job the most urgent task.
+pub(crate) struct Round(BinaryHeap<(Reverse<u64>, Ticket, QueueId)>);
+
+/// What to do about a task for which a node could start no worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WithoutWorkers {
+    TryAnotherNode,
+    /// A node that fits it is expected back.
+    Wait {
+        warn_driver: bool,
+    },
+    NoBetterNode,
+}
+
+impl Scheduler {
+    pub fn new(me: NodeId) -> Self {
+        Self {
+            ready: Ready::default(),
+            fleet: Fleet::new(me),
+            footprint: Footprint::default(),
+            cpu_by_job: Map::default(),
+            absentees: Absentees::default(),
+            paces: Paces::default(),
+            stalls: Stalls::default(),
+            recalls: Recalls::default(),
+            next_roll_call: Time::default(),
+            forgive_at: None,
+            me,
+            share: Share::default(),
+        }
+    }
+
+    // Choosing
+
+    pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>) {
+        self.ready.push(ReadyTask { ticket, template: template.clone() });
+    }
+
+    /// Call it before each round of choosing.
+    pub fn advance(&mut self, outstanding: &Outstanding, now: Time) {
+        if outstanding.is_empty() {
+            self.footprint.on_idle();
+        }
+        self.footprint.advance(now, self.fleet.warm_cpus());
+    }
+
+    /// `links` counts the tasks that wait in a chain behind one.
+    pub fn put_long_chains_first(&mut self, links: impl FnMut(&Ticket) -> usize) {
+        self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.cpus(), links);
+    }
+
+    pub fn begin_round(&mut self, now: Time) -> Round {
+        let (mut open, mut closed) = (BinaryHeap::new(), Vec::new());
+        for (id, queue) in self.ready.queues() {
+            if self.best(queue).is_some() {
+                open.push(self.turn_of(id, queue));
+            } else if !self.fleet.can_run(&queue.first().template.needs, |_| true) {
+                closed.push(id);
+            }
+        }
+        for id in closed {
+            self.ready.park(id, now, |needs| self.fleet.can_run(needs, |_| true));
+            open.extend(self.ready.get(id).map(|queue| self.turn_of(id, queue)));
+        }
+        Round(open)
+    }
+
+    /// The next task and a node with room for it, if there are both.
+    pub fn next(&mut self, Round(open): &mut Round) -> Option<(Ticket, NodeId)> {
+        loop {
+            let (.., id) = open.pop()?;
+            let Some(node) = self.ready.get(id).and_then(|queue| self.best(queue)) else { continue };
+            let task = self.ready.pop(id)?;
+            open.extend(self.ready.get(id).map(|queue| self.turn_of(id, queue)));
+            return Some((task.ticket, node));
+        }
+    }
+
+    /// Improves on the node from [`Self::next`], given those that have the task's bytes.
+    pub fn choose(&mut self, best: NodeId, template: &Template, store_bytes: u64, near: &[NodeId]) -> NodeId {
+        let request = Request { store_bytes, ..self.request(template) };
+        if template.spread {
+            return self.fleet.take_turn(best, request);
+        }
+        let node =
+            near.iter().copied().find(|&node| self.fleet.is_as_good(node, best, request)).unwrap_or(best);
+        if !template.needs.named.is_empty() {
+            self.fleet.note_turn(node);
+        }
+        node
+    }
+
+    /// Whether a task may go to a node whose window is full, for the sake of the bytes. That costs nothing
+    /// while plenty of other work is waiting, since no CPU elsewhere will go short.
+    pub fn can_overfill(&self, node: NodeId, template: &Template) -> bool {
+        let waiting = self.ready.get(QueueId::of(template, 0)).map_or(0, ReadyQueue::len);
+        let request = self.request(template);
+        let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
+        !template.spread && waiting > 2 * self.fleet.cpus() && self.fleet.takes(node, doubled)
+    }
+
+    // Attempts
+
+    pub fn is_charged(&self, template: &Template) -> bool {
+        template.job.driver == self.me && self.share.has_rivals()
+    }
+
+    /// Returns whether the lane must wait there for a CPU, and what the node should be told.
+    pub fn on_lane_started(
+        &mut self,
+        node: NodeId,
+        template: &Template,
+        now: Time,
+    ) -> (bool, Option<Served>) {
+        let (is_drivers, mut advice) = (template.job.driver == self.me, (false, None));
+        if is_drivers {
+            self.share.adopt(&template.job, self.fleet.homes());
+        }
+        *self.cpu_by_job.entry(template.job.id()).or_default() += template.needs.weight();
+        self.footprint.on_sent(self.paces.lane_us(template.id), now);
+        self.fleet.update(node, |seat| {
+            seat.is_warm = true;
+            seat.mine.cpu += template.needs.weight();
+            seat.mine.add_named(&template.needs);
+            advice = (seat.is_oversubscribed(), is_drivers.then(|| self.share.report(seat)).flatten());
+        });
+        advice
+    }
+
+    /// `outstanding` no longer has the attempt.
+    pub fn on_attempt_ended(
+        &mut self,
+        node: NodeId,
+        turn: Turn,
+        outcome: &Outcome,
+        outstanding: &Outstanding,
+        now: Time,
+    ) {
+        if !outstanding.contains_key(&node) {
+            self.recalls.forget(node);
+        }
+        if !matches!(outcome, Outcome::HandedBack) {
+            self.footprint.on_progress(now);
+        }
+        match *outcome {
+            Outcome::NoWorker(_) => {
+                self.fleet.set_broken(node, true);
+                self.forgive_at = Some(now + FORGIVE_AFTER);
+            }
+            Outcome::Returned { ran_us: ran_us @ 1.., took_us, .. } => {
+                self.fleet.set_broken(node, false);
+                self.recalls.on_progress(node);
+                self.stalls.on_returned(turn, ran_us.into(), now);
+                let is_busy = |other: &&NodeId| {
+                    **other != node && self.fleet.seat(**other).is_some_and(|seat| !seat.has_excuse())
+                };
+                let others_are_idle =
+                    || outstanding.keys().filter(is_busy).count() < self.fleet.most_laggards();
+                let is_slow = took_us.map(|took_us| {
+                    self.paces.on_attempt(
+                        node,
+                        turn.template,
+                        ran_us.into(),
+                        took_us.into(),
+                        now,
+                        others_are_idle,
+                    )
+                });
+                self.fleet.on_returned(node, is_slow);
+            }
+            _ => {}
+        }
+    }
+
+    /// `has_run` unless its last attempt was handed back, failed or was lost.
+    pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool) {
+        self.uncount(&lane.template);
+        let cpu_us = if lane.is_charged { lane.ran_us * lane.template.needs.weight() } else { 0 };
+        self.share.served_cpu_us += cpu_us;
+        self.fleet.update(node, |seat| {
+            seat.served_cpu_us += cpu_us;
+            seat.mine.cpu -= lane.template.needs.weight();
+            seat.mine.subtract_named(&lane.template.needs);
+        });
+        if has_run {
+            self.paces.on_lane(lane.template.id, lane.ran_us, WINDOW_US);
+        }
+    }
+
+    pub fn on_owner_gone(&mut self, owner: ProcessId) {
+        self.ready.retain(|ticket| ticket.owner != owner);
+    }
+
+    // Nodes
+
+    pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, is_suspect: bool) {
+        self.fleet.add(node, profile, is_suspect);
+        self.ready.unpark(&profile.resources);
+    }
+
+    pub fn on_draining(&mut self, node: NodeId) {
+        self.fleet.remove(node);
+    }
+
+    pub fn on_lost(&mut self, node: NodeId, lanes: &Lanes) {
+        self.fleet.remove(node);
+        self.paces.forget(node);
+        self.recalls.forget(node);
+        lanes.iter().for_each(|lane| self.uncount(&lane.template));
+    }
+
+    /// A node is leaving the fleet, and may only be restarting.
+    pub fn expect_back(&mut self, node: NodeId, profile: &Arc<Profile>, now: Time) {
+        if !self.fleet.is_broken(node) {
+            self.absentees.add(profile, now);
+        }
+    }
+
+    /// The nodes that are staying take turns to inherit copies.
+    pub fn next_heir(&mut self) -> Option<NodeId> {
+        self.fleet.next_heir()
+    }
+
+    /// Whether this node's lanes there may be waiting for something that is no fault of the runner's.
+    pub fn has_excuse(&self, node: NodeId) -> bool {
+        self.fleet.seat(node).is_some_and(Seat::has_excuse)
+    }
+
+    pub fn on_load(&mut self, node: NodeId, reported: Load) -> Option<Served> {
+        let mut served = None;
+        self.fleet.update(node, |seat| {
+            seat.load = reported;
+            if seat.claim == 0 && seat.excess() > 0 {
+                served = self.share.report(seat);
+            }
+        });
+        served
+    }
+
+    pub fn on_cooled(&mut self, node: NodeId) {
+        self.fleet.update(node, |seat| seat.is_warm = false);
+    }
+
+    /// A node that falls silent again and again is shunned, since each time strands all that it has made. If
+    /// many are silent at once, the fault is not theirs.
+    pub fn on_suspected(&mut self, node: NodeId, suspicion: &Suspicion, now: Time) {
+        let is_alone = suspicion.suspects().nth(self.fleet.most_laggards()).is_none();
+        let mut before = None;
+        self.fleet.update(node, |seat| {
+            seat.is_suspect = true;
+            before = is_alone.then(|| seat.fell_silent.replace(now)).flatten();
+        });
+        // That reaches back beyond a shunning, during which it is seldom waited for.
+        if before.is_some_and(|before| now - before < 2 * SCORE_LASTS) {
+            self.fleet.shun(node, now);
+        }
+    }
+
+    pub fn on_cleared(&mut self, node: NodeId) {
+        self.fleet.update(node, |seat| seat.is_suspect = false);
+    }
+
+    pub fn without_workers(&mut self, template: &Template, now: Time) -> WithoutWorkers {
+        if self.fleet.has_sound_node_for(&template.needs) {
+            WithoutWorkers::TryAnotherNode
+        } else if self.absentees.can_run(&template.needs) {
+            WithoutWorkers::Wait { warn_driver: self.absentees.wait(template.job.driver, now) }
+        } else {
+            WithoutWorkers::NoBetterNode
+        }
+    }
+
+    /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
+    pub fn has_store_for(&self, template: &Template, size: u64) -> bool {
+        let mut profiles = self.fleet.profiles().chain(self.absentees.profiles());
+        profiles.any(|profile| profile.store_bytes >= size && profile.resources.can_run(&template.needs))
+    }
+
+    pub fn review_broken(&mut self, now: Time) {
+        self.absentees.expire(now);
+        if self.forgive_at.take_if(|due| *due <= now).is_some() {
+            self.fleet.forgive_broken();
+        }
+    }
+
+    /// The nodes whose work should now be done again elsewhere: the slow if other CPUs have none, and the shunned in
+    /// any case, since whatever more they make will be stranded.
+    pub fn stragglers(&mut self, outstanding: &Outstanding, now: Time) -> Vec<NodeId> {
+        for node in self.paces.lapse(now) {
+            self.fleet.update(node, |seat| seat.is_slow = false);
+        }
+        let lapsed = self.fleet.shunned().iter().filter(|(_, named)| now - **named >= SCORE_LASTS);
+        for node in lapsed.map(|(&node, _)| node).collect::<Vec<_>>() {
+            self.fleet.pardon(node);
+        }
+        let mut laggards: Vec<_> = self.fleet.shunned().keys().copied().collect();
+        if self.has_cpu_to_spare(outstanding) {
+            for node in self.stalls.find(outstanding, &self.fleet, now) {
+                self.paces.condemn(node, now);
+                self.fleet.update(node, |seat| seat.is_slow = true);
+            }
+            laggards.extend(self.paces.slow());
+        }
+        laggards.retain(|node| outstanding.contains_key(node));
+        laggards
+    }
+
+    /// Whether a CPU would still be free once all the work that is waiting, here or on a runner, had been given one.
+    fn has_cpu_to_spare(&self, outstanding: &Outstanding) -> bool {
+        if self.fleet.free_cpu(1, true) == 0 {
+            return false;
+        }
+        let placeable = self.ready.queues().filter(|(_, queue)| self.best(queue).is_some());
+        let here =
+            placeable.map(|(_, queue)| queue.first().template.needs.cpu.saturating_mul(queue.len() as u64));
+        let seats = outstanding.keys().filter_map(|&node| self.fleet.seat(node));
+        let there = seats.filter(|seat| seat.is_usable()).map(Seat::excess);
+        let waiting = here.chain(there).fold(0, u64::saturating_add);
+        self.fleet.free_cpu(waiting.saturating_add(1), true) > waiting
+    }
+
+    /// Leaves out for a while a node whose outputs are slow to fetch.
+    pub fn shun(&mut self, node: NodeId, now: Time) {
+        self.fleet.shun(node, now);
+    }
+
+    /// Whether the node is staying, and nothing is known against it.
+    pub fn is_well(&self, node: NodeId) -> bool {
+        self.fleet.seat(node).is_some_and(Seat::is_well)
+    }
+
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.fleet.shunned().contains_key(&node)
+    }
+
+    pub fn idle_cpus_besides(&self, node: NodeId, enough: usize) -> usize {
+        self.fleet.idle_cpus_besides(node, enough)
+    }
+
+    pub fn has_well_node_for(&self, template: &Template) -> bool {
+        self.fleet.can_run(&template.needs, Seat::is_well)
+    }
+
+    /// How long such a task would take, if a node that is well could run it.
+    pub fn time_elsewhere(&self, template: &Template) -> Option<Duration> {
+        self.stalls.mean(template.id).filter(|_| self.has_well_node_for(template))
+    }
+
+    /// The nodes that should be heard from. Hundreds of jobs may be queueing on one that is shared, so
+    /// each asks after it less often.
+    pub fn awaited(&mut self, outstanding: &Outstanding, now: Time) -> impl Iterator<Item = NodeId> {
+        let is_roll_call = now >= self.next_roll_call;
+        if is_roll_call {
+            self.next_roll_call = now + ROLL_CALL_EVERY;
+        }
+        let fleet = &self.fleet;
+        outstanding.keys().copied().filter(move |&node| is_roll_call || !fleet.is_contended(node))
+    }
+
+    // Clocks
+
+    pub fn review_homes(&mut self, outstanding: &Outstanding) -> Vec<(NodeId, u64)> {
+        if outstanding.is_empty() {
+            return Vec::new();
+        }
+        let homes_before = self.fleet.homes();
+        let rivalry = |&node| self.fleet.seat(node).map_or(0, |seat| seat.load.rivalry);
+        self.fleet.keep_homes(self.share.review(outstanding.keys().map(rivalry)));
+        if self.fleet.homes() >= homes_before {
+            return Vec::new();
+        }
+        // What it has queued on the nodes that it gives up would all run soon, and leave it deep in debt.
+        let given_up = outstanding.keys().filter(|&&node| self.fleet.is_avoided(node));
+        given_up.map(|&node| (node, self.fleet.excess(node))).collect()
+    }
+
+    pub fn plan_recalls(&mut self, outstanding: &Outstanding, now: Time) -> RecallPlan {
+        if outstanding.is_empty() {
+            return RecallPlan::default();
+        }
+        let may_be_cold = self.footprint.should_move(self.fleet.warm_cpus());
+        let patience = self.footprint.deadline().filter(|_| self.fleet.has_cold());
+        let plan = self.recalls.plan(outstanding, &mut self.fleet, may_be_cold, now);
+        RecallPlan { wake: plan.wake.into_iter().chain(patience).min(), ..plan }
+    }
+
+    /// Returns the tasks whose drivers should be warned that no node fits them. `is_waiting` tells a ticket from a stale one.
+    pub fn review_ready(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, now: Time) -> Vec<Arc<Template>> {
+        self.ready.drop_stale(is_waiting);
+        self.ready.take_warnings(now)
+    }
+
+    pub fn ready_tasks(&self) -> usize {
+        self.ready.len()
+    }
+
+    fn turn_of(&self, id: QueueId, queue: &ReadyQueue) -> (Reverse<u64>, Ticket, QueueId) {
+        let ReadyTask { ticket, template } = queue.first();
+        let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
+        (Reverse(cpu.saturating_mul(UNIT) / template.job.weight.max(1)), *ticket, id)
+    }
+
+    /// A lane that began with this template is over.
+    fn uncount(&mut self, template: &Template) {
+        let cpu = self.cpu_by_job.get_mut(&template.job.id()).expect("its lane was counted");
+        *cpu -= template.needs.weight();
+        if *cpu == 0 {
+            self.cpu_by_job.remove(&template.job.id());
+        }
+    }
+
+    fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
+        let ReadyTask { ticket, template } = queue.first();
+        if self.absentees.is_pausing(&template.needs) && !self.fleet.has_sound_node_for(&template.needs) {
+            return None;
+        }
+        // If the larger stores have gone for good, the task must run again to fail with the right error.
+        let has_store = ticket.store_bytes > 0 && self.has_store_for(template, ticket.store_bytes);
+        let request = Request {
+            store_bytes: if has_store { ticket.store_bytes } else { 0 },
+            inherits_resources: ticket.rank.inherits_resources,
+            ..self.request(template)
+        };
+        let is_choosy = template.spread || !template.needs.named.is_empty();
+        let lane_us = self.paces.lane_us(template.id);
+        let may_be_cold =
+            is_choosy || self.footprint.should_grow(lane_us, queue.len(), self.fleet.warm_cpus());
+        self.fleet.best(Request { may_be_cold, ..request })
+    }
+
+    fn request<'a>(&self, template: &'a Template) -> Request<'a> {
+        let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
+        Request {
+            needs: &template.needs,
+            backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
+            store_bytes: 0,
+            inherits_resources: false,
+            may_be_cold: true,
+        }
+    }
+}
