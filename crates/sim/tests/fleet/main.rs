@@ -2,10 +2,13 @@
 //!
 //! Run with `--release -- --include-ignored --nocapture` to see the figures, the largest fleet's among them.
 
+mod costs;
 mod driver;
+mod nights;
 mod references;
 mod shares;
 mod starts;
+mod transfers;
 mod worker;
 mod world;
 

@@ -33,7 +33,7 @@ fn after_single_calls(length: Duration, rng: &mut fastrand::Rng) -> (World<Erran
 fn hundreds_of_jobs_with_bursts_of_empty_tasks_stop_forking() {
     let ((mut world, mut drivers), mut rng) = (fleet(32, 4, DRIVERS), fastrand::Rng::with_seed(1));
     // So long did a start take on a machine that was swamped by them.
-    world.fork = Duration::from_millis(40);
+    world.network.costs.fork = Duration::from_millis(40);
     let harmonic: f64 = (1..=DRIVERS).map(|rank| 1.0 / rank as f64).sum();
     let mut offer = |millis: std::ops::Range<usize>| {
         for milli in millis {

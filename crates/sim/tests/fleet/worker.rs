@@ -3,7 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tenure_core::{Assignment, Checksum, Digest, Ending, NodeId, OwnerId, Payload, Request, Sealed, Time};
+use tenure_core::{
+    Argument, Assignment, CARRIED_BYTES, Checksum, Digest, Ending, Extent, NodeId, OwnerId, Payload, Request,
+    RequestId, Sealed, Time, View,
+};
 
 /// What a test's tasks do, and what a worker remembers between them.
 pub trait Program {
@@ -31,11 +34,15 @@ pub struct Worker<P> {
     turnstile: u64,
     /// The size of the running task's output, and how long it takes.
     making: Option<(u64, Duration)>,
+    /// The running task's views of its inputs.
+    pinned: Vec<Extent>,
+    last_written: Option<Extent>,
 }
 
 impl<P: Program> Worker<P> {
     pub fn new(id: OwnerId) -> Self {
-        Self { program: P::new(id), line: VecDeque::new(), turnstile: 0, making: None }
+        let (line, turnstile, making, pinned, last_written) = Default::default();
+        Self { program: P::new(id), line, turnstile, making, pinned, last_written }
     }
 
     pub fn assign(&mut self, assignment: Assignment) {
@@ -47,15 +54,30 @@ impl<P: Program> Worker<P> {
         let assignment = if self.making.is_some() { None } else { self.line.pop_front() }?;
         assert_eq!(assignment.turn, self.turnstile);
         let run = self.program.run(&assignment.args);
+        self.pinned.extend(assignment.inputs.iter().filter_map(|input| match input {
+            Argument::View(View::Mapped(extent)) => Some(*extent),
+            Argument::View(View::Inline(_)) => None,
+            Argument::Previous(_) => self.last_written,
+        }));
         (self.turnstile, self.making) = (self.turnstile + 1, Some((run.output_bytes, run.length)));
         Some((assignment.task.owner.node, run))
     }
 
-    pub fn finish(&mut self) -> Request {
+    /// What the running task must ask before it can finish, if its output is too large to go in a message.
+    pub fn request_for_room(&self) -> Option<Request> {
+        let (size, _) = self.making.filter(|(size, _)| *size > CARRIED_BYTES)?;
+        Some(Request::Create { request: RequestId(self.turnstile as _), size })
+    }
+
+    pub fn finish(&mut self, written: Option<Extent>) -> impl Iterator<Item = Request> + use<P> {
         let (output_bytes, length) = self.making.take().expect("it is running");
-        let payload = Payload::Bytes(vec![0; output_bytes as usize].into());
+        let carried = || Payload::Bytes(vec![0; output_bytes as usize].into());
+        let payload = written.map_or_else(carried, Payload::Written);
+        self.last_written = written;
         let outputs = vec![Sealed { payload, checksum: Checksum(0), digest: Digest(0), inner: Vec::new() }];
-        Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: length.as_micros() as u32 })
+        let ending = Ending::Returned { outputs, loaded_names: false, ran_us: length.as_micros() as u32 };
+        let unpin = (!self.pinned.is_empty()).then(|| Request::Unpin(std::mem::take(&mut self.pinned)));
+        unpin.into_iter().chain([Request::Done(ending)])
     }
 
     /// Returns how far it had claimed.

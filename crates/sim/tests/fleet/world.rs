@@ -1,7 +1,8 @@
 //! A real head and thousands of real cores, on a network with a fixed delay that counts what it carries.
 //!
 //! The simulator proper audits every result as it goes, which a fleet does not allow. To fit in memory, a node
-//! that submits no tasks is shown only the roster's lines for drivers and for itself. The others are still counted.
+//! that submits no tasks is shown only the roster's lines for drivers, for itself, and for the sources of its
+//! inputs. The others are still counted.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -9,22 +10,27 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    ConnectionId, Effect, Event, Exit, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Member, Moment,
-    Node, NodeConfig, NodeId, Origin, OwnerId, Peer, ProcessId, Profile, Reply, Request, Resources, Time,
-    timing,
+    ConnectionId, DownloadError, Effect, Event, Exit, Extent, FromHead, Head, HeadConfig, HeadEffect,
+    HeadEvent, Incarnation, Input, Member, Message, Moment, Node, NodeConfig, NodeId, Origin, OwnerId, Peer,
+    ProcessId, Profile, Reply, Request, Resources, Time, TransferId, timing,
 };
 
+use crate::costs::{Costs, Network};
+use crate::transfers::Transfers;
 use crate::worker::{Program, Worker};
 
 const DELAY: Duration = Duration::from_micros(250);
-const FORK: Duration = Duration::from_millis(5);
 
 enum Step {
     Node(NodeId, Event),
     Poll(NodeId),
     Head(HeadEvent),
     PollHead,
-    Finish(OwnerId),
+    /// A task has run for its length.
+    Ran(OwnerId),
+    /// It has also written its output here, if it had to.
+    Finish(OwnerId, Option<Extent>),
+    Downloaded(NodeId, TransferId, Result<(), DownloadError>),
 }
 
 /// An event and the poll after it, or a poll that fell due.
@@ -41,6 +47,7 @@ pub struct Tally {
     /// Each pair of nodes that has spoken, the lesser first.
     pub links: FxHashSet<(NodeId, NodeId)>,
     pub forks: u64,
+    pub moved_bytes: u64,
     pub head_messages: u64,
     pub roster_lines: u64,
     pub verdicts: u64,
@@ -49,8 +56,9 @@ pub struct Tally {
 pub struct World<P> {
     pub now: Time,
     pub tally: Tally,
-    /// How long a worker takes to start.
-    pub fork: Duration,
+    pub network: Network,
+    /// The drivers whose `Wait` has been answered.
+    pub answered: FxHashSet<NodeId>,
     pub workers: FxHashMap<OwnerId, Worker<P>>,
     /// While it is present, this node is polled after every event, and its turns are recorded.
     pub recording: Option<(NodeId, Vec<Turn>)>,
@@ -58,6 +66,9 @@ pub struct World<P> {
     head: (Head, Time),
     cores: Vec<Option<(Node, Time)>>,
     has_driver: Vec<bool>,
+    /// Each node, with each source of inputs that it has been shown.
+    introduced: FxHashSet<(NodeId, NodeId)>,
+    transfers: Transfers,
     agenda: BTreeMap<Time, Vec<Step>>,
 }
 
@@ -68,7 +79,10 @@ impl<P: Program> World<P> {
         Self {
             now,
             tally,
-            fork: FORK,
+            network: Network::new(Costs::NEGLIGIBLE),
+            answered: FxHashSet::default(),
+            introduced: FxHashSet::default(),
+            transfers: Transfers::default(),
             recording: None,
             head: (head, now),
             cores,
@@ -93,13 +107,13 @@ impl<P: Program> World<P> {
             started: Moment::default(),
             has_driver,
             resources,
-            store_bytes: 1 << 30,
+            store_bytes: 64 << 30,
         };
         let config = NodeConfig {
             id,
-            address: address(id),
+            address: self.address(id),
             profile,
-            recipe_budget_bytes: 128 << 20,
+            recipe_budget_bytes: 64 << 30,
             neighbourhood: 16,
         };
         self.cores.push(Some((Node::new(config, self.now), self.now)));
@@ -177,10 +191,19 @@ impl<P: Program> World<P> {
                 Some(None)
             }
             Step::PollHead => (self.head.1 == self.now).then_some(None),
-            Step::Finish(id) => {
-                let done = self.workers.get_mut(&id)?.finish();
+            Step::Ran(id) => match self.workers.get(&id)?.request_for_room() {
+                Some(request) => self.take(Step::Node(id.node, Event::Request(id.process, request))),
+                None => self.take(Step::Finish(id, None)),
+            },
+            Step::Finish(id, written) => {
+                let requests = self.workers.get_mut(&id)?.finish(written);
                 self.start_task(id);
-                self.take(Step::Node(id.node, Event::Request(id.process, done)))
+                let steps = requests.map(|request| Step::Node(id.node, Event::Request(id.process, request)));
+                steps.fold(None, |_, step| self.take(step))
+            }
+            Step::Downloaded(node, download, result) => {
+                self.transfers.end(node, download).then_some(())?;
+                self.take(Step::Node(node, Event::Downloaded(download, result)))
             }
         }
     }
@@ -235,20 +258,36 @@ impl<P: Program> World<P> {
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Send { from, to, messages } => {
-                let (from, to) = (Peer { incarnation: from, address: address(node) }, to.incarnation);
+                let (from, to) = (Peer { incarnation: from, address: self.address(node) }, to.incarnation);
                 self.tally.messages += messages.len() as u64;
                 self.tally.batches += 1;
-                self.tally.links.insert((node.min(to.node), node.max(to.node)));
-                self.after(DELAY, Step::Node(to.node, Event::Received { from, to, messages }));
+                self.introduce_sources(to.node, &messages);
+                let delay = self.connect(node, to.node);
+                self.after(delay, Step::Node(to.node, Event::Received { from, to, messages }));
+            }
+            Effect::Download(download) => {
+                let source = download.from.incarnation.node;
+                let (delay, wanted) = (self.connect(node, source), self.transfers.begin(node, download));
+                download.upstream.inspect(|upstream| self.introduce(source, upstream.source));
+                self.after(delay, Step::Node(source, wanted));
+            }
+            Effect::Upload(upload, extent) => self.upload(node, upload, extent),
+            Effect::Abort(download) => {
+                self.after(DELAY, Step::Downloaded(node, download, Err(DownloadError::Broken)))
             }
             Effect::ToHead(word) => {
                 self.after(DELAY, Step::Head(HeadEvent::Received(ConnectionId(node.0), word)))
             }
             Effect::Spawn(process, _) => {
                 self.tally.forks += 1;
-                self.after(self.fork, Step::Node(node, Event::Spawned(process)));
+                self.after(self.network.costs.fork, Step::Node(node, Event::Spawned(process)));
             }
-            Effect::Reply(ProcessId::DRIVER, reply) => panic!("a driver asks nothing, and hears {reply:?}"),
+            Effect::Reply(ProcessId::DRIVER, Reply::Waited { .. }) => _ = self.answered.insert(node),
+            Effect::Reply(ProcessId::DRIVER, reply) => panic!("a driver only waits, and hears {reply:?}"),
+            Effect::Reply(process, Reply::Created { extent, .. }) => {
+                let extent = extent.expect("it never expires").expect("the store is large");
+                self.after(Duration::ZERO, Step::Finish(OwnerId { node, process }, Some(extent)));
+            }
             Effect::Reply(process, Reply::Run(assignment)) => {
                 self.worker(node, process).assign(assignment);
                 self.start_task(OwnerId { node, process });
@@ -273,12 +312,59 @@ impl<P: Program> World<P> {
         }
     }
 
+    /// How long something that one node sends the other now will take.
+    fn connect(&mut self, one: NodeId, other: NodeId) -> Duration {
+        self.tally.links.insert((one.min(other), one.max(other)));
+        DELAY + self.network.connect(one, other, self.now)
+    }
+
+    fn upload(&mut self, source: NodeId, upload: TransferId, extent: Option<Extent>) {
+        let mut takes = DELAY;
+        if let Some((reader, download)) = self.transfers.reader_of(upload) {
+            let bytes = extent.map_or(0, |extent| extent.len);
+            self.tally.moved_bytes += bytes;
+            takes += self.network.transfer(source, reader, bytes, self.now);
+            self.after(
+                takes,
+                Step::Downloaded(reader, download, extent.map(drop).ok_or(DownloadError::Missing)),
+            );
+        }
+        if extent.is_some() {
+            self.after(takes, Step::Node(source, Event::Uploaded(upload)));
+        }
+    }
+
+    fn introduce_sources(&mut self, node: NodeId, messages: &[Message]) {
+        for message in messages {
+            let Message::Run(attempt) = message else { continue };
+            for input in &attempt.inputs {
+                let Input::Stored(location) = input else { continue };
+                location.sources.iter().for_each(|&source| self.introduce(node, source));
+            }
+        }
+    }
+
+    fn introduce(&mut self, node: NodeId, other: NodeId) {
+        if node != other && self.introduced.insert((node, other)) {
+            let peer =
+                Peer { incarnation: Incarnation { node: other, number: 0 }, address: self.address(other) };
+            let news = FromHead::News(vec![Member { peer, profile: None, verdict: None }]);
+            self.after(Duration::ZERO, Step::Node(node, Event::FromHead(news)));
+        }
+    }
+
+    fn address(&self, node: NodeId) -> SocketAddr {
+        let (machine, port) = (node.0 / self.network.costs.nodes_per_machine, node.0 as u16);
+        SocketAddr::from((Ipv4Addr::from_bits(machine as u32), port))
+    }
+
     fn start_task(&mut self, id: OwnerId) {
         if let Some((driver, run)) = self.worker(id.node, id.process).claim() {
             self.tally.waits.extend(run.submitted.map(|submitted| self.now - submitted));
             *self.tally.started.entry(driver).or_default() += 1;
             self.request_as(id, run.requests);
-            self.after(run.length, Step::Finish(id));
+            let length = run.length + self.network.take_cpu_owed(id.node);
+            self.after(length, Step::Ran(id));
         }
     }
 
@@ -289,8 +375,4 @@ impl<P: Program> World<P> {
     fn after(&mut self, delay: Duration, step: Step) {
         self.agenda.entry(self.now + delay).or_default().push(step);
     }
-}
-
-fn address(node: NodeId) -> SocketAddr {
-    SocketAddr::from((Ipv4Addr::from_bits(node.0 as u32), 7411))
 }
