@@ -18,7 +18,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 # Fault tests measure promised time limits, so nothing may run beside them.
 .NOTPARALLEL:
 .PHONY: help install demo test lint test-rust test-sim test-python test-acceptance \
-	test-saturation test-slurm test-chaos test-audit test-sim-long model-check fuzz format lock clean
+	test-saturation test-slurm test-chaos test-audit test-sim-long model-check fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s%s\n", $$1, $$2 }' Makefile
@@ -82,6 +82,9 @@ model-check: ## Long: every interleaving of the holding protocol under faults, t
 
 fuzz: ## Long: every decoder for FUZZ_SECONDS (needs nightly Rust, and cargo-fuzz)
 	fuzz/run.sh $(FUZZ_SECONDS)
+
+pin-protocol: ## After a change to any message: raise the protocol number, and pin the new encoding
+	TENURE_PIN_PROTOCOL=1 cargo test --quiet --package tenure-link --test protocol
 
 format: $(VENV)/.tools ## Format the Rust and the Python
 	cargo fmt --all

@@ -27,6 +27,13 @@ use crate::Secret;
 /// What precedes an Ed25519 seed in its PKCS #8 document (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// Raised whenever anything that crosses the network changes its encoding or its meaning. `make pin-protocol`
+/// raises it for a new encoding. For a new meaning, raise it by hand first.
+pub const PROTOCOL: u32 = match u32::from_str_radix(include_str!("../PROTOCOL").trim_ascii(), 10) {
+    Ok(number) => number,
+    Err(_) => panic!("crates/link/PROTOCOL must hold one number"),
+};
+
 /// Pickled functions run only on the minor version of Python that made them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PythonVersion {
@@ -37,6 +44,8 @@ pub struct PythonVersion {
 /// Both ends must have the same. Its encoding is the one thing that no release may change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
+    /// The release and the [`PROTOCOL`]. They share one string so that 0.1.0, which had no protocol number,
+    /// also sees the difference and can print it.
     pub tenure: String,
     pub python: PythonVersion,
 }
@@ -109,7 +118,8 @@ impl Credentials {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
         server.send_tls13_tickets = 0;
 
-        let versions = Versions { tenure: env!("CARGO_PKG_VERSION").to_owned(), python };
+        let tenure = format!("{} (protocol {PROTOCOL})", env!("CARGO_PKG_VERSION"));
+        let versions = Versions { tenure, python };
         Self {
             client: client.into(),
             server: server.into(),

@@ -34,7 +34,7 @@ mod wire;
 
 pub use address::{AddressError, Heads};
 pub use arrears::ArrearsGauge;
-pub use credentials::{Credentials, PythonVersion, Versions, ViewingKey};
+pub use credentials::{Credentials, PROTOCOL, PythonVersion, Versions, ViewingKey};
 pub use dial::{DialError, is_gone};
 pub use head::{HeadError, NodeCall, serve_as_head};
 pub use inquiry::{Inquirer, Interview};

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -20,7 +20,7 @@ use tracing::{debug, warn};
 use crate::greeting::{self, Answer, Greeting, Purpose, Rebuff};
 use crate::transport::{self, Transport};
 use crate::wire::Wire;
-use crate::{Credentials, Heads, Versions};
+use crate::{Credentials, DialError, Heads, Versions};
 
 const BACKLOG: i32 = 4096;
 const PORCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -140,6 +140,7 @@ impl Call {
         match greeting::decode(&wire.expect_frame().await?, &us.versions)? {
             Greeting::Understood(purpose) => Ok(Self { purpose, wire, versions: us.versions }),
             Greeting::OtherVersions(theirs) => {
+                warn_of_other_versions(wire.far_end(), &theirs, &us.versions);
                 wire.queue(&us.versions);
                 wire.close().await;
                 Err(io::Error::other(format!("it runs {theirs}")))
@@ -164,5 +165,15 @@ impl Call {
     fn answer(mut self, answer: Answer) -> Wire {
         self.wire.queue(&(&self.versions, answer));
         self.wire
+    }
+}
+
+/// A whole fleet may call again and again, so the same versions are reported once until others call.
+fn warn_of_other_versions(caller: Option<SocketAddr>, theirs: &Versions, ours: &Versions) {
+    static LAST_REPORTED: Mutex<Option<Versions>> = Mutex::new(None);
+    let last = LAST_REPORTED.lock().expect("nothing panics with the lock").replace(theirs.clone());
+    if last.as_ref() != Some(theirs) {
+        let mismatch = DialError::OtherVersions { theirs: theirs.clone(), ours: ours.clone() };
+        warn!(from = caller.map(display), "refused a caller: {mismatch}");
     }
 }
