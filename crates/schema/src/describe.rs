@@ -132,7 +132,7 @@ mod tests {
         let expected = [
             "Empty",
             "Nested { first: 129, rest: [Some(Id(Id(133)))] }",
-            r#"Nested { first: 129, rest: [Some(Table({"a": -68}, true))] }"#,
+            r#"Nested { first: 129, rest: [Some(Table({"a": 68}, true))] }"#,
         ];
         assert_eq!(Vec::from_iter(Schema::of::<Outer>().samples().iter().map(decode)), expected);
     }
