@@ -9,6 +9,7 @@ LOCK := requirements-dev.txt
 SEEDS ?= 4000
 CHAOS_SEED ?= 1
 FUZZ_SECONDS ?= 600
+HOSTILE_SEEDS ?= 20000
 # A fault scenario takes about three cores, and its time limits assume that it has them.
 JOBS ?= $(shell n=$$(( $$(nproc) / 3 )); echo $$(( n < 1 ? 1 : n > 8 ? 8 : n )))
 
@@ -82,6 +83,9 @@ model-check: ## Long: every interleaving of the holding protocol under faults, t
 
 fuzz: ## Long: every decoder for FUZZ_SECONDS (needs nightly Rust, and cargo-fuzz)
 	fuzz/run.sh $(FUZZ_SECONDS)
+
+fuzz-core: ## Long: hostile messages to live nodes and heads, for HOSTILE_SEEDS seeds
+	HOSTILE_SEEDS=0..$(HOSTILE_SEEDS) cargo test --locked --release --package tenure-sim --test hostile -- --nocapture
 
 pin-protocol: ## After a change to any message: raise the protocol number, and pin the new encoding
 	TENURE_PIN_PROTOCOL=1 cargo test --quiet --package tenure-link --test protocol

@@ -57,7 +57,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
     let status = FromHead::Status(vec![(member(), Usage::default())]);
     vec![
         ("greeting", greetings()),
-        ("control", vec![segments(&encode(&messages()))]),
+        ("control", control::batch::encode(&messages()).map(|batch| segments(&batch)).collect()),
         ("messages", messages().iter().map(|message| encode(&vec![message])).collect()),
         ("to_head", vec![framed(&hello, &[]), framed(&heartbeat, &[])]),
         ("from_head", vec![framed(&FromHead::Welcome(vec![member()]), &[]), framed(&status, &[])]),

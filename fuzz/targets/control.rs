@@ -1,9 +1,8 @@
 //! A control link's frames, through the ledger and on into batches of messages.
 #![no_main]
 
-use tenure_core::Message;
 use tenure_fuzz::frames;
-use tenure_link::control::Ledger;
+use tenure_link::control::{Ledger, batch};
 use tenure_link::frame;
 
 libfuzzer_sys::fuzz_target!(|stream: &[u8]| {
@@ -14,7 +13,7 @@ libfuzzer_sys::fuzz_target!(|stream: &[u8]| {
         ledger.next_segment();
         let Ok((header, payload)) = frame::decode(body) else { continue };
         let before = ledger.bare_ack();
-        if ledger.receive(header, payload, |batch| Ok(frame::decode::<Vec<Message>>(batch)?.0)).is_err() {
+        if ledger.receive(header, payload, batch::decode).is_err() {
             assert_eq!(ledger.bare_ack(), before, "a refused frame was acknowledged");
             ledger.rewind();
         }

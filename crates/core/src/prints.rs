@@ -38,7 +38,9 @@ impl Prints {
     }
 
     pub fn on_confirmed(&mut self, job: NodeId, bytes: u64) {
-        self.by_job.entry(job).and_modify(|flow| flow.unconfirmed_bytes -= bytes);
+        if let Some(flow) = self.by_job.get_mut(&job) {
+            flow.unconfirmed_bytes = flow.unconfirmed_bytes.saturating_sub(bytes);
+        }
     }
 
     pub fn forget(&mut self, job: NodeId) {

@@ -82,13 +82,14 @@ impl HeadServer {
         let address = listener.address();
         let office = Office::open(keeping, port, address)?;
         let lobby = Arc::<Lobby>::default();
-        let calls = lobby.clone();
+        let (calls, tunnels) = (lobby.clone(), lobby.clone());
         let dashboard = Dashboard::new(Cluster { heads: address.into(), credentials: credentials.clone() });
         let browse = move |socket| dashboard.clone().serve(socket);
         runtime.spawn(serve_as_head(
             listener,
             credentials.clone(),
             move |call| calls.clone().serve(call),
+            move |address| tunnels.has_member_at(address),
             browse,
         ));
 

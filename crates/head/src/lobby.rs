@@ -1,9 +1,11 @@
 //! Where calls wait until this head leads. One that is stranded here is what stirs a standby.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use tenure_core::election::STRANDED_AFTER;
 use tenure_core::{ConnectionId, HeadEvent};
 use tenure_link::NodeCall;
@@ -26,12 +28,22 @@ pub(crate) struct Lobby {
     /// How many have waited too long for it to be chance.
     stranded: watch::Sender<usize>,
     connections_made: AtomicU64,
+    /// The addresses of the live members, as of the latest term. Tunnels go to no other.
+    members: watch::Sender<FxHashSet<SocketAddr>>,
 }
 
 impl Lobby {
     /// Lets every call through, for as long as `post` is open.
     pub(crate) fn open(&self, post: Post) {
         self.post.send_replace(Some(post));
+    }
+
+    pub(crate) fn set_members(&self, addresses: impl Iterator<Item = SocketAddr>) {
+        self.members.send_replace(addresses.collect());
+    }
+
+    pub(crate) fn has_member_at(&self, address: SocketAddr) -> bool {
+        self.members.borrow().contains(&address)
     }
 
     /// Returns once somebody is here who has found no leader.
@@ -100,7 +112,7 @@ mod tests {
         lobby.open(post);
         let heads = listener.address().into();
         let serve = move |call| lobby.clone().serve(call);
-        tokio::spawn(serve_as_head(listener, credentials.clone(), serve, |_| async {}));
+        tokio::spawn(serve_as_head(listener, credentials.clone(), serve, |_| false, |_| async {}));
         tokio::spawn(async move { roster(&heads, &credentials).await });
 
         let Some(Inbound::Opened { taken, sender: _open, .. }) = inbox.recv().await else { panic!() };

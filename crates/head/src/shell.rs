@@ -16,7 +16,7 @@ use tenure_core::{
 use tenure_link::{ArrearsGauge, Credentials, is_gone};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
-use tracing::info;
+use tracing::{error, info};
 
 use crate::lobby::Lobby;
 use crate::term::Term;
@@ -67,6 +67,7 @@ impl Shell {
     /// Leads for as long as the term lasts, and then hangs up on every node.
     pub(crate) async fn run(mut self, lobby: &Lobby) -> Result<Infallible, Deposed> {
         lobby.open(self.post.clone());
+        lobby.set_members(self.core.addresses());
         let (mut arrived, mut effects, mut arrears) = (Vec::new(), Vec::new(), ArrearsGauge::default());
         loop {
             for inbound in arrived.drain(..) {
@@ -77,6 +78,9 @@ impl Shell {
             self.core.note_arrears(self.now(), arrears.measure(Instant::now().into_std()));
             let next_poll = self.core.poll(self.now(), &mut effects);
             self.go_on()?;
+            if effects.iter().any(|effect| matches!(effect, HeadEffect::Save(_))) {
+                lobby.set_members(self.core.addresses());
+            }
             effects.drain(..).try_for_each(|effect| self.carry_out(effect))?;
             let until_poll = Duration::from_micros(next_poll.micros).saturating_sub(self.started.elapsed());
             let _ = timeout(until_poll, self.inbox.recv_many(&mut arrived, INBOX_EVENTS)).await;
@@ -125,6 +129,11 @@ impl Shell {
                 }
             }
             HeadEffect::Probe(peer) => self.probe(peer),
+            HeadEffect::Close(connection, why) => {
+                if self.connections.remove(&connection).is_some() {
+                    error!("closing the connection to a caller that broke the protocol: {why}");
+                }
+            }
         }
         Ok(())
     }

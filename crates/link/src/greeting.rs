@@ -41,6 +41,8 @@ pub enum Rebuff {
     NoWayThrough,
     #[error("it stands by, and no head that leads answers; check that etcd is up, and list every head")]
     StandsBy,
+    #[error("the relay knows of no live node at that address")]
+    NotAMember,
 }
 
 pub type Answer = Result<(), Rebuff>;

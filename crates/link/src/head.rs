@@ -119,23 +119,27 @@ async fn find_successor(
     }
 }
 
-/// For ever, gives each connection to the head a task of its own, and relays for whoever asks.
+/// For ever, gives each connection to the head a task of its own, and relays to any address that `is_member`.
 /// `browse` is given the callers that do not speak TLS, and has ten seconds for each.
 pub async fn serve_as_head<Serving, Browsing>(
     listener: Listener,
     credentials: Credentials,
     serve: impl Fn(NodeCall) -> Serving + Clone + Send + 'static,
+    is_member: impl Fn(SocketAddr) -> bool + Clone + Send + 'static,
     browse: impl Fn(TcpStream) -> Browsing + Clone + Send + 'static,
 ) where
     Browsing: Future<Output = ()> + Send + 'static,
     Serving: Future<Output = ()> + Send + 'static,
 {
     let answer = move |call: Call| {
-        let serve = serve.clone();
+        let (serve, is_member) = (serve.clone(), is_member.clone());
         async move {
             match call.purpose {
                 Purpose::Head => serve(NodeCall(call)).await,
-                Purpose::Tunnel(to) => tunnel::relay(call, to).await,
+                Purpose::Tunnel(to) => {
+                    let is_member = is_member(to);
+                    tunnel::relay(call, to, is_member).await
+                }
                 _ => call.rebuff(Rebuff::SomebodyElse).await,
             }
         }

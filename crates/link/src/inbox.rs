@@ -4,18 +4,21 @@
 //! transfers is bounded by the core, which agreed to each. It has a queue of its own, and the two take turns, or a
 //! node with thousands of downloads would serve nobody else until it had heard of them all.
 
+use std::net::SocketAddr;
+
 use tenure_core::{Event, Incarnation, Inquiry, Peer, ToHead, TransferId, Wanted};
 use tokio::sync::mpsc;
 
 use crate::bulk::Grants;
 use crate::listener::Call;
-use crate::{HeadError, Inquirer};
+use crate::{HeadError, Inquirer, Permit};
 
 const CAPACITY: usize = 1024;
 
 pub(crate) enum Inbound {
     Event(Event),
     RelaysWanted,
+    TunnelWanted(SocketAddr, Permit),
     /// Only the loop knows which incarnations are dead, so it answers these calls.
     ControlCall {
         call: Box<Call>,

@@ -48,12 +48,18 @@ pub struct Interview(Wire);
 impl Interview {
     /// Goes through the head if the node cannot be reached from here, as from outside its network.
     pub async fn open(node: Peer, heads: &Heads, us: &Credentials) -> Result<Self, DialError> {
-        let transport = match dial::connect(node.address).await {
-            Err(DialError::Unreachable(_)) => {
-                tunnel::enter(search::dial_any(heads, Purpose::Tunnel(node.address), us).await?).await?
-            }
-            connected => Transport::direct(connected?),
-        };
+        match dial::connect(node.address).await {
+            Err(DialError::Unreachable(_)) => Self::open_through_head(node, heads, us).await,
+            connected => Self::greet(Transport::direct(connected?), node, us).await,
+        }
+    }
+
+    pub async fn open_through_head(node: Peer, heads: &Heads, us: &Credentials) -> Result<Self, DialError> {
+        let accepted = search::dial_any(heads, Purpose::Tunnel(node.address), us).await?;
+        Self::greet(tunnel::enter(accepted).await?, node, us).await
+    }
+
+    async fn greet(transport: Transport, node: Peer, us: &Credentials) -> Result<Self, DialError> {
         let wire = dial::greet(transport, Purpose::Inquiry(node.incarnation.node), us).await?;
         Ok(Self(wire.settle(ASKING)?))
     }

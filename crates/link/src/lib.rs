@@ -42,3 +42,4 @@ pub use listener::{BindError, Listener, raise_descriptor_limit};
 pub use network::{Network, NetworkOptions, Notice};
 pub use roster::{Roster, drain, roster};
 pub use secret::{Secret, SecretError};
+pub use tunnel::Permit;

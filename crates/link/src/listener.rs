@@ -153,6 +153,10 @@ impl Call {
         let _ = self.wire.expect_frame().await;
     }
 
+    pub(crate) fn caller(&self) -> Option<SocketAddr> {
+        self.wire.far_end()
+    }
+
     /// The answer goes out with the wire's first turn.
     pub(crate) fn accept(self) -> Wire {
         self.answer(Ok(()))

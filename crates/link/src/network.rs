@@ -27,7 +27,7 @@ use crate::greeting::{Purpose, Rebuff};
 use crate::inbox::{self, Inbound, Inbox, Post};
 use crate::listener::Call;
 use crate::route::Router;
-use crate::{BindError, Credentials, HeadError, Heads, Inquirer, Listener, head, inquiry, tunnel};
+use crate::{BindError, Credentials, HeadError, Heads, Inquirer, Listener, Permit, head, inquiry, tunnel};
 
 const PORCH_PLACES: usize = 512;
 /// How long a stopping node waits for its goodbyes to go out.
@@ -49,6 +49,8 @@ pub enum Notice {
     Event(Event),
     /// A link looks for a way round a cut. Answer with [`Network::set_relays`].
     RelaysWanted,
+    /// A peer asks this node to relay to this address.
+    TunnelWanted(SocketAddr, Permit),
     Inquiry(Inquiry, Inquirer),
     /// This node cannot join: what is at the head's address has another secret or version, or is no head.
     Fatal(HeadError),
@@ -223,6 +225,7 @@ impl Network {
         let event = match inbound {
             Inbound::Event(event) => event,
             Inbound::RelaysWanted => return Some(Notice::RelaysWanted),
+            Inbound::TunnelWanted(to, permit) => return Some(Notice::TunnelWanted(to, permit)),
             Inbound::Inquiry(inquiry, inquirer) => return Some(Notice::Inquiry(inquiry, inquirer)),
             Inbound::ControlCall { call, from, to, generation } => {
                 if self.is_dead(from.incarnation) || self.is_dead(to) {
@@ -295,7 +298,11 @@ async fn answer(call: Call, us: NodeId, uploader: Uploader, post: Post) {
         Purpose::Bulk(node) if node == us => uploader.serve(call.accept()).await,
         Purpose::Probe(node) if node == us => call.accept().close().await,
         Purpose::Inquiry(node) if node == us => drop(inquiry::serve(call.accept(), post).await),
-        Purpose::Tunnel(to) => tunnel::relay(call, to).await,
+        Purpose::Tunnel(to) => {
+            let (permit, is_member) = oneshot::channel();
+            post.send(Inbound::TunnelWanted(to, Permit(permit))).await;
+            tunnel::relay(call, to, is_member.await.unwrap_or(false)).await
+        }
         Purpose::Head => call.rebuff(Rebuff::NotAHead).await,
         Purpose::Control { .. } | Purpose::Bulk(_) | Purpose::Probe(_) | Purpose::Inquiry(_) => {
             call.rebuff(Rebuff::SomebodyElse).await

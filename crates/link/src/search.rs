@@ -81,7 +81,7 @@ impl Search {
     }
 }
 
-/// For what a standby can do as well as the leader.
+/// For a tunnel. Whichever head knows of the member will do, so there is no waiting for a leader.
 pub(crate) async fn dial_any(heads: &Heads, purpose: Purpose, us: &Credentials) -> Result<Wire, DialError> {
     let dials = heads.iter().map(|name| dial_named(name.to_owned(), None, purpose, us.clone()));
     dial::first_of(dials.collect::<Vec<_>>()).await

@@ -33,6 +33,9 @@ fn pins() -> String {
     pins.add::<Program>("program");
     pins.add::<Arguments>("arguments");
     pins.add::<Header>("value");
+    for batch in control::batch::encode(&[Message::Ping, Message::Pong]) {
+        writeln!(pins.samples, "batch {}", hex(&batch)).unwrap();
+    }
     format!("{}\n\n{}", Vec::from_iter(pins.definitions).join("\n"), pins.samples)
 }
 
@@ -49,11 +52,13 @@ impl Pins {
         writeln!(self.samples, "{root} is {name}").unwrap();
         for sample in schema.samples() {
             let value: T = postcard::from_bytes(sample.leak()).expect("a sample decodes");
-            let hex: String =
-                postcard::to_stdvec(&value).unwrap().iter().map(|it| format!("{it:02x}")).collect();
-            writeln!(self.samples, "{root} {hex}").unwrap();
+            writeln!(self.samples, "{root} {}", hex(&postcard::to_stdvec(&value).unwrap())).unwrap();
         }
     }
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 #[test]

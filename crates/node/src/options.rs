@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, thread};
 
-use tenure_core::{DISK_BASE, Profile, Resources, UNIT, to_units};
+use tenure_core::{AMOUNT_LIMIT, CPU_LIMIT, DISK_BASE, Profile, Resources, UNIT, to_units};
 use tenure_link::{Credentials, Heads};
 
 use crate::memory::Memory;
@@ -15,10 +15,6 @@ use crate::{Driver, StartError, calendar};
 const DEFAULT_STORE_PERCENT: u64 = 30;
 /// Leaves most of the arena's address space spare, since views cannot be moved to make room.
 const STORE_LIMIT_BYTES: u64 = DISK_BASE / 2;
-/// Small enough that an amount in [`UNIT`]s can be added to a hundred others.
-const AMOUNT_LIMIT: u64 = 1 << 44;
-/// CPUs are also multiplied, by weights and by times.
-const CPU_LIMIT: u64 = 1 << 16;
 
 pub struct NodeOptions {
     pub heads: Heads,

@@ -177,6 +177,7 @@ impl Shell {
             match self.notice.take().or_else(|| self.network.try_recv()) {
                 Some(Notice::Event(event)) => self.events.push(event),
                 Some(Notice::RelaysWanted) => self.network.set_relays(self.core.relays()),
+                Some(Notice::TunnelWanted(to, permit)) => permit.decide(self.core.has_peer_at(to)),
                 Some(Notice::Inquiry(inquiry, inquirer)) => {
                     self.inquiries.push_back((inquiry, inquirer));
                 }
@@ -236,9 +237,17 @@ impl Shell {
         match effect {
             Effect::Send { from, to, messages } => self.network.send(from, to, &messages),
             Effect::Forget(dead) => self.network.forget(dead),
+            Effect::Fence(peer, why) => {
+                tracing::error!(peer = %peer.address, "closing the link to a node that broke the protocol: {why}");
+                self.network.forget(peer.incarnation);
+            }
             Effect::ToHead(message) => self.network.to_head(message),
             Effect::SeekHead => self.network.seek_head(),
             Effect::RedialHead => self.network.redial_head(),
+            Effect::RefuseHead(why) => {
+                tracing::error!("closing the connection to a head that broke the protocol: {why}");
+                self.network.redial_head();
+            }
             Effect::Joined(incarnation) => {
                 tracing::info!(node = %incarnation.node, incarnation = incarnation.number, "joined the cluster");
                 self.patience = None;

@@ -3,11 +3,12 @@
 //! Plain ones are written as they are, and handles become the task's inputs. The rest are pickled together,
 //! so that what they share stays shared.
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict, PyList, PyString, PyTuple};
 use smallvec::SmallVec;
 use tenure_codec::{Arguments, Malformed, Rest, Slot};
-use tenure_core::{Blob, Cover, ResultId};
+use tenure_core::{Blob, Cover, INPUTS_LIMIT, ResultId};
 
 use crate::handle::{self, Mention, ObjectRef};
 use crate::session::Session;
@@ -52,6 +53,13 @@ pub fn encode(
             others.push(argument);
             Slot::NextOfRest
         });
+    }
+    // The other arguments may become one more input.
+    if inputs.len() >= INPUTS_LIMIT {
+        let (count, most) = (inputs.len(), INPUTS_LIMIT - 1);
+        return Err(PyValueError::new_err(format!(
+            "{task} was given {count} handles as arguments, and the limit is {most}. Pass them in a list."
+        )));
     }
     let (mut mentions, mut handles, mut rest) = (Vec::new(), Vec::new(), Rest::Empty);
     if !others.is_empty() {

@@ -10,6 +10,7 @@ use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
 use crate::drags::Drags;
 use crate::plan::{Pace, Part};
+use crate::recording::Recordings;
 use crate::story::Story;
 use crate::troubles::{Site, Troubles};
 
@@ -22,6 +23,7 @@ pub struct Env {
     pub coverage: Coverage,
     /// Only a replay pays for one.
     pub story: Option<Story>,
+    pub recordings: Option<Recordings>,
 }
 
 impl Env {

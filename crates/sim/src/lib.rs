@@ -18,6 +18,7 @@ mod faults;
 mod oracle;
 pub mod plan;
 mod process;
+mod recording;
 mod run;
 mod shell;
 mod story;
@@ -28,7 +29,8 @@ mod world;
 
 pub use coverage::Coverage;
 pub use plan::Plan;
-pub use run::{Report, replay, run};
+pub use recording::{NodeInput, Recording, Recordings};
+pub use run::{Report, record, replay, run};
 pub use story::Story;
 pub use sweep::{Sweep, sweep};
 use tenure_core::{NodeId, OwnerId, ProcessId};

@@ -12,6 +12,7 @@ use crate::coverage::Coverage;
 use crate::driver_of;
 use crate::plan::{Pace, Plan};
 use crate::process::Process;
+use crate::recording::Recordings;
 use crate::shell::Machines;
 use crate::story::Story;
 use crate::violation::{Checked, Violation, ensure, violation};
@@ -53,6 +54,15 @@ pub fn run(plan: &Plan) -> Report {
 /// Runs a plan, and records everything that happens.
 pub fn replay(plan: &Plan) -> Report {
     conduct(World::new(plan, Some(Story::default())))
+}
+
+/// Runs a plan, and returns what each core was given.
+pub fn record(plan: &Plan) -> Recordings {
+    let mut world = World::new(plan, None);
+    world.env.recordings = Some(Recordings::default());
+    // A run that breaks a rule stops there, and what it has recorded is as useful.
+    let _ = phases(&mut world);
+    world.env.recordings.unwrap_or_default()
 }
 
 fn conduct(mut world: World) -> Report {

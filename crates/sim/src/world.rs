@@ -16,7 +16,7 @@ use crate::process::{Death, Process, Scene};
 use crate::shell::{Bytes, HeadServer, Machine, Machines, Network, Transfers};
 use crate::story::Story;
 use crate::troubles::{Site, Troubles};
-use crate::violation::{Checked, ensure};
+use crate::violation::{Checked, ensure, violation};
 use crate::{driver_of, faults};
 
 pub struct World<'plan> {
@@ -46,7 +46,16 @@ impl<'plan> World<'plan> {
         let (rng, troubles, coverage) = (Rng::with_seed(plan.seed), Troubles::default(), Coverage::default());
         Self {
             plan,
-            env: Env { agenda, rng, pace: plan.pace, troubles, drags: Drags::default(), coverage, story },
+            env: Env {
+                agenda,
+                rng,
+                pace: plan.pace,
+                troubles,
+                drags: Drags::default(),
+                coverage,
+                story,
+                recordings: None,
+            },
             oracle,
             machines: Machines::default(),
             head: HeadServer::default(),
@@ -220,7 +229,7 @@ impl<'plan> World<'plan> {
                 }
             }
         }
-        machine.leave(&self.env);
+        machine.leave(&mut self.env);
         self.poll(node)?;
         self.stop_node(node, Manner::Plain)
     }
@@ -288,6 +297,9 @@ impl<'plan> World<'plan> {
                 );
             }
             Effect::Forget(incarnation) => self.network.close(node, Some(incarnation), env),
+            Effect::Fence(_, why) | Effect::RefuseHead(why) => {
+                return Err(violation!(NoFalseDeath, None, "{node:?} refuses a correct message: {why}"));
+            }
             Effect::ToHead(message) => self.head.send(node, message, env),
             Effect::RedialHead => self.head.redial(node, env),
             // There is one head here. `tests/election` has several.

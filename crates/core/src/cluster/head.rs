@@ -13,7 +13,7 @@ use super::bulletin::Bulletin;
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
     ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, RosterRecord, Time,
-    ToHead, Usage, Verdict,
+    ToHead, Usage, Verdict, Violation,
 };
 
 const TICK: Duration = Duration::from_millis(250);
@@ -55,6 +55,8 @@ pub enum HeadEffect {
     Send(ConnectionId, FromHead),
     /// Dial the node, to see whether its process is plainly gone.
     Probe(Peer),
+    /// The caller broke the protocol. Say so in the log, and close the connection.
+    Close(ConnectionId, Violation),
 }
 
 /// The head. It is driven like a [`Node`](crate::Node).
@@ -126,6 +128,10 @@ impl Head {
     pub fn handle(&mut self, now: Time, event: HeadEvent) {
         match event {
             HeadEvent::Received(connection, message) => {
+                if let Err(why) = self.check(&message) {
+                    self.on_closed(connection);
+                    return self.effects.push(HeadEffect::Close(connection, why));
+                }
                 self.attendance.hear_somebody(now);
                 self.on_message(connection, message);
             }
@@ -171,6 +177,28 @@ impl Head {
         self.attendance.hears_most(now)
     }
 
+    /// The addresses that live members advertise. The head relays to no other.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.roster.live_peers().map(|peer| peer.address)
+    }
+
+    /// Whatever passes is saved, and told to every node, so it must be within their limits too.
+    fn check(&self, message: &ToHead) -> Result<(), Violation> {
+        let check_number = |number| self.roster.horizon().check_number(number);
+        match message {
+            ToHead::Hello(Hello { me, known, horizon, .. }) => {
+                check_number(horizon.0)?;
+                known
+                    .iter()
+                    .chain([me])
+                    .try_for_each(|line| line.check_limits().and(check_number(line.peer.incarnation.number)))
+            }
+            ToHead::Heartbeat { strangers, .. } => (strangers.iter().filter_map(|(_, peer)| *peer))
+                .try_for_each(|peer| check_number(peer.incarnation.number)),
+            _ => Ok(()),
+        }
+    }
+
     fn on_message(&mut self, connection: ConnectionId, message: ToHead) {
         let sender = self.listeners.get(&connection).copied();
         match (message, sender) {
@@ -196,6 +224,12 @@ impl Head {
                 let quiet = if self.witnesses_wanted > 0 { self.quiet.clone() } else { Vec::new() };
                 self.witnesses_wanted = self.witnesses_wanted.saturating_sub(1);
                 self.send(connection, FromHead::Ack { vouches: self.attendance.is_punctual(), quiet });
+            }
+            (ToHead::Fence(peer), Some(sender)) => {
+                // One that is dead without knowing it has no say.
+                if self.roster.peer(sender.node).is_some_and(|live| live.incarnation == sender) {
+                    self.condemn(peer, Verdict::Silent);
+                }
             }
             (_, None) => {}
         }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::timing::{HEAD_SILENCE, HEARTBEAT};
-use crate::{Effect, FromHead, Hello, Incarnation, Member, Peer, Profile, Time, ToHead, Unheard, Usage};
+use crate::{
+    Effect, FromHead, Hello, Incarnation, Member, Peer, Profile, Time, ToHead, Unheard, Usage, Violation,
+};
 
 /// After so long without a head, those who were quiet may well have recovered, and start afresh.
 const QUIET_IS_STALE_AFTER: Duration = Duration::from_secs(5);
@@ -90,6 +92,13 @@ impl Membership {
                 connection.vouches = *vouches;
                 self.vouched = vouches.then_some(cx.now);
             }
+        }
+    }
+
+    /// The head has broken the protocol, so this connection to it ends.
+    pub fn refuse(&mut self, why: Violation, cx: &mut Context) {
+        if self.connection.take().is_some() {
+            cx.effects.push(Effect::RefuseHead(why));
         }
     }
 

@@ -34,10 +34,14 @@ impl Roster {
         let (mut roster, mut horizon) = (Self::default(), Horizon::default());
         for record in records {
             match record {
-                RosterRecord::Line(line) => {
+                RosterRecord::Line(line) if line.check_limits().is_ok() => {
                     roster.merge(line);
                 }
-                RosterRecord::Horizon(saved) => horizon = horizon.max(saved),
+                RosterRecord::Horizon(saved) if Horizon::LIMIT.check_number(saved.0).is_ok() => {
+                    horizon = horizon.max(saved)
+                }
+                // Release 0.1.0 saved whatever a member said.
+                RosterRecord::Line(_) | RosterRecord::Horizon(_) => {}
             }
         }
         Self { horizon, ..roster }

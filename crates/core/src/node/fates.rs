@@ -75,6 +75,9 @@ impl Node {
     }
 
     pub(super) fn on_head_message(&mut self, message: FromHead) {
+        if let Err(why) = message.check_limits() {
+            return self.membership.refuse(why, &mut self.services.cx);
+        }
         self.membership.on_message(&message, &mut self.services.cx);
         if message == FromHead::Drain {
             return self.runner.drain(&mut self.services);
@@ -124,6 +127,7 @@ impl Node {
 
     fn on_verdict(&mut self, dead: &Member) {
         let node = dead.peer.incarnation.node;
+        self.admission.on_verdict(dead.peer.incarnation);
         // Its job's workers go first. If they saw the driver's death they might catch the error, and
         // turn it into a different result for a driver that comes back.
         self.kill_workers(|job| job == node);

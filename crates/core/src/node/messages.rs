@@ -4,28 +4,47 @@ use super::Node;
 use crate::runner::SlotId;
 use crate::{
     Answer, AttemptId, CopyId, Incarnation, Member, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
-    Reply, ResultId, Round, Wanter,
+    Reply, ResultId, Round, Violation, Wanter,
 };
 
 impl Node {
     pub(super) fn on_received(&mut self, from: Peer, to: Incarnation, messages: Vec<Message>) {
         let node = from.incarnation.node;
-        if to != self.services.cx.me || node == to.node {
+        if to != self.services.cx.me || !self.recognise(from) {
             return;
-        }
-        if self.services.cx.roster.peer(node) != Some(from) {
-            // The head's news may be on its way. A newer incarnation proves the verdict on the older.
-            self.learn(Member { peer: from, profile: None, verdict: None });
-            if !self.is_alive(from.incarnation) {
-                return;
-            }
         }
         self.on_heard(node);
         self.services.cx.messages_total += messages.len() as u64;
         for message in messages {
+            if let Err(why) = self.admit(node, &message) {
+                return self.fence(from, why);
+            }
             self.on_message(node, message);
             self.route_signals();
         }
+    }
+
+    pub(super) fn on_unreadable(&mut self, from: Peer) {
+        if self.recognise(from) {
+            self.fence(from, Violation("a batch that cannot be decoded"));
+        }
+    }
+
+    /// Enters a sender in the roster if it is new. Returns whether it is to be heard.
+    fn recognise(&mut self, from: Peer) -> bool {
+        let node = from.incarnation.node;
+        if node == self.services.cx.me.node || self.admission.is_fenced(from.incarnation) {
+            return false;
+        }
+        if self.services.cx.roster.peer(node) == Some(from) {
+            return true;
+        }
+        match self.check_peer(&from) {
+            // The head's news may be on its way. A newer incarnation proves the verdict on the older.
+            Ok(()) => self.learn(Member { peer: from, profile: None, verdict: None }),
+            Err(why) => self.fence(from, why),
+        }
+        self.is_alive(from.incarnation)
     }
 
     pub(super) fn on_message(&mut self, from: NodeId, message: Message) {

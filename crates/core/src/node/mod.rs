@@ -3,12 +3,14 @@
 //! | File | Routes |
 //! |---|---|
 //! | `requests` | what local processes ask |
+//! | `admission` | nothing that breaks the protocol |
 //! | `messages` | what nodes say, this one included |
 //! | `signals` | what one part has to tell another |
 //! | `fates` | suspicions, verdicts, and deaths of processes |
 //! | `presumption` | reads that give up on an owner without a verdict |
 //! | `inquiries` | what people ask |
 
+mod admission;
 mod fates;
 mod inquiries;
 mod messages;
@@ -20,6 +22,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::admission::Admission;
 use self::presumption::Bearings;
 use crate::borrows::Borrows;
 use crate::cluster::Membership;
@@ -65,6 +68,7 @@ pub struct Node {
     prints: Prints,
     runner: Runner,
     membership: Membership,
+    admission: Admission,
     bearings: Bearings,
     ticked: Time,
     /// Whether anything has happened since the last tick that the next may have to follow up.
@@ -99,6 +103,7 @@ impl Node {
             prints: Prints::default(),
             runner: Runner::new(profile.resources.clone()),
             membership: Membership::new(address, profile),
+            admission: Admission::default(),
             bearings: Bearings::default(),
             ticked: now,
             has_had_events: false,
@@ -117,6 +122,7 @@ impl Node {
         match event {
             Event::Received { from, to, messages } => self.on_received(from, to, messages),
             Event::LinkBroke(peer) => self.on_link_broke(peer),
+            Event::Unreadable(from) => self.on_unreadable(from),
             Event::HeadConnected => self.membership.on_connected(cx),
             Event::FromHead(message) => self.on_head_message(message),
             Event::Request(process, request) => self.on_request(process, request),
@@ -190,6 +196,11 @@ impl Node {
         roster.live_peers().filter(|peer| is_fit(peer.incarnation.node)).collect()
     }
 
+    /// Whether a live peer advertises this address. A node relays to no other.
+    pub fn has_peer_at(&self, address: SocketAddr) -> bool {
+        self.services.cx.roster.live_peers().any(|peer| peer.address == address)
+    }
+
     pub fn usage(&self) -> Usage {
         let (mut usage, tally) = (self.services.store.usage(), self.owners.tally());
         self.runner.report(&mut usage);
@@ -247,6 +258,7 @@ impl Node {
         }
         if self.membership.next_beat().is_some_and(|due| due <= now) {
             self.membership.beat(self.usage(), &mut self.services.cx);
+            self.services.cx.effects.extend(self.admission.requests_to_head());
         }
         self.owners.work(WORK_BUDGET, &mut self.services);
         self.route_signals();

@@ -149,6 +149,11 @@ impl Owner {
         std::iter::successors(next(&task), next).take(LINKS_COUNTED).count()
     }
 
+    /// How many outputs the task has, if it is still known.
+    pub fn returns_of(&self, task: Seq) -> Option<usize> {
+        Some(self.books.tasks.get(task)?.template.returns as usize)
+    }
+
     pub fn is_ready(&self, task: Seq) -> bool {
         self.books.tasks.phase(task) == Some(Phase::Ready)
     }

@@ -125,6 +125,10 @@ impl Lanes {
         self.queued.push_back(lane);
     }
 
+    pub fn task_of(&self, attempt: AttemptId) -> Option<ResultId> {
+        Some(self.attempts.get(&attempt)?.task)
+    }
+
     pub fn can_follow(&self, leader: AttemptId, template: &Template) -> bool {
         self.attempts.get(&leader).is_some_and(|placed| {
             let lane = &self.lanes[&placed.lane];

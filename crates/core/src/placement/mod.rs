@@ -213,6 +213,11 @@ impl Placement {
         cx.send(node, Message::Run(attempt));
     }
 
+    /// `None` unless the attempt is outstanding on that node.
+    pub fn task_of(&self, node: NodeId, attempt: AttemptId) -> Option<ResultId> {
+        self.outstanding.get(&node)?.task_of(attempt)
+    }
+
     pub fn on_ended(
         &mut self,
         node: NodeId,
@@ -258,10 +263,12 @@ impl Placement {
             self.fleet.on_returned(node, is_slow);
         }
         if let Some(lane) = finished {
-            let cpu_us = if lane.is_charged { lane.ran_us * lane.template.needs.weight() } else { 0 };
-            self.share.served_cpu_us += cpu_us;
+            // The runner reports the time, so no limit on one message would bound these totals.
+            let charged_us = if lane.is_charged { lane.ran_us } else { 0 };
+            let cpu_us = charged_us.saturating_mul(lane.template.needs.weight());
+            self.share.served_cpu_us = self.share.served_cpu_us.saturating_add(cpu_us);
             self.fleet.update(node, |seat| {
-                seat.served_cpu_us += cpu_us;
+                seat.served_cpu_us = seat.served_cpu_us.saturating_add(cpu_us);
                 seat.mine.cpu -= lane.template.needs.weight();
                 seat.mine.subtract_named(&lane.template.needs);
             });

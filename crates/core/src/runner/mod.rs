@@ -43,9 +43,10 @@ use worker::State;
 
 use crate::context::{Services, Signal};
 use crate::store::Unavailable;
+use crate::vocabulary::require;
 use crate::{
     Attempt, Extent, Map, Message, NodeId, Outcome, ProcessId, Resources, ResultId, Sizes, Template,
-    TemplateId, Time, Usage,
+    TemplateId, Time, Usage, Violation,
 };
 
 #[derive(Clone, Debug)]
@@ -76,6 +77,15 @@ impl Runner {
 
     pub fn undefine_all(&mut self, submitter: NodeId) {
         self.templates.remove(&submitter);
+    }
+
+    /// Whether `on_run` may be given this attempt.
+    pub fn check_run(&self, submitter: NodeId, attempt: &Attempt) -> Result<(), Violation> {
+        let template = self.templates.get(&submitter).and_then(|templates| templates.get(&attempt.template));
+        let template = template.ok_or(Violation("an attempt of a template that is not defined"))?;
+        let slot = |attempt| self.slots.get(SlotId { submitter, attempt });
+        require(slot(attempt.id).is_none(), "an attempt that is here already")?;
+        attempt.follows.and_then(slot).map_or(Ok(()), |leader| leader.check_follower(template))
     }
 
     pub fn on_run(&mut self, submitter: NodeId, attempt: Attempt, services: &mut Services) {

@@ -10,9 +10,10 @@ use super::halting::Halt;
 use super::queue::Place;
 use crate::context::Services;
 use crate::store::Taker;
+use crate::vocabulary::require;
 use crate::{
     Attempt, AttemptId, Body, CopyId, Input, Location, NodeId, Outcome, Output, ProcessId, Reach, ResultId,
-    Template, Time, View,
+    Template, Time, View, Violation,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -91,6 +92,14 @@ impl Slot {
     /// Whether it has ended, and waits only to say so.
     pub fn has_outcome(&self) -> bool {
         matches!(self.stage, Stage::Listing(_))
+    }
+
+    /// A follower is run by its leader's worker, on its leader's resources.
+    pub fn check_follower(&self, template: &Template) -> Result<(), Violation> {
+        require(self.follower.is_none(), "a second follower of one attempt")?;
+        let is_alike =
+            template.job.driver == self.template.job.driver && template.needs == self.template.needs;
+        require(is_alike, "a follower of another job, or with other needs")
     }
 
     pub fn place(&self, slot: SlotId) -> Place {

@@ -164,7 +164,7 @@ impl Worker {
         let done = self.line.pop_front().expect("a worker finishes only what it was assigned");
         if let (Some(next), Some(outputs)) = (self.line.front_mut(), followable) {
             for index in next.previous.clone() {
-                if let Payload::Written(extent) = outputs[index as usize].payload {
+                if let Some(&Sealed { payload: Payload::Written(extent), .. }) = outputs.get(index as usize) {
                     next.pin(self.id, extent, services);
                 }
             }

@@ -37,6 +37,7 @@ use smallvec::smallvec;
 use crate::context::{Context, Signal};
 use crate::reads::Item;
 use crate::runner::SlotId;
+use crate::vocabulary::check_size;
 use crate::{
     AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, Message, NodeId, OwnerId,
     ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, Time, TransferId, Upstream, Usage,
@@ -256,6 +257,7 @@ impl Store {
     pub fn on_upload_wanted(&mut self, transfer: TransferId, wanted: Wanted, cx: &mut Context) {
         if let Wanted { copy, upstream: Some(Upstream { source, size, job }), .. } = wanted
             && !self.has(copy)
+            && check_size(size).is_ok()
         {
             self.acquire(
                 &Location { copy, size, job, sources: smallvec![source], hops: 0 },

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Blob, Checksum, CopyId, Exit, Extent, FromHead, Incarnation, Job, Message, NodeId, Peer, Printed,
-    ProcessId, Reply, Request, ToHead, TransferId, Upstream,
+    ProcessId, Reply, Request, ToHead, TransferId, Upstream, Violation,
 };
 
 /// About the most that can have come from one source without [`Event::Progressed`] saying so.
@@ -20,6 +20,8 @@ pub enum Event {
     },
     /// A connection to this peer was reset or refused. It is only a hint, and the link keeps trying.
     LinkBroke(Incarnation),
+    /// This peer sent a batch that cannot be decoded, so its link can carry nothing more.
+    Unreadable(Peer),
 
     /// There is a new connection to the head. The shell makes one whenever it has none.
     HeadConnected,
@@ -106,12 +108,16 @@ pub enum Effect {
     /// The incarnation is dead: close its links, and drop what was queued for it. If it is this node's
     /// own, that is every link.
     Forget(Incarnation),
+    /// The peer broke the protocol. Say so in the log, and then treat it as for `Forget`.
+    Fence(Peer, Violation),
     /// Dropped if there is no connection.
     ToHead(ToHead),
     /// The head is late. Until it speaks, call the other heads too, and change to any that takes the call.
     SeekHead,
     /// Drop the connection to the head, and make another.
     RedialHead,
+    /// The head broke the protocol. Say so in the log, and then do as for `RedialHead`.
+    RefuseHead(Violation),
     /// The head has admitted this incarnation of the node.
     Joined(Incarnation),
 

@@ -237,15 +237,16 @@ pub struct Logged {
 
 impl Progress {
     pub fn pending(&self) -> u64 {
-        self.submitted - self.succeeded - self.failed
+        self.submitted.saturating_sub(self.succeeded).saturating_sub(self.failed)
     }
 }
 
+/// These saturate, since an inquirer adds up whatever the nodes report.
 macro_rules! sums {
     ($($name:ident { $($field:ident),* })*) => {
         $(impl std::ops::AddAssign for $name {
             fn add_assign(&mut self, other: Self) {
-                $(self.$field += other.$field;)*
+                $(self.$field = self.$field.saturating_add(other.$field);)*
             }
         })*
     };

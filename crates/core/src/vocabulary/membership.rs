@@ -160,6 +160,8 @@ pub enum ToHead {
     Status,
     /// The same, but these nodes are told to drain first.
     Drain(Vec<NodeId>),
+    /// This peer broke the protocol, and the sender no longer hears it. A verdict makes it rejoin afresh.
+    Fence(Incarnation),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

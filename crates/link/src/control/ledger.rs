@@ -9,11 +9,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::batch;
 use crate::frame::Violation;
 
 /// Small, so that acknowledgements show progress even through a huge batch on a slow network.
 pub const SEGMENT_BYTES: usize = 64 * 1024;
-const BATCH_LIMIT_BYTES: usize = 4 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -92,7 +92,7 @@ impl Ledger {
         if segment.number < self.received {
             return Ok(None);
         }
-        if self.partial.len() + payload.len() > BATCH_LIMIT_BYTES {
+        if self.partial.len() + payload.len() > batch::LIMIT_BYTES {
             return Err(Violation::TooLong(self.partial.len() + payload.len()));
         }
         let batch = match (segment.ends_batch, self.partial.len()) {

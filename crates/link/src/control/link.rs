@@ -15,10 +15,10 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::{debug, warn};
 
-use super::{Ledger, SEGMENT_BYTES};
+use super::{Ledger, SEGMENT_BYTES, batch};
 use crate::alarm::Alarm;
 use crate::dial::{self, DialError};
-use crate::frame;
+use crate::frame::{self, Violation};
 use crate::greeting::Purpose;
 use crate::listener::Call;
 use crate::route::Router;
@@ -196,9 +196,10 @@ impl Link {
     async fn on_frame(&mut self, body: Bytes) -> io::Result<()> {
         let (header, payload) = frame::decode(&body)?;
         let acked = self.ledger.acked();
-        let batch = self.ledger.receive(header, payload, |batch| Ok(frame::decode(batch)?.0)).inspect_err(
-            |why| warn!(peer = %self.peer.address, "{why}; install the same build on every machine"),
-        )?;
+        let batch = match self.ledger.receive(header, payload, batch::decode) {
+            Ok(batch) => batch,
+            Err(why) => return Err(self.refuse(why).await),
+        };
         self.last_used = Instant::now();
         if self.ledger.acked() > acked {
             let lateness = (self.last_used - self.waiting_since).saturating_sub(ACK_DELAY);
@@ -213,6 +214,15 @@ impl Link {
                 .await;
         }
         Ok(())
+    }
+
+    async fn refuse(&mut self, why: Violation) -> io::Error {
+        warn!(peer = %self.peer.address, "{why}");
+        // The peer would send the same batch on every new connection, and nothing behind it could ever arrive.
+        if matches!(why, Violation::TooLong(_) | Violation::Malformed(_)) {
+            self.router.post.event(Event::Unreadable(self.peer)).await;
+        }
+        why.into()
     }
 
     fn start_dial(&mut self, path: Path) {

@@ -3,6 +3,7 @@
 //! A link is a [`Ledger`], and a task that finds connections for it. It lasts until either incarnation
 //! is forgotten. Its books cannot be started again, so a forgotten incarnation is never let back in.
 
+pub mod batch;
 mod ledger;
 mod link;
 
@@ -40,8 +41,9 @@ impl Links {
 
     pub(crate) fn send(&mut self, from: Incarnation, to: Peer, messages: &[Message]) {
         assert_ne!(from.node, to.incarnation.node, "a node's messages to itself never leave the core");
-        let batch = postcard::to_extend(messages, Vec::with_capacity(256)).expect("messages are plain data");
-        self.tell(from, to, Command::Send(batch.into()));
+        for batch in batch::encode(messages) {
+            self.tell(from, to, Command::Send(batch));
+        }
     }
 
     pub(crate) fn answer(&mut self, call: Box<Call>, from: Peer, to: Incarnation, generation: u64) {

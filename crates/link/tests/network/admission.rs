@@ -24,6 +24,7 @@ fn start_head() -> SocketAddr {
             let (sender, outgoing) = mpsc::channel(1);
             let _ = call.converse(outgoing, |_| async { sender.send(ACK).await.unwrap() }).await;
         },
+        |_| true,
         |_| async {},
     ));
     address
@@ -86,7 +87,7 @@ async fn a_node_whose_head_is_late_calls_only_the_others_and_changes_to_one_that
 async fn a_node_stops_calling_the_standbys_when_its_late_head_speaks() {
     let listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), 0).unwrap();
     let standby = Proxy::to(listener.address()).await;
-    tokio::spawn(serve_as_head(listener, member(), |call| call.decline(), |_| async {}));
+    tokio::spawn(serve_as_head(listener, member(), |call| call.decline(), |_| true, |_| async {}));
     let mut node =
         Node::start_with(format!("{},{}", start_head(), standby.address).parse().unwrap(), member());
     assert_eq!(node.event().await, Event::HeadConnected);

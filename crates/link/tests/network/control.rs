@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tenure_core::{Event, Incarnation, Message, NodeId, Peer, Resources, Warning};
-use tenure_link::{Listener, Notice, serve_as_head};
+use tenure_link::greeting::Rebuff;
+use tenure_link::{DialError, Interview, Listener, Notice, serve_as_head};
 use tokio::net::TcpListener;
 
 use crate::harness::{NOWHERE, Node, member, numbered, until};
@@ -138,12 +139,34 @@ async fn the_head_is_the_relay_of_last_resort() {
             let (_open, outgoing) = tokio::sync::mpsc::channel(1);
             let _ = call.converse(outgoing, async |_| ()).await;
         },
+        |_| true,
         |_| async {},
     ));
     let (mut a, mut b) = (Node::start_with(to_head.address.into(), member()), Node::start());
     assert_eq!(a.event().await, Event::HeadConnected);
     send_across_a_cut(&mut a, &mut b, Vec::new()).await;
     assert_eq!(to_head.accepted(), 2);
+}
+
+#[tokio::test]
+async fn a_node_relays_only_to_an_address_that_its_core_knows() {
+    let (relay, target) = (Node::start(), Node::start());
+    let tunnel =
+        async || Interview::open_through_head(target.peer, &relay.peer.address.into(), &member()).await;
+    assert!(tunnel().await.is_ok());
+    relay.knows_every_address.store(false, Ordering::Relaxed);
+    assert!(matches!(tunnel().await, Err(DialError::Rebuffed(Rebuff::NotAMember))));
+}
+
+#[tokio::test]
+async fn more_messages_than_a_batch_holds_arrive_in_order() {
+    let (a, mut b) = (Node::start(), Node::start());
+    let (sent, mut arrived) = ((0..200_000).flat_map(numbered).collect::<Vec<_>>(), Vec::new());
+    a.send(b.peer, sent.clone());
+    while arrived.len() < sent.len() {
+        arrived.extend(b.received().await);
+    }
+    assert!(arrived == sent);
 }
 
 #[tokio::test]

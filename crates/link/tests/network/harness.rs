@@ -1,8 +1,8 @@
 //! A node with no core: the test gives it effects, and reads its notices.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tenure_core::{AttemptId, Event, Extent, Incarnation, Message, NodeId, Peer};
@@ -26,6 +26,8 @@ type Effect = Box<dyn FnOnce(&mut Network) + Send>;
 
 pub struct Node {
     pub peer: Peer,
+    /// Whether it takes the address that it is asked to relay to for a member's.
+    pub knows_every_address: Arc<AtomicBool>,
     share: u64,
     effects: mpsc::UnboundedSender<Effect>,
     notices: mpsc::UnboundedReceiver<Notice>,
@@ -69,6 +71,8 @@ impl Node {
         let peer = Peer { incarnation: Incarnation { node: id, number: 0 }, address: network.address() };
         let (effects, mut wanted) = mpsc::unbounded_channel::<Effect>();
         let (noticed, notices) = mpsc::unbounded_channel();
+        let knows_every_address = Arc::new(AtomicBool::new(true));
+        let knows_all = knows_every_address.clone();
         tokio::spawn(async move {
             loop {
                 tokio::select! {
@@ -76,11 +80,20 @@ impl Node {
                         Some(effect) => effect(&mut network),
                         None => return network.close().await,
                     },
-                    notice = network.recv() => drop(noticed.send(notice)),
+                    notice = network.recv() => match notice {
+                        Notice::TunnelWanted(_, permit) => permit.decide(knows_all.load(Ordering::Relaxed)),
+                        notice => drop(noticed.send(notice)),
+                    },
                 }
             }
         });
-        Self { peer, share: SHARES_TAKEN.fetch_add(1, Ordering::Relaxed), effects, notices }
+        Self {
+            peer,
+            knows_every_address,
+            share: SHARES_TAKEN.fetch_add(1, Ordering::Relaxed),
+            effects,
+            notices,
+        }
     }
 
     pub fn extent(&self, offset: u64, len: u64) -> Extent {
@@ -104,7 +117,7 @@ impl Node {
         loop {
             match self.notice().await {
                 Notice::Event(event) => return event,
-                Notice::RelaysWanted => {}
+                Notice::RelaysWanted | Notice::TunnelWanted(..) => {}
                 Notice::Fatal(error) => panic!("{error}"),
                 Notice::Inquiry(inquiry, _) => panic!("nobody asked {inquiry:?}"),
             }

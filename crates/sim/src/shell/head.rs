@@ -18,7 +18,7 @@ use crate::env::Env;
 use crate::oracle::Oracle;
 use crate::plan::{Folder, Manner};
 use crate::troubles::Site;
-use crate::violation::{Checked, ensure};
+use crate::violation::{Checked, ensure, violation};
 
 const REDIAL: Duration = Duration::from_millis(250);
 
@@ -70,7 +70,8 @@ impl HeadServer {
         env.rng.shuffle(&mut saved);
         let has_run = std::mem::replace(&mut self.has_ever_run, true);
         let origin = if has_run { Origin::Successor(saved) } else { Origin::Founder };
-        self.core = Some(Head::new(HeadConfig { origin, remembrance }, env.now()));
+        let core = self.core.insert(Head::new(HeadConfig { origin, remembrance }, env.now()));
+        env.recordings.iter_mut().for_each(|it| it.add_head(core));
         self.alarm.hasten(env.now(), &mut env.agenda, Action::PollHead);
         self.reset_all(env);
     }
@@ -154,6 +155,7 @@ impl HeadServer {
     fn tell(&mut self, event: HeadEvent, env: &mut Env) {
         let Some(core) = &mut self.core else { return };
         env.note(Site::Head, format_args!("<- {event:?}"));
+        env.recordings.iter_mut().for_each(|it| it.add_head_step(env.agenda.now(), Some(&event)));
         core.handle(env.now(), event);
         self.alarm.hasten(env.now() + env.pace.poll, &mut env.agenda, Action::PollHead);
     }
@@ -162,6 +164,7 @@ impl HeadServer {
         let is_due = self.alarm.rings(&mut env.agenda, Action::PollHead);
         let Some(core) = self.core.as_mut().filter(|_| is_due) else { return Ok(()) };
         core.note_arrears(env.now(), self.inbox.arrears(env.now()));
+        env.recordings.iter_mut().for_each(|it| it.add_head_step(env.agenda.now(), None));
         let mut effects = Vec::new();
         let next = core.poll(env.now(), &mut effects).max(Time { micros: env.now().micros + 1 });
         self.alarm.set(next, &mut env.agenda, Action::PollHead);
@@ -186,6 +189,9 @@ impl HeadServer {
                     }
                 }
                 HeadEffect::Probe(peer) => env.soon(env.pace.link * 2, Action::Probe(peer)),
+                HeadEffect::Close(_, why) => {
+                    return Err(violation!(NoFalseDeath, None, "the head refuses a correct message: {why}"));
+                }
             }
         }
         Ok(())

@@ -19,6 +19,7 @@ use crate::env::Env;
 use crate::oracle::Oracle;
 use crate::plan::{Manner, NodePlan, Slot};
 use crate::process::{Death, Process, Scene};
+use crate::recording::NodeInput;
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
@@ -97,22 +98,38 @@ impl Machine {
         }
         self.is_stirred = true;
         self.was_short_of_memory |= matches!(event, Event::MemoryLow(_));
-        self.core.handle(env.now() + self.clock_offset, event);
+        self.give(NodeInput::Event(event), env);
         self.alarm.hasten(env.now() + env.pace.poll, &mut env.agenda, Action::Poll(self.id));
+    }
+
+    /// All that changes the core passes through here or `poll`, so that a recording is complete.
+    pub fn give(&mut self, input: NodeInput, env: &mut Env) {
+        self.record(Some(&input), env);
+        input.give_to(&mut self.core, env.now() + self.clock_offset);
+    }
+
+    fn record(&self, input: Option<&NodeInput>, env: &mut Env) {
+        if let Some(recordings) = &mut env.recordings {
+            recordings.add_node_step(&self.core, env.agenda.now() + self.clock_offset, input.cloned());
+        }
     }
 
     pub fn is_due(&mut self, env: &mut Env) -> bool {
         self.alarm.rings(&mut env.agenda, Action::Poll(self.id))
     }
 
-    pub fn leave(&mut self, env: &Env) {
-        self.core.leave(env.now() + self.clock_offset);
+    pub fn leave(&mut self, env: &mut Env) {
+        self.give(NodeInput::Leave, env);
     }
 
     /// Says how the workers that these effects kill will have died.
     pub fn poll(&mut self, effects: &mut Vec<Effect>, env: &mut Env) -> Death {
         env.coverage.add("node: woken by its clock", u64::from(!std::mem::take(&mut self.is_stirred)));
-        self.core.note_arrears(env.now() + self.clock_offset, self.inbox.arrears(env.now()));
+        let arrears = self.inbox.arrears(env.now());
+        if !arrears.is_zero() {
+            self.give(NodeInput::Arrears(arrears), env);
+        }
+        self.record(None, env);
         let next = self.core.poll(env.now() + self.clock_offset, effects);
         let next = Time { micros: next.micros.saturating_sub(self.clock_offset.as_micros() as u64) };
         let next = if next > env.now() { next } else { env.now() + BUSY_POLL };

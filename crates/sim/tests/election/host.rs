@@ -111,6 +111,7 @@ impl Term {
                 HeadEffect::Replace(records) => self.leader.replace(&records),
                 HeadEffect::Send(connection, message) => told.push((connection, message)),
                 HeadEffect::Probe(_) => {}
+                HeadEffect::Close(_, why) => panic!("the head refuses a correct message: {why}"),
             }
         }
         Ok(())

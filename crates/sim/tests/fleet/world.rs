@@ -214,6 +214,7 @@ impl<P: Program> World<P> {
                     self.tally.verdicts += lines.iter().filter(|line| line.verdict.is_some()).count() as u64
                 }
                 HeadEffect::Replace(_) | HeadEffect::Probe(_) => {}
+                HeadEffect::Close(_, why) => panic!("the head refuses a correct message: {why}"),
             }
         }
     }

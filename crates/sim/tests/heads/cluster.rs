@@ -9,6 +9,7 @@ use tenure_core::*;
 use crate::stepped::Stepped;
 
 const ASKER: ConnectionId = ConnectionId(u64::MAX);
+const INTRUDER: ConnectionId = ConnectionId(u64::MAX - 1);
 
 pub struct Machine {
     core: Node,
@@ -97,12 +98,23 @@ impl Cluster {
 
     /// Gives the node a peer's call.
     pub fn call(&mut self, from: Incarnation, to: Incarnation) -> Vec<Effect> {
-        let (now, mut effects) = (self.now, Vec::new());
         let from = Peer { incarnation: from, address: ([127, 0, 0, 1], 1).into() };
-        let core = &mut self.machine(to).core;
-        core.handle(now, Event::Received { from, to, messages: vec![Message::Ping] });
+        self.tell(to, Event::Received { from, to, messages: vec![Message::Ping] })
+    }
+
+    pub fn tell(&mut self, node: Incarnation, event: Event) -> Vec<Effect> {
+        let (now, mut effects) = (self.now, Vec::new());
+        let core = &mut self.machine(node).core;
+        core.handle(now, event);
         core.poll(now, &mut effects);
         effects
+    }
+
+    /// Speaks to the head as a caller that is none of the nodes.
+    pub fn say_and_hang_up(&mut self, message: ToHead) {
+        self.head.as_mut().unwrap().handle(self.now, HeadEvent::Received(INTRUDER, message));
+        self.step();
+        self.head.as_mut().unwrap().handle(self.now, HeadEvent::Closed(INTRUDER));
     }
 
     pub fn ask_for_status(&mut self) {
@@ -164,7 +176,8 @@ impl Stepped for Cluster {
                 HeadEffect::Save(lines) => self.folder.extend(lines.into_iter().map(RosterRecord::Line)),
                 HeadEffect::Replace(records) => self.folder = records,
                 HeadEffect::Send(connection, message) => self.deliver(connection, message),
-                HeadEffect::Probe(_) => {}
+                HeadEffect::Probe(_) | HeadEffect::Close(INTRUDER, _) => {}
+                HeadEffect::Close(_, why) => panic!("the head refuses a correct message: {why}"),
             }
         }
     }

@@ -3,6 +3,7 @@
 mod cluster;
 #[path = "../stepped/mod.rs"]
 mod stepped;
+mod violations;
 
 use std::time::Duration;
 

@@ -1,0 +1,85 @@
+//! Whether a peer's message is one that a correct node could have sent, and what happens if it is not.
+//!
+//! Each message is checked just before it is routed, so the parts behind this file may assert what it requires.
+//! A peer that fails a check is *fenced*: its link is closed, nothing more that it says is heard, and the head is
+//! asked for a verdict on it. Until the verdict it is only silent, so nothing that it holds is freed early.
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use crate::vocabulary::require;
+use crate::{
+    Attempt, AttemptId, Effect, Incarnation, Map, Message, NodeId, Outcome, OwnerId, Peer, ToHead, Violation,
+};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Admission {
+    /// Those on which there is no verdict yet.
+    fenced: BTreeSet<Incarnation>,
+    /// A node numbers its attempts in the order that it sends them.
+    latest_attempts: Map<NodeId, AttemptId>,
+}
+
+impl Admission {
+    pub fn is_fenced(&self, peer: Incarnation) -> bool {
+        self.fenced.contains(&peer)
+    }
+
+    pub fn on_verdict(&mut self, dead: Incarnation) {
+        self.fenced.remove(&dead);
+        self.latest_attempts.remove(&dead.node);
+    }
+
+    /// They go with every heartbeat, since a head may be replaced before it has acted.
+    pub fn requests_to_head(&self) -> impl Iterator<Item = Effect> {
+        self.fenced.iter().map(|&peer| Effect::ToHead(ToHead::Fence(peer)))
+    }
+}
+
+impl Node {
+    pub(super) fn fence(&mut self, peer: Peer, why: Violation) {
+        if self.is_alive(peer.incarnation) {
+            self.admission.fenced.insert(peer.incarnation);
+        }
+        self.services.cx.effects.push(Effect::Fence(peer, why));
+    }
+
+    pub(super) fn check_peer(&self, peer: &Peer) -> Result<(), Violation> {
+        self.services.cx.roster.horizon().check_number(peer.incarnation.number)
+    }
+
+    pub(super) fn admit(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
+        message.check_limits()?;
+        let is_senders = |owner: OwnerId| require(owner.node == from, "a word that only the owner may give");
+        match message {
+            Message::Run(attempt) => {
+                is_senders(attempt.task.owner).and_then(|()| self.admit_run(from, attempt))
+            }
+            Message::Ended { attempt, outcome } => self.check_ended(from, *attempt, outcome),
+            Message::Located { result, .. } => is_senders(result.owner),
+            Message::Free(copy) | Message::Divert { copy, .. } => is_senders(copy.result.owner),
+            Message::Adopt(location) => is_senders(location.copy.result.owner),
+            Message::Denied(_, copies) => copies.iter().try_for_each(|copy| is_senders(copy.result.owner)),
+            Message::OwnerGone(owner) => is_senders(*owner),
+            Message::Rejoined(peers) => peers.iter().try_for_each(|peer| {
+                require(peer.incarnation.node != from, "news of the sender's own successor")?;
+                self.check_peer(peer)
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    fn admit_run(&mut self, from: NodeId, attempt: &Attempt) -> Result<(), Violation> {
+        let latest = self.admission.latest_attempts.insert(from, attempt.id);
+        require(latest < Some(attempt.id), "an attempt out of order")?;
+        self.runner.check_run(from, attempt)
+    }
+
+    fn check_ended(&self, from: NodeId, attempt: AttemptId, outcome: &Outcome) -> Result<(), Violation> {
+        let task = self.services.placement.task_of(from, attempt);
+        let task = task.ok_or(Violation("the end of an attempt that is not outstanding"))?;
+        let Outcome::Returned { outputs, .. } = outcome else { return Ok(()) };
+        let returns = self.owners.get(task.owner).and_then(|owner| owner.returns_of(task.seq));
+        require(returns.is_none_or(|returns| outputs.len() == returns), "the wrong number of outputs")
+    }
+}

@@ -1,0 +1,135 @@
+//! The range of each number that comes over the network, and that the receiver computes with.
+//!
+//! A message is checked once, as it enters a core. Every limit is far above what a correct sender reaches, and
+//! low enough that sums and products of checked numbers cannot overflow. So the code behind the check uses plain
+//! arithmetic. The checks that depend on a node's state are in `node/admission.rs`.
+
+use std::fmt;
+
+use crate::{
+    Answer, Attempt, Body, DISK_BYTES, FromHead, Horizon, Input, Load, Location, Member, Message, Need,
+    Outcome, Resources, Template, UNIT,
+};
+
+/// The most CPUs that a node may offer. They are multiplied by weights and by times.
+pub const CPU_LIMIT: u64 = 1 << 16;
+/// The most of a named resource that a node may offer. In [`UNIT`]s, it can be added to a hundred others.
+pub const AMOUNT_LIMIT: u64 = 1 << 44;
+/// The most inputs of one task. With every one inline, its message still fits in a batch.
+pub const INPUTS_LIMIT: usize = 1 << 20;
+const RETURNS_LIMIT: u32 = 1 << 20;
+const LOAD_LIMIT: u64 = 1 << 48;
+
+/// How a sender broke the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Violation(pub &'static str);
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
+impl std::error::Error for Violation {}
+
+pub(crate) fn require(condition: bool, otherwise: &'static str) -> Result<(), Violation> {
+    if condition { Ok(()) } else { Err(Violation(otherwise)) }
+}
+
+impl Message {
+    pub fn check_limits(&self) -> Result<(), Violation> {
+        match self {
+            Self::Define(template) => template.check_limits(),
+            Self::Run(attempt) => attempt.check_limits(),
+            Self::Ended { outcome: Outcome::Returned { outputs, .. }, .. } => {
+                outputs.iter().try_for_each(|output| match output.body {
+                    Body::Inline(_) => Ok(()),
+                    Body::Stored { size, .. } => check_size(size),
+                })
+            }
+            Self::Located { result, answer: Answer::Stored(location), .. } => {
+                require(location.copy.result == *result, "the location of another result")?;
+                location.check_limits()
+            }
+            Self::Located { need: Need::Value, answer: Answer::Finished, .. } => {
+                Err(Violation("an answer without the value that was asked for"))
+            }
+            Self::Adopt(location) => location.check_limits(),
+            Self::Served { claim, .. } => require(*claim <= u32::MAX.into(), "a claim out of range"),
+            Self::Load(Load { others, blocked, fetching, rivalry }) => require(
+                [others, blocked, fetching, rivalry].into_iter().all(|&amount| amount <= LOAD_LIMIT),
+                "a load out of range",
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl FromHead {
+    pub fn check_limits(&self) -> Result<(), Violation> {
+        match self {
+            Self::Welcome(lines) | Self::News(lines) => lines.iter().try_for_each(Member::check_limits),
+            Self::Horizon(horizon) => Horizon::LIMIT.check_number(horizon.0),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Member {
+    pub(crate) fn check_limits(&self) -> Result<(), Violation> {
+        Horizon::LIMIT.check_number(self.peer.incarnation.number)?;
+        self.profile.iter().try_for_each(|profile| profile.resources.check_limits())
+    }
+}
+
+impl Horizon {
+    /// A horizon rises by a stride every ten minutes at most, so this takes two centuries to reach.
+    const ORDINARY: u32 = 1 << 30;
+    const LARGEST_LEAP: u32 = 1 << 10;
+    pub(crate) const LIMIT: Self = Self(1 << 31);
+
+    /// Whether a roster with this horizon should believe in an incarnation, or a horizon, with this number.
+    ///
+    /// A fixed limit would not do. One member that claimed the last number would take the horizon past it, and no
+    /// node could ever join again. So the limit moves up with the horizon.
+    pub(crate) fn check_number(self, number: u32) -> Result<(), Violation> {
+        let limit = self.0.clamp(Self::ORDINARY, Self::LIMIT.0) + Self::LARGEST_LEAP;
+        require(number <= limit, "an incarnation number out of range")
+    }
+}
+
+impl Template {
+    fn check_limits(&self) -> Result<(), Violation> {
+        require((1..=RETURNS_LIMIT).contains(&self.returns), "a number of results out of range")?;
+        self.needs.check_limits()
+    }
+}
+
+impl Resources {
+    fn check_limits(&self) -> Result<(), Violation> {
+        let are_named_in_range = self.named.values().all(|&amount| amount <= AMOUNT_LIMIT * UNIT);
+        require(self.cpu <= CPU_LIMIT * UNIT && are_named_in_range, "an amount of a resource out of range")
+    }
+}
+
+impl Attempt {
+    fn check_limits(&self) -> Result<(), Violation> {
+        require(self.task.seq.0 < 1 << 63, "a task's number out of range")?;
+        require(self.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
+        self.inputs.iter().try_for_each(|input| match input {
+            Input::Inline(_) => Ok(()),
+            Input::Stored(location) => location.check_limits(),
+            Input::Followed(_) => require(self.follows.is_some(), "an input from a leader that is not named"),
+        })
+    }
+}
+
+impl Location {
+    fn check_limits(&self) -> Result<(), Violation> {
+        check_size(self.size)
+    }
+}
+
+pub(crate) fn check_size(size: u64) -> Result<(), Violation> {
+    require((1..=DISK_BYTES).contains(&size), "a size that no store could hold")
+}
