@@ -33,6 +33,12 @@ def test_the_wrong_number_of_values_fails_every_handle(local, returned):
             get(handle)
 
 
+def test_a_call_with_more_inputs_than_a_message_holds_is_refused(local):
+    handle = tenure.put(1)
+    with pytest.raises(ValueError, match="Pass them in a list"):
+        tenure.remote(lambda *values: len(values)).remote(*[handle] * 2**20)
+
+
 def test_options_add_to_the_decorators_and_leave_them_alone(pair):
     a, b = pair
     twice = tenure.remote(num_returns=2, **a.pin)(lambda: [os.environ["ACCEPTANCE_NODE"]] * 2)

@@ -33,7 +33,7 @@ impl Survey {
     pub fn logs(&mut self, query: &LogQuery) -> Log {
         let answers =
             self.interview_all(async |node| node.inquire::<Logs>(Inquiry::Logs(query.clone())).await);
-        let lost_bytes = answers.values().map(|logs| logs.lost_bytes).sum();
+        let lost_bytes = words::total(answers.values().map(|logs| logs.lost_bytes));
         let mut lines: Vec<_> = answers
             .into_iter()
             .flat_map(|(node, logs)| logs.lines.into_iter().map(move |line| (node, line)))

@@ -11,7 +11,7 @@ use tenure_core::{NodeId, Question, ResultId, Stock, Volume};
 
 use crate::Survey;
 use crate::survey::Unanswered;
-use crate::words::{Origin, bytes, count, table};
+use crate::words::{self, Origin, bytes, count, table};
 
 /// Text shows this many of a job's lines.
 const LINES_SHOWN: usize = 20;
@@ -74,9 +74,9 @@ impl Survey {
         let mut nodes = self.status().nodes;
         nodes.retain(|node| node.alive);
         Memory {
-            capacity_bytes: nodes.iter().map(|node| node.store_capacity_bytes).sum(),
-            in_memory_bytes: nodes.iter().map(|node| node.store_bytes).sum(),
-            on_disk_bytes: nodes.iter().map(|node| node.disk_bytes).sum(),
+            capacity_bytes: words::total(nodes.iter().map(|node| node.store_capacity_bytes)),
+            in_memory_bytes: words::total(nodes.iter().map(|node| node.store_bytes)),
+            on_disk_bytes: words::total(nodes.iter().map(|node| node.disk_bytes)),
             jobs,
             unanswered: self.unanswered(),
         }
@@ -84,7 +84,7 @@ impl Survey {
 }
 
 fn rank(volume: Volume) -> impl Ord {
-    Reverse((volume.stored_bytes + volume.inline_bytes, volume.held_results))
+    Reverse((volume.stored_bytes.saturating_add(volume.inline_bytes), volume.held_results))
 }
 
 impl fmt::Display for Memory {

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tenure_core::{Member, NodeId, Remains, Resources, Usage, Verdict};
 use tenure_link::Roster;
 
-use crate::words::{Amount, table};
+use crate::words::{self, Amount, table};
 
 const HEADINGS: [&str; 9] =
     ["NODE", "KIND", "ADDRESS", "CPUS", "QUEUED", "STORE", "RESULTS", "DISK", "RESOURCES"];
@@ -98,7 +98,7 @@ impl fmt::Display for Status {
         let nodes = &self.nodes;
         let mut alive: Vec<_> = nodes.iter().filter(|node| node.alive).collect();
         alive.sort_by_key(|node| (node.has_driver, node.address));
-        let total = |of: fn(&NodeStatus) -> u64| alive.iter().map(|node| of(node)).sum::<u64>();
+        let total = |of: fn(&NodeStatus) -> u64| words::total(alive.iter().map(|node| of(node)));
         if !alive.is_empty() {
             writeln!(f, "{}\n", table(HEADINGS, alive.iter().copied().map(row)))?;
         }

@@ -7,6 +7,11 @@ use std::time::UNIX_EPOCH;
 use serde::{Serialize, Serializer};
 use tenure_core::{Moment, NodeId, Site, UNIT};
 
+/// It saturates, since the numbers are whatever the nodes reported.
+pub(crate) fn total(numbers: impl Iterator<Item = u64>) -> u64 {
+    numbers.fold(0, u64::saturating_add)
+}
+
 /// The line of code that made some results. All is `None` if that is not known.
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Origin {

@@ -10,6 +10,7 @@ use super::Node;
 use crate::vocabulary::require;
 use crate::{
     Attempt, AttemptId, Effect, Incarnation, Map, Message, NodeId, Outcome, OwnerId, Peer, ToHead, Violation,
+    Wanter,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -50,7 +51,9 @@ impl Node {
 
     pub(super) fn admit(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
         message.check_limits()?;
-        let is_senders = |owner: OwnerId| require(owner.node == from, "a word that only the owner may give");
+        let is_senders = |owner: OwnerId| {
+            require(owner.node == from, "a message in the name of a process on another node")
+        };
         match message {
             Message::Run(attempt) => {
                 is_senders(attempt.task.owner).and_then(|()| self.admit_run(from, attempt))
@@ -61,6 +64,15 @@ impl Node {
             Message::Adopt(location) => is_senders(location.copy.result.owner),
             Message::Denied(_, copies) => copies.iter().try_for_each(|copy| is_senders(copy.result.owner)),
             Message::OwnerGone(owner) => is_senders(*owner),
+            Message::Want(wanter, _) => is_senders(wanter.worker),
+            Message::Supply(Wanter { worker, .. }, _) => {
+                // Any other process would take it for the reply to a request of another kind.
+                let has_exited = self.owners.get(*worker).is_none();
+                require(
+                    has_exited || self.runner.job_of(worker.process) == Some(from),
+                    "a blob for another job",
+                )
+            }
             Message::Rejoined(peers) => peers.iter().try_for_each(|peer| {
                 require(peer.incarnation.node != from, "news of the sender's own successor")?;
                 self.check_peer(peer)

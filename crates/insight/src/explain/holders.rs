@@ -7,7 +7,7 @@ use tenure_core::timing::SLACK;
 use tenure_core::{Condition, Handles, NodeId, OwnerId, Shelved, Use, UseKind};
 
 use super::evidence::{Evidence, Testimony};
-use crate::words::{Origin, count};
+use crate::words::{self, Origin, count};
 
 #[derive(Debug, Serialize)]
 pub(super) struct Holder {
@@ -92,7 +92,7 @@ fn owners_handles(evidence: &Evidence, own_holds: u32) -> Option<Holder> {
     let owner = evidence.result.owner;
     let uses = evidence.testimony.get(&owner.node)?.uses.iter();
     let holds = uses.filter(|each| each.example.owner == owner && each.kind != UseKind::Recipe);
-    let handles = u64::from(own_holds).saturating_sub(holds.map(|each| each.count).sum());
+    let handles = u64::from(own_holds).saturating_sub(words::total(holds.map(|each| each.count)));
     let text = format!("{} in its owner", count(handles, "handle"));
     (handles > 0).then(|| in_process(evidence, Reason::Handle, owner, handles, text))
 }
@@ -113,7 +113,8 @@ fn merged(uses: &[Use]) -> impl Iterator<Item = Use> {
     let mut merged = BTreeMap::new();
     for each in uses {
         let key = (each.example.owner, each.kind, each.site.clone());
-        merged.entry(key).or_insert_with(|| Use { count: 0, ..each.clone() }).count += each.count;
+        let sum = merged.entry(key).or_insert_with(|| Use { count: 0, ..each.clone() });
+        sum.count = sum.count.saturating_add(each.count);
     }
     merged.into_values()
 }
