@@ -56,7 +56,7 @@ impl Message {
             }
             Self::Adopt(location) => location.check_limits(),
             Self::Served { claim, .. } => require(*claim <= u32::MAX.into(), "a claim out of range"),
-            Self::Load(Load { others, blocked, fetching, rivalry }) => require(
+            Self::Load(Load { others, blocked, fetching, rivalry, .. }) => require(
                 [others, blocked, fetching, rivalry].into_iter().all(|&amount| amount <= LOAD_LIMIT),
                 "a load out of range",
             ),
