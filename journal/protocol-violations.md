@@ -20,6 +20,9 @@ Instead a process repeats its recorded requests only while it has been told just
 
 With the checks in place, 1,500 seeds and 4,072,985 hostile inputs gave no panic, under an 8 GB limit on address space.
 
+When `Hurry` later came to carry a whole rank, the fuzzer found at seed 440 that a peer could set its `rebuild` flag, and so make
+an owner take a first run for a rebuild. The owner now asks the run itself.
+
 To see whether the fuzzer can fail, we turned off 15 checks, one at a time, and ran the 100 seeds of `cargo test`. It found
 a panic for 7: the ranges of claims, loads, incarnations, resources, task numbers and sizes, and the count of outputs. It
 found none for the other 8, which come from reading the code: among them a follower with other needs than its leader,

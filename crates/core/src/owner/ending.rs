@@ -93,7 +93,7 @@ fn accept(
     let (seq, attempt) = (ended.task.seq, ended.id);
     let task = books.tasks.get(seq).expect("it has a run");
     assert_eq!(outputs.len(), task.template.returns as usize, "{:?} returned the wrong number", ended.task);
-    let is_rebuild = task.rank().rebuild;
+    let is_rebuild = task.run.as_ref().is_some_and(|run| run.is_rebuild);
     let prospect = match outputs.iter().all(|output| output.inner.is_empty()) {
         true if is_rebuild => Prospect::Recipe,
         true => prospect(books, seq, outputs, reach, services),
