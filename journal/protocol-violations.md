@@ -18,7 +18,9 @@ node's own processes, which account for many of those. We took that out. Those r
 in a process that could kill its node anyway, and checking a `Release` would need a second count for every result.
 Instead a process repeats its recorded requests only while it has been told just what it was told in the recording.
 
-With the checks in place, 1,500 seeds and 4,072,985 hostile inputs gave no panic, under an 8 GB limit on address space.
+With the checks in place, 1,500 seeds and 4,072,985 hostile inputs gave no panic, under an 8 GB limit on address space. The next
+6,000 seeds, with 16,410,483 inputs, found two more (seeds 3394 and 5604), both in scaling the wait in a `Crawling`
+message. That now saturates.
 
 When `Hurry` later came to carry a whole rank, the fuzzer found at seed 440 that a peer could set its `rebuild` flag, and so make
 an owner take a first run for a rebuild. The owner now asks the run itself.

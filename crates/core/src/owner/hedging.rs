@@ -11,6 +11,7 @@ use super::entry::{Entry, Stored, Value};
 use super::{packs, starting};
 use crate::context::Services;
 use crate::timing::{HICCUP, PING_AFTER};
+use crate::vocabulary::prorate;
 use crate::{Crawl, Message, NodeId, Output, Seq, Set};
 
 /// A value that would take more tasks than this to make again is waited for.
@@ -82,9 +83,9 @@ fn hedge_neighbours(books: &mut Books, crawl: Crawl, size: u64, services: &mut S
     let stranded = books.results.stored_on(crawl.source).take(TASKS_LIMIT).filter_map(|seq| {
         let entry = books.results.get(seq).filter(|entry| entry.task_holds > 0)?;
         let stored = entry.stored().filter(|stored| stored.copies.len() == 1 && can_be_hedged(stored))?;
-        let own_wait = crawl.own_wait.mul_f64(stored.size as f64 / size as f64);
+        let own_wait = prorate(crawl.own_wait, stored.size, size);
         let copy = books.results.copy(seq, stored.checksum);
-        Some(Crawl { copy, wait: crawl.wait + own_wait, own_wait, ..crawl })
+        Some(Crawl { copy, wait: crawl.wait.saturating_add(own_wait), own_wait, ..crawl })
     });
     let mut stranded: Vec<_> = stranded.collect();
     // The older have fewer ancestors, so the first that is too dear ends the search.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::timing::{FAR_SLOWER, HICCUP};
+use crate::vocabulary::prorate;
 use crate::{NodeId, Time, UNREPORTED_BYTES};
 
 /// How many idle sources are remembered, to compare others with.
@@ -36,7 +37,7 @@ pub(super) struct Rate {
 impl Rate {
     /// With nothing delivered yet, the best guess is as long again.
     pub fn time_for(self, bytes: u64) -> Duration {
-        if self.bytes == 0 { self.took } else { self.took.mul_f64(bytes as f64 / self.bytes as f64) }
+        if self.bytes == 0 { self.took } else { prorate(self.took, bytes, self.bytes) }
     }
 
     /// Adds a later sample, beside which the earlier count for no more than a hiccup's worth.

@@ -5,6 +5,7 @@
 //! arithmetic. The checks that depend on a node's state are in `node/admission.rs`.
 
 use std::fmt;
+use std::time::Duration;
 
 use crate::{
     Answer, Attempt, Body, DISK_BYTES, FromHead, Horizon, Input, Load, Location, Member, Message, Need,
@@ -132,4 +133,21 @@ impl Location {
 
 pub(crate) fn check_size(size: u64) -> Result<(), Violation> {
     require((1..=DISK_BYTES).contains(&size), "a size that no store could hold")
+}
+
+/// `span` times `part / whole`. It saturates, because peers report both the sizes and the waits, and no useful limit
+/// on either would bound the product.
+pub(crate) fn prorate(span: Duration, part: u64, whole: u64) -> Duration {
+    Duration::try_from_secs_f64(part as f64 / whole as f64 * span.as_secs_f64()).unwrap_or(Duration::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prorated_wait_saturates() {
+        assert_eq!(prorate(Duration::from_secs(6), 1, 3), Duration::from_secs(2));
+        assert_eq!(prorate(Duration::from_secs(1 << 30), DISK_BYTES, 1), Duration::MAX);
+    }
 }
