@@ -87,7 +87,8 @@ impl Meters {
         let mut crawling = Vec::new();
         for (source, stretch) in long.map(|(&source, &stretch)| (source, stretch)).collect::<Vec<_>>() {
             let (rate, usual) = (stretch.rate(now), self.usual(source));
-            let allowed = |bytes| usual.map_or(Duration::MAX, |usual| FAR_SLOWER * usual.time_for(bytes));
+            let allowed =
+                |bytes| usual.map_or(Duration::MAX, |usual| usual.time_for(bytes).saturating_mul(FAR_SLOWER));
             if rate.bytes > 0 && rate.took <= allowed(rate.bytes) {
                 // It is keeping up, which must not hide its slowing down later.
                 self.busy.insert(source, Stretch { since: now, delivered: 0, ..stretch });
@@ -110,7 +111,8 @@ impl Meters {
 
     /// Whether other sources would have delivered these bytes many times over during a wait for this one.
     pub fn is_far_too_long(&self, wait: Duration, source: NodeId, bytes: u64) -> bool {
-        wait >= HICCUP && self.usual(source).is_some_and(|usual| wait > FAR_SLOWER * usual.time_for(bytes))
+        wait >= HICCUP
+            && self.usual(source).is_some_and(|usual| wait > usual.time_for(bytes).saturating_mul(FAR_SLOWER))
     }
 
     /// The rate that three in four of the other sources have reached.
