@@ -20,7 +20,7 @@ Instead a process repeats its recorded requests only while it has been told just
 
 With the checks in place, 1,500 seeds and 4,072,985 hostile inputs gave no panic, under an 8 GB limit on address space. The next
 6,000 seeds, with 16,410,483 inputs, found two more (seeds 3394 and 5604), both in scaling the wait in a `Crawling`
-message. That now saturates.
+message. That now saturates, and seeds 0 to 7,499 then gave no panic in 20,504,832 inputs.
 
 When `Hurry` later came to carry a whole rank, the fuzzer found at seed 440 that a peer could set its `rebuild` flag, and so make
 an owner take a first run for a rebuild. The owner now asks the run itself.
