@@ -71,6 +71,11 @@ impl Placement {
         cx.send(node, Message::Run(attempt));
     }
 
+    /// `None` unless the attempt is outstanding on that node.
+    pub fn task_of(&self, node: NodeId, attempt: AttemptId) -> Option<ResultId> {
+        self.outstanding.get(&node)?.task_of(attempt)
+    }
+
     pub fn on_ended(
         &mut self,
         node: NodeId,

@@ -228,10 +228,11 @@ impl Scheduler {
     /// `has_run` unless its last attempt was handed back, failed or was lost.
     pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool) {
         self.uncount(&lane.template);
-        let cpu_us = if lane.is_charged { lane.ran_us * lane.template.needs.weight() } else { 0 };
-        self.share.served_cpu_us += cpu_us;
+        let cpu_us =
+            if lane.is_charged { lane.ran_us.saturating_mul(lane.template.needs.weight()) } else { 0 };
+        self.share.served_cpu_us = self.share.served_cpu_us.saturating_add(cpu_us);
         self.fleet.update(node, |seat| {
-            seat.served_cpu_us += cpu_us;
+            seat.served_cpu_us = seat.served_cpu_us.saturating_add(cpu_us);
             seat.mine.cpu -= lane.template.needs.weight();
             seat.mine.subtract_named(&lane.template.needs);
         });
