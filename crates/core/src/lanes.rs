@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{AttemptId, Map, NodeId, ResultId, Template, TemplateId, Time};
+use crate::{AttemptId, Map, NodeId, NodePool, ResultId, Template, TemplateId, Time};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
 const LANE_LIMIT: u32 = 64;
@@ -40,8 +40,8 @@ pub(crate) struct Lane {
     /// That of its first attempt. All of them have the same needs.
     pub template: Arc<Template>,
     pub ran_us: u64,
-    /// Whether it counts toward the share of this node's driver.
-    pub is_charged: bool,
+    /// What it counts for in its job's demand.
+    pub demand: Option<(NodePool, u64)>,
     /// The template of the attempt at its front, and since when that has been there.
     pub front: (TemplateId, Time),
     /// It began while another attempt of its task was still out.
@@ -76,7 +76,7 @@ impl Lanes {
         id: AttemptId,
         task: ResultId,
         template: Arc<Template>,
-        is_charged: bool,
+        demand: Option<(NodePool, u64)>,
         is_second: bool,
         now: Time,
     ) {
@@ -85,7 +85,7 @@ impl Lanes {
         let front = (template.id, now);
         self.lanes.insert(
             id,
-            Lane { template, ran_us: 0, is_charged, front, is_second, len: 1, last: id, is_abandoned: false },
+            Lane { template, ran_us: 0, demand, front, is_second, len: 1, last: id, is_abandoned: false },
         );
     }
 

@@ -8,8 +8,8 @@ use crate::context::Context;
 use crate::lanes::{Ended, Lanes, Outstanding};
 use crate::policy::{Scheduler, Ticket, WithoutWorkers};
 use crate::{
-    Attempt, AttemptId, Defined, Definition, Exit, Load, Map, Message, NodeId, Outcome, OwnerId, Profile,
-    ResultId, Set, Sizes, Template, Time, Warning,
+    Attempt, AttemptId, Defined, Definition, Effect, Exit, Load, Map, Message, NodeId, Outcome, OwnerId,
+    Profile, ResultId, Set, Sizes, Template, Time, ToHead, Warning,
 };
 
 #[derive(Clone, Debug)]
@@ -32,6 +32,7 @@ impl Placement {
 
     pub fn can_follow(&self, node: NodeId, leader: AttemptId, template: &Template) -> bool {
         !template.spread
+            && self.policy.may_extend_lanes_on(node)
             && self.outstanding.get(&node).is_some_and(|lanes| lanes.can_follow(leader, template))
     }
 
@@ -53,13 +54,11 @@ impl Placement {
         if let Some(leader) = attempt.follows {
             lanes.follow(leader, attempt.id, attempt.task, template.id);
         } else {
-            let is_charged = self.policy.is_charged(template);
-            lanes.start(attempt.id, attempt.task, template.clone(), is_charged, is_second, cx.now);
-            let (must_wait, served) = self.policy.on_lane_started(node, template, cx.now);
-            if must_wait {
+            let demand = self.policy.on_lane_started(node, template, cx.now);
+            lanes.start(attempt.id, attempt.task, template.clone(), demand, is_second, cx.now);
+            if self.policy.is_oversubscribed(node) {
                 lanes.note_queued(attempt.id);
             }
-            served.into_iter().for_each(|(cpu_us, claim)| cx.send(node, Message::Served { cpu_us, claim }));
         }
         let definition = self.defined.entry(node).or_default().add(template);
         if definition != Definition::Known {
@@ -165,9 +164,7 @@ impl Placement {
         if self.policy.has_excuse(node) {
             self.outstanding.entry(node).and_modify(|lanes| lanes.progressed = cx.now);
         }
-        if let Some((cpu_us, claim)) = self.policy.on_load(node, reported) {
-            cx.send(node, Message::Served { cpu_us, claim });
-        }
+        self.policy.on_load(node, reported);
     }
 
     /// Forgets a node, and returns the attempts that it will never end.
@@ -192,9 +189,11 @@ impl Placement {
 
     // Clocks
 
-    /// Call it before each round of choosing.
-    pub fn advance(&mut self, now: Time) {
-        self.policy.advance(&self.outstanding, now);
+    /// Tells the head what this node's jobs could use, if that has changed. Says when to be called again.
+    pub fn report_demand(&mut self, is_welcomed: bool, cx: &mut Context) -> Option<Time> {
+        self.policy.update_demand(cx.now);
+        let report = |demand| cx.effects.push(Effect::ToHead(ToHead::Demand(demand)));
+        is_welcomed.then(|| self.policy.report_demand(report, cx.now))?
     }
 
     /// Recalls work that has waited while a CPU is free elsewhere. Says when to be called again.
@@ -205,11 +204,10 @@ impl Placement {
     }
 
     /// `is_waiting` tells a ticket from a stale one.
-    pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
+    pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, has_head: bool, cx: &mut Context) {
         self.policy.review_broken(cx.now);
-        for (node, cpu) in self.policy.review_homes(&self.outstanding) {
-            cx.send(node, Message::Recall { cpu });
-        }
+        let withdrawals = self.policy.review_jobs(&self.outstanding, has_head, cx.now);
+        cx.effects.extend(withdrawals.into_iter().map(|last| Effect::ToHead(ToHead::Demand(last))));
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
             cx.send(template.job.driver, Message::Warn(warning));

@@ -60,8 +60,8 @@ fn is_inert(item: &[u8]) -> bool {
     // Only an attempt that follows another reads it, and here none does.
     let is_recent_output = item.starts_with(b"recent:");
     // It only steers tasks, and here each one's place is given.
-    let is_footprint = item.starts_with(b"footprint:");
-    item.is_empty() || is_footprint || is_recent_output || is_stirred || is_young_watch
+    let is_demand = item.starts_with(b"submitting:");
+    item.is_empty() || is_demand || is_recent_output || is_stirred || is_young_watch
 }
 
 fn mix(hash: u128, item: u128) -> u128 {

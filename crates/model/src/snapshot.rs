@@ -107,7 +107,7 @@ fn settle(node: &mut Node, now: Time) -> Vec<Effect> {
 fn is_carried(message: &Message) -> bool {
     let follows = matches!(message, Message::Run(attempt) if attempt.follows.is_some());
     assert!(!follows, "the fingerprint leaves out what a follower would read");
-    !matches!(message, Message::Load { .. } | Message::Cooled)
+    !matches!(message, Message::Load { .. })
 }
 
 impl PartialEq for Snapshot {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::Roster;
 use super::attendance::Attendance;
 use super::bulletin::Bulletin;
+use crate::policy::Allocator;
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
     ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, RosterRecord, Time,
@@ -72,6 +73,9 @@ pub struct Head {
     /// Those who wait for the status.
     asking: BTreeSet<ConnectionId>,
     bulletin: Bulletin,
+    allocator: Allocator,
+    /// The connection on which each member last spoke.
+    routes: Map<NodeId, ConnectionId>,
     remembrance: Duration,
     forget_at: Time,
     /// Who was quiet at the last tick, and for how long.
@@ -107,7 +111,11 @@ impl Head {
         };
         let mut attendance = Attendance::new(now);
         roster.live_peers().for_each(|peer| attendance.enrol(peer));
+        let mut allocator = Allocator::default();
+        roster.members().for_each(|line| allocator.on_roster_line(line));
         Self {
+            allocator,
+            routes: Map::default(),
             attendance,
             stage,
             listeners: BTreeMap::new(),
@@ -159,6 +167,7 @@ impl Head {
                 self.effects.extend(self.attendance.take_probes(now).map(HeadEffect::Probe));
             }
         }
+        let next_tick = self.allocate(now).map_or(next_tick, |due| due.min(next_tick));
         self.bulletin.save(&self.roster, effects);
         effects.append(&mut self.effects);
         match self.bulletin.due(&self.roster) {
@@ -195,6 +204,7 @@ impl Head {
             }
             ToHead::Heartbeat { strangers, .. } => (strangers.iter().filter_map(|(_, peer)| *peer))
                 .try_for_each(|peer| check_number(peer.incarnation.number)),
+            ToHead::Demand(demand) => demand.check_limits(),
             _ => Ok(()),
         }
     }
@@ -217,6 +227,9 @@ impl Head {
                 self.condemn(sender, Verdict::Gone);
             }
             (ToHead::Heartbeat { span, usage, strangers }, Some(sender)) => {
+                if self.note_route(sender, connection) {
+                    self.allocator.on_heartbeat(sender.node, &usage);
+                }
                 self.attendance.hear_beat(sender, connection, span, usage);
                 if self.stage > Stage::Listening {
                     self.introduce(connection, strangers);
@@ -231,8 +244,36 @@ impl Head {
                     self.condemn(peer, Verdict::Silent);
                 }
             }
+            (ToHead::Demand(demand), Some(sender)) => {
+                if self.note_route(sender, connection) && !self.roster.is_dead(demand.job.0) {
+                    self.allocator.on_demand(sender.node, demand);
+                }
+            }
             (_, None) => {}
         }
+    }
+
+    /// Notes where to send a member its advice. Returns false, and notes nothing, unless the member is alive.
+    fn note_route(&mut self, sender: Incarnation, connection: ConnectionId) -> bool {
+        let is_alive = self.roster.peer(sender.node).is_some_and(|peer| peer.incarnation == sender);
+        if is_alive && self.routes.insert(sender.node, connection) != Some(connection) {
+            self.allocator.on_connected(sender.node);
+        }
+        is_alive
+    }
+
+    /// Sends the allocator's advice, and says when there will be more. A new head first hears from every job, or it
+    /// would give the whole fleet to the first.
+    fn allocate(&mut self, now: Time) -> Option<Time> {
+        if self.stage < Stage::CaughtUp {
+            return None;
+        }
+        for (node, advice) in self.allocator.advise(now) {
+            if let Some(&connection) = self.routes.get(&node).filter(|it| self.listeners.contains_key(it)) {
+                self.send(connection, FromHead::Advice(advice));
+            }
+        }
+        self.allocator.due()
     }
 
     fn on_hello(&mut self, connection: ConnectionId, Hello { me, known, horizon, unheard }: Hello) {
@@ -278,6 +319,7 @@ impl Head {
             } else {
                 self.learn(member);
                 self.attendance.seat(sender, connection);
+                self.note_route(sender, connection);
                 self.roster.get(sender.node).expect("it has just been merged").clone()
             };
             let lines = self.roster.lines(lacks).chain([own_line]).collect();
@@ -378,11 +420,15 @@ impl Head {
         let Some(change) = self.roster.merge(news) else { return };
         if change.died.is_some() {
             self.attendance.strike(node);
+            self.allocator.on_gone(node);
+            self.routes.remove(&node);
         }
         if change.joined {
             self.attendance.enrol(peer);
         }
-        self.bulletin.post(self.roster.get(node).expect("it has just been merged").clone());
+        let line = self.roster.get(node).expect("it has just been merged");
+        self.allocator.on_roster_line(line);
+        self.bulletin.post(line.clone());
     }
 
     fn send(&mut self, connection: ConnectionId, message: FromHead) {

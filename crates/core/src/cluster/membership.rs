@@ -40,6 +40,8 @@ struct Connection {
     /// Beats since the head last spoke. They are counted, not timed, in case this node is the one paused.
     unanswered: u32,
     vouches: bool,
+    /// The head has said on this connection that this incarnation is alive.
+    is_welcomed: bool,
 }
 
 impl Membership {
@@ -58,6 +60,11 @@ impl Membership {
         self.standing == Standing::Admitted
     }
 
+    /// Whether a head is connected that counts this node as a member, and so would heed its reports.
+    pub fn is_welcomed(&self) -> bool {
+        self.is_admitted() && self.connection.as_ref().is_some_and(|connection| connection.is_welcomed)
+    }
+
     /// Whether a head is in touch that would have given its verdict on any long-silent node.
     /// A connection that is merely being made again does not count as the head's absence.
     pub fn head_vouches(&self, now: Time) -> bool {
@@ -66,7 +73,8 @@ impl Membership {
     }
 
     pub fn on_connected(&mut self, cx: &mut Context) {
-        self.connection = Some(Connection { beat: cx.now, unanswered: 0, vouches: false });
+        self.connection =
+            Some(Connection { beat: cx.now, unanswered: 0, vouches: false, is_welcomed: false });
         self.say_hello(cx);
     }
 
@@ -104,6 +112,9 @@ impl Membership {
 
     /// The head's roster has this incarnation alive.
     pub fn on_admitted(&mut self, cx: &mut Context) {
+        if let Some(connection) = &mut self.connection {
+            connection.is_welcomed = true;
+        }
         if std::mem::replace(&mut self.standing, Standing::Admitted) != Standing::Admitted {
             cx.effects.push(Effect::Joined(cx.me));
         }

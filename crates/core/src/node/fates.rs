@@ -9,7 +9,9 @@ use crate::cluster::Overdue;
 use crate::context::Services;
 use crate::owner::Departure;
 use crate::runner::Doom;
-use crate::{Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, ProcessId, Verdict};
+use crate::{
+    Advice, Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, ProcessId, Verdict,
+};
 
 impl Node {
     // Suspicion
@@ -79,6 +81,9 @@ impl Node {
             return self.membership.refuse(why, &mut self.services.cx);
         }
         self.membership.on_message(&message, &mut self.services.cx);
+        if let FromHead::Advice(advice) = message {
+            return self.on_advice(advice);
+        }
         if message == FromHead::Drain {
             return self.runner.drain(&mut self.services);
         }
@@ -93,6 +98,15 @@ impl Node {
         // If this node is dead, its workers go before they can be told of anybody else's death.
         news.sort_by_key(|member| member.peer.incarnation.node != self.services.cx.me.node);
         news.into_iter().for_each(|member| self.learn(member));
+    }
+
+    fn on_advice(&mut self, advice: Advice) {
+        let Services { cx, placement, .. } = &mut self.services;
+        match advice {
+            Advice::Allocation(update) => placement.policy.on_allocation(update),
+            Advice::IdleNodes(job, nodes) => placement.policy.on_idle_nodes(job, nodes),
+            Advice::Weights(weights) => self.runner.set_weights(&weights, cx.now),
+        }
     }
 
     pub(super) fn learn(&mut self, news: Member) {
@@ -177,6 +191,7 @@ impl Node {
             borrows.ask_again(node, cx);
         }
         locator.ask_again(cx);
+        placement.policy.report_again();
         self.membership.on_reborn(cx);
     }
 

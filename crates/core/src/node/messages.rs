@@ -85,10 +85,8 @@ impl Node {
             Message::Promote { attempt, rank } => {
                 self.runner.on_promote(slot(attempt), rank, services.cx.now)
             }
-            Message::Served { cpu_us, claim } => self.runner.on_served(from, cpu_us, claim),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.on_load(from, load, &mut services.cx),
-            Message::Cooled => services.placement.policy.on_cooled(from),
 
             // Copies
             Message::Copied(copy) => self.on_copied(from, copy),

@@ -38,8 +38,8 @@ use crate::runner::Runner;
 use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::{
-    Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes,
-    Time, ToHead, Usage,
+    Effect, Event, Extent, Incarnation, JobId, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId,
+    Sizes, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -94,6 +94,7 @@ impl Node {
         if profile.has_driver {
             owners.open(ProcessId::DRIVER, id);
             services.processes.open(ProcessId::DRIVER);
+            services.placement.policy.add_driver(JobId(id), now);
         }
         Self {
             services,
@@ -116,13 +117,16 @@ impl Node {
             return;
         }
         self.has_had_events |= !matches!(event, Event::FromHead(_));
-        let Services { cx, store, .. } = &mut self.services;
+        let Services { cx, placement, store, .. } = &mut self.services;
         cx.now = now;
         match event {
             Event::Received { from, to, messages } => self.on_received(from, to, messages),
             Event::LinkBroke(peer) => self.on_link_broke(peer),
             Event::Unreadable(from) => self.on_unreadable(from),
-            Event::HeadConnected => self.membership.on_connected(cx),
+            Event::HeadConnected => {
+                self.membership.on_connected(cx);
+                placement.policy.report_again();
+            }
             Event::FromHead(message) => self.on_head_message(message),
             Event::Request(process, request) => self.on_request(process, request),
             Event::Spawned(process) => self.on_spawned(process),
@@ -262,6 +266,8 @@ impl Node {
         self.owners.work(WORK_BUDGET, &mut self.services);
         self.route_signals();
         self.place_tasks();
+        let report =
+            self.services.placement.report_demand(self.membership.is_welcomed(), &mut self.services.cx);
         let recall = self.services.placement.rebalance(&mut self.services.cx);
         let expiry = self.reads.poll(&mut self.services);
         self.services.store.poll(&mut self.services.cx);
@@ -278,11 +284,13 @@ impl Node {
         }
         // A tick that can wait comes with the next heartbeat, and so needs no waking of its own.
         let tick = self.ticked + if self.needs_ticks() { TICK } else { HEARTBEAT + TICK };
-        [recall, expiry, dispatch, self.membership.next_beat()].into_iter().flatten().fold(tick, Time::min)
+        [report, recall, expiry, dispatch, self.membership.next_beat()]
+            .into_iter()
+            .flatten()
+            .fold(tick, Time::min)
     }
 
     fn place_tasks(&mut self) {
-        self.services.placement.advance(self.services.cx.now);
         let links = |ticket: &Ticket| {
             self.owners.of(ticket.owner).map_or(0, |owner| owner.links_behind(ticket.task.0))
         };
@@ -311,6 +319,7 @@ impl Node {
         }
         placement.tick(
             |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
+            self.membership.head_vouches(now),
             cx,
         );
         for (read, rank) in self.runner.overdue_reads(now) {

@@ -144,7 +144,7 @@ fn enqueue(books: &mut Books, seq: Seq, services: &mut Services) {
         owner: books.results.owner.process,
         store_bytes: task.store_bytes(),
     };
-    services.placement.policy.enqueue(ticket, &task.template);
+    services.placement.policy.enqueue(ticket, &task.template, services.cx.now);
     books.tasks.run(seq).phase = Phase::Ready;
 }
 
@@ -175,14 +175,14 @@ pub(super) fn place(books: &mut Books, seq: Seq, best: NodeId, services: &mut Se
     if !matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
         return restart(books, seq);
     }
-    let sources = near(books, seq);
+    let (bytes, sources) = near(books, seq);
     let task = books.tasks.task(seq);
-    let node = services.placement.policy.choose(best, &task.template, task.store_bytes(), &sources);
+    let node = services.placement.policy.choose(best, &task.template, task.store_bytes(), (bytes, &sources));
     send(books, seq, node, None, services);
     extend_lane(books, seq, services);
     for companion in companions(books, seq) {
         let is_worth_it = books.tasks.phase(companion) == Some(Phase::Ready)
-            && near(books, companion).is_empty()
+            && near(books, companion).1.is_empty()
             && books.tasks.task(companion).store_bytes() == 0
             && services.placement.policy.can_overfill(node, &books.tasks.task(companion).template)
             && matches!(readiness(books, companion, 0, None, services), Readiness::Ready);
@@ -279,8 +279,8 @@ fn ask_for(books: &mut Books, seq: Seq, index: usize, services: &mut Services) {
     }
 }
 
-/// The nodes that have the task's largest input, of those that few nodes have.
-fn near(books: &Books, seq: Seq) -> SmallVec<[NodeId; 2]> {
+/// The size of the task's largest input, of those that few nodes have, and those nodes.
+fn near(books: &Books, seq: Seq) -> (u64, SmallVec<[NodeId; 2]>) {
     let task = books.tasks.get(seq).expect("it has a run");
     let places = task.inputs().iter().filter_map(|&input| match books.results.own(input) {
         Some(entry) => entry.stored().map(|stored| (stored.size, &stored.copies[..])),
@@ -291,7 +291,7 @@ fn near(books: &Books, seq: Seq) -> SmallVec<[NodeId; 2]> {
     });
     let worth_going_to =
         places.filter(|(size, nodes)| *size >= WORTH_GOING_TO_BYTES && nodes.len() <= FEW_COPIES);
-    worth_going_to.max_by_key(|(size, _)| *size).map(|(_, nodes)| nodes.into()).unwrap_or_default()
+    worth_going_to.max_by_key(|(size, _)| *size).map(|(size, nodes)| (size, nodes.into())).unwrap_or_default()
 }
 
 fn send(

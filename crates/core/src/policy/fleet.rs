@@ -1,8 +1,10 @@
-//! The nodes that run tasks, in the order in which they should be given more.
+//! The nodes that run tasks, and for each job the order in which they should be given more.
 //!
-//! A node with a free CPU comes first, and among those always the same few, so that a small job uses few
-//! nodes. The others follow by how full this node's window on them is. Among equals a warm node, which has a
-//! worker ready, comes before a cold one. Choosing costs no more as the cluster grows.
+//! A job's tasks go to the nodes in its *scope*: those that the head has allocated to it, and idle ones that it has
+//! borrowed. A node with a free CPU comes first, and among those always the same few, so that a small job uses few
+//! nodes. The others follow by how full this node's window on them is. Choosing costs no more as the cluster grows.
+//!
+//! A scope is only a preference. A task that no node in it could run goes outside.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash};
@@ -11,10 +13,13 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::{Load, Map, NodeId, Profile, Resources, Time, UNIT};
+use smallvec::SmallVec;
 
-/// A named resource that more nodes than this offer does not narrow the search.
-const RARE: usize = 32;
+use super::allocator::capacity;
+use crate::{JobId, Load, Map, NodeId, NodePool, Profile, Resources, Time, UNIT};
+
+/// Nodes that offer a resource are not allocated if there are no more than this many. Any job may use all of them.
+const RARE: usize = 8;
 
 /// Windows that differ by less than about a sixteenth count as equally full.
 const FILL_BITS: u32 = 5;
@@ -27,22 +32,48 @@ pub(super) struct Fleet {
     broken: Vec<NodeId>,
     /// Each with when it was last found at fault.
     shunned: BTreeMap<NodeId, Time>,
-    warm: Ranking,
-    cold: Ranking,
-    /// Empty if every node is one.
-    homes: Vec<NodeId>,
-    offering: Map<String, BTreeSet<NodeId>>,
-    cpu: u64,
+    scopes: BTreeMap<JobId, Scope>,
+    /// The nodes that have left every scope while this node had lanes there.
+    leaving: BTreeSet<NodeId>,
+    offering: Map<String, Offering>,
+    totals: Totals,
+    admissions: u64,
     /// Where the last task that takes turns went.
     turn: NodeId,
     last_heir: NodeId,
 }
 
-/// Suspects, the broken and the shunned are left out. So are nodes with no CPUs, and contended nodes that are not homes.
 #[derive(Clone, Debug, Default)]
-struct Ranking {
+struct Scope {
+    /// It may name nodes that this one has yet to hear of.
+    members: BTreeMap<NodeId, Access>,
+    /// Suspects, the broken and the shunned are left out. So are nodes with no CPUs.
     by_room: BTreeSet<Standing>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Access {
+    /// With the job's share of it.
+    Allocated(u64),
+    /// The job loses it as soon as others keep it busy.
+    Borrowed,
+}
+
+/// The nodes that offer one named resource, with their sums of that and of CPU.
+#[derive(Clone, Debug, Default)]
+struct Offering {
+    nodes: BTreeSet<NodeId>,
+    amount: u128,
     cpu: u64,
+}
+
+/// Sums over all the nodes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Totals {
+    cpu: u64,
+    allocated: u64,
+    mine: u64,
+    blocked: u64,
 }
 
 /// This node's standing with one runner.
@@ -56,8 +87,6 @@ pub(super) struct Seat {
     pub is_suspect: bool,
     /// Its workers die as they start, so it gets only the tasks that no other node could run.
     is_broken: bool,
-    /// It has been sent work, and has not said since that its workers for that are gone.
-    pub is_warm: bool,
     /// It has finished nothing since work was recalled from it, so its window has no backlog.
     pub is_stuck: bool,
     /// It gets work only while no other node has a free CPU.
@@ -68,25 +97,25 @@ pub(super) struct Seat {
     pub fell_silent: Option<Time>,
     /// It has ended an attempt whose time was a fair sample.
     pub has_been_timed: bool,
-    /// How much of the CPU that this node's driver has had the runner knows of.
-    pub served_cpu_us: u64,
-    /// The claim that the runner was last told, while the driver has had to queue there.
-    pub claim: u64,
-    is_home: bool,
+    /// The jobs that have it in their scopes, and the sum of their shares of it.
+    jobs: SmallVec<[JobId; 1]>,
+    allocated: u64,
+    /// Among nodes with as much room, the lowest is used first: this node, and then the longest in a scope.
+    seniority: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Standing {
     /// Zero if a CPU is free, and otherwise more than zero and growing with this node's share of its queue.
     fill: u64,
-    is_cold: bool,
-    preference: u64,
+    seniority: u64,
     node: NodeId,
 }
 
 /// What one task asks of the fleet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Request<'a> {
+    pub job: JobId,
     pub needs: &'a Resources,
     /// The smallest store that will do.
     pub store_bytes: u64,
@@ -94,7 +123,6 @@ pub(super) struct Request<'a> {
     pub inherits_resources: bool,
     /// How many lanes may queue behind each CPU, in sixteenths.
     pub backlog_16ths: u64,
-    pub may_be_cold: bool,
 }
 
 impl Seat {
@@ -136,15 +164,27 @@ impl Seat {
         self.mine.cpu > self.cpus()
     }
 
-    /// The CPU that this node can count on. A node that others keep busy still gets some work, or a
-    /// newcomer could never claim its fair share. Once that is known it gets twice that, to be able to catch up.
+    /// The CPU that this node can count on. Even a node that others keep busy gets some work, since a job must have
+    /// tasks queued there to be given its turn.
     fn share(&self) -> u64 {
         if self.cpus() == 0 {
             return UNIT;
         }
-        let deserved = (self.cpus() * self.claim).checked_div(self.load.rivalry).filter(|_| self.claim > 0);
-        let least = deserved.map_or(self.cpus().div_ceil(2), |cpu| (2 * cpu).max(UNIT).min(self.cpus()));
+        let least = match self.jobs.is_empty() {
+            true => self.cpus().div_ceil(2),
+            false => self.allocated.max(1).next_multiple_of(UNIT).min(self.cpus()),
+        };
         self.cpus().saturating_sub(self.load.others).max(least)
+    }
+
+    fn totals(&self) -> Totals {
+        let (mine, blocked) = (self.mine.cpu, self.load.blocked.min(self.mine.cpu));
+        Totals { cpu: capacity(&self.profile.resources), allocated: self.allocated, mine, blocked }
+    }
+
+    fn standing(&self, node: NodeId) -> Option<Standing> {
+        let is_ranked = !self.jobs.is_empty() && self.cpus() > 0 && self.is_usable();
+        is_ranked.then(|| Standing { fill: self.fill(), seniority: self.seniority, node })
     }
 
     fn fill(&self) -> u64 {
@@ -153,10 +193,6 @@ impl Seat {
             8.. if self.has_no_backlog() => u64::MAX,
             eighths => 1 + coarsen(eighths),
         }
-    }
-
-    fn is_avoided(&self) -> bool {
-        !self.is_home && self.is_contended()
     }
 
     pub fn is_usable(&self) -> bool {
@@ -203,11 +239,11 @@ impl Fleet {
             nodes: BTreeMap::new(),
             broken: Vec::new(),
             shunned: BTreeMap::new(),
-            warm: Ranking::default(),
-            cold: Ranking::default(),
-            homes: Vec::new(),
+            scopes: BTreeMap::new(),
+            leaving: BTreeSet::new(),
             offering: Map::default(),
-            cpu: 0,
+            totals: Totals::default(),
+            admissions: 0,
             turn: me,
             last_heir: me,
         }
@@ -217,8 +253,11 @@ impl Fleet {
         if !profile.resources.runs_tasks() || self.nodes.contains_key(&node) {
             return;
         }
-        for name in profile.resources.named.keys() {
-            self.offering.entry(name.clone()).or_default().insert(node);
+        for (name, &amount) in &profile.resources.named {
+            let offering = self.offering.entry(name.clone()).or_default();
+            offering.nodes.insert(node);
+            offering.amount += u128::from(amount);
+            offering.cpu += capacity(&profile.resources);
         }
         let seat = Seat {
             profile: profile.clone(),
@@ -226,37 +265,34 @@ impl Fleet {
             load: Load::default(),
             is_suspect,
             is_broken: false,
-            is_warm: false,
             is_stuck: false,
             is_slow: false,
             is_shunned: false,
             fell_silent: None,
             has_been_timed: false,
-            served_cpu_us: 0,
-            claim: 0,
-            is_home: self.homes.is_empty(),
+            jobs: SmallVec::new(),
+            allocated: 0,
+            seniority: 0,
         };
-        self.rerank(None, standing(self.me, node, &seat), seat.cpus());
-        self.cpu += seat.cpus();
+        self.totals.replace(Totals::default(), seat.totals());
         self.nodes.insert(node, seat);
-        if self.homes.last().is_some_and(|&last| preference(self.me, node) < preference(self.me, last)) {
-            self.set_homes(self.homes.len());
-        }
+        self.refresh_access(node);
     }
 
     pub fn remove(&mut self, node: NodeId) {
         self.update(node, |seat| seat.is_suspect = true);
         let Some(seat) = self.nodes.remove(&node) else { return };
-        self.cpu -= seat.cpus();
+        self.totals.replace(seat.totals(), Totals::default());
         self.shunned.remove(&node);
+        self.leaving.remove(&node);
         self.broken.retain(|&other| other != node);
-        if self.homes.contains(&node) {
-            self.set_homes(self.homes.len());
-        }
-        for name in seat.profile.resources.named.keys() {
-            let nodes = self.offering.get_mut(name).expect("it was added");
-            nodes.remove(&node);
-            if nodes.is_empty() {
+        self.return_borrowed(node);
+        for (name, &amount) in &seat.profile.resources.named {
+            let offering = self.offering.get_mut(name).expect("it was added");
+            offering.nodes.remove(&node);
+            offering.amount -= u128::from(amount);
+            offering.cpu -= capacity(&seat.profile.resources);
+            if offering.nodes.is_empty() {
                 self.offering.remove(name);
             }
         }
@@ -264,13 +300,113 @@ impl Fleet {
 
     pub fn update(&mut self, node: NodeId, change: impl FnOnce(&mut Seat)) {
         let Some(seat) = self.nodes.get_mut(&node) else { return };
-        let before = standing(self.me, node, seat);
+        let (before, totals) = (seat.standing(node), seat.totals());
         change(seat);
-        let (after, cpu) = (standing(self.me, node, seat), seat.cpus());
+        self.totals.replace(totals, seat.totals());
+        let after = seat.standing(node);
         if before != after {
-            self.rerank(before, after, cpu);
+            for job in &seat.jobs {
+                let ranking = &mut self.scopes.get_mut(job).expect("it is a member").by_room;
+                before.inspect(|before| _ = ranking.remove(before));
+                ranking.extend(after);
+            }
         }
     }
+
+    // Scopes
+
+    /// `None` takes the node out of the job's scope.
+    pub fn set_access(&mut self, job: JobId, node: NodeId, access: Option<Access>) {
+        let members = &mut self.scopes.entry(job).or_default().members;
+        let before = match access {
+            Some(access) => members.insert(node, access),
+            None => members.remove(&node),
+        };
+        if before != access {
+            self.refresh_access(node);
+        }
+    }
+
+    /// Adds a node to a job's scope for as long as others leave it idle, unless it is there already.
+    pub fn borrow(&mut self, job: JobId, node: NodeId) {
+        if self.nodes.get(&node).is_some_and(|seat| !seat.jobs.contains(&job)) {
+            self.set_access(job, node, Some(Access::Borrowed));
+        }
+    }
+
+    /// Takes a node out of every scope that has only borrowed it.
+    pub fn return_borrowed(&mut self, node: NodeId) {
+        let borrowers =
+            self.scopes.iter().filter(|(_, scope)| scope.members.get(&node) == Some(&Access::Borrowed));
+        for job in borrowers.map(|(&job, _)| job).collect::<Vec<_>>() {
+            self.set_access(job, node, None);
+        }
+    }
+
+    pub fn remove_scope(&mut self, job: JobId) {
+        for (node, _) in self.scope(job).collect::<Vec<_>>() {
+            self.set_access(job, node, None);
+        }
+        self.scopes.remove(&job);
+    }
+
+    pub fn scope(&self, job: JobId) -> impl Iterator<Item = (NodeId, Access)> {
+        self.scopes
+            .get(&job)
+            .into_iter()
+            .flat_map(|scope| &scope.members)
+            .map(|(&node, &access)| (node, access))
+    }
+
+    /// The nodes outside the job's scope that fit these needs and are not known to be busy, in this node's own order.
+    pub fn candidates(&self, job: JobId, needs: &Resources) -> Vec<NodeId> {
+        let is_candidate = |seat: &Seat| {
+            seat.is_well()
+                && !seat.is_contended()
+                && !seat.jobs.contains(&job)
+                && seat.profile.resources.can_run(needs)
+        };
+        let mut nodes: Vec<_> =
+            self.nodes.iter().filter(|(_, seat)| is_candidate(seat)).map(|(&node, _)| node).collect();
+        nodes.sort_by_cached_key(|&node| preference(self.me, node));
+        nodes
+    }
+
+    /// The nodes that should be rid of what this node has queued there.
+    pub fn leaving(&self) -> &BTreeSet<NodeId> {
+        &self.leaving
+    }
+
+    /// The node has none of this node's lanes left, or has been sent a new one on purpose.
+    pub fn stop_leaving(&mut self, node: NodeId) {
+        self.leaving.remove(&node);
+    }
+
+    /// Brings a node's seat and its places in the rankings up to date with the scopes' lists of members.
+    fn refresh_access(&mut self, node: NodeId) {
+        let Some(seat) = self.nodes.get_mut(&node) else { return };
+        let (before, totals, was_in_scope) = (seat.standing(node), seat.totals(), !seat.jobs.is_empty());
+        if !was_in_scope && node != self.me {
+            self.admissions += 1;
+            seat.seniority = self.admissions;
+        }
+        let accesses = self.scopes.iter().filter_map(|(&job, scope)| Some((job, *scope.members.get(&node)?)));
+        seat.allocated =
+            accesses.clone().map(|(_, it)| if let Access::Allocated(cpu) = it { cpu } else { 0 }).sum();
+        seat.jobs = accesses.map(|(job, _)| job).collect();
+        self.totals.replace(totals, seat.totals());
+        for (job, Scope { by_room, .. }) in &mut self.scopes {
+            before.inspect(|before| _ = by_room.remove(before));
+            by_room.extend(seat.standing(node).filter(|_| seat.jobs.contains(job)));
+        }
+        if !seat.jobs.is_empty() {
+            self.leaving.remove(&node);
+        } else if was_in_scope && seat.mine.cpu > 0 {
+            self.leaving.insert(node);
+        }
+    }
+
+    // Health
 
     /// The node has run an attempt to its end. `is_slow` is `None` if the attempt was no fair sample.
     pub fn on_returned(&mut self, node: NodeId, is_slow: Option<bool>) {
@@ -326,21 +462,11 @@ impl Fleet {
         &self.shunned
     }
 
-    fn rerank(&mut self, before: Option<Standing>, after: Option<Standing>, cpu: u64) {
-        if let Some(before) = before {
-            let ranking = if before.is_cold { &mut self.cold } else { &mut self.warm };
-            ranking.by_room.remove(&before);
-            ranking.cpu -= cpu;
-        }
-        if let Some(after) = after {
-            let ranking = if after.is_cold { &mut self.cold } else { &mut self.warm };
-            ranking.by_room.insert(after);
-            ranking.cpu += cpu;
-        }
-    }
+    // Choosing
 
-    fn rankings(&self, may_be_cold: bool) -> impl Iterator<Item = &BTreeSet<Standing>> {
-        [Some(&self.warm.by_room), may_be_cold.then_some(&self.cold.by_room)].into_iter().flatten()
+    fn ranked(&self, job: JobId) -> impl Iterator<Item = (&Standing, &Seat)> {
+        let ranking = self.scopes.get(&job).into_iter().flat_map(|scope| &scope.by_room);
+        ranking.map(|each| (each, &self.nodes[&each.node]))
     }
 
     /// The node with the most room for this task, if any has room.
@@ -359,65 +485,43 @@ impl Fleet {
             return sound.find(|node| self.nodes[node].has_room(request));
         }
         if let Some(rare) = self.rare(request.needs) {
-            return self.best_among(rare, request);
+            let takers = rare.map(|node| (node, &self.nodes[&node])).filter(|(_, seat)| seat.takes(request));
+            let best = takers
+                .min_by_key(|&(node, seat)| (seat.is_short_of(request), seat.fill(), node <= self.turn));
+            return best.map(|(node, _)| node);
         }
-        let firsts = self.rankings(request.may_be_cold).filter_map(|ranking| {
-            let seats = ranking.iter().map(|each| (each, &self.nodes[&each.node]));
-            let mut open = seats.take_while(|(each, seat)| each.fill == 0 || seat.has_window(request));
-            open.find(|(_, seat)| seat.takes(request) && !seat.is_short_of(request)).map(|(each, _)| each)
-        });
-        firsts.min().map(|first| first.node).or_else(|| {
-            // The rankings are only a preference. A task that none of their nodes could run goes elsewhere.
-            let mut ranked = self.rankings(request.may_be_cold).flatten().map(|each| &self.nodes[&each.node]);
-            let will_have_room = ranked.any(|seat| seat.fits(request) && !seat.is_short_of(request));
-            (!will_have_room).then(|| self.best_among(self.nodes.keys().copied(), request))?
-        })
-    }
-
-    fn best_among(&self, nodes: impl Iterator<Item = NodeId>, request: Request) -> Option<NodeId> {
-        let takers = nodes.map(|node| (node, &self.nodes[&node])).filter(|(_, seat)| seat.takes(request));
-        let best = takers.min_by_key(|&(node, seat)| {
-            (
-                seat.is_short_of(request),
-                seat.fill(),
-                request.needs.named.is_empty().then(|| preference(self.me, node)),
-                node <= self.turn,
-            )
-        });
-        best.map(|(node, _)| node)
-    }
-
-    /// Makes homes of about this many nodes, or of all. Every move costs a worker, so small changes are ignored.
-    pub fn keep_homes(&mut self, wanted: Option<usize>) {
-        let wanted = wanted.map_or(self.nodes.len(), |wanted| wanted.min(self.nodes.len()));
-        if wanted.abs_diff(self.homes()) > self.homes() / 4 {
-            self.set_homes(wanted);
+        let mut open =
+            self.ranked(request.job).take_while(|(each, seat)| each.fill == 0 || seat.has_window(request));
+        match open.find(|(_, seat)| seat.takes(request) && !seat.is_short_of(request)) {
+            Some((each, seat)) if !seat.is_slow => Some(each.node),
+            slow => self.best_outside(request).or(slow.map(|(each, _)| each.node)),
         }
     }
 
-    fn set_homes(&mut self, count: usize) {
-        let mut nodes: Vec<_> = self.nodes.keys().copied().collect();
-        nodes.sort_by_cached_key(|&node| preference(self.me, node));
-        for (index, &node) in nodes.iter().enumerate() {
-            self.update(node, |seat| seat.is_home = index < count);
+    /// A task that no good node in its job's scope could run goes to the first that could, in this node's own order.
+    /// It waits for room there. If it went on to the next, a job with a backlog would soon be on every node.
+    fn best_outside(&self, request: Request) -> Option<NodeId> {
+        let is_good = |seat: &Seat| seat.fits(request) && !seat.is_slow && !seat.is_short_of(request);
+        if self.ranked(request.job).any(|(_, seat)| is_good(seat)) {
+            return None;
         }
-        self.homes = if count < nodes.len() { nodes[..count].to_vec() } else { Vec::new() };
+        let fitting = self.nodes.iter().filter(|(_, seat)| seat.is_usable() && seat.fits(request));
+        let (&node, seat) =
+            fitting.min_by_key(|&(&node, seat)| (!is_good(seat), preference(self.me, node)))?;
+        seat.has_room(request).then_some(node)
     }
 
-    pub fn is_avoided(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(Seat::is_avoided)
+    /// Whether the task's job may use the node without a special reason.
+    pub fn is_in_scope(&self, node: NodeId, request: Request) -> bool {
+        self.nodes.get(&node).is_some_and(|seat| seat.jobs.contains(&request.job))
+            || self.rare(request.needs).is_some()
     }
 
-    pub fn homes(&self) -> usize {
-        if self.homes.is_empty() { self.nodes.len() } else { self.homes.len() }
-    }
-
-    /// Whether the task would start on `node` about as soon as on `best`.
+    /// Whether the task would start on `node` about as soon as on `best`. Outside its scope, that takes a free CPU.
     pub fn is_as_good(&self, node: NodeId, best: NodeId, request: Request) -> bool {
+        let may_queue = || self.nodes[&best].fill() > 0 && self.is_in_scope(node, request);
         let is_good = |seat: &Seat| {
-            seat.takes(request)
-                && !seat.is_short_of(request)
-                && (seat.fill() == 0 || self.nodes[&best].fill() > 0)
+            seat.takes(request) && !seat.is_short_of(request) && (seat.fill() == 0 || may_queue())
         };
         self.nodes.get(&node).is_some_and(is_good)
     }
@@ -453,13 +557,13 @@ impl Fleet {
         }
     }
 
-    /// How much CPU is free, counting no further than `enough`.
-    pub fn free_cpu(&self, enough: u64, may_be_cold: bool) -> u64 {
+    /// How much CPU is free within the scopes, counting no further than `enough`.
+    pub fn free_cpu(&self, enough: u64) -> u64 {
         let mut total = 0;
-        for each in
-            self.rankings(may_be_cold).flat_map(|ranking| ranking.iter().take_while(|each| each.fill == 0))
+        for (_, seat) in
+            self.scopes.keys().flat_map(|&job| self.ranked(job).take_while(|(each, _)| each.fill == 0))
         {
-            total += self.nodes[&each.node].free_cpu();
+            total += seat.free_cpu();
             if total >= enough {
                 break;
             }
@@ -467,10 +571,15 @@ impl Fleet {
         total
     }
 
+    /// Whether there is a node outside the scopes on which a CPU may be free.
+    pub fn may_have_free_cpu_outside(&self) -> bool {
+        self.nodes.values().any(|seat| seat.jobs.is_empty() && seat.is_well() && seat.free_cpu() > 0)
+    }
+
     /// How many CPUs of other nodes have nothing to run, if only because their tasks wait for inputs.
     pub fn idle_cpus_besides(&self, node: NodeId, enough: usize) -> usize {
-        let roomy = self.rankings(true).flat_map(|ranking| {
-            let others = ranking.iter().filter(|each| each.node != node).map(|each| &self.nodes[&each.node]);
+        let roomy = self.scopes.keys().flat_map(|&job| {
+            let others = self.ranked(job).filter(|(each, _)| each.node != node).map(|(_, seat)| seat);
             others.take_while(|seat| seat.active() < seat.share()).filter(|seat| !seat.is_slow)
         });
         let idle =
@@ -480,23 +589,40 @@ impl Fleet {
 
     /// How many nodes can lag before it is no longer they that are at fault, but the tasks or the network.
     pub fn most_laggards(&self) -> usize {
-        self.nodes.len().div_ceil(8)
+        self.scopes.values().map(|scope| scope.members.len()).sum::<usize>().div_ceil(8).max(1)
     }
 
     pub fn takes(&self, node: NodeId, request: Request) -> bool {
         self.nodes.get(&node).is_some_and(|seat| seat.takes(request))
     }
 
-    pub fn cpus(&self) -> usize {
-        self.cpu.div_ceil(UNIT) as usize
+    pub fn total_cpu(&self) -> u64 {
+        self.totals.cpu
     }
 
-    pub fn has_cold(&self) -> bool {
-        self.cold.cpu > 0
+    /// How many CPUs this node's tasks can count on.
+    pub fn allocated_cpus(&self) -> usize {
+        self.totals.allocated.div_ceil(UNIT).max(1) as usize
     }
 
-    pub fn warm_cpus(&self) -> u64 {
-        self.warm.cpu.div_ceil(UNIT)
+    /// The fraction of this node's lanes that are not blocked in a read.
+    pub fn fraction_unblocked(&self) -> f64 {
+        1.0 - self.totals.blocked as f64 / self.totals.mine.max(1) as f64
+    }
+
+    /// The pool that such a task should be allocated nodes of, and the CPU that it counts for there. That is more than it
+    /// needs if its other resources take more of a typical node (its dominant share). `None` if it needs a rare resource.
+    pub fn demand_of(&self, needs: &Resources) -> Option<(NodePool, u64)> {
+        let (mut pool, mut fewest, mut cpu) = (NodePool::All, self.nodes.len() / 2, needs.weight());
+        for (name, &need) in &needs.named {
+            let offering = self.offering.get(name).filter(|offering| !self.is_rare(offering))?;
+            let share = u128::from(need) * u128::from(offering.cpu) / offering.amount.max(1);
+            cpu = cpu.max(share.min(offering.cpu.into()) as u64);
+            if offering.nodes.len() <= fewest {
+                (pool, fewest) = (NodePool::Offering(name.clone()), offering.nodes.len());
+            }
+        }
+        Some((pool, cpu))
     }
 
     /// What could be recalled from the node.
@@ -516,22 +642,25 @@ impl Fleet {
         self.nodes.get(&node)
     }
 
-    /// The few nodes that offer the rarest of the named resources, if there are only few.
+    /// The nodes that offer the rarest of the named resources, if it is rare.
     fn rare(&self, needs: &Resources) -> Option<impl Iterator<Item = NodeId>> {
         let offers = needs.named.keys().map(|name| self.offering.get(name));
-        let rarest = offers.min_by_key(|nodes| nodes.map_or(0, BTreeSet::len))?;
-        rarest.is_none_or(|nodes| nodes.len() <= RARE).then(|| rarest.into_iter().flatten().copied())
+        let rarest = offers.min_by_key(|offering| offering.map_or(0, |it| it.nodes.len()))?;
+        rarest.is_none_or(|it| self.is_rare(it)).then(|| rarest.into_iter().flat_map(|it| &it.nodes).copied())
+    }
+
+    fn is_rare(&self, offering: &Offering) -> bool {
+        offering.nodes.len() <= RARE && offering.nodes.len() < self.nodes.len()
     }
 }
 
-fn standing(me: NodeId, node: NodeId, seat: &Seat) -> Option<Standing> {
-    let preference = preference(me, node);
-    (seat.cpus() > 0 && seat.is_usable() && !seat.is_avoided()).then(|| Standing {
-        fill: seat.fill(),
-        is_cold: !seat.is_warm,
-        preference,
-        node,
-    })
+impl Totals {
+    fn replace(&mut self, before: Self, after: Self) {
+        self.cpu = self.cpu - before.cpu + after.cpu;
+        self.allocated = self.allocated - before.allocated + after.allocated;
+        self.mine = self.mine - before.mine + after.mine;
+        self.blocked = self.blocked - before.blocked + after.blocked;
+    }
 }
 
 /// Rounds down to the leading bits. A deep window is thus filled with a run of tasks at a time, and its node is

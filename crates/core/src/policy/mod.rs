@@ -5,11 +5,12 @@
 //!
 //! | File | Advises |
 //! |---|---|
+//! | `allocator` | which nodes each job should use; it runs in the head |
 //! | `scheduler` | which task goes to which node, drawing on the files below |
 //! | `ready` | which task goes next |
 //! | `fleet` | which node has room for it |
-//! | `footprint` | whether it is worth a new worker |
-//! | `share` | where to queue behind other jobs |
+//! | `demand` | how many nodes a job should ask the head for |
+//! | `headless` | how many it may take without a head |
 //! | `recalls` | which queued tasks to take back for a free CPU |
 //! | `paces` | how long tasks take, and which nodes are slow |
 //! | `stalls` | which nodes are so slow that nothing of theirs ends |
@@ -17,17 +18,19 @@
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
+mod allocator;
+mod demand;
 mod fleet;
-mod footprint;
+mod headless;
 mod hubs;
 mod paces;
 mod ready;
 mod recalls;
 mod scheduler;
-mod share;
 mod stalls;
 mod trees;
 
+pub(crate) use allocator::Allocator;
 pub(crate) use hubs::Hubs;
 pub(crate) use ready::Ticket;
 pub(crate) use scheduler::{Scheduler, WithoutWorkers};

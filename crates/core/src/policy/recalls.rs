@@ -1,4 +1,4 @@
-//! Which queued tasks to take back from their nodes, because a CPU is free elsewhere.
+//! Which queued tasks to take back from their nodes, because a CPU is free elsewhere or the job has lost the node.
 
 use std::time::Duration;
 
@@ -45,33 +45,34 @@ impl Recalls {
         self.overloaded.remove(&node);
     }
 
-    pub fn plan(
-        &mut self,
-        outstanding: &Outstanding,
-        fleet: &mut Fleet,
-        may_be_cold: bool,
-        now: Time,
-    ) -> RecallPlan {
-        let mut plan = RecallPlan::default();
-        if fleet.free_cpu(1, may_be_cold) == 0 {
+    pub fn plan(&mut self, outstanding: &Outstanding, fleet: &mut Fleet, now: Time) -> RecallPlan {
+        let (mut plan, has_free_cpu) = (RecallPlan::default(), fleet.free_cpu(1) > 0);
+        if outstanding.is_empty()
+            || (!has_free_cpu && fleet.leaving().iter().all(|&node| fleet.excess(node) == 0))
+        {
             return plan;
         }
         if now < self.next_review {
             return RecallPlan { wake: Some(self.next_review), ..plan };
         }
         self.next_review = now + FIRST_RECALL_AFTER;
-        let mut free = fleet.free_cpu(outstanding.keys().map(|&node| fleet.excess(node)).sum(), may_be_cold);
-        for &node in outstanding.keys() {
-            let excess = fleet.excess(node);
+        let nodes: Vec<_> = if has_free_cpu {
+            outstanding.keys().copied().collect()
+        } else {
+            fleet.leaving().iter().copied().collect()
+        };
+        let mut free = fleet.free_cpu(nodes.iter().map(|&node| fleet.excess(node)).sum());
+        for node in nodes {
+            let (excess, is_leaving) = (fleet.excess(node), fleet.leaving().contains(&node));
             if excess == 0 {
                 self.forget(node);
                 continue;
             }
             let backoff = self.overloaded.entry(node).or_insert(Backoff::new(now));
-            if now >= backoff.due && free > 0 {
+            if now >= backoff.due && (free > 0 || is_leaving) {
                 // A node that is getting on keeps half of its backlog.
                 let is_stuck = !backoff.has_progressed;
-                let cpu = if is_stuck { excess } else { free.clamp(excess / 2, excess) };
+                let cpu = if is_stuck || is_leaving { excess } else { free.clamp(excess / 2, excess) };
                 plan.cpu_by_node.push((node, cpu));
                 fleet.update(node, |seat| seat.is_stuck = is_stuck);
                 free = free.saturating_sub(cpu);

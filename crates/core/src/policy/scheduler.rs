@@ -4,27 +4,36 @@
 //! trip. When a CPU is free somewhere and nothing is left to send there, queued work is recalled.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::absentees::Absentees;
-use super::fleet::{Fleet, Request, Seat};
-use super::footprint::Footprint;
+use super::demand::DemandEstimate;
+use super::fleet::{Access, Fleet, Request, Seat};
+use super::headless::SlowStart;
 use super::paces::{Paces, SCORE_LASTS};
 use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
 use super::recalls::{RecallPlan, Recalls};
-use super::share::{Served, Share};
 use super::stalls::Stalls;
 use crate::cluster::Suspicion;
 use crate::lanes::{Lane, Lanes, Outstanding, Turn};
-use crate::{JobId, Load, Map, NodeId, Outcome, ProcessId, Profile, Template, Time, UNIT};
+use crate::{
+    AllocationUpdate, JobDemand, JobId, Load, NodeId, NodePool, Outcome, ProcessId, Profile, Resources,
+    Template, Time, UNIT,
+};
 
 /// A window holds about this much work for each CPU, beyond what is running.
 const WINDOW_US: u64 = 4_000;
 const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 
-/// A line is running out when it has no more than this many tasks for each CPU.
+/// A lane that takes about as long as a worker's start is worth a CPU of its own.
+const LONG_LANE_US: u64 = 10_000;
+
+/// A task leaves its job's scope to run beside an input of this size.
+const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
+
+/// A queue is running out when it has no more than this many tasks for each CPU.
 const LAST_ROUNDS: usize = 16;
 
 /// Broken nodes are tried again once none has failed for this long. If each had a clock of its own, a job
@@ -37,17 +46,22 @@ const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct Scheduler {
     ready: Ready,
     fleet: Fleet,
-    footprint: Footprint,
-    /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
-    cpu_by_job: Map<JobId, u64>,
+    /// Workers of several jobs may submit from one node.
+    submitting: BTreeMap<JobId, JobState>,
     absentees: Absentees,
     paces: Paces,
     stalls: Stalls,
     recalls: Recalls,
     next_roll_call: Time,
     forgive_at: Option<Time>,
-    me: NodeId,
-    share: Share,
+}
+
+#[derive(Clone, Debug)]
+struct JobState {
+    /// The CPU that its outstanding lanes need.
+    outstanding_cpu: u64,
+    demand: DemandEstimate,
+    slow_start: SlowStart,
 }
 
 /// The queues that may still have a task to place in this round. The job that has least outstanding for its weight
@@ -70,36 +84,26 @@ impl Scheduler {
         Self {
             ready: Ready::default(),
             fleet: Fleet::new(me),
-            footprint: Footprint::default(),
-            cpu_by_job: Map::default(),
+            submitting: BTreeMap::new(),
             absentees: Absentees::default(),
             paces: Paces::default(),
             stalls: Stalls::default(),
             recalls: Recalls::default(),
             next_roll_call: Time::default(),
             forgive_at: None,
-            me,
-            share: Share::default(),
         }
     }
 
     // Choosing
 
-    pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>) {
+    pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>, now: Time) {
+        self.job(template, now);
         self.ready.push(ReadyTask { ticket, template: template.clone() });
-    }
-
-    /// Call it before each round of choosing.
-    pub fn advance(&mut self, outstanding: &Outstanding, now: Time) {
-        if outstanding.is_empty() {
-            self.footprint.on_idle();
-        }
-        self.footprint.advance(now, self.fleet.warm_cpus());
     }
 
     /// `links` counts the tasks that wait in a chain behind one.
     pub fn put_long_chains_first(&mut self, links: impl FnMut(&Ticket) -> usize) {
-        self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.cpus(), links);
+        self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.allocated_cpus(), links);
     }
 
     pub fn begin_round(&mut self, now: Time) -> Round {
@@ -129,14 +133,22 @@ impl Scheduler {
         }
     }
 
-    /// Improves on the node from [`Self::next`], given those that have the task's bytes.
-    pub fn choose(&mut self, best: NodeId, template: &Template, store_bytes: u64, near: &[NodeId]) -> NodeId {
+    /// Improves on the node from [`Self::next`], given the size of the task's largest input and the nodes that have it.
+    pub fn choose(
+        &mut self,
+        best: NodeId,
+        template: &Template,
+        store_bytes: u64,
+        (bytes, near): (u64, &[NodeId]),
+    ) -> NodeId {
         let request = Request { store_bytes, ..self.request(template) };
         if template.spread {
             return self.fleet.take_turn(best, request);
         }
+        let may_use = |node| bytes >= WORTH_LEAVING_FOR_BYTES || self.fleet.is_in_scope(node, request);
         let node =
-            near.iter().copied().find(|&node| self.fleet.is_as_good(node, best, request)).unwrap_or(best);
+            near.iter().copied().find(|&node| may_use(node) && self.fleet.is_as_good(node, best, request));
+        let node = node.unwrap_or(best);
         if !template.needs.named.is_empty() {
             self.fleet.note_turn(node);
         }
@@ -149,35 +161,38 @@ impl Scheduler {
         let waiting = self.ready.get(QueueId::of(template, 0)).map_or(0, ReadyQueue::len);
         let request = self.request(template);
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
-        !template.spread && waiting > 2 * self.fleet.cpus() && self.fleet.takes(node, doubled)
+        !template.spread && waiting > 2 * self.fleet.allocated_cpus() && self.fleet.takes(node, doubled)
     }
 
     // Attempts
 
-    pub fn is_charged(&self, template: &Template) -> bool {
-        template.job.driver == self.me && self.share.has_rivals()
+    /// Whether a chain that is on this node should be sent more steps there.
+    pub fn may_extend_lanes_on(&self, node: NodeId) -> bool {
+        !self.fleet.leaving().contains(&node)
     }
 
-    /// Returns whether the lane must wait there for a CPU, and what the node should be told.
+    /// Returns what the lane counts for in its job's demand. That must be given back as it is when the lane ends.
     pub fn on_lane_started(
         &mut self,
         node: NodeId,
         template: &Template,
         now: Time,
-    ) -> (bool, Option<Served>) {
-        let (is_drivers, mut advice) = (template.job.driver == self.me, (false, None));
-        if is_drivers {
-            self.share.adopt(&template.job, self.fleet.homes());
-        }
-        *self.cpu_by_job.entry(template.job.id()).or_default() += template.needs.weight();
-        self.footprint.on_sent(self.paces.lane_us(template.id), now);
+    ) -> Option<(NodePool, u64)> {
+        let demand = self.fleet.demand_of(&template.needs);
+        let job = self.job(template, now);
+        job.outstanding_cpu += template.needs.weight();
+        demand.iter().for_each(|(pool, cpu)| job.demand.on_lane_started(pool, *cpu));
+        self.fleet.stop_leaving(node);
         self.fleet.update(node, |seat| {
-            seat.is_warm = true;
             seat.mine.cpu += template.needs.weight();
             seat.mine.add_named(&template.needs);
-            advice = (seat.is_oversubscribed(), is_drivers.then(|| self.share.report(seat)).flatten());
         });
-        advice
+        demand
+    }
+
+    /// Whether this node has sent it more lanes than it has CPUs.
+    pub fn is_oversubscribed(&self, node: NodeId) -> bool {
+        self.fleet.seat(node).is_some_and(Seat::is_oversubscribed)
     }
 
     /// `outstanding` no longer has the attempt.
@@ -191,9 +206,7 @@ impl Scheduler {
     ) {
         if !outstanding.contains_key(&node) {
             self.recalls.forget(node);
-        }
-        if !matches!(outcome, Outcome::HandedBack) {
-            self.footprint.on_progress(now);
+            self.fleet.stop_leaving(node);
         }
         match *outcome {
             Outcome::NoWorker(_) => {
@@ -227,12 +240,8 @@ impl Scheduler {
 
     /// `has_run` unless its last attempt was handed back, failed or was lost.
     pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool) {
-        self.uncount(&lane.template);
-        let cpu_us =
-            if lane.is_charged { lane.ran_us.saturating_mul(lane.template.needs.weight()) } else { 0 };
-        self.share.served_cpu_us = self.share.served_cpu_us.saturating_add(cpu_us);
+        self.uncount(lane);
         self.fleet.update(node, |seat| {
-            seat.served_cpu_us = seat.served_cpu_us.saturating_add(cpu_us);
             seat.mine.cpu -= lane.template.needs.weight();
             seat.mine.subtract_named(&lane.template.needs);
         });
@@ -260,7 +269,7 @@ impl Scheduler {
         self.fleet.remove(node);
         self.paces.forget(node);
         self.recalls.forget(node);
-        lanes.iter().for_each(|lane| self.uncount(&lane.template));
+        lanes.iter().for_each(|lane| self.uncount(lane));
     }
 
     /// A node is leaving the fleet, and may only be restarting.
@@ -280,19 +289,11 @@ impl Scheduler {
         self.fleet.seat(node).is_some_and(Seat::has_excuse)
     }
 
-    pub fn on_load(&mut self, node: NodeId, reported: Load) -> Option<Served> {
-        let mut served = None;
-        self.fleet.update(node, |seat| {
-            seat.load = reported;
-            if seat.claim == 0 && seat.excess() > 0 {
-                served = self.share.report(seat);
-            }
-        });
-        served
-    }
-
-    pub fn on_cooled(&mut self, node: NodeId) {
-        self.fleet.update(node, |seat| seat.is_warm = false);
+    pub fn on_load(&mut self, node: NodeId, reported: Load) {
+        self.fleet.update(node, |seat| seat.load = reported);
+        if self.fleet.is_contended(node) {
+            self.fleet.return_borrowed(node);
+        }
     }
 
     /// A node that falls silent again and again is shunned, since each time strands all that it has made. If
@@ -348,7 +349,7 @@ impl Scheduler {
             self.fleet.pardon(node);
         }
         let mut laggards: Vec<_> = self.fleet.shunned().keys().copied().collect();
-        if self.has_cpu_to_spare(outstanding) {
+        if !outstanding.is_empty() && self.has_cpu_to_spare(outstanding) {
             for node in self.stalls.find(outstanding, &self.fleet, now) {
                 self.paces.condemn(node, now);
                 self.fleet.update(node, |seat| seat.is_slow = true);
@@ -361,16 +362,14 @@ impl Scheduler {
 
     /// Whether a CPU would still be free once all the work that is waiting, here or on a runner, had been given one.
     fn has_cpu_to_spare(&self, outstanding: &Outstanding) -> bool {
-        if self.fleet.free_cpu(1, true) == 0 {
-            return false;
-        }
         let placeable = self.ready.queues().filter(|(_, queue)| self.best(queue).is_some());
         let here =
             placeable.map(|(_, queue)| queue.first().template.needs.cpu.saturating_mul(queue.len() as u64));
         let seats = outstanding.keys().filter_map(|&node| self.fleet.seat(node));
         let there = seats.filter(|seat| seat.is_usable()).map(Seat::excess);
         let waiting = here.chain(there).fold(0, u64::saturating_add);
-        self.fleet.free_cpu(waiting.saturating_add(1), true) > waiting
+        self.fleet.free_cpu(waiting.saturating_add(1)) > waiting
+            || (waiting == 0 && self.fleet.may_have_free_cpu_outside())
     }
 
     /// Leaves out for a while a node whose outputs are slow to fetch.
@@ -411,31 +410,100 @@ impl Scheduler {
         outstanding.keys().copied().filter(move |&node| is_roll_call || !fleet.is_contended(node))
     }
 
-    // Clocks
+    // Allocation
 
-    pub fn review_homes(&mut self, outstanding: &Outstanding) -> Vec<(NodeId, u64)> {
-        if outstanding.is_empty() {
-            return Vec::new();
-        }
-        let homes_before = self.fleet.homes();
-        let rivalry = |&node| self.fleet.seat(node).map_or(0, |seat| seat.load.rivalry);
-        self.fleet.keep_homes(self.share.review(outstanding.keys().map(rivalry)));
-        if self.fleet.homes() >= homes_before {
-            return Vec::new();
-        }
-        // What it has queued on the nodes that it gives up would all run soon, and leave it deep in debt.
-        let given_up = outstanding.keys().filter(|&&node| self.fleet.is_avoided(node));
-        given_up.map(|&node| (node, self.fleet.excess(node))).collect()
+    /// A driver asks for a node as soon as it joins, so that its first call has somewhere to go.
+    pub fn add_driver(&mut self, job: JobId, now: Time) {
+        self.submitting.insert(job, JobState::new(job, true, now));
     }
 
-    pub fn plan_recalls(&mut self, outstanding: &Outstanding, now: Time) -> RecallPlan {
-        if outstanding.is_empty() {
-            return RecallPlan::default();
+    pub fn on_allocation(&mut self, AllocationUpdate { job, is_complete, grants }: AllocationUpdate) {
+        if !self.submitting.contains_key(&job) {
+            return;
         }
-        let may_be_cold = self.footprint.should_move(self.fleet.warm_cpus());
-        let patience = self.footprint.deadline().filter(|_| self.fleet.has_cold());
-        let plan = self.recalls.plan(outstanding, &mut self.fleet, may_be_cold, now);
-        RecallPlan { wake: plan.wake.into_iter().chain(patience).min(), ..plan }
+        let previous = is_complete.then(|| self.fleet.scope(job)).into_iter().flatten();
+        let mut changes: BTreeMap<_, _> = previous.map(|(node, _)| (node, 0)).collect();
+        changes.extend(grants);
+        for (node, cpu) in changes {
+            self.fleet.set_access(job, node, (cpu > 0).then_some(Access::Allocated(cpu)));
+        }
+    }
+
+    pub fn on_idle_nodes(&mut self, job: JobId, nodes: Vec<NodeId>) {
+        if self.submitting.contains_key(&job) {
+            nodes.into_iter().for_each(|node| self.fleet.borrow(job, node));
+        }
+    }
+
+    /// The head may be a new one, or may have forgotten this node.
+    pub fn report_again(&mut self) {
+        self.submitting.values_mut().for_each(|job| job.demand.forget_reported());
+    }
+
+    /// Call it after each round of choosing.
+    pub fn update_demand(&mut self, now: Time) {
+        for (id, queue) in self.ready.queues() {
+            let template = &queue.first().template;
+            if let Some((job, (pool, cpu))) =
+                self.submitting.get_mut(&id.job).zip(self.fleet.demand_of(&template.needs))
+            {
+                let are_long = self.paces.lane_us(template.id).is_none_or(|lane_us| lane_us >= LONG_LANE_US);
+                job.demand.count_ready(&pool, cpu.saturating_mul(queue.len() as u64), are_long);
+            }
+        }
+        let (unblocked, fleet_cpu) = (self.fleet.fraction_unblocked(), self.fleet.total_cpu());
+        self.submitting.values_mut().for_each(|job| job.demand.update(unblocked, fleet_cpu, now));
+    }
+
+    /// Gives `report` what the head should be told now, and says when to be called again.
+    pub fn report_demand(&mut self, mut report: impl FnMut(JobDemand), now: Time) -> Option<Time> {
+        let wakes = self.submitting.iter_mut().flat_map(|(&job, JobState { demand, .. })| {
+            if demand.report_due(now).is_some_and(|due| due <= now) {
+                let previous = (!demand.has_reported()).then(|| self.fleet.scope(job)).into_iter().flatten();
+                report(JobDemand {
+                    previous: previous.map(|(node, _)| node).collect(),
+                    ..demand.take_report(now)
+                });
+            }
+            demand.report_due(now).into_iter().chain(demand.update_due(now))
+        });
+        wakes.min()
+    }
+
+    /// Call it on every tick. Returns the last reports on the jobs for which this node has stopped submitting.
+    pub fn review_jobs(&mut self, outstanding: &Outstanding, has_head: bool, now: Time) -> Vec<JobDemand> {
+        let queued_there = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
+        let waiting = (self.ready.queues().map(|(_, queue)| &queue.first().template))
+            .chain(queued_there.flat_map(|(_, lanes)| lanes.iter()).map(|lane| &lane.template));
+        let mut backlogs = BTreeMap::<JobId, Resources>::new();
+        for template in waiting {
+            backlogs.entry(template.job.id()).or_insert_with(|| template.needs.clone());
+            if backlogs.len() == self.submitting.len() {
+                break;
+            }
+        }
+        for (&job, state) in &mut self.submitting {
+            state.demand.note_backlog(backlogs.get(&job), now);
+            if !has_head {
+                state.grow_without_head(job, &mut self.fleet, now);
+            }
+        }
+        let mut withdrawals = Vec::new();
+        self.submitting.retain(|&job, state| {
+            let is_over = state.outstanding_cpu == 0 && state.demand.is_over(now);
+            if is_over {
+                self.fleet.remove_scope(job);
+                withdrawals.push(state.demand.withdrawal());
+            }
+            !is_over
+        });
+        withdrawals
+    }
+
+    // Clocks
+
+    pub fn plan_recalls(&mut self, outstanding: &Outstanding, now: Time) -> RecallPlan {
+        self.recalls.plan(outstanding, &mut self.fleet, now)
     }
 
     /// Returns the tasks whose drivers should be warned that no node fits them. `is_waiting` tells a ticket from a stale one.
@@ -450,17 +518,21 @@ impl Scheduler {
 
     fn turn_of(&self, id: QueueId, queue: &ReadyQueue) -> (Reverse<u64>, Ticket, QueueId) {
         let ReadyTask { ticket, template } = queue.first();
-        let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
+        let cpu = self.submitting.get(&id.job).map_or(0, |job| job.outstanding_cpu);
         (Reverse(cpu.saturating_mul(UNIT) / template.job.weight.max(1)), *ticket, id)
     }
 
-    /// A lane that began with this template is over.
-    fn uncount(&mut self, template: &Template) {
-        let cpu = self.cpu_by_job.get_mut(&template.job.id()).expect("its lane was counted");
-        *cpu -= template.needs.weight();
-        if *cpu == 0 {
-            self.cpu_by_job.remove(&template.job.id());
-        }
+    fn job(&mut self, template: &Template, now: Time) -> &mut JobState {
+        let job = template.job.id();
+        let state = self.submitting.entry(job).or_insert_with(|| JobState::new(job, false, now));
+        state.demand.weight = template.job.weight;
+        state
+    }
+
+    fn uncount(&mut self, lane: &Lane) {
+        let job = self.submitting.get_mut(&lane.template.job.id()).expect("its lane was counted");
+        job.outstanding_cpu -= lane.template.needs.weight();
+        lane.demand.iter().for_each(|(pool, cpu)| job.demand.on_lane_ended(pool, *cpu));
     }
 
     fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
@@ -470,26 +542,42 @@ impl Scheduler {
         }
         // If the larger stores have gone for good, the task must run again to fail with the right error.
         let has_store = ticket.store_bytes > 0 && self.has_store_for(template, ticket.store_bytes);
-        let request = Request {
+        self.fleet.best(Request {
             store_bytes: if has_store { ticket.store_bytes } else { 0 },
             inherits_resources: ticket.rank.inherits_resources,
             ..self.request(template)
-        };
-        let is_choosy = template.spread || !template.needs.named.is_empty();
-        let lane_us = self.paces.lane_us(template.id);
-        let may_be_cold =
-            is_choosy || self.footprint.should_grow(lane_us, queue.len(), self.fleet.warm_cpus());
-        self.fleet.best(Request { may_be_cold, ..request })
+        })
     }
 
     fn request<'a>(&self, template: &'a Template) -> Request<'a> {
         let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
         Request {
+            job: template.job.id(),
             needs: &template.needs,
             backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
             store_bytes: 0,
             inherits_resources: false,
-            may_be_cold: true,
+        }
+    }
+}
+
+impl JobState {
+    fn new(job: JobId, is_driver: bool, now: Time) -> Self {
+        Self {
+            outstanding_cpu: 0,
+            demand: DemandEstimate::new(job, is_driver, now),
+            slow_start: SlowStart::default(),
+        }
+    }
+
+    fn grow_without_head(&mut self, job: JobId, fleet: &mut Fleet, now: Time) {
+        let Some(needs) = self.demand.waiting(now) else { return };
+        let borrowed =
+            |fleet: &Fleet| fleet.scope(job).filter(|(_, access)| *access == Access::Borrowed).count();
+        let count = self.slow_start.nodes_to_try(borrowed(fleet), now);
+        if count > 0 {
+            fleet.candidates(job, needs).into_iter().take(count).for_each(|node| fleet.borrow(job, node));
+            self.slow_start.note_borrowed(borrowed(fleet));
         }
     }
 }

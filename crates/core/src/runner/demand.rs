@@ -29,7 +29,6 @@ pub(super) struct Demand {
     cpus: u64,
     submitters: BTreeMap<NodeId, Submitter>,
     active: u64,
-    rivalry: u64,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
     warned: BTreeSet<NodeId>,
@@ -49,7 +48,7 @@ struct Submitter {
 impl Demand {
     pub fn new(cpus: u64) -> Self {
         let (submitters, changed, warned, last_invited, shortages) = Default::default();
-        Self { cpus, submitters, active: 0, rivalry: 0, changed, warned, last_invited, shortages }
+        Self { cpus, submitters, active: 0, changed, warned, last_invited, shortages }
     }
 
     pub fn shift(&mut self, node: NodeId, cpu: u64, from: Activity, to: Activity) {
@@ -63,15 +62,6 @@ impl Demand {
         }
         self.active += submitter.active;
         self.changed.insert(node);
-    }
-
-    /// Every submitter is told, so small changes are ignored.
-    pub fn set_rivalry(&mut self, rivalry: u64) {
-        if rivalry.abs_diff(self.rivalry) > self.rivalry / 4 {
-            self.rivalry = rivalry;
-            self.changed
-                .extend(self.submitters.iter().filter(|(_, it)| it.active > 0).map(|(&node, _)| node));
-        }
     }
 
     /// One of a submitter's attempts lacks a named resource. Returns whether that is news to the submitter.
@@ -115,7 +105,6 @@ impl Demand {
                 blocked: submitter.blocked,
                 fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
                 lacks_named: self.shortages.contains_key(&node),
-                rivalry: if others > 0 { self.rivalry } else { 0 },
             };
             if std::mem::replace(&mut submitter.told, load) != load {
                 cx.send(node, Message::Load(load));
@@ -129,6 +118,11 @@ impl Demand {
                 self.warned.remove(&node);
             }
         }
+    }
+
+    /// The CPU that no attempt is using or about to use.
+    pub fn idle_cpu(&self) -> u64 {
+        self.cpus.saturating_sub(self.active + self.submitters.values().map(|it| it.fetching).sum::<u64>())
     }
 
     pub fn has_invitations(&self) -> bool {

@@ -8,7 +8,7 @@ use super::worker::{Doom, State};
 use super::{Runner, dispatch, outputs};
 use crate::context::{Context, Services, Signal};
 use crate::memoirs::Stint;
-use crate::{Effect, Ending, Exit, Message, Outcome, OwnerId, ProcessId, Reply, SpanEnd};
+use crate::{Effect, Ending, Exit, Outcome, OwnerId, ProcessId, Reply, SpanEnd};
 
 /// After this many workers have died before starting an attempt, its owner is told to try another node.
 const FALSE_STARTS_LIMIT: u8 = 3;
@@ -68,10 +68,6 @@ impl Runner {
     /// The process's holds and pins have been ended already.
     pub fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64, services: &mut Services) {
         let worker = self.pool.remove(process, &mut self.slots.queue, services.cx.now);
-        let job = worker.job.driver;
-        if self.templates.contains_key(&job) && self.pool.iter().all(|other| other.job.driver != job) {
-            services.cx.send(job, Message::Cooled);
-        }
         let death = match worker.state {
             State::Doomed(Doom::Unwanted) => Outcome::HandedBack,
             State::Doomed(Doom::TooLate(handle)) => Outcome::TooLate(handle),

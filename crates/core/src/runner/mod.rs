@@ -47,8 +47,8 @@ use crate::context::{Services, Signal};
 use crate::store::Unavailable;
 use crate::vocabulary::require;
 use crate::{
-    Attempt, Extent, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId, Sizes, Template,
-    TemplateId, Time, Usage, Violation,
+    Attempt, Extent, JobId, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId, Sizes,
+    Template, TemplateId, Time, Usage, Violation,
 };
 
 #[derive(Clone, Debug)]
@@ -116,8 +116,8 @@ impl Runner {
         self.slots.unsettled.settle(id, services);
     }
 
-    pub fn on_served(&mut self, job: NodeId, cpu_us: u64, claim: u64) {
-        self.slots.queue.charge(job, cpu_us, claim);
+    pub fn set_weights(&mut self, weights: &[(JobId, u64)], now: Time) {
+        self.slots.queue.set_weights(weights, now);
     }
 
     /// Hands back what is furthest from starting, and first what could run on any node.
@@ -201,8 +201,6 @@ impl Runner {
             self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
-        self.slots.queue.forgive(self.pool.offer.cpu, now);
-        self.slots.demand.set_rivalry(self.slots.queue.rivalry());
         self.slots.recent.age();
         self.pool.surplus(now)
     }
@@ -256,6 +254,7 @@ impl Runner {
     pub fn report(&self, usage: &mut Usage) {
         usage.resources_in_use = self.pool.in_use.clone();
         usage.resources_in_use.named.retain(|_, amount| *amount > 0);
+        usage.idle_cpu = self.slots.demand.idle_cpu();
         usage.workers = self.pool.len() as u32;
         usage.attempts_queued = self.slots.queue.len() as u32;
     }

@@ -1,8 +1,8 @@
 //! The attempts that lack only a CPU, and whose turn it is.
 //!
-//! Jobs share the node by weighted CPU time: the one that has had least goes next. What a job has had on other
-//! nodes counts too, or its share would grow with the number that its backlog reaches. Within a job, the
-//! highest rank goes first, and then the lane that came first.
+//! Jobs share the node by weighted CPU time: the one that has had least goes next. The weights come from the head,
+//! which knows what each job has on other nodes. Within a job, the highest rank goes first, and then the lane that
+//! came first.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -16,12 +16,6 @@ const ADVANCE_US: u64 = 5_000;
 
 /// With more jobs than a node keeps workers for, each runs about this long for every process that it starts.
 const QUANTUM_US: u64 = 200_000;
-
-/// However much a job has had elsewhere, it may have a task that can run only here. So that is forgiven once it
-/// has waited while each job here could have had this much CPU, and this many tasks. A limit on the debt itself
-/// would have to grow with the fleet.
-const FORGIVE_AFTER_CPU: Duration = Duration::from_secs(10);
-const FORGIVE_AFTER_STARTS: u64 = 16;
 
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
@@ -40,7 +34,8 @@ pub(super) struct Queue {
     len: usize,
     /// What the job that was last served had had. A job that has been idle starts from here.
     floor: u128,
-    starts: u64,
+    /// As the head has set them, scaled to a mean of one [`UNIT`]. Any other job has its own weight.
+    weights: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -49,23 +44,11 @@ struct Share {
     lines: Vec<(Resources, BTreeMap<Place, Time>)>,
     len: usize,
     weight: u64,
-    /// Zero until its driver has stated one.
-    claim: u64,
+    own_weight: u64,
     running_cpu: u64,
     /// Its CPU time over its weight, up to `since`.
     had: u128,
     since: Time,
-    wait: Wait,
-}
-
-/// Since a job last started a task here.
-#[derive(Clone, Debug)]
-struct Wait {
-    since: Time,
-    /// How many the node had started by then.
-    starts: u64,
-    /// What it has been charged meanwhile for CPU elsewhere.
-    charged: u128,
 }
 
 impl Share {
@@ -151,10 +134,8 @@ impl Queue {
     }
 
     pub fn start_charging(&mut self, job: &Job, cpu: u64, now: Time) {
-        self.starts += 1;
-        let wait = Wait { since: now, starts: self.starts, charged: 0 };
         let share = self.share(job, now);
-        (share.running_cpu, share.wait) = (share.running_cpu + cpu, wait);
+        share.running_cpu += cpu;
         let had = share.had;
         // It may have gone ahead of jobs that have no worker here, which must not set newcomers back.
         let waiting = self.jobs.values().filter(|share| share.len > 0).map(|share| share.had);
@@ -162,30 +143,18 @@ impl Queue {
         self.floor = level.max(self.floor);
     }
 
-    /// Counts CPU that the job has had elsewhere. A job that was forgotten starts from the floor anyway.
-    pub fn charge(&mut self, job: NodeId, cpu_us: u64, claim: u64) {
-        if let Some(share) = self.jobs.get_mut(&job) {
-            share.claim = claim;
-            let charge = u128::from(cpu_us) * u128::from(UNIT) / u128::from(share.weight);
-            share.had += charge;
-            share.wait.charged += charge;
+    pub fn set_weights(&mut self, weights: &[(JobId, u64)], now: Time) {
+        let mean =
+            (weights.iter().map(|(_, weight)| weight).sum::<u64>() / weights.len().max(1) as u64).max(1);
+        self.weights = weights.iter().map(|&(job, weight)| (job.0, (weight * UNIT / mean).max(1))).collect();
+        for (job, share) in &mut self.jobs {
+            let weight = self.weights.get(job).copied().unwrap_or(share.own_weight);
+            // Its lead stands for so much CPU time. Unless that is rescaled, a job whose weight rises would still wait long.
+            let had = share.had_by(now);
+            let lead = had.saturating_sub(self.floor);
+            share.had = had - lead + lead * u128::from(share.weight) / u128::from(weight);
+            (share.weight, share.since) = (weight, now);
         }
-    }
-
-    pub fn forgive(&mut self, cpu: u64, now: Time) {
-        let jobs = self.jobs.len() as u64;
-        let patience = FORGIVE_AFTER_CPU.mul_f64((jobs * UNIT) as f64 / cpu.max(1) as f64);
-        for Share { had, wait, .. } in self.jobs.values_mut() {
-            if now - wait.since >= patience && self.starts - wait.starts >= FORGIVE_AFTER_STARTS * jobs {
-                *had -= std::mem::take(&mut wait.charged).min(had.saturating_sub(self.floor));
-            }
-        }
-    }
-
-    /// See [`Load::rivalry`](crate::Load::rivalry).
-    pub fn rivalry(&self) -> u64 {
-        let waiting = self.jobs.values().filter(|share| share.len > 0);
-        if self.jobs.len() > 1 { waiting.map(|share| share.claim).sum() } else { 0 }
     }
 
     pub fn stop_charging(&mut self, job: &Job, cpu: u64, now: Time) {
@@ -208,12 +177,11 @@ impl Queue {
         let new = || Share {
             lines: Vec::new(),
             len: 0,
-            weight: job.weight.max(1),
-            claim: 0,
+            weight: self.weights.get(&job.driver).copied().unwrap_or(job.weight.max(1)),
+            own_weight: job.weight.max(1),
             running_cpu: 0,
             had: 0,
             since: now,
-            wait: Wait { since: now, starts: self.starts, charged: 0 },
         };
         let share = self.jobs.entry(job.driver).or_insert_with(new);
         (share.had, share.since) = (share.had_by(now), now);
@@ -249,7 +217,6 @@ mod tests {
             queue.push(place(job, 0, 0), job, at_ms(100 * turns.start));
         }
         for turn in turns {
-            queue.forgive(UNIT, at_ms(100 * turn));
             let next = queue.heads(at_ms(100 * turn), |_| false, |_, _| true)[0];
             let index = jobs.iter().position(|job| job.job.driver == next.slot.submitter).unwrap();
             queue.start_charging(&jobs[index].job, UNIT, at_ms(100 * turn));
@@ -283,13 +250,19 @@ mod tests {
     }
 
     #[test]
-    fn a_job_waits_for_what_it_had_elsewhere_but_not_for_ever() {
-        let (mut queue, broad, narrow) = (Queue::default(), job(1, 1), job(2, 1));
-        serve(&mut queue, [&broad, &narrow], 0..10);
-        queue.charge(broad.job.driver, 3_600_000_000 * UNIT, 1);
-        assert_eq!(serve(&mut queue, [&broad, &narrow], 10..200), [0, 190]);
-        serve(&mut queue, [&broad, &narrow], 200..220);
-        assert_eq!(serve(&mut queue, [&broad, &narrow], 220..300), [40, 40]);
+    fn the_heads_weights_replace_the_jobs_own() {
+        let (mut queue, light, heavy) = (Queue::default(), job(1, 1), job(2, 4));
+        queue.set_weights(&[(light.job.id(), 3 * UNIT), (heavy.job.id(), UNIT)], at_ms(0));
+        assert_eq!(serve(&mut queue, [&light, &heavy], 0..100), [75, 25]);
+    }
+
+    #[test]
+    fn a_job_whose_weight_rises_does_not_go_on_paying_at_the_old_rate() {
+        let (mut queue, one, other) = (Queue::default(), job(1, 1), job(2, 1));
+        queue.set_weights(&[(one.job.id(), UNIT / 1000), (other.job.id(), UNIT)], at_ms(0));
+        assert_eq!(serve(&mut queue, [&one, &other], 0..10), [1, 9]);
+        queue.set_weights(&[], at_ms(1000));
+        assert_eq!(serve(&mut queue, [&one, &other], 10..30), [10, 10]);
     }
 
     #[test]

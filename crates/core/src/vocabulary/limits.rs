@@ -8,8 +8,8 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::{
-    Answer, Attempt, Body, DISK_BYTES, FromHead, Horizon, Input, Load, Location, Member, Message, Need,
-    Outcome, Resources, Template, UNIT,
+    Advice, Answer, Attempt, Body, DISK_BYTES, FromHead, Horizon, Input, JobDemand, Load, Location, Member,
+    Message, Need, Outcome, Resources, Template, UNIT,
 };
 
 /// The most CPUs that a node may offer. They are multiplied by weights and by times.
@@ -19,6 +19,10 @@ pub const AMOUNT_LIMIT: u64 = 1 << 44;
 /// The most inputs of one task. With every one inline, its message still fits in a batch.
 pub const INPUTS_LIMIT: usize = 1 << 20;
 const RETURNS_LIMIT: u32 = 1 << 20;
+/// The most CPU, in [`UNIT`]s, that a job may ask for or be given. It is over three million CPUs.
+pub(crate) const SHARE_LIMIT: u64 = 1 << 35;
+/// The most pools in one report of demand.
+pub(crate) const POOLS_LIMIT: usize = 1 << 10;
 const LOAD_LIMIT: u64 = 1 << 48;
 
 /// How a sender broke the protocol.
@@ -56,9 +60,8 @@ impl Message {
                 Err(Violation("an answer without the value that was asked for"))
             }
             Self::Adopt(location) => location.check_limits(),
-            Self::Served { claim, .. } => require(*claim <= u32::MAX.into(), "a claim out of range"),
-            Self::Load(Load { others, blocked, fetching, rivalry, .. }) => require(
-                [others, blocked, fetching, rivalry].into_iter().all(|&amount| amount <= LOAD_LIMIT),
+            Self::Load(Load { others, blocked, fetching, .. }) => require(
+                [others, blocked, fetching].into_iter().all(|&amount| amount <= LOAD_LIMIT),
                 "a load out of range",
             ),
             _ => Ok(()),
@@ -70,10 +73,25 @@ impl FromHead {
     pub fn check_limits(&self) -> Result<(), Violation> {
         match self {
             Self::Welcome(lines) | Self::News(lines) => lines.iter().try_for_each(Member::check_limits),
+            Self::Advice(Advice::Allocation(update)) => {
+                check_shares(update.grants.iter().map(|(_, cpu)| cpu))
+            }
+            Self::Advice(Advice::Weights(weights)) => check_shares(weights.iter().map(|(_, cpu)| cpu)),
             Self::Horizon(horizon) => Horizon::LIMIT.check_number(horizon.0),
             _ => Ok(()),
         }
     }
+}
+
+impl JobDemand {
+    pub(crate) fn check_limits(&self) -> Result<(), Violation> {
+        require(self.cpu.len() <= POOLS_LIMIT, "too many pools")?;
+        check_shares(self.cpu.values())
+    }
+}
+
+fn check_shares<'a>(mut shares: impl Iterator<Item = &'a u64>) -> Result<(), Violation> {
+    require(shares.all(|&cpu| cpu <= SHARE_LIMIT), "a share of the cluster out of range")
 }
 
 impl Member {

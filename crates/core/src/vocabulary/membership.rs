@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Moment, NodeId, Resources};
+use crate::{Advice, Incarnation, JobDemand, Moment, NodeId, Resources};
 
 /// An incarnation, and how to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -101,6 +101,8 @@ pub struct Usage {
     /// The copies that were found to have leaked, and freed. Any at all means a bug in tenure.
     pub repairs_total: u64,
     pub resources_in_use: Resources,
+    /// The CPU that no attempt here is using, queued for or fetching inputs for.
+    pub idle_cpu: u64,
     pub workers: u32,
     pub attempts_queued: u32,
     /// Of this node's owners: tasks that have ended, and tasks that were started again for a lost value.
@@ -162,6 +164,7 @@ pub enum ToHead {
     Drain(Vec<NodeId>),
     /// This peer broke the protocol, and the sender no longer hears it. A verdict makes it rejoin afresh.
     Fence(Incarnation),
+    Demand(JobDemand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -179,4 +182,5 @@ pub enum FromHead {
     },
     Status(Vec<(Member, Usage)>),
     Drain,
+    Advice(Advice),
 }

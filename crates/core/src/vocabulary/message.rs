@@ -62,20 +62,11 @@ pub enum Message {
         attempt: AttemptId,
         rank: Rank,
     },
-    /// The sender's driver has had this much CPU on other nodes since it last sent work here, in `UNIT`s times
-    /// microseconds. It is said only to a node where it must queue behind others.
-    Served {
-        cpu_us: u64,
-        /// Its weight, divided among the nodes on which it is prepared to queue.
-        claim: u64,
-    },
     /// Hand back this much CPU's worth of attempts that have not started.
     Recall {
         cpu: u64,
     },
     Load(Load),
-    /// To a driver: its job has no worker here any more.
-    Cooled,
 
     // An owner and a store
     Copied(CopyId),
@@ -151,9 +142,6 @@ pub struct Load {
     pub fetching: u64,
     /// One of its attempts found too little of a named resource there, and that has not changed since.
     pub lacks_named: bool,
-    /// The sum of the claims of the jobs that queue there, or zero if there is no contest. It is a sample of
-    /// how much weight competes for each node of the fleet.
-    pub rivalry: u64,
 }
 
 /// Why an owner's node will not list a holder or locate a result.

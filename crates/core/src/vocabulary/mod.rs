@@ -1,6 +1,7 @@
 //! The words that the core shares with the shell, the simulator and clients. Data, and the few rules
 //! that a process must apply just as its node does.
 
+mod allocation;
 mod channel;
 mod dossier;
 mod effect;
@@ -13,6 +14,7 @@ mod message;
 mod task;
 mod value;
 
+pub use allocation::*;
 pub use channel::*;
 pub use dossier::*;
 pub use effect::*;

@@ -1,0 +1,45 @@
+//! Weighted max-min fair shares: no job gets more than it asks for, and the rest divide what is left by weight.
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ask {
+    pub demand: u64,
+    /// At least 1.
+    pub weight: u64,
+}
+
+/// One share for each ask, in the same order.
+pub(super) fn fair_shares(capacity: u64, asks: &[Ask]) -> Vec<u64> {
+    let per_weight = |one: usize, other: usize| u128::from(asks[one].demand) * u128::from(asks[other].weight);
+    let mut order: Vec<_> = (0..asks.len()).collect();
+    order.sort_by(|&one, &other| per_weight(one, other).cmp(&per_weight(other, one)));
+
+    let mut shares = vec![0; asks.len()];
+    let mut left = u128::from(capacity);
+    let mut weights: u128 = asks.iter().map(|ask| u128::from(ask.weight)).sum();
+    for index in order {
+        let Ask { demand, weight } = asks[index];
+        shares[index] = demand.min((left * u128::from(weight) / weights) as u64);
+        left -= u128::from(shares[index]);
+        weights -= u128::from(weight);
+    }
+    shares
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn shares<const JOBS: usize>(capacity: u64, asks: [(u64, u64); JOBS]) -> Vec<u64> {
+        fair_shares(capacity, &asks.map(|(demand, weight)| Ask { demand, weight }))
+    }
+
+    #[test]
+    fn nobody_gets_more_than_it_asks_for() {
+        assert_eq!(shares(100, [(10, 1), (20, 5)]), [10, 20]);
+    }
+
+    #[test]
+    fn what_a_modest_job_leaves_is_divided_by_weight() {
+        assert_eq!(shares(100, [(500, 1), (10, 1), (500, 2)]), [30, 10, 60]);
+    }
+}

@@ -1,0 +1,204 @@
+//! How much of the fleet one job's tasks on this node should ask the head for, and when to say so.
+//!
+//! A new node costs a connection, a worker's start and a copy of popular inputs, so a job asks only for what is worth
+//! having. Long tasks are worth a CPU each. Short ones are worth more CPUs only as the time that they spend waiting
+//! and running adds up, so a burst that one node clears in a few milliseconds asks for no other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::timing::HEARTBEAT;
+use crate::vocabulary::{POOLS_LIMIT, SHARE_LIMIT};
+use crate::{JobDemand, JobId, NodePool, Resources, Time, UNIT};
+
+/// The mean number of unfinished tasks is taken over about this long.
+const MEAN_OVER: Duration = Duration::from_millis(100);
+
+/// Short tasks ask for this many times their mean, which leaves room for bursts.
+const BURST_FACTOR: f64 = 4.0;
+
+/// A driver reports a change at most this often, unless its demand has doubled. There may be a hundred times as many
+/// nodes whose workers submit tasks, so those wait for a heartbeat's time.
+const DRIVER_REPORTS_EVERY: Duration = Duration::from_millis(100);
+
+/// While the mean is catching up with a burst, the demand is looked at again this soon.
+const RECHECK_AFTER: Duration = Duration::from_millis(10);
+
+/// A job whose tasks have waited this long may use idle nodes outside its allocation.
+const WAITING_AFTER: Duration = Duration::from_secs(1);
+
+/// A node whose workers have submitted nothing for a job for this long gives up its part of the allocation.
+const WITHDRAW_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug)]
+pub(super) struct DemandEstimate {
+    job: JobId,
+    pub weight: u64,
+    is_driver: bool,
+    /// It always has `NodePool::All`.
+    pools: BTreeMap<NodePool, PoolDemand>,
+    updated: Time,
+    peaks_began: Time,
+    last_busy: Time,
+    /// Since when tasks have been waiting without a break, and what one of them needs.
+    backlog: Option<(Time, Resources)>,
+    /// When the head was last told on this connection, and whether it was told of waiting tasks.
+    reported: Option<(Time, bool)>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct PoolDemand {
+    /// What the lanes that have been sent to nodes count for.
+    outstanding: u64,
+    /// What the ready tasks count for, and whether any is long. It is counted afresh for each update.
+    ready: (u64, bool),
+    unfinished: u64,
+    mean: f64,
+    /// The most that was worth having, in this interval between reports and in the last.
+    peaks: [u64; 2],
+    reported: u64,
+}
+
+impl DemandEstimate {
+    pub fn new(job: JobId, is_driver: bool, now: Time) -> Self {
+        Self {
+            job,
+            weight: UNIT,
+            is_driver,
+            pools: [(NodePool::All, PoolDemand::default())].into(),
+            updated: now,
+            peaks_began: now,
+            last_busy: now,
+            backlog: None,
+            reported: None,
+        }
+    }
+
+    pub fn on_lane_started(&mut self, pool: &NodePool, cpu: u64) {
+        self.pool(pool).outstanding += cpu;
+    }
+
+    pub fn on_lane_ended(&mut self, pool: &NodePool, cpu: u64) {
+        self.pool(pool).outstanding -= cpu;
+    }
+
+    /// Counts some ready tasks toward the next [`Self::update`].
+    pub fn count_ready(&mut self, pool: &NodePool, cpu: u64, are_long: bool) {
+        let (total, any_long) = &mut self.pool(pool).ready;
+        (*total, *any_long) = (total.saturating_add(cpu), *any_long || are_long);
+    }
+
+    /// `unblocked` is the fraction of the outstanding lanes that are not blocked in a read, and so want their CPUs.
+    pub fn update(&mut self, unblocked: f64, fleet_cpu: u64, now: Time) {
+        let decay = ((now - self.updated).as_secs_f64() / MEAN_OVER.as_secs_f64()).min(1.0);
+        let intervals = (now - self.peaks_began).as_micros() / self.interval().as_micros();
+        self.updated = now;
+        if intervals > 0 {
+            self.peaks_began = now;
+        }
+        for demand in self.pools.values_mut() {
+            let (ready, any_long) = std::mem::take(&mut demand.ready);
+            demand.mean += (demand.unfinished as f64 - demand.mean) * decay;
+            demand.unfinished = ready.saturating_add((demand.outstanding as f64 * unblocked) as u64);
+            let worth = if any_long { u64::MAX } else { (BURST_FACTOR * demand.mean) as u64 };
+            let worth = worth.min(demand.unfinished).min(fleet_cpu).min(SHARE_LIMIT);
+            demand.peaks = match intervals {
+                0 => [demand.peaks[0].max(worth), demand.peaks[1]],
+                1 => [worth, demand.peaks[0]],
+                _ => [worth, 0],
+            };
+            if demand.unfinished > 0 || demand.outstanding > 0 {
+                self.last_busy = now;
+            }
+        }
+    }
+
+    /// Call it on every tick, with the needs of a task that is waiting for a CPU, if there is one.
+    pub fn note_backlog(&mut self, needs: Option<&Resources>, now: Time) {
+        let since = self.backlog.as_ref().map_or(now, |(since, _)| *since);
+        self.backlog = needs.map(|needs| (since, needs.clone()));
+        if needs.is_some() {
+            self.last_busy = now;
+        }
+    }
+
+    /// What one of the job's tasks needs, if they have been waiting for long.
+    pub fn waiting(&self, now: Time) -> Option<&Resources> {
+        self.backlog.as_ref().filter(|(since, _)| now - *since >= WAITING_AFTER).map(|(_, needs)| needs)
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        !self.is_driver && now - self.last_busy >= WITHDRAW_AFTER
+    }
+
+    pub fn withdrawal(&self) -> JobDemand {
+        JobDemand {
+            job: self.job,
+            weight: self.weight,
+            cpu: BTreeMap::new(),
+            waiting: None,
+            previous: Vec::new(),
+        }
+    }
+
+    pub fn forget_reported(&mut self) {
+        self.reported = None;
+    }
+
+    pub fn has_reported(&self) -> bool {
+        self.reported.is_some()
+    }
+
+    /// When the next report is due, as things stand.
+    pub fn report_due(&self, now: Time) -> Option<Time> {
+        let Some((last, was_waiting)) = self.reported else { return Some(now) };
+        if self.pools.values().any(PoolDemand::has_doubled) {
+            return Some(now);
+        }
+        let has_changed =
+            self.pools.values().any(PoolDemand::has_changed) || was_waiting != self.waiting(now).is_some();
+        has_changed.then(|| last + self.interval())
+    }
+
+    /// When the demand should be updated again, even if nothing happens meanwhile.
+    pub fn update_due(&self, now: Time) -> Option<Time> {
+        let is_rising =
+            |it: &PoolDemand| BURST_FACTOR * it.mean < it.unfinished as f64 && it.unfinished > it.reported;
+        self.pools.values().any(is_rising).then(|| now + RECHECK_AFTER)
+    }
+
+    pub fn take_report(&mut self, now: Time) -> JobDemand {
+        let waiting = self.waiting(now).cloned();
+        self.reported = Some((now, waiting.is_some()));
+        self.pools.retain(|pool, it| *pool == NodePool::All || it.outstanding > 0 || it.wanted() > 1);
+        self.pools.values_mut().for_each(|demand| demand.reported = demand.wanted());
+        let cpu = self.pools.iter().take(POOLS_LIMIT).map(|(pool, it)| (pool.clone(), it.reported)).collect();
+        JobDemand { cpu, waiting, ..self.withdrawal() }
+    }
+
+    fn interval(&self) -> Duration {
+        if self.is_driver { DRIVER_REPORTS_EVERY } else { HEARTBEAT }
+    }
+
+    fn pool(&mut self, pool: &NodePool) -> &mut PoolDemand {
+        if !self.pools.contains_key(pool) {
+            self.pools.insert(pool.clone(), PoolDemand::default());
+        }
+        self.pools.get_mut(pool).expect("it was just added")
+    }
+}
+
+impl PoolDemand {
+    /// Never zero, so that even an idle job has a node for its next call.
+    fn wanted(&self) -> u64 {
+        self.peaks[0].max(self.peaks[1]).max(1)
+    }
+
+    fn has_doubled(&self) -> bool {
+        self.wanted() >= self.reported + self.reported.max(UNIT / 2)
+    }
+
+    fn has_changed(&self) -> bool {
+        self.wanted().abs_diff(self.reported) >= self.reported.max(UNIT) / 8
+    }
+}
