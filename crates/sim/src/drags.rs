@@ -1,4 +1,4 @@
-//! Nodes that are merely slow. Unlike a [trouble](crate::troubles), that excuses nothing.
+//! Nodes that are merely slow. Unlike a [trouble](crate::troubles), that excuses nothing but avoiding them.
 
 use std::time::Duration;
 
@@ -21,6 +21,14 @@ struct Drag {
 impl Drags {
     pub fn add(&mut self, node: NodeId, part: Part, factor: u32, until: Time) {
         self.0.push(Drag { node, part, factor, until, busy_until: Time::default() });
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    pub fn was_slow(&self, node: NodeId, since: Time) -> bool {
+        self.0.iter().any(|drag| drag.node == node && drag.until > since)
     }
 
     /// How much longer than `usual` a piece of work takes that begins now.

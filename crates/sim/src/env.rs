@@ -9,6 +9,7 @@ use tenure_core::{NodeId, Time};
 use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
 use crate::drags::Drags;
+use crate::oracle::Exemptions;
 use crate::plan::{Pace, Part};
 use crate::story::Story;
 use crate::troubles::{Site, Troubles};
@@ -20,6 +21,7 @@ pub struct Env {
     pub troubles: Troubles,
     pub drags: Drags,
     pub coverage: Coverage,
+    pub exemptions: Exemptions,
     /// Only a replay pays for one.
     pub story: Option<Story>,
 }

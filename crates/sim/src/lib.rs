@@ -27,10 +27,11 @@ mod violation;
 mod world;
 
 pub use coverage::Coverage;
+pub use oracle::Exemption;
 pub use plan::Plan;
 pub use run::{Report, replay, run};
 pub use story::Story;
-pub use sweep::{Sweep, sweep};
+pub use sweep::{Sweep, Uses, sweep};
 use tenure_core::{NodeId, OwnerId, ProcessId};
 pub use violation::{Rule, Violation};
 

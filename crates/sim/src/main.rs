@@ -5,12 +5,12 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use tenure_sim::{Plan, replay, sweep};
+use tenure_sim::{Exemption, Plan, Uses, replay, sweep};
 
 #[derive(Parser)]
 #[command(about = "Runs tenure's core on a simulated cluster, and checks the five promises")]
 enum Command {
-    /// Run a range of seeds, and print the failures and what was covered.
+    /// Run a range of seeds, and print the failures, what was covered and what was exempted.
     Run {
         #[arg(long, default_value_t = 0)]
         from: u64,
@@ -55,6 +55,12 @@ fn run_seeds(
     let began = Instant::now();
     let sweep = sweep(seeds, threads, failures);
     writeln!(out, "{}", sweep.coverage)?;
+    writeln!(out, "{:>14}{:>14}  exemption (see docs/guarantees.md)", "seeds", "cases")?;
+    for exemption in Exemption::ALL {
+        let Uses { seeds, cases } = sweep.exemptions.get(exemption).copied().unwrap_or_default();
+        writeln!(out, "{seeds:>14}{cases:>14}  {exemption:?}")?;
+    }
+    writeln!(out)?;
     for (seed, violation) in &sweep.failures {
         writeln!(out, "seed {seed}: {violation}")?;
     }
@@ -83,6 +89,7 @@ fn replay_seed(seed: u64, all: bool, out: &mut impl Write) -> io::Result<bool> {
     }
     writeln!(out)?;
     report.explanation.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    writeln!(out, "exemptions: {:?}", report.exemptions)?;
     match &report.violation {
         Some(violation) => writeln!(out, "seed {seed}: {violation}")?,
         None => writeln!(out, "seed {seed} keeps every promise")?,

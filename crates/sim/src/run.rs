@@ -3,6 +3,7 @@
 //! The faults strike while the drivers work. Then everything heals, and the work must finish. Each driver
 //! reads every handle that it still holds and drops them all, and then every table and store must empty.
 
+use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use tenure_core::{Resources, Time};
 
 use crate::coverage::Coverage;
 use crate::driver_of;
+use crate::oracle::Exemption;
 use crate::plan::{Pace, Plan};
 use crate::process::Process;
 use crate::shell::Machines;
@@ -31,6 +33,8 @@ const MOST_ACTIONS: u32 = 2_000_000;
 pub struct Report {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
+    /// How many cases needed each exemption.
+    pub exemptions: BTreeMap<Exemption, u64>,
     /// How long the drivers took to come to the end of their programs.
     pub took: Duration,
     /// The most workers that any node had at once.
@@ -64,12 +68,14 @@ fn conduct(mut world: World) -> Report {
     });
     let violation = violation.err();
     let explanation = violation.as_ref().map(|violation| explain(violation, &world)).unwrap_or_default();
-    let mut coverage = world.env.coverage;
+    let (mut coverage, mut exemptions) = (world.env.coverage, BTreeMap::new());
+    world.env.exemptions.into_granted().for_each(|exemption| *exemptions.entry(exemption).or_default() += 1);
     coverage.add("task: rebuilt", rebuilt_by_the_living(&world.machines));
     coverage.add("virtual seconds", world.env.agenda.now().micros / 1_000_000);
     Report {
         violation,
         coverage,
+        exemptions,
         took: world.oracle.history.finished_at - Time::default(),
         most_workers: world.oracle.history.most_workers,
         widest_fan_out: world.transfers.widest_fan_out(),
@@ -98,7 +104,7 @@ fn phases(world: &mut World) -> Checked {
     }
     finish_work(world)?;
     tidy_up(world)?;
-    world.oracle.check_all_ran()
+    world.oracle.check_all_ran(&world.env)
 }
 
 fn rebuilt_by_the_living(machines: &Machines) -> u64 {
@@ -118,7 +124,7 @@ fn pass(span: Duration, world: &mut World) -> Checked {
     if !has_room_for_every_task(world) {
         world.oracle.active_at = end;
     }
-    world.oracle.audit(&world.machines, &world.transfers, &mut world.env)
+    world.oracle.audit(world.plan, &world.machines, &world.transfers, &mut world.env)
 }
 
 /// If not, tasks may be pending with nothing to show for it.
@@ -173,13 +179,10 @@ fn tidy_up(world: &mut World) -> Checked {
     loop {
         let Some(mess) = leftovers(world).next() else { break };
         let idle = world.env.now() - world.oracle.progress_at.max(began);
-        let loans = if world.oracle.history.a_driver_fell_silent { LOAN_LIMIT } else { Duration::ZERO };
-        ensure!(
-            idle < TIDY_LIMIT + loans && world.env.now() - began < WORK_LIMIT,
-            NoLeftovers,
-            None,
-            "{mess}"
-        );
+        let may_be_loans = world.oracle.history.a_driver_fell_silent && idle < TIDY_LIMIT + LOAN_LIMIT;
+        let is_allowed = idle < TIDY_LIMIT
+            || world.env.exemptions.grant(may_be_loans.then_some(Exemption::LoansOfSilentDriver), ());
+        ensure!(is_allowed && world.env.now() - began < WORK_LIMIT, NoLeftovers, None, "{mess}");
         pass(if idle < TIDY_LIMIT { Duration::from_secs(1) } else { Duration::from_secs(60) }, world)?;
     }
     world.machines.running().for_each(|machine| machine.core.validate());

@@ -1,11 +1,12 @@
 //! Runs a range of seeds on several threads.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
-use crate::{Coverage, Plan, Violation, run};
+use crate::{Coverage, Exemption, Plan, Violation, run};
 
 #[derive(Debug, Default)]
 pub struct Sweep {
@@ -13,6 +14,14 @@ pub struct Sweep {
     /// In order of seed. No earlier seed in the range fails.
     pub failures: Vec<(u64, Violation)>,
     pub coverage: Coverage,
+    pub exemptions: BTreeMap<Exemption, Uses>,
+}
+
+/// How often an exemption was needed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uses {
+    pub seeds: u64,
+    pub cases: u64,
 }
 
 /// Stops early once `most_failures` seeds have failed.
@@ -27,6 +36,11 @@ pub fn sweep(seeds: Range<u64>, threads: usize, most_failures: usize) -> Sweep {
         let mut sweep = sweep.lock().expect("no thread panics with the lock");
         sweep.seeds_run += 1;
         sweep.coverage.merge(&report.coverage);
+        for (exemption, cases) in report.exemptions {
+            let uses = sweep.exemptions.entry(exemption).or_default();
+            uses.seeds += 1;
+            uses.cases += cases;
+        }
         sweep.failures.extend(report.violation.map(|violation| (seed, violation)));
         if sweep.failures.len() >= most_failures {
             break;

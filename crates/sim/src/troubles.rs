@@ -90,6 +90,14 @@ impl Troubles {
         self.end_of(|trouble| trouble.parts(one, other))
     }
 
+    /// When any two of the sites could last not talk, or one of them was last behind with its messages.
+    pub fn hindered_until(&self, sites: &[Site]) -> Time {
+        self.end_of(|trouble| {
+            let is_behind = matches!(trouble, Trouble::Behind(site, _) if sites.contains(&site));
+            is_behind || sites.iter().any(|&one| sites.iter().any(|&other| trouble.parts(one, other)))
+        })
+    }
+
     /// The furthest behind that it has been since then.
     pub fn worst_arrears(&self, site: Site, since: Time) -> Duration {
         let arrears = self.all.iter().filter_map(|&(trouble, _, end)| match trouble {

@@ -14,7 +14,7 @@ pub enum Rule {
     RunsWithOneValue,
     /// A reader gets an error only when the contract allows it.
     ErrorsHaveCause,
-    /// No node or worker is ended that was doing well.
+    /// No node or worker is ended without a reason.
     NoFalseDeath,
     /// A shortage is noticed in time, and costs no worker but the one that caused it.
     MemoryAlarm,
@@ -28,6 +28,8 @@ pub enum Rule {
     MemorySafety,
     /// The core keeps to what the vocabulary says of effects and replies.
     ShellContract,
+    /// No ready task waits 5 s while a healthy node that fits it is idle.
+    NoStarvation,
     /// Once every fault has healed, all work finishes.
     Progress,
     /// With every handle dropped, every table is empty.

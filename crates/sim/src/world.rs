@@ -10,7 +10,7 @@ use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
 use crate::drags::Drags;
 use crate::env::Env;
-use crate::oracle::Oracle;
+use crate::oracle::{Exemption, Exemptions, Oracle};
 use crate::plan::{Fault, Folder, Manner, Plan, Slot};
 use crate::process::{Death, Process, Scene};
 use crate::shell::{Bytes, HeadServer, Machine, Machines, Network, Transfers};
@@ -41,13 +41,20 @@ impl<'plan> World<'plan> {
         for &(at, fault) in &plan.faults {
             agenda.after(at, Action::Arm(fault));
         }
-        let mut oracle = Oracle::default();
-        oracle.history.smallest_store = plan.nodes.iter().map(|node| node.store_bytes).min().unwrap_or(0);
         let (rng, troubles, coverage) = (Rng::with_seed(plan.seed), Troubles::default(), Coverage::default());
         Self {
             plan,
-            env: Env { agenda, rng, pace: plan.pace, troubles, drags: Drags::default(), coverage, story },
-            oracle,
+            env: Env {
+                agenda,
+                rng,
+                pace: plan.pace,
+                troubles,
+                drags: Drags::default(),
+                coverage,
+                exemptions: Exemptions::default(),
+                story,
+            },
+            oracle: Oracle::default(),
             machines: Machines::default(),
             head: HeadServer::default(),
             network: Network::default(),
@@ -113,7 +120,7 @@ impl<'plan> World<'plan> {
             Action::Probe(peer) => head.probe(peer, machines, env),
 
             Action::Boot(id) => self.with_process(id, |process, scene| {
-                process.boot(scene.env);
+                process.boot(scene);
                 Ok(())
             })?,
             Action::ToNode(id) => self.hear(id)?,
@@ -197,9 +204,10 @@ impl<'plan> World<'plan> {
     fn start_node(&mut self, slot: Slot) {
         let plan = &self.plan.nodes[slot];
         let machine = self.machines.start(slot, plan, &mut self.env);
+        self.oracle.history.store_bytes.insert(machine.id, plan.store_bytes);
         if plan.driver.is_some() {
             let job = Job { driver: machine.id, weight: UNIT, setup: Blob::default() };
-            self.oracle.history.born(driver_of(machine.id), machine.id);
+            self.oracle.history.born(driver_of(machine.id), machine.id, self.env.now());
             machine.processes.insert(ProcessId::DRIVER, Process::new(driver_of(machine.id), Arc::new(job)));
         }
         self.env.soon(self.env.pace.link, Action::Dial(machine.id));
@@ -216,7 +224,7 @@ impl<'plan> World<'plan> {
                 self.env.coverage.count(if is_drained { "drain: done" } else { "drain: timed out" });
                 self.oracle.history.has_been_shaken |= !is_drained;
                 for process in machine.workers().filter(|_| is_drained) {
-                    self.oracle.doomed(OwnerId { node, process }, &self.env)?;
+                    self.oracle.drained(OwnerId { node, process }, &self.env)?;
                 }
             }
         }
@@ -246,30 +254,31 @@ impl<'plan> World<'plan> {
             self.carry_out(node, effect, kills)?;
         }
         self.effects = effects;
+        self.oracle.polled(node, &self.machines, &self.env)?;
         self.check_rebuilds(node)
     }
 
     /// A rebuild is judged as it begins, so that neither it nor anything later can be its excuse.
     fn check_rebuilds(&mut self, node: NodeId) -> Checked {
+        let rebuilt = running(&mut self.machines, node).core.usage().tasks_rebuilt_total;
         let history = &mut self.oracle.history;
-        // The `Free` for an output that was not accepted may hit the same bytes from the next run on that node.
-        if self.plan.is_calm() && !history.has_been_shaken && !history.a_node_ran_a_task_twice {
-            let rebuilt = running(&mut self.machines, node).core.usage().tasks_rebuilt_total;
-            // Jitter alone can hold up a download for seconds, and a value may be made again rather than waited for.
-            if rebuilt > 0
-                && !history.have_hedged.contains(&node)
-                && self.transfers.has_kept_a_reader_waiting(node, self.env.now())
-            {
-                history.have_hedged.push(node);
-                self.env.coverage.count("task: rebuilt for a reader that only jitter held up");
-            }
-            ensure!(
-                rebuilt == 0 || history.have_hedged.contains(&node),
-                NoNeedlessRebuild,
-                None,
-                "{node:?} rebuilds, though nothing has gone wrong"
-            );
+        if history.rebuilds.insert(node, rebuilt).unwrap_or(0) >= rebuilt {
+            return Ok(());
         }
+        // Jitter alone can hold up a download for seconds, and a value may be made again rather than waited for.
+        if self.transfers.has_kept_a_reader_waiting(node, self.env.now()) {
+            history.have_hedged.insert(node);
+        }
+        let has_had_fault =
+            history.has_been_shaken || !self.plan.pace.is_faultless() || self.env.drags.has_any();
+        let exemption = Exemption::first_of([
+            (Exemption::RebuildAfterFault, has_had_fault),
+            // The `Free` for an output that was not accepted may hit the same bytes from the next run on that node.
+            (Exemption::RebuildAfterSecondRun, history.a_node_ran_a_task_twice),
+            (Exemption::RebuildOfSlowDownload, history.have_hedged.contains(&node)),
+        ]);
+        let is_allowed = self.env.exemptions.grant(exemption, (node, rebuilt));
+        ensure!(is_allowed, NoNeedlessRebuild, None, "{node:?} rebuilds, though nothing has gone wrong");
         Ok(())
     }
 
@@ -279,6 +288,7 @@ impl<'plan> World<'plan> {
         match effect {
             Effect::Send { from, to, messages } => {
                 ensure!(to.incarnation.node != node, ShellContract, None, "{node:?} sends to itself");
+                oracle.sent(to.incarnation.node, &messages);
                 messages.iter().for_each(|message| env.coverage.count_message(message));
                 self.network.send(
                     Peer { incarnation: from, address: machine.address },
@@ -304,7 +314,8 @@ impl<'plan> World<'plan> {
             Effect::Spawn(process, job) => machine.spawn(process, job, env, oracle)?,
             Effect::Kill(process) => {
                 ensure!(process != ProcessId::DRIVER, ShellContract, None, "{node:?} kills its driver");
-                machine.kill(process, kills, env, oracle)?;
+                machine.kill(process, kills, env);
+                oracle.killed(OwnerId { node, process }, kills, &self.machines, env)?;
             }
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 

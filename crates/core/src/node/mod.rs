@@ -36,8 +36,8 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::trees::Trees;
 use crate::{
-    Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes,
-    Time, ToHead, Usage,
+    CopyId, Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId,
+    Sizes, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -231,6 +231,15 @@ impl Node {
     /// Whether this node is the result's owner's, and still counts it as held.
     pub fn is_held(&self, result: ResultId) -> bool {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
+    }
+
+    /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.
+    pub fn is_pending(&self, task: ResultId) -> bool {
+        self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
+    }
+
+    pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
+        self.services.store.copies_in_memory()
     }
 
     /// Cross-checks every index, and panics if two disagree. It is slow.

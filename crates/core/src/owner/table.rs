@@ -364,6 +364,10 @@ impl Owner {
         self.books.results.is_held(seq)
     }
 
+    pub fn is_pending(&self, task: Seq) -> bool {
+        self.books.tasks.phase(task).is_some()
+    }
+
     pub fn lists_copy(&self, copy: CopyId, node: NodeId) -> bool {
         copies::is_listed(&self.books, copy, node)
     }

@@ -367,6 +367,12 @@ impl Store {
         self.shelf.copies.len()
     }
 
+    pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
+        let copies = &self.shelf.copies;
+        let extents = copies.of_owners(|_| true).filter_map(|id| Some((id, copies.get(id)?.extent)));
+        extents.filter(|(_, extent)| !extent.is_on_disk())
+    }
+
     pub fn has(&self, copy: CopyId) -> bool {
         self.shelf.copies.get(copy).is_some()
     }

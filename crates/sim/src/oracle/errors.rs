@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, StoreFull};
+use tenure_core::timing::DISK_REST;
+use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, StoreFull, Time};
 
-use super::{Call, Oracle, Read};
+use super::{Call, Exemption, Fate, Oracle, Read};
 use crate::env::Env;
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure, violation};
@@ -23,19 +24,23 @@ const REBUILD_RETRIES: u32 = 8;
 const FIRST_PACK: u64 = 3 << 62;
 
 /// It takes this many workers that die as they start for a task to be given up.
-const FEWEST_FALSE_STARTS: u32 = 12;
+const FEWEST_FALSE_STARTS: usize = 12;
 
 impl Oracle {
     pub(super) fn judge(&self, reader: OwnerId, read: &Read, failure: &Failure, env: &mut Env) -> Checked {
         env.coverage.count(name(&failure.cause));
         if !self.results.contains_key(&failure.result) {
             // The owner's own copy of a borrowed input has a name that no process knows. So has a pack.
-            let may_be_rotten = |it: ResultId| match failure.result.seq.0 {
-                FIRST_PACK.. => it.owner == failure.result.owner && self.has_lost_its_history(it),
-                _ => self.has_rotted_with(it, failure.result.owner),
+            let owner = failure.result.owner;
+            let damage = |it: ResultId| match failure.result.seq.0 {
+                FIRST_PACK.. => {
+                    (it.owner == owner && self.has_lost_its_history(it)).then_some(Exemption::RecipesDamaged)
+                }
+                _ => self.has_rotted_with(it, owner).then_some(Exemption::OnlyCopyDamaged),
             };
             let mut ancestors = read.results.iter().flat_map(|&result| self.lineage(result));
-            let is_allowed = failure.cause == Cause::Corrupt && ancestors.any(may_be_rotten);
+            let is_allowed = failure.cause == Cause::Corrupt
+                && env.exemptions.grant(ancestors.find_map(damage), failure.result);
             ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
             return Ok(());
         }
@@ -60,11 +65,12 @@ impl Oracle {
         let was_ready = self.results[&result].handed_out.is_some();
         let call = self.call(origin);
         let fate = call.map(|call| call.fate.get()).unwrap_or_default();
+        let grant = |exemption, applies: bool| applies && env.exemptions.grant(exemption, origin);
         let is_allowed = match failure.cause {
             Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
-                self.may_be_lost_to(result, origin.owner)
+                grant(Exemption::InputsOwnerLost, self.may_be_lost_to(result, origin))
             }
             Cause::Freed => {
                 return Err(violation!(NeverFreedWhileHeld, origin, "it is held, and reads as freed"));
@@ -91,23 +97,47 @@ impl Oracle {
                 };
                 such_deaths > 0 && call.is_some_and(|call| self.is_spent(call))
             }
-            Cause::NoWorker(_) => self.may_have_had_no_worker(),
+            Cause::NoWorker(_) => {
+                grant(Exemption::NoWorkerStarts, call.is_some_and(|call| self.may_have_had_no_worker(call)))
+            }
             Cause::Nondeterministic => call.is_some_and(|call| self.has_differed(call)),
-            Cause::Corrupt => self.has_rotted_with(origin, origin.owner),
-            Cause::StoreFull(ref full) => return self.no_room(Some(origin), failure.node, full),
+            Cause::Corrupt => grant(Exemption::OnlyCopyDamaged, self.has_rotted_with(origin, origin.owner)),
+            Cause::StoreFull(ref full) => {
+                let since = call.map_or(Time::default(), |call| call.submitted);
+                return self.no_room(Some(origin), failure.node, full, since, env);
+            }
             Cause::Cancelled => {
                 ensure!(!was_ready, ReadsRight, origin, "it was ready, and now reads as cancelled");
                 call.is_some_and(|call| self.may_be_cancelled(call))
             }
         };
         ensure!(is_allowed, ErrorsHaveCause, origin, "nothing that happened allows the error: {fate:?}");
+        let has_run_badly = matches!(failure.cause, Cause::Raised(_) | Cause::WorkerDied { .. });
+        grant(Exemption::RebuildKeepsFailing, has_run_badly && self.results[&origin].handed_out.is_some());
         Ok(())
     }
 
-    pub fn no_room(&self, result: Option<ResultId>, node: NodeId, full: &StoreFull) -> Checked {
-        let is_allowed = full.size > full.capacity || self.history.with_full_disks.contains(&node);
-        ensure!(is_allowed, ErrorsHaveCause, result, "{full:?}, though the disk of {node:?} was never full");
+    /// `since` is when the room was first wanted.
+    pub fn no_room(
+        &self,
+        result: Option<ResultId>,
+        node: NodeId,
+        full: &StoreFull,
+        since: Time,
+        env: &Env,
+    ) -> Checked {
+        let exemption = Exemption::first_of([
+            (Exemption::ValueTooLarge, full.size > full.capacity),
+            (Exemption::DiskFull, self.may_have_had_no_room(node, since)),
+        ]);
+        let is_allowed = env.exemptions.grant(exemption, (result, node, since));
+        ensure!(is_allowed, ErrorsHaveCause, result, "{full:?}, though the disk of {node:?} was not full");
         Ok(())
+    }
+
+    /// A node takes its disk to be full for a while after a write has failed.
+    fn may_have_had_no_room(&self, node: NodeId, since: Time) -> bool {
+        self.history.with_full_disks.get(&node).is_some_and(|&at| at + 2 * DISK_REST >= since)
     }
 
     fn may_be_told_lost(&self, reader: OwnerId, result: ResultId, env: &Env) -> bool {
@@ -119,7 +149,11 @@ impl Oracle {
         if owner == driver_of(self.history.life(reader).job) {
             return false;
         }
-        self.may_seem_outlawed(owner, reader, env) || self.may_give_up(reader, owner, env)
+        let exemption = Exemption::first_of([
+            (Exemption::OwnerSeemedDead, self.may_seem_outlawed(owner, reader, env)),
+            (Exemption::GaveUpWithoutHead, self.may_give_up(reader, owner, env)),
+        ]);
+        env.exemptions.grant(exemption, (reader, result))
     }
 
     /// Whether the owner has been declared dead, and the reader may not have had the news that it is back.
@@ -129,12 +163,13 @@ impl Oracle {
         back.is_some_and(|back| back.max(deaf_until) >= env.ago(SILENCE_WINDOW))
     }
 
-    /// Whether a task may fail for want of this owner of one of its ancestors. Only another job is ever told
+    /// Whether a task may fail for want of the owner of this ancestor. Only another job is ever told
     /// that a living driver is dead.
-    fn may_be_lost_to(&self, task: ResultId, owner: OwnerId) -> bool {
+    fn may_be_lost_to(&self, task: ResultId, ancestor: ResultId) -> bool {
+        let (owner, made) = (ancestor.owner, self.results[&ancestor].announced.unwrap_or_default());
         let is_foreign = |result: ResultId| self.history.life(result.owner).job != owner.node;
         let may_be_told = || !is_driver(owner) || self.lineage(task).into_iter().any(is_foreign);
-        self.history.is_dead(owner) || self.history.has_looked_dead(owner) && may_be_told()
+        self.history.is_dead(owner) || self.was_outlawed(owner, made) && may_be_told()
     }
 
     fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
@@ -167,8 +202,8 @@ impl Oracle {
         call.task.max_retries.is_some_and(|most| fate.deaths + raises > most.max(least))
     }
 
-    fn may_have_had_no_worker(&self) -> bool {
-        self.history.failed_spawns >= FEWEST_FALSE_STARTS
+    fn may_have_had_no_worker(&self, call: &Call) -> bool {
+        self.history.false_starts(call.job, call.submitted).count() >= FEWEST_FALSE_STARTS
     }
 
     /// Whether the recipe of something that its task was given was in a pack that has been found damaged.
@@ -191,9 +226,19 @@ impl Oracle {
     }
 
     fn may_be_cancelled(&self, call: &Call) -> bool {
+        self.cancellations(call).next().is_some()
+    }
+
+    pub(super) fn may_be_cancelled_by_force(&self, call: &Call) -> bool {
+        self.cancellations(call).any(|fate| fate.cancelled_by_force)
+    }
+
+    /// The fates of the task and of those that called it, where a cancellation reaches from there to the task.
+    fn cancellations(&self, call: &Call) -> impl Iterator<Item = Fate> {
         let parent = |call: &Call| self.call(call.parent?);
-        let mut ancestors = std::iter::successors(parent(call), |call| parent(call));
-        call.fate.get().cancelled || ancestors.any(|it| it.fate.get().cancelled_recursively)
+        let ancestors = std::iter::successors(parent(call), move |call| parent(call)).map(|it| it.fate.get());
+        let own = Some(call.fate.get()).filter(|fate| fate.cancelled);
+        own.into_iter().chain(ancestors.filter(|fate| fate.cancelled_recursively))
     }
 
     /// The result, and all whose values it is made from.
@@ -209,40 +254,51 @@ impl Oracle {
     }
 
     /// Promise 5, at the end: a task has run unless it was cancelled, its owner died or an input failed.
-    pub fn check_all_ran(&self) -> Checked {
-        for call in
-            self.results.values().filter_map(|entry| entry.call.as_ref()).filter(|it| it.runs.get() == 0)
-        {
-            let is_excused =
-                self.lineage(call.id).into_iter().any(|result| self.may_have_failed(result, call.id));
-            ensure!(is_excused, RunsWithOneValue, call.id, "it never ran");
+    pub fn check_all_ran(&self, env: &Env) -> Checked {
+        for call in self.calls.iter().filter(|call| call.runs.get() == 0) {
+            let exemption =
+                self.lineage(call.id).into_iter().find_map(|result| self.why_never_ran(call, result));
+            ensure!(env.exemptions.grant(exemption, call.id), RunsWithOneValue, call.id, "it never ran");
         }
         Ok(())
     }
 
-    fn may_have_failed(&self, result: ResultId, task: ResultId) -> bool {
-        let entry = &self.results[&result];
-        let is_lost = if result.owner == task.owner && !is_driver(task.owner) {
-            self.history.is_lost(task.owner)
+    /// How this result, which is the task's own or an ancestor of it, may have kept the task from running.
+    fn why_never_ran(&self, task: &Call, result: ResultId) -> Option<Exemption> {
+        let (entry, owner) = (&self.results[&result], task.id.owner);
+        let is_lost = if result.owner == owner && !is_driver(owner) {
+            self.history.is_lost(owner)
         } else {
-            self.may_be_lost_to(task, result.owner)
+            self.may_be_lost_to(task.id, result)
         };
-        is_lost
-            || !entry.rotten_on.is_empty()
-                && self.lineage(task).iter().any(|it| self.has_rotted_with(result, it.owner))
-            || self.has_lost_its_history(result)
-            || entry.values.iter().any(|value| value.size > self.history.smallest_store)
-            || entry.call.as_ref().is_some_and(|call| {
-                let fate = call.fate.get();
-                self.raises(call) > 0 && !call.task.retry_exceptions
-                    || fate.found_no_room
-                    // Its owner's node may have had no room to run it, or to keep its output.
-                    || self.history.with_full_disks.contains(&result.owner.node)
-                    || self.is_spent(call)
-                    || self.may_have_had_no_worker()
-                    || self.has_differed(call)
-                    || self.may_be_cancelled(call)
-            })
+        // These nodes may have had to store it, to run a task or to keep a value, with no message to show for it.
+        let hosts: Vec<_> = self.lineage(task.id).iter().map(|it| it.owner).collect();
+        let is_too_large =
+            |host: &OwnerId| entry.values.iter().any(|it| it.size > self.history.store_bytes[&host.node]);
+        let is_maker = |condition: &dyn Fn(&Call) -> bool| entry.call.as_deref().is_some_and(condition);
+        let has_failed = |call: &Call| {
+            self.raises(call) > 0 && !call.task.retry_exceptions
+                || self.is_spent(call)
+                || self.has_differed(call)
+        };
+        let was_turned_away = is_maker(&|call| call.fate.get().found_no_room);
+        let was_disk_full = |call: &Call| {
+            let was_full = |&node: &NodeId| self.may_have_had_no_room(node, call.submitted);
+            was_full(&result.owner.node) || was_turned_away && call.runners.borrow().iter().any(was_full)
+        };
+        Exemption::first_of([
+            (
+                if result.owner == owner { Exemption::SubmitterDied } else { Exemption::InputsOwnerLost },
+                is_lost,
+            ),
+            (Exemption::Cancelled, is_maker(&|call| self.may_be_cancelled(call))),
+            (Exemption::InputFailed, is_maker(&has_failed)),
+            (Exemption::OnlyCopyDamaged, hosts.iter().any(|&host| self.has_rotted_with(result, host))),
+            (Exemption::RecipesDamaged, self.has_lost_its_history(result)),
+            (Exemption::DiskFull, is_maker(&was_disk_full)),
+            (Exemption::ValueTooLarge, was_turned_away || hosts.iter().any(is_too_large)),
+            (Exemption::NoWorkerStarts, is_maker(&|call| self.may_have_had_no_worker(call))),
+        ])
     }
 }
 

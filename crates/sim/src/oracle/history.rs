@@ -1,10 +1,12 @@
 //! Who has lived and died, and whom the head has declared dead.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{Incarnation, Member, NodeId, OwnerId, ResultId, Time, Verdict};
 
+use super::Exemption;
 use crate::env::Env;
 use crate::shell::Machines;
 use crate::troubles::{Site, Trouble};
@@ -19,19 +21,38 @@ const GRAIN: Duration = Duration::from_millis(10);
 #[derive(Debug)]
 pub struct Life {
     pub job: NodeId,
+    pub born: Time,
+    /// When it was ready for its first task.
+    pub booted: Option<Time>,
     pub died: Option<Time>,
     /// Its node has decided to kill it.
     pub is_doomed: bool,
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
     pub died_with_node: bool,
+    /// It died before it ran anything. A task cannot wait for ever for a worker that starts.
+    pub was_false_start: bool,
     /// When its node learnt of its death.
     pub mourned: Option<Time>,
     pub ran: Vec<ResultId>,
+    /// For each `Done` that its node has yet to hear, how many of those tasks had ended when it was said.
+    pub unheard_dones: VecDeque<usize>,
+    /// How many of those tasks its node knows to have ended.
+    pub ends_heard: usize,
     /// The owners that it was told were lost, while they lived and had had no verdict.
     pub misled_about: Vec<OwnerId>,
     /// Handles that it, or a submitter of its tasks, took out of an input whose owner had died too long before, and when.
     pub unpacked_late: FxHashMap<ResultId, Time>,
+}
+
+impl Life {
+    pub fn said_done(&mut self) {
+        self.unheard_dones.push_back(self.ran.len());
+    }
+
+    pub fn heard_done(&mut self) {
+        self.ends_heard = self.unheard_dones.pop_front().expect("it was said");
+    }
 }
 
 #[derive(Debug)]
@@ -45,23 +66,24 @@ pub struct History {
     lives: FxHashMap<OwnerId, Life>,
     /// The verdicts on nodes that were in fact alive.
     sentences: Vec<Sentence>,
-    declared: Vec<Incarnation>,
+    declared: FxHashMap<Incarnation, Time>,
     /// When each node was first welcomed.
     admitted: FxHashMap<NodeId, Time>,
-    /// A fault, a crash or a cancellation: anything that gives the core a reason to kill a worker.
+    /// There has been a fault, a crash or a cancellation, any of which can lose a value.
     pub has_been_shaken: bool,
     pub a_node_ran_a_task_twice: bool,
-    /// The nodes that have rebuilt a value in a calm run, because it was slow to come.
-    pub have_hedged: Vec<NodeId>,
-    pub with_full_disks: FxHashSet<NodeId>,
+    /// How many rebuilds each node has begun.
+    pub rebuilds: FxHashMap<NodeId, u64>,
+    /// The nodes that have rebuilt a value while it was slow to come.
+    pub have_hedged: FxHashSet<NodeId>,
+    /// When each disk last refused a write.
+    pub with_full_disks: FxHashMap<NodeId, Time>,
     pub a_driver_fell_silent: bool,
     /// Each node, with each other one whose profile it has been told.
     described: FxHashSet<(NodeId, NodeId)>,
     /// When each node was first told of each other one.
     introduced: FxHashMap<(NodeId, NodeId), Time>,
-    /// Workers that died before they ran anything. A task cannot wait for ever for one that starts.
-    pub failed_spawns: u32,
-    pub smallest_store: u64,
+    pub store_bytes: FxHashMap<NodeId, u64>,
     pub most_workers: usize,
     pub last_driver_step: Time,
     /// When the drivers came to the end of their programs.
@@ -73,17 +95,22 @@ impl History {
         self.lives.contains_key(&process)
     }
 
-    pub fn born(&mut self, process: OwnerId, job: NodeId) {
+    pub fn born(&mut self, process: OwnerId, job: NodeId, now: Time) {
         self.lives.insert(
             process,
             Life {
                 job,
+                born: now,
+                booted: None,
                 died: None,
                 is_doomed: false,
                 was_retired: false,
                 died_with_node: false,
+                was_false_start: false,
                 mourned: None,
                 ran: Vec::new(),
+                unheard_dones: VecDeque::new(),
+                ends_heard: 0,
                 misled_about: Vec::new(),
                 unpacked_late: FxHashMap::default(),
             },
@@ -112,13 +139,32 @@ impl History {
         self.is_dead(process) && !self.life(process).was_retired
     }
 
+    /// The node of each worker of the job that has died since then without running anything.
+    pub fn false_starts(&self, job: NodeId, since: Time) -> impl Iterator<Item = NodeId> {
+        let is_one = move |life: &Life| life.job == job && life.was_false_start && life.died >= Some(since);
+        self.lives.iter().filter(move |(_, life)| is_one(life)).map(|(worker, _)| worker.node)
+    }
+
+    /// Whether a worker of the job has been starting on the node at any time since then.
+    pub fn worker_started(&self, node: NodeId, job: NodeId, since: Time) -> bool {
+        let mut workers = self
+            .lives
+            .iter()
+            .filter(|(id, life)| id.node == node && life.job == job && !crate::is_driver(**id));
+        workers.any(|(_, life)| life.booted.or(life.died).is_none_or(|end| end > since))
+    }
+
+    pub fn disk_was_full(&self, node: NodeId, since: Time) -> bool {
+        self.with_full_disks.get(&node).is_some_and(|&at| at >= since)
+    }
+
     /// Checks a line that the head saves: a verdict needs a death, or a silence.
     pub fn review(&mut self, member: &Member, machines: &Machines, env: &mut Env) -> Checked {
         let incarnation = member.peer.incarnation;
-        let Some(verdict) = member.verdict.filter(|_| !self.declared.contains(&incarnation)) else {
+        let Some(verdict) = member.verdict.filter(|_| !self.declared.contains_key(&incarnation)) else {
             return Ok(());
         };
-        self.declared.push(incarnation);
+        self.declared.insert(incarnation, env.now());
         let site = Site::Node(incarnation.node);
         env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
         let has_driver = self.knows(crate::driver_of(incarnation.node));
@@ -141,6 +187,7 @@ impl History {
         let silence = silence_of(site, env);
         let is_fair = verdict == Verdict::Silent && silence >= LEAST_SILENCE;
         ensure!(is_fair, NoFalseDeath, None, "{site} is declared {verdict:?} after {silence:?} of trouble");
+        env.exemptions.grant(Exemption::NodeDeclaredDead, incarnation);
         Ok(())
     }
 
@@ -151,6 +198,11 @@ impl History {
                 sentence.rejoined.get_or_insert(now);
             }
         }
+    }
+
+    /// When the node last had a verdict.
+    pub fn declared_at(&self, node: NodeId) -> Option<Time> {
+        self.declared.iter().filter(|(incarnation, _)| incarnation.node == node).map(|(_, &at)| at).max()
     }
 
     pub fn has_joined(&self, node: NodeId) -> bool {

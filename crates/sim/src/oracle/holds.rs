@@ -12,12 +12,15 @@ pub struct Hold {
 #[derive(Default)]
 pub struct Holds {
     live: FxHashMap<ResultId, Vec<Hold>>,
+    /// Those that have ended too.
+    ever: FxHashMap<ResultId, Vec<Hold>>,
     last_ended: FxHashMap<ResultId, Time>,
 }
 
 impl Holds {
     pub fn begin(&mut self, result: ResultId, process: OwnerId, since: Time) {
         self.live.entry(result).or_default().push(Hold { process, since });
+        self.ever.entry(result).or_default().push(Hold { process, since });
     }
 
     pub fn end(&mut self, result: ResultId, process: OwnerId, now: Time) {
@@ -40,6 +43,15 @@ impl Holds {
 
     pub fn on(&self, result: ResultId) -> &[Hold] {
         self.live.get(&result).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn ever_on(&self, result: ResultId) -> &[Hold] {
+        self.ever.get(&result).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn ever_by(&self, process: OwnerId) -> impl Iterator<Item = (ResultId, Hold)> {
+        let all = self.ever.iter().flat_map(|(&result, holds)| holds.iter().map(move |&hold| (result, hold)));
+        all.filter(move |(_, hold)| hold.process == process)
     }
 
     pub fn held(&self) -> impl Iterator<Item = ResultId> {

@@ -1,27 +1,35 @@
 //! The naive, all-seeing record of what really happened, against which the cores are judged.
 //!
-//! It learns from the fake processes and the fake shell, and never from a core's tables.
+//! It learns from the fake processes and the fake shell, and not from a core's tables. It asks a core only for what is
+//! being judged (what it counts as held, and what is in its memory), and for which tasks are pending.
 
 mod audit;
 mod errors;
+mod exemptions;
 mod history;
 mod holds;
+mod kills;
 mod packs;
+mod reclaim;
+mod starvation;
 mod value;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    AttemptId, Blob, Cause, Checksum, Cover, Digest, Ending, Got, Message, NodeId, Outcome, OwnerId, Request,
-    RequestId, ResultId, Time,
+    AttemptId, Blob, Cancellation, Cause, Checksum, Cover, Digest, Ending, Got, Message, NodeId, Outcome,
+    OwnerId, Request, RequestId, ResultId, Time,
 };
 
+pub use self::exemptions::{Exemption, Exemptions};
 use self::history::History;
 use self::holds::Holds;
 use self::packs::Packs;
+use self::reclaim::Garbage;
+use self::starvation::Waits;
 pub use self::value::Value;
 use crate::env::Env;
 use crate::plan::Task;
@@ -48,15 +56,28 @@ pub struct Call {
     pub carried: Vec<ResultId>,
     pub names_known: usize,
     pub runs: Cell<u32>,
+    submitted: Time,
+    /// The nodes that its attempts were sent to, in order.
+    runners: RefCell<Vec<NodeId>>,
     fate: Cell<Fate>,
     /// For each of its exceptions, whom the worker had been misled about.
     raised_after_being_told: RefCell<Vec<Vec<OwnerId>>>,
 }
 
+impl Call {
+    fn handles(&self) -> impl Iterator<Item = ResultId> {
+        self.inputs.iter().chain(&self.carried).copied()
+    }
+
+    fn outputs(&self) -> impl Iterator<Item = ResultId> {
+        (0..self.task.outputs.len()).map(|index| self.id.owner.result(self.id.seq.nth(index)))
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Fate {
     raises: u32,
-    last_ran_on: Option<NodeId>,
+    last_ran_on: Option<OwnerId>,
     /// Its own worker's deaths under it.
     deaths: u32,
     /// How many of those were for lack of memory.
@@ -64,6 +85,7 @@ struct Fate {
     found_no_room: bool,
     cancelled: bool,
     cancelled_recursively: bool,
+    cancelled_by_force: bool,
     /// A handle that it was given, and could not read.
     missed: Option<ResultId>,
 }
@@ -104,7 +126,16 @@ pub struct Oracle {
     located: FxHashMap<(NodeId, ResultId), Time>,
     /// The task of each attempt that a node has sent to another.
     attempts: FxHashMap<(NodeId, AttemptId), ResultId>,
-    running: u32,
+    calls: Vec<Rc<Call>>,
+    /// The task that each busy worker is running.
+    running: FxHashMap<OwnerId, ResultId>,
+    /// The holds that each node has been refused by another.
+    refusals: FxHashSet<(NodeId, ResultId)>,
+    to_check_after_poll: Vec<ResultId>,
+    audited_at: Time,
+    ended_since_audit: Vec<ResultId>,
+    garbage: FxHashMap<ResultId, Garbage>,
+    waits: Waits,
 }
 
 impl Oracle {
@@ -133,12 +164,15 @@ impl Oracle {
             carried,
             names_known,
             runs,
+            submitted: env.now(),
+            runners: RefCell::default(),
             fate,
             raised_after_being_told,
         });
-        for index in 0..call.task.outputs.len() {
-            self.results.entry(id.owner.result(id.seq.nth(index))).or_default().call = Some(call.clone());
+        for output in call.outputs() {
+            self.results.entry(output).or_default().call = Some(call.clone());
         }
+        self.calls.push(call);
         self.packs.submitted(id);
         self.active_at = env.now();
         env.coverage.count(if crate::is_driver(id.owner) {
@@ -156,6 +190,7 @@ impl Oracle {
                 (call.seq, self.call(process.result(call.seq)).expect("it was submitted").task.outputs.len())
             }
             Request::Create { .. } => return self.active_at = now,
+            Request::Done(_) => return self.history.life_mut(process).heard_done(),
             _ => return,
         };
         for index in 0..count {
@@ -168,6 +203,7 @@ impl Oracle {
             match *message {
                 Message::Located { result, .. } => _ = self.located.insert((to, result), now),
                 Message::Run(ref attempt) => _ = self.attempts.insert((from, attempt.id), attempt.task),
+                Message::Listed { ref refused } => self.refusals.extend(refused.iter().map(|it| (to, it.0))),
                 Message::Ended { attempt, outcome: Outcome::NoRoom(_) } => {
                     self.update(self.attempts[&(to, attempt)], |fate| fate.found_no_room = true)
                 }
@@ -176,21 +212,38 @@ impl Oracle {
         }
     }
 
+    /// A node has put messages on a link.
+    pub fn sent(&mut self, to: NodeId, messages: &[Message]) {
+        for message in messages {
+            if let Message::Run(attempt) = message {
+                self.call(attempt.task).expect("it was submitted").runners.borrow_mut().push(to);
+            }
+        }
+    }
+
     pub fn started(&mut self, task: ResultId, worker: OwnerId, env: &mut Env) -> Rc<Call> {
         let call = self.call(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
-        self.history.a_node_ran_a_task_twice |= call.fate.get().last_ran_on == Some(worker.node);
-        self.update(task, |fate| fate.last_ran_on = Some(worker.node));
+        self.history.a_node_ran_a_task_twice |=
+            call.fate.get().last_ran_on.is_some_and(|it| it.node == worker.node);
+        self.update(task, |fate| fate.last_ran_on = Some(worker));
         self.history.life_mut(worker).ran.push(task);
-        self.note_late_inputs(worker, &call, env.now());
-        self.running += 1;
+        self.note_late_inputs(worker, &call, env);
+        self.running.insert(worker, task);
+        self.waits.note_run(task, worker.node);
         call
     }
 
+    fn stopped(&mut self, task: ResultId, worker: OwnerId, now: Time) {
+        self.running.remove(&worker);
+        self.waits.note_run(task, worker.node);
+        self.ended_since_audit.push(task);
+        self.active_at = now;
+    }
+
     pub fn ended(&mut self, task: ResultId, worker: OwnerId, ending: &Ending, env: &Env) {
-        self.running -= 1;
-        self.active_at = env.now();
+        self.stopped(task, worker, env.now());
         match ending {
             Ending::Raised { .. } => {
                 self.update(task, |fate| fate.raises += 1);
@@ -202,11 +255,12 @@ impl Oracle {
         }
     }
 
-    pub fn cancelled(&mut self, result: ResultId, recursive: bool) {
+    pub fn cancelled(&mut self, result: ResultId, Cancellation { force, recursive }: Cancellation) {
         self.history.has_been_shaken = true;
         self.update(result, |fate| {
             fate.cancelled = true;
             fate.cancelled_recursively |= recursive;
+            fate.cancelled_by_force |= force;
         });
     }
 
@@ -214,28 +268,12 @@ impl Oracle {
         self.update(task, |fate| fate.missed = Some(given));
     }
 
-    pub fn doomed(&mut self, worker: OwnerId, env: &Env) -> Checked {
-        if !self.history.has_been_shaken {
-            self.check_unneeded(worker, env)?;
-        }
-        self.history.life_mut(worker).is_doomed = true;
-        Ok(())
-    }
-
-    fn check_unneeded(&self, worker: OwnerId, env: &Env) -> Checked {
-        let is_lent = |result| self.holds.on(result).iter().any(|hold| hold.process != worker);
-        let lent = self.holds.held().find(|&it| it.owner == worker && is_lent(it) && self.is_owed(it, env));
-        ensure!(lent.is_none(), NoFalseDeath, lent, "its owner is ended while others hold it");
-        Ok(())
-    }
-
     pub fn died(&mut self, process: OwnerId, death: Death, task: Option<ResultId>, env: &mut Env) -> Checked {
         if death == Death::Retired {
             self.check_unneeded(process, env)?;
         }
         if let Some(task) = task {
-            self.running -= 1;
-            self.active_at = env.now();
+            self.stopped(task, process, env.now());
             self.update(task, |fate| {
                 let is_for_memory = matches!(death, Death::OutOfMemory | Death::ByKernel);
                 fate.deaths += u32::from(is_for_memory || death == Death::Crashed);
@@ -253,10 +291,10 @@ impl Oracle {
         });
         let life = self.history.life(process);
         let is_false_start = life.ran.is_empty() && !matches!(death, Death::Killed | Death::WithNode);
-        self.history.failed_spawns += u32::from(is_false_start);
         self.history.has_been_shaken |= !matches!(death, Death::Retired | Death::Killed);
         let life = self.history.life_mut(process);
         (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
+        life.was_false_start = is_false_start;
         life.died_with_node = death == Death::WithNode;
         self.holds.end_all(process, env.now());
         self.reads.retain(|&(reader, _), _| reader != process);
@@ -295,7 +333,7 @@ impl Oracle {
     }
 
     /// Promise 5: a value has been seen, and with it the values that it was made from.
-    pub fn hand_out(&mut self, value: &Rc<Value>) -> Checked {
+    pub fn hand_out(&mut self, value: &Rc<Value>, env: &Env) -> Checked {
         let mut seen = vec![value];
         while let Some(value) = seen.pop() {
             let entry = self.results.get_mut(&value.result).expect("it was made");
@@ -305,6 +343,7 @@ impl Oracle {
                 Some(first) if first == value.digest => {}
                 Some(_) => {
                     ensure!(!is_verified, RunsWithOneValue, value.result, "it has had two values");
+                    env.exemptions.grant(Exemption::Unverified, value.result);
                 }
             }
         }
@@ -342,10 +381,11 @@ impl Oracle {
                     // An answer that the owner sent before it died may have been on its way.
                     let had_word =
                         self.located.get(&(reader.node, result)).is_some_and(|&at| at >= read.asked);
-                    let was_known_dead = !had_word
-                        && self.history.life(result.owner).mourned.is_some_and(|at| at < read.asked);
+                    let was_known_dead =
+                        self.history.life(result.owner).mourned.is_some_and(|at| at < read.asked);
                     ensure!(
-                        !was_known_dead,
+                        !was_known_dead
+                            || env.exemptions.grant(had_word.then_some(Exemption::AnswerInFlight), result),
                         OwnerLossIsReported,
                         result,
                         "{reader:?} reads it, though its owner died"
@@ -361,7 +401,9 @@ impl Oracle {
         env.coverage.count("hold: name's owner lost");
         let is_foreign = result.owner != crate::driver_of(self.history.life(process).job);
         let is_allowed = self.history.is_dead(result.owner)
-            || is_foreign && self.may_seem_outlawed(result.owner, process, env);
+            || is_foreign
+                && self.may_seem_outlawed(result.owner, process, env)
+                && env.exemptions.grant(Exemption::NameOfOwnerThatSeemedDead, result);
         ensure!(is_allowed, ErrorsHaveCause, result, "{process:?} is told that a living owner is lost");
         Ok(())
     }
@@ -379,12 +421,14 @@ impl Oracle {
         let is_owed = match cover {
             Cover::Value(outer) => {
                 let hold = holds::Hold { process, since: env.now() };
-                !self.history.has_looked_dead(outer.owner) && !self.is_excused(result, hold, env)
+                let is_uncovered = self.history.is_dead(outer.owner) || self.was_outlawed(outer.owner, asked);
+                !env.exemptions.grant(is_uncovered.then_some(Exemption::ContainersOwnerDied), result)
+                    && !self.excuse_hold(result, hold, env)
             }
             // A name keeps nothing alive, so only a hold that was there at the asking vouches for it.
             Cover::Name => {
                 let vouches =
-                    |hold: &holds::Hold| hold.since <= asked && !self.is_excused(result, *hold, env);
+                    |hold: &holds::Hold| hold.since <= asked && !self.excuse_hold(result, *hold, env);
                 self.is_owed(result, env) && self.holds.on(result).iter().any(vouches)
             }
             _ => self.is_owed(result, env),

@@ -26,13 +26,6 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Whether nothing is planned to go wrong. A drain is not something going wrong.
-    pub(crate) fn is_calm(&self) -> bool {
-        let Pace { failed_spawns, broken_transfers, corrupt_transfers, corrupt_spills, .. } = self.pace;
-        self.faults.iter().all(|(_, fault)| matches!(fault, Fault::Drain { .. }))
-            && [failed_spawns, broken_transfers, corrupt_transfers, corrupt_spills] == [0.0; 4]
-    }
-
     /// How long the head remembers the dead. In half of the runs it is so short that the faults strike while
     /// they are being forgotten. Not so if the head loses its folder: a node that it admits before any
     /// other has told it the horizon is then rightly, and safely, made to join again.
@@ -72,6 +65,12 @@ pub struct Pace {
     pub broken_transfers: f32,
     pub corrupt_transfers: f32,
     pub corrupt_spills: f32,
+}
+
+impl Pace {
+    pub(crate) fn is_faultless(&self) -> bool {
+        [self.failed_spawns, self.broken_transfers, self.corrupt_transfers, self.corrupt_spills] == [0.0; 4]
+    }
 }
 
 impl Default for Pace {

@@ -53,7 +53,17 @@ impl Plan {
         if rng.u8(..10) == 0 {
             plan.add_outage(&mut rng, &workload, drivers, span);
         }
+        if rng.u8(..4) == 0 {
+            plan.add_long_jobs(&mut rng, &workload);
+        }
         plan
+    }
+
+    /// Keeps owners busy for longer than reclaiming may take. By chance alone, most jobs end sooner.
+    fn add_long_jobs(&mut self, rng: &mut Rng, workload: &Workload) {
+        for program in self.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
+            *program = [&[workload.long_job(rng)], &program[..]].concat().into();
+        }
     }
 
     /// Takes the head away for long, and meanwhile silences nodes for long enough that readers give up on them.

@@ -135,6 +135,41 @@ impl Workload {
         Step::Fork(Vec::new(), steps.into())
     }
 
+    /// A thread that has a task pending for 40 s or more without a break, and meanwhile drops the outputs of earlier
+    /// ones. It is the driver's, or else a task's. In some, a few tasks are long enough to starve those behind them.
+    pub fn long_job(&self, rng: &mut Rng) -> Step {
+        let (longest, has_hogs) = (Duration::from_secs(one_of(rng, &[2, 4])), rng.bool());
+        let (mut steps, mut total) = (vec![Step::Put(self.contents(rng))], Duration::ZERO);
+        while total < Duration::from_secs(40) {
+            let takes = up_to(rng, longest);
+            let link = Arc::new(Task::new([Step::Sleep(takes)], vec![self.contents(rng)]));
+            let previous = Pick::Recent(1);
+            steps.push(Step::Submit { task: link, inputs: vec![LATEST], carried: Vec::new() });
+            if has_hogs && rng.u8(..4) == 0 {
+                for _ in 0..rng.usize(1..6) {
+                    let takes = Duration::from_millis(one_of(rng, &[1, 1, 8_000]));
+                    let mut task = Task::new([Step::Sleep(takes)], vec![self.contents(rng)]);
+                    if chance(rng, self.odd_options) {
+                        self.vary_options(rng, &mut task, false, 0);
+                    }
+                    let submit =
+                        Step::Submit { task: Arc::new(task), inputs: Vec::new(), carried: Vec::new() };
+                    steps.extend([submit, Step::Drop(LATEST)]);
+                }
+            }
+            steps.push(Step::Wait { picks: vec![previous], enough: 1, fetch: rng.bool(), timeout: None });
+            steps.push(Step::Drop(previous));
+            total += takes;
+        }
+        steps.push(Step::Get(vec![LATEST]));
+        if rng.u8(..3) == 0 {
+            let task = Arc::new(Task::new(steps, vec![Contents { size: 8, inner: Vec::new() }]));
+            steps =
+                vec![Step::Submit { task, inputs: Vec::new(), carried: Vec::new() }, Step::Get(vec![LATEST])];
+        }
+        Step::Fork(Vec::new(), steps.into())
+    }
+
     /// A thread that has a worker own a result, and then has tasks read it now and again, among other things.
     pub fn loan(&self, rng: &mut Rng) -> Step {
         let submit = |steps: Vec<Step>, output, carried| {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tenure_core::{
-    Blob, Call, Caller, Cover, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId, ResultId,
-    Sealed, Seq, SiteId, Template, TemplateId, View,
+    Blob, Call, Caller, Cover, Ending, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId,
+    ResultId, Sealed, Seq, SiteId, Template, TemplateId, View,
 };
 
 use super::Scene;
@@ -63,6 +63,11 @@ impl Client {
 
     pub fn send(&mut self, request: Request, env: &mut Env) {
         self.push(Event::Request(self.id.process, request), env);
+    }
+
+    pub fn done(&mut self, ending: Ending, scene: &mut Scene) {
+        scene.oracle.history.life_mut(self.id).said_done();
+        self.send(Request::Done(ending), scene.env);
     }
 
     pub fn ask(&mut self, request: impl FnOnce(RequestId) -> Request, env: &mut Env) -> RequestId {

@@ -94,8 +94,15 @@ impl Process {
         busy.map(|thread| (thread.awaited(), format!("{:?}: {thread}", self.client.id)))
     }
 
-    pub fn boot(&mut self, env: &mut Env) {
-        self.client.push(Event::Spawned(self.client.id.process), env);
+    /// The task that it is running, and whether that is blocked in a read.
+    pub fn running_task(&self) -> Option<(tenure_core::ResultId, bool)> {
+        let run = self.worker.running()?;
+        Some((run.task, self.threads.get(&run.thread)?.is_reading()))
+    }
+
+    pub fn boot(&mut self, scene: &mut Scene) {
+        scene.oracle.history.life_mut(self.client.id).booted = Some(scene.env.now());
+        self.client.push(Event::Spawned(self.client.id.process), scene.env);
     }
 
     /// Starts a driver's program, unless it has started already.

@@ -86,7 +86,7 @@ impl Worker {
         scene.env.coverage.count("worker: had no previous output");
         let pinned = |view| if let View::Mapped(extent) = view { Some(extent) } else { None };
         client.send(Request::Unpin(views.into_iter().filter_map(pinned).collect()), scene.env);
-        client.send(Request::Done(Ending::Abandoned), scene.env);
+        client.done(Ending::Abandoned, scene);
         None
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tenure_core::{DiskOp, Event, Extent, NodeId};
+use tenure_core::{DiskOp, Event, Extent, NodeId, Time};
 
 use super::store::{Bytes, Store};
 use crate::agenda::Action;
@@ -16,11 +16,17 @@ pub struct Disk {
     node: NodeId,
     pub capacity: u64,
     queue: VecDeque<DiskOp>,
+    finished_at: Time,
 }
 
 impl Disk {
     pub fn new(node: NodeId, capacity: u64) -> Self {
-        Self { node, capacity, queue: VecDeque::new() }
+        Self { node, capacity, queue: VecDeque::new(), finished_at: Time::default() }
+    }
+
+    /// The last time that it had work to do.
+    pub fn busy_at(&self, now: Time) -> Time {
+        if self.queue.is_empty() { self.finished_at } else { now }
     }
 
     pub fn start(&mut self, op: DiskOp, store: &mut Store, env: &mut Env) -> Checked {
@@ -42,6 +48,7 @@ impl Disk {
         oracle: &mut Oracle,
     ) -> Checked<Option<Event>> {
         let op = self.queue.pop_front().expect("the disk was busy");
+        self.finished_at = env.now();
         if !self.queue.is_empty() {
             self.begin_next(env);
         }
@@ -68,7 +75,7 @@ impl Disk {
             store.fill(to, perhaps_rotten(bytes, env))?;
         } else {
             env.coverage.count("disk: full");
-            oracle.history.with_full_disks.insert(self.node);
+            oracle.history.with_full_disks.insert(self.node, env.now());
             // What cannot be rebuilt must stay in memory for as long as the disk will not take it.
             oracle.active_at = env.now();
         }

@@ -143,7 +143,7 @@ impl Machine {
     ) -> Checked {
         let id = OwnerId { node: self.id, process };
         ensure!(!oracle.history.knows(id), ShellContract, None, "{id:?} is spawned twice");
-        oracle.history.born(id, job.driver);
+        oracle.history.born(id, job.driver, env.now());
         self.processes.insert(process, Process::new(id, job));
         oracle.history.most_workers = oracle.history.most_workers.max(self.workers().count());
         let fails = env.chance(env.pace.failed_spawns);
@@ -184,14 +184,12 @@ impl Machine {
 
     /// The worker takes a moment to die, in which it may still write. What is posted to it after this, it
     /// never reads.
-    pub fn kill(&mut self, process: ProcessId, death: Death, env: &mut Env, oracle: &mut Oracle) -> Checked {
+    pub fn kill(&mut self, process: ProcessId, death: Death, env: &mut Env) {
         let id = OwnerId { node: self.id, process };
         if let Some(worker) = self.processes.get_mut(&process) {
             worker.deafen();
             env.soon(env.pace.channel, Action::Die(id, death));
-            oracle.doomed(id, env)?;
         }
-        Ok(())
     }
 
     /// The next thing that a process said, or else the news of its death.
@@ -282,6 +280,10 @@ impl Machines {
 
     pub fn is_held(&self, result: ResultId) -> bool {
         self.get(result.owner.node).is_some_and(|machine| machine.core.is_held(result))
+    }
+
+    pub fn is_pending(&self, task: ResultId) -> bool {
+        self.get(task.owner.node).is_some_and(|machine| machine.core.is_pending(task))
     }
 
     pub fn is_running(&self, node: NodeId) -> bool {

@@ -105,6 +105,14 @@ impl Store {
         self.regions.get_mut(&extent.offset).expect("a locked region stays").locks -= 1;
     }
 
+    pub fn is_locked(&self, extent: Extent) -> bool {
+        self.regions.get(&extent.offset).is_some_and(|region| region.locks > 0)
+    }
+
+    pub fn has(&self, checksum: Checksum) -> bool {
+        self.regions.values().any(|region| region.bytes == Bytes::Value(checksum))
+    }
+
     pub fn disk_bytes(&self) -> u64 {
         self.regions.range(DISK_BASE..).map(|(_, region)| region.len).sum()
     }

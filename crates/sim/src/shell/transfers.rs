@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tenure_core::timing::HICCUP;
-use tenure_core::{CopyId, Download, DownloadError, Event, Extent, NodeId, Time, TransferId, Wanted};
+use tenure_core::{
+    CopyId, Download, DownloadError, Event, Extent, NodeId, ResultId, Time, TransferId, Wanted,
+};
 
 use super::{Bytes, Machine, Machines};
 use crate::agenda::Action;
@@ -91,6 +93,22 @@ impl Transfers {
     /// Whether a running node is still downloading anything.
     pub fn is_any_under_way(&self, machines: &Machines) -> bool {
         self.0.iter().rev().any(|transfer| transfer.sink == Sink::Writing && machines.is_running(transfer.to))
+    }
+
+    /// Whether a running node has been downloading such a result at any time since then.
+    pub fn has_moved(&self, is_wanted: impl Fn(ResultId) -> bool, since: Time, machines: &Machines) -> bool {
+        self.since(since).any(|it| is_wanted(it.download.copy.result) && machines.is_running(it.to))
+    }
+
+    /// Whether a download from this node has taken more than a hiccup since then.
+    pub fn was_slow(&self, source: NodeId, since: Time, now: Time) -> bool {
+        self.since(since).any(|it| it.from == source && it.ended.unwrap_or(now) - it.began >= HICCUP)
+    }
+
+    /// The last part of each download that had not ended by then.
+    fn since(&self, time: Time) -> impl Iterator<Item = &Transfer> {
+        let latest = self.0.iter().filter(|transfer| !matches!(transfer.sink, Sink::Continued(_)));
+        latest.filter(move |transfer| transfer.ended.is_none_or(|ended| ended > time))
     }
 
     /// The most nodes that any one node was asked for bytes by.

@@ -55,6 +55,8 @@ pub struct Thread {
     /// How many of the published names it knows, if not all.
     names_known: Option<usize>,
     questions: Vec<(RequestId, Question)>,
+    /// When it last asked for room.
+    asked_for_room: Time,
     alarm: Alarm,
 }
 
@@ -63,7 +65,17 @@ impl Thread {
         let mut row = Row::default();
         row.extend(handles);
         let (questions, alarm) = (Vec::new(), Alarm::Off);
-        Self { role, program, next_step: 0, row, views, names_known: None, questions, alarm }
+        Self {
+            role,
+            program,
+            next_step: 0,
+            row,
+            views,
+            names_known: None,
+            questions,
+            asked_for_room: Time::default(),
+            alarm,
+        }
     }
 
     pub fn main(program: Program) -> Self {
@@ -100,6 +112,12 @@ impl Thread {
 
     pub fn asked(&self, request: RequestId) -> bool {
         self.questions.iter().any(|question| question.0 == request)
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.questions
+            .iter()
+            .any(|(_, question)| matches!(question, Question::Get(..) | Question::Wait { .. }))
     }
 
     /// The first of the results that it waits for.
@@ -209,8 +227,9 @@ impl Thread {
             }
             Step::Cancel { pick, force, recursive } => {
                 let result = self.row.result(pick)?;
-                scene.oracle.cancelled(result, recursive);
-                client.send(Request::Cancel(result, Cancellation { force, recursive }), scene.env);
+                let how = Cancellation { force, recursive };
+                scene.oracle.cancelled(result, how);
+                client.send(Request::Cancel(result, how), scene.env);
             }
             Step::Fork(ref picks, ref program) => {
                 let views = std::mem::take(&mut self.views);
@@ -249,7 +268,7 @@ impl Thread {
         let ending = attempt.end(client, scene);
         scene.oracle.ended(attempt.id, client.id, &ending, scene.env);
         let reusable = ending.followable().unwrap_or_default().iter().map(|it| it.payload.clone()).collect();
-        client.send(Request::Done(ending), scene.env);
+        client.done(ending, scene);
         client.release(returned, scene);
         Progress::Done(reusable)
     }

@@ -61,6 +61,7 @@ impl Thread {
     }
 
     pub(super) fn create(&mut self, size: u64, question: Question, client: &mut Client, env: &mut Env) {
+        self.asked_for_room = env.now();
         self.questions.push((client.ask(|request| Request::Create { request, size }, env), question));
     }
 
@@ -180,7 +181,7 @@ impl Thread {
         let mut pinned = Vec::new();
         for (handle, view) in handles.iter().zip(views) {
             let value = client.read(handle.result, view, &mut pinned, scene)?;
-            scene.oracle.hand_out(&value)?;
+            scene.oracle.hand_out(&value, scene.env)?;
             let cover = Cover::Value(handle.result);
             if cover.must_wait(client.id, value.inner.iter().copied()) {
                 self.hold(value.inner.clone(), cover, keep, client, scene.env);
@@ -212,7 +213,9 @@ impl Thread {
     ) -> Checked {
         match room {
             Ok(extent) => client.begin_write(extent, scene.store)?,
-            Err(ref full) => scene.oracle.no_room(None, client.id.node, full)?,
+            Err(ref full) => {
+                scene.oracle.no_room(None, client.id.node, full, self.asked_for_room, scene.env)?
+            }
         }
         match (question, room) {
             (Question::RoomForPut(value), Ok(extent)) => self.put(&value, Some(extent), client, scene),

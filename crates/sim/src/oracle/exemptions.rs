@@ -1,0 +1,131 @@
+//! Every reason for which a check may let something pass, and a count of how often each did.
+//!
+//! A check first applies its rule as worded. Only if that fails does it look for an exemption, and only for one
+//! that concerns that node, that task and that time. Each exemption is a line of `docs/guarantees.md`, which
+//! says in plain words what it allows. A test keeps the two in step.
+
+use std::cell::RefCell;
+use std::hash::{BuildHasher, Hash};
+
+use rustc_hash::{FxBuildHasher, FxHashSet};
+
+macro_rules! exemptions {
+    ($($name:ident),* $(,)?) => {
+        /// An exception to a promise. `docs/guarantees.md` explains each under this name.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum Exemption {
+            $($name),*
+        }
+
+        impl Exemption {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+exemptions! {
+    // Promise 1: a read fails though the handle's owner is alive.
+    OnlyCopyDamaged,
+    RecipesDamaged,
+    RebuildKeepsFailing,
+    NoWorkerStarts,
+    DiskFull,
+    ValueTooLarge,
+    OwnerSeemedDead,
+    GaveUpWithoutHead,
+    NameOfOwnerThatSeemedDead,
+
+    // Promise 2: a result is freed under a live handle.
+    OwnerDied,
+    OwnerDeclaredDead,
+    LenderDeclaredDead,
+    HolderDeclaredDead,
+    HolderCutOff,
+    SubmitterDeclaredDead,
+    SubmitterCutOff,
+    InputsOwnerDiedUnheard,
+    ContainersOwnerDied,
+
+    // Promise 3: memory is reclaimed late.
+    ReclaimAwaitsNode,
+    ReclaimAwaitsHead,
+    ReclaimAwaitsDisk,
+    BytesInUse,
+    LoansOfSilentDriver,
+
+    // Promise 4: a read fails late, or succeeds.
+    ReaderPaused,
+    OwnersNodeUnreachable,
+    WorkerIsolated,
+    NodeBehind,
+    AnswerInFlight,
+
+    // Promise 5: a task never runs, or its result has two values.
+    Cancelled,
+    SubmitterDied,
+    InputsOwnerLost,
+    InputFailed,
+    Unverified,
+
+    // A live worker or node is ended. Promise 2's exemptions can cost a worker too.
+    KilledForMemory,
+    ForcedCancel,
+    OrphanedTask,
+    DriverGone,
+    NodeDeclaredDead,
+
+    // A value is rebuilt, perhaps needlessly.
+    RebuildAfterFault,
+    RebuildAfterSecondRun,
+    RebuildOfSlowDownload,
+
+    // A ready task waits while a node that fits it is idle.
+    TaskAwaitsNode,
+    TaskAwaitsInput,
+    TaskAwaitsDisk,
+    TaskAwaitsWorker,
+    TaskAwaitsVerdict,
+    NodeAvoided,
+    NodeFailedToStartWorkers,
+}
+
+impl Exemption {
+    /// The first whose condition holds.
+    pub(crate) fn first_of(candidates: impl IntoIterator<Item = (Self, bool)>) -> Option<Self> {
+        candidates.into_iter().find_map(|(exemption, applies)| applies.then_some(exemption))
+    }
+}
+
+/// The exemptions that one run has needed. An audit meets the same case many times, and it counts once.
+#[derive(Default)]
+pub struct Exemptions(RefCell<FxHashSet<(Exemption, u64)>>);
+
+impl Exemptions {
+    /// Records the exemption, if there is one, and returns whether there is. `case` is what it was needed for.
+    pub fn grant(&self, exemption: impl Into<Option<Exemption>>, case: impl Hash) -> bool {
+        let Some(exemption) = exemption.into() else { return false };
+        self.0.borrow_mut().insert((exemption, FxBuildHasher.hash_one(case)));
+        true
+    }
+
+    /// Each exemption, once for each of its cases.
+    pub fn into_granted(self) -> impl Iterator<Item = Exemption> {
+        self.0.into_inner().into_iter().map(|(exemption, _)| exemption)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Exemption;
+
+    #[test]
+    fn the_guarantees_explain_each_exemption_once_and_name_no_other() {
+        let page = include_str!("../../../../docs/guarantees.md");
+        let tags = page.split("(Simulator:").skip(1).map(|rest| rest.split(')').next().unwrap_or_default());
+        let mut documented: Vec<_> = tags.flat_map(|tag| tag.split('`').skip(1).step_by(2)).collect();
+        let mut declared: Vec<_> = Exemption::ALL.iter().map(|exemption| format!("{exemption:?}")).collect();
+        documented.sort();
+        declared.sort();
+        assert_eq!(documented, declared);
+    }
+}

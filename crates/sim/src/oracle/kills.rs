@@ -1,0 +1,78 @@
+//! No worker is ended without a reason, since the results that it owns end with it.
+
+use std::time::Duration;
+
+use tenure_core::{OwnerId, ResultId};
+
+use super::{Exemption, Oracle};
+use crate::driver_of;
+use crate::env::Env;
+use crate::process::Death;
+use crate::shell::Machines;
+use crate::violation::{Checked, ensure};
+
+/// A node kills a worker for a freed result of that same node within this long of the worker's hold.
+const LOCAL_REFUSAL: Duration = Duration::from_secs(1);
+
+impl Oracle {
+    /// Its node has decided to kill a worker. The reason must concern this worker, whatever else has gone wrong.
+    pub fn killed(&mut self, worker: OwnerId, death: Death, machines: &Machines, env: &Env) -> Checked {
+        if !self.history.is_dead(worker) {
+            let is_allowed = env.exemptions.grant(self.why_killed(worker, death, machines, env), worker);
+            let last_task = self.history.life(worker).ran.last().copied();
+            ensure!(
+                is_allowed,
+                NoFalseDeath,
+                last_task,
+                "{worker:?}, which ran this last, is killed for no reason"
+            );
+        }
+        self.history.life_mut(worker).is_doomed = true;
+        Ok(())
+    }
+
+    /// A worker ends with its drained node.
+    pub fn drained(&mut self, worker: OwnerId, env: &Env) -> Checked {
+        self.check_unneeded(worker, env)?;
+        self.history.life_mut(worker).is_doomed = true;
+        Ok(())
+    }
+
+    /// A worker that is merely no longer wanted owns nothing that others hold.
+    pub(super) fn check_unneeded(&self, worker: OwnerId, env: &Env) -> Checked {
+        let is_lent = |result| self.holds.on(result).iter().any(|hold| hold.process != worker);
+        let lent = self.holds.held().find(|&it| it.owner == worker && is_lent(it) && self.is_owed(it, env));
+        ensure!(lent.is_none(), NoFalseDeath, lent, "its owner is ended while others hold it");
+        Ok(())
+    }
+
+    fn why_killed(&self, worker: OwnerId, death: Death, machines: &Machines, env: &Env) -> Option<Exemption> {
+        let life = self.history.life(worker);
+        let is_gone =
+            |process: OwnerId| self.history.is_dead(process) || self.was_outlawed(process, life.born);
+        // The node goes by the first task whose end it has not heard of, and the worker may have gone on since.
+        let mut tasks =
+            life.ran[life.ends_heard.min(life.ran.len())..].iter().filter_map(|&task| self.call(task));
+        Exemption::first_of([
+            (Exemption::KilledForMemory, death == Death::OutOfMemory),
+            (Exemption::NodeDeclaredDead, self.history.outlawed_until(worker.node) >= Some(life.born)),
+            (Exemption::DriverGone, is_gone(driver_of(life.job))),
+            (Exemption::ForcedCancel, tasks.clone().any(|call| self.may_be_cancelled_by_force(call))),
+            (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
+        ])
+        .or_else(|| self.why_refused(worker, machines, env))
+    }
+
+    /// Why one of the worker's holds, which has been refused, may have come too late.
+    fn why_refused(&self, worker: OwnerId, machines: &Machines, env: &Env) -> Option<Exemption> {
+        let is_refused = |result: ResultId| match result.owner.node == worker.node {
+            true => {
+                !machines.is_held(result)
+                    && self.holds.held_since(env.ago(LOCAL_REFUSAL)).any(|it| it == result)
+            }
+            false => self.refusals.contains(&(worker.node, result)),
+        };
+        let mut refused = self.holds.ever_by(worker).filter(|&(result, _)| is_refused(result));
+        refused.find_map(|(result, hold)| self.why_unlisted(result, hold, env))
+    }
+}

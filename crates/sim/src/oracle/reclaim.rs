@@ -1,0 +1,171 @@
+//! Promise 3: a result's memory is reclaimed within 30 s of its last reference.
+//!
+//! Each result has its own clock, which runs however busy the cluster is. A reference is a handle in a live process,
+//! a task that is pending or running, or a referenced value that contains the handle. A task can fail or be wanted
+//! again without any process seeing it, so the owner's node is asked which tasks are pending. A second check, made
+//! once the cluster has been at rest for 30 s, does not rely on that answer.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_core::{Extent, NodeId, ResultId, Time};
+
+use super::{Call, Exemption, Oracle};
+use crate::env::Env;
+use crate::shell::{Machines, Transfers};
+use crate::troubles::{Site, Trouble};
+use crate::violation::{Checked, ensure};
+
+const RECLAIM_LIMIT: Duration = Duration::from_secs(30);
+
+/// A result that has no reference, and is still counted as held or is still in some node's shared memory.
+pub(super) struct Garbage {
+    since: Time,
+    /// The last time that a view, a transfer or a disk was using its bytes.
+    in_use_at: Time,
+}
+
+impl Oracle {
+    pub(super) fn check_reclaimed(
+        &mut self,
+        pending: &[Rc<Call>],
+        machines: &Machines,
+        env: &mut Env,
+    ) -> Checked {
+        let referenced = self.referenced(pending);
+        let mut remains = self.remains(machines);
+        remains.retain(|result, _| !referenced.contains(result));
+        self.garbage.retain(|result, _| remains.contains_key(result));
+        env.coverage.add("audit: while tasks are pending", u64::from(!pending.is_empty()));
+        for (result, copies) in remains {
+            let new = Garbage { since: self.audited_at, in_use_at: Time::default() };
+            let garbage = self.garbage.entry(result).or_insert(new);
+            let is_in_use = |&(node, extent)| machines.get(node).is_some_and(|it| it.store.is_locked(extent));
+            if copies.iter().any(is_in_use) {
+                garbage.in_use_at = env.now();
+            }
+            let age = env.now() - garbage.since;
+            ensure!(
+                age <= RECLAIM_LIMIT
+                    || env.exemptions.grant(self.why_unreclaimed(result, &copies, machines, env), result),
+                Reclaimed,
+                result,
+                "{age:?} after its last reference went, it is still held, or in memory at {copies:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// The results that have had a reference since the last audit.
+    fn referenced(&mut self, pending: &[Rc<Call>]) -> FxHashSet<ResultId> {
+        let ended = std::mem::take(&mut self.ended_since_audit);
+        let ran = self.running.values();
+        let tasks = pending.iter().chain(ran.chain(&ended).filter_map(|&task| self.call(task)));
+        let of_tasks: Vec<_> = tasks.flat_map(|call| call.handles().chain(call.outputs())).collect();
+        let roots = self.holds.held_since(self.audited_at).chain(of_tasks.iter().copied());
+        let mut referenced = self.with_all_inside(roots, |result| self.was_owned_at(result, self.audited_at));
+        // A task's owner may have its own copy of an input whose owner has died.
+        referenced.extend(of_tasks);
+        referenced
+    }
+
+    fn was_owned_at(&self, result: ResultId, time: Time) -> bool {
+        self.history.life(result.owner).died.is_none_or(|died| died >= time)
+    }
+
+    /// Each result that is counted as held or has copies in shared memory, with those copies.
+    fn remains(&self, machines: &Machines) -> FxHashMap<ResultId, Vec<(NodeId, Extent)>> {
+        let held = self.results.keys().filter(|&&result| machines.is_held(result));
+        let mut remains: FxHashMap<_, _> = held.map(|&result| (result, Vec::new())).collect();
+        for machine in machines.running() {
+            for (copy, extent) in machine.core.copies_in_memory() {
+                // An owner's own copy of a borrowed input has another name.
+                let result = self.values.get(&copy.checksum).map_or(copy.result, |value| value.result);
+                remains.entry(result).or_default().push((machine.id, extent));
+            }
+        }
+        remains
+    }
+
+    /// What has hindered the nodes concerned within the last 30 s, if anything has.
+    fn why_unreclaimed(
+        &self,
+        result: ResultId,
+        copies: &[(NodeId, Extent)],
+        machines: &Machines,
+        env: &Env,
+    ) -> Option<Exemption> {
+        let is_recent = |end: Time| env.now() - end <= RECLAIM_LIMIT;
+        let mut nodes = self.nodes_that_had(result);
+        nodes.extend(copies.iter().map(|&(node, _)| node));
+        let mut sites: Vec<_> = nodes.iter().copied().map(Site::Node).collect();
+        let awaits_node = is_recent(env.troubles.hindered_until(&sites));
+        sites.push(Site::Head);
+        let needs_head =
+            |&node: &NodeId| !machines.is_running(node) || self.history.outlawed_until(node).is_some();
+        let awaits_head = nodes.iter().any(needs_head) && is_recent(env.troubles.hindered_until(&sites));
+        let awaits_disk =
+            copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
+        Exemption::first_of([
+            (Exemption::ReclaimAwaitsNode, awaits_node),
+            (Exemption::ReclaimAwaitsHead, awaits_head),
+            (Exemption::ReclaimAwaitsDisk, awaits_disk),
+            (Exemption::BytesInUse, is_recent(self.garbage[&result].in_use_at)),
+        ])
+    }
+
+    /// The nodes that owned, held or were sent the result, or a value that contains it.
+    fn nodes_that_had(&self, result: ResultId) -> FxHashSet<NodeId> {
+        let contains = |&outer: &ResultId| self.with_all_inside([outer], |_| true).contains(&result);
+        let outers: FxHashSet<_> = self.results.keys().copied().filter(contains).chain([result]).collect();
+        let mut nodes: FxHashSet<_> = outers.iter().map(|outer| outer.owner.node).collect();
+        let holds = outers.iter().flat_map(|&outer| self.holds.ever_on(outer));
+        let holders: FxHashSet<_> = holds.map(|hold| hold.process).collect();
+        nodes.extend(holders.iter().map(|holder| holder.node));
+        for call in &self.calls {
+            // What a dead owner had borrowed is held until every attempt of its tasks has ended.
+            let is_orphan = holders.contains(&call.id.owner) && self.history.is_dead(call.id.owner);
+            if is_orphan || call.handles().chain(call.outputs()).any(|handle| outers.contains(&handle)) {
+                nodes.extend(call.runners.borrow().iter());
+                nodes.extend(self.lenders(call));
+            }
+        }
+        nodes
+    }
+
+    /// After 30 s of rest no task can be pending, and a store has no extent that is not a referenced result's.
+    pub(super) fn check_reclaimed_at_rest(
+        &mut self,
+        machines: &Machines,
+        transfers: &Transfers,
+        env: &mut Env,
+    ) -> Checked {
+        // A pending task may be waiting for a download, and a slow link can make that last any time.
+        if !self.running.is_empty() || !self.reads.is_empty() || transfers.is_any_under_way(machines) {
+            self.active_at = env.now();
+        }
+        let calm_since =
+            self.active_at.max(env.troubles.end_of(|trouble| !matches!(trouble, Trouble::DiskFull(_))));
+        if env.now() - calm_since <= RECLAIM_LIMIT {
+            return Ok(());
+        }
+        env.coverage.count("audit: of reclaimed memory");
+        let since = env.ago(RECLAIM_LIMIT);
+        let live =
+            self.with_all_inside(self.holds.held_since(since), |result| self.was_owned_at(result, since));
+        for &result in self.results.keys().filter(|result| !live.contains(result)) {
+            let is_held = machines.is_held(result);
+            ensure!(!is_held, Reclaimed, result, "it is still held, 30 s after its last reference went");
+        }
+        for machine in machines.running() {
+            let needed = machine
+                .store
+                .count_needed(|sum| self.values.get(&sum).is_some_and(|it| live.contains(&it.result)));
+            let usage = machine.core.usage();
+            let is_tidy = usage.store_objects <= needed && (needed > 0 || usage.store_bytes == 0);
+            ensure!(is_tidy, Reclaimed, None, "{:?} needs {needed} objects, and has {usage:?}", machine.id);
+        }
+        Ok(())
+    }
+}
