@@ -53,6 +53,8 @@ pub(crate) enum Signal {
         process: ProcessId,
         request: RequestId,
     },
+    /// Something that this node has borrowed has turned out to have a dead owner.
+    LenderLost,
     Kill(ProcessId, Doom),
     CancelChildren {
         process: ProcessId,

@@ -98,6 +98,13 @@ impl Troubles {
         })
     }
 
+    /// For how long, between two times, news may have been held up on its way along this path.
+    pub fn worst_delay(&self, path: &[Site], since: Time, until: Time) -> Duration {
+        let parts_any =
+            |trouble: Trouble| path.iter().any(|&one| path.iter().any(|&to| trouble.parts(one, to)));
+        self.total(since, until, parts_any) + path.iter().map(|&site| self.worst_arrears(site, since)).sum()
+    }
+
     /// The furthest behind that it has been since then.
     pub fn worst_arrears(&self, site: Site, since: Time) -> Duration {
         let arrears = self.all.iter().filter_map(|&(trouble, _, end)| match trouble {

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use gates::{Claim, Gates};
 pub(crate) use gates::{Gate, Promise};
 
-use crate::context::Context;
-use crate::{Answer, Map, Message, Need, NodeId, Refusal, ResultId, Sizes};
+use crate::context::{Context, Signal};
+use crate::{Answer, Map, Message, Need, NodeId, OwnerId, Refusal, ResultId, Sizes};
 
 /// So many releases go at once, since a whole tick's worth would hold up the owner's other work.
 const RELEASE_BATCH: usize = 512;
@@ -150,6 +150,10 @@ impl Borrows {
         }
     }
 
+    pub fn is_owner_lost(&self, result: ResultId) -> bool {
+        self.refusal(result) == Some(Refusal::OwnerLost)
+    }
+
     /// Keeps an answer for the next `wait`. A loop of those would otherwise ask about every handle each time.
     pub fn remember(&mut self, result: ResultId, answer: Answer) {
         if let Some(loan) = self.loan_mut(result).filter(|_| !matches!(answer, Answer::Refused(_))) {
@@ -169,6 +173,9 @@ impl Borrows {
     pub fn on_listed(&mut self, node: NodeId, refused: Vec<(ResultId, Refusal)>, cx: &mut Context) {
         let Some(lender) = self.lenders.get_mut(&node) else { return };
         let refused: Map<_, _> = refused.into_iter().collect();
+        if refused.values().any(|&refusal| refusal == Refusal::OwnerLost) {
+            cx.signal(Signal::LenderLost);
+        }
         let mut again = Vec::new();
         for result in lender.asked.pop_front().unwrap_or_default() {
             let loan = lender.loans.get_mut(&result).expect("a loan outlasts its question");
@@ -211,6 +218,18 @@ impl Borrows {
             loan.holds > 0
         });
         self.due.insert(node);
+        cx.signal(Signal::LenderLost);
+    }
+
+    /// An owner has died on a live node. The loans that are not yet listed will be refused when they are asked for.
+    pub fn on_owner_gone(&mut self, owner: OwnerId, cx: &mut Context) {
+        let Some(lender) = self.lenders.get_mut(&owner.node) else { return };
+        for (_, loan) in lender.loans.iter_mut().filter(|(result, _)| result.owner == owner) {
+            if loan.state == State::Listed {
+                loan.state = State::Refused(Refusal::OwnerLost);
+            }
+        }
+        cx.signal(Signal::LenderLost);
     }
 
     /// One of the two nodes is a new incarnation, so the lender's list no longer has this node on it.

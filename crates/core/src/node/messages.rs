@@ -86,6 +86,7 @@ impl Node {
             Message::Denied(round, copies) => services.store.on_denied(round, copies),
             Message::OwnerGone(gone) => {
                 services.store.free_owners(|owner| owner == gone);
+                services.borrows.on_owner_gone(gone, &mut services.cx);
                 self.runner.on_owner_gone(gone, services);
             }
 

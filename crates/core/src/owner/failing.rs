@@ -117,7 +117,8 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
         }
         // It may have been cancelled already, and have taken no notice.
         None if cancellation.force && task.is_covering() => {
-            for (node, attempt) in services.placement.attempts_of(books.results.owner.result(seq)) {
+            let task = books.results.owner.result(seq);
+            for (node, attempt, _) in services.placement.attempts().filter(|&(.., of)| of == task) {
                 services.cx.send(node, Message::Stop { attempt, how });
             }
         }

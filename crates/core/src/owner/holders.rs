@@ -69,6 +69,10 @@ impl Holders {
         self.lingering.push(now + SLACK, held);
     }
 
+    pub fn listed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.listed.keys().copied()
+    }
+
     /// What is held only for the slack.
     pub fn lingering(&self) -> impl Iterator<Item = Seq> {
         self.lingering.iter().flat_map(SeqSet::iter)

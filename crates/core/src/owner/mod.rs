@@ -47,7 +47,7 @@ pub(crate) use table::Owner;
 
 use crate::context::Services;
 use crate::placement::Ended;
-use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes};
+use crate::{Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes, Stop};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -112,6 +112,17 @@ impl Owners {
             owner.prolong_cover(task.seq, services);
         } else {
             self.estates.prolong(task.owner.process, services.cx.now);
+        }
+    }
+
+    /// Takes back the attempts that have not started and have a dead owner's value as an input. The handles inside that
+    /// value are held only for the slack. A worker that met one later would be killed, and lose all that it owns.
+    pub fn withdraw_attempts_with_lost_inputs(&self, services: &mut Services) {
+        for (node, attempt, task) in services.placement.attempts() {
+            let inputs = self.get(task.owner).map_or(&[][..], |owner| owner.inputs_of(task.seq));
+            if inputs.iter().any(|&input| services.borrows.is_owner_lost(input)) {
+                services.cx.send(node, Message::Stop { attempt, how: Stop::IfQueued });
+            }
         }
     }
 

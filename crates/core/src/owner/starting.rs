@@ -239,7 +239,7 @@ fn readiness(books: &Books, seq: Seq, from: usize, leader: Option<Seq>, services
             Some(_) => return Readiness::Missing { input: index },
             None => match task.run.as_ref().and_then(|run| run.borrowed.get(&input)?.as_ref()) {
                 // The answer may be old, and the handles inside a dead owner's value may have been freed.
-                Some(_) if services.cx.roster.is_dead(input.owner.node) => {
+                Some(_) if services.borrows.is_owner_lost(input) => {
                     Some(Refusal::OwnerLost.into_failure(input))
                 }
                 Some(answer) => failure_of(answer, input),

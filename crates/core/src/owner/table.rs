@@ -302,7 +302,7 @@ impl Owner {
                 services.cx.send(runner, Message::Settled(attempt));
             }
         }
-        let mut nodes: Set<_> = results.nodes_with_copies().collect();
+        let mut nodes: Set<_> = results.nodes_with_copies().chain(self.holders.listed_nodes()).collect();
         if tasks.len() > 0 {
             nodes.extend(services.placement.on_owner_gone(results.owner));
         }
@@ -369,6 +369,10 @@ impl Owner {
 
     pub fn is_pending(&self, task: Seq) -> bool {
         self.books.tasks.phase(task).is_some()
+    }
+
+    pub(super) fn inputs_of(&self, task: Seq) -> &[ResultId] {
+        self.books.tasks.get(task).map_or(&[], |task| task.inputs())
     }
 
     pub fn lists_copy(&self, copy: CopyId, node: NodeId) -> bool {

@@ -477,13 +477,11 @@ impl Placement {
         self.outstanding.iter().filter(move |(_, lanes)| has_attempts(lanes)).map(|(&node, _)| node)
     }
 
-    /// It looks at every attempt, so it is for rare occasions.
-    pub fn attempts_of(&self, task: ResultId) -> Vec<(NodeId, AttemptId)> {
-        let all = self
-            .outstanding
-            .iter()
-            .flat_map(|(&node, lanes)| lanes.attempts().into_iter().map(move |each| (node, each)));
-        all.filter(|(_, (_, of))| *of == task).map(|(node, (attempt, _))| (node, attempt)).collect()
+    /// Every outstanding attempt, with its runner and its task. There may be many, so it is for rare occasions.
+    pub fn attempts(&self) -> impl Iterator<Item = (NodeId, AttemptId, ResultId)> {
+        self.outstanding.iter().flat_map(|(&node, lanes)| {
+            lanes.attempts().into_iter().map(move |(attempt, task)| (node, attempt, task))
+        })
     }
 
     /// The nodes that should be heard from. Hundreds of jobs may be queueing on one that is shared, so

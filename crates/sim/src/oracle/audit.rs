@@ -130,7 +130,7 @@ impl Oracle {
         let has_died_unheard = |owner: OwnerId| {
             let path = [Site::Node(owner.node), Site::Head, submitter, Site::Node(worker.node)];
             let died = self.history.life(owner).died.filter(|&died| now - died >= TOO_LONG);
-            died.is_some_and(|died| env.troubles.hindered_until(&path) > died)
+            died.is_some_and(|died| env.troubles.worst_delay(&path, died, now) >= TOO_LONG)
                 || owner != call.id.owner && self.history.outlawed_until(owner.node) >= Some(call.submitted)
         };
         let late = call.inputs.iter().filter(|input| has_died_unheard(input.owner));

@@ -119,17 +119,53 @@ fn waits_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
     Script::new(3, steps).at(2.0, death)
 }
 
-#[test]
-fn a_task_is_not_sent_with_an_input_whose_owner_is_known_to_be_dead() {
-    waits_past_the_death_of_an_inputs_owner(crash(1, Plain)).check(|report| {
+fn fails_and_costs_no_worker(script: Script) {
+    script.check(|report| {
         saw(report, "error: owner lost", 1..=1);
         saw(report, "process: killed", ..1);
     });
 }
 
 #[test]
+fn a_task_is_not_sent_with_an_input_whose_owner_is_known_to_be_dead() {
+    for death in [crash(1, Plain), Fault::CrashWorker(1)] {
+        fails_and_costs_no_worker(waits_past_the_death_of_an_inputs_owner(death));
+    }
+}
+
+/// The same, but the task has been sent, and is queued on its runner behind two that take both CPUs.
+fn is_queued_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
+    let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[0]);
+    let slow = || submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
+    let late = submit(task_on(2, [get(0)], value(SMALL, &[])), &[2], &[]);
+    let steps = [put(LARGE, &[]), wrap, get(1), slow(), slow(), sleep(0.5), late];
+    Script::new(2, [&steps[..], &[release(0), release(1), release(2), get(5)]].concat()).at(2.0, death)
+}
+
+/// The handle inside is owned by the worker that would run the task, which would be killed for meeting its own handle.
+#[test]
+fn a_worker_is_not_given_a_long_dead_owners_value_with_its_own_freed_handle_inside() {
+    let lend = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
+    let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[1]);
+    let slow = submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
+    let late = submit(task_on(2, [get(0)], value(SMALL, &[])), &[3, 4], &[]);
+    let steps = [lend, get(0), wrap, get(2), slow, late];
+    let steps = [&steps[..], &[0, 1, 2, 3].map(release), &[get(5)]].concat();
+    fails_and_costs_no_worker(Script::new(2, steps).at(2.0, Fault::CrashWorker(1)));
+}
+
+#[test]
+fn an_attempt_that_waits_on_its_runner_is_taken_back_when_an_inputs_owner_dies() {
+    for death in [crash(1, Plain), Fault::CrashWorker(1)] {
+        fails_and_costs_no_worker(is_queued_past_the_death_of_an_inputs_owner(death));
+    }
+}
+
+#[test]
 fn a_worker_that_is_given_a_long_dead_owners_value_never_sees_the_gap_inside_it() {
-    waits_past_the_death_of_an_inputs_owner(Fault::CrashWorker(1)).check(|report| {
+    let (from, to) = (Some(Place::Node(1)), Some(Place::Node(0)));
+    let delay_the_news = Fault::Cut { from, to, span: Duration::from_secs(40) };
+    waits_past_the_death_of_an_inputs_owner(Fault::CrashWorker(1)).at(1.9, delay_the_news).check(|report| {
         saw(report, "message: holder killed as too late", 1..=1);
         saw(report, "error: owner lost", 1..=1);
     });
