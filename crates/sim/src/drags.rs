@@ -1,4 +1,4 @@
-//! Nodes that are merely slow. Unlike a [trouble](crate::troubles), that excuses nothing but avoiding them.
+//! Nodes that are merely slow. Unlike a [trouble](crate::troubles), that excuses nothing but a rebuild.
 
 use std::time::Duration;
 
@@ -25,10 +25,6 @@ impl Drags {
 
     pub fn has_any(&self) -> bool {
         !self.0.is_empty()
-    }
-
-    pub fn was_slow(&self, node: NodeId, since: Time) -> bool {
-        self.0.iter().any(|drag| drag.node == node && drag.until > since)
     }
 
     /// How much longer than `usual` a piece of work takes that begins now.

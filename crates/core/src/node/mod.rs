@@ -238,6 +238,11 @@ impl Node {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
     }
 
+    /// Whether this node takes that one for slow or unreliable, and so sends it little work.
+    pub fn is_avoiding(&self, node: NodeId) -> bool {
+        self.services.placement.is_avoiding(node)
+    }
+
     pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
         self.services.store.copies_in_memory()
     }

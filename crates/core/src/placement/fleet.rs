@@ -155,6 +155,11 @@ impl Seat {
         }
     }
 
+    /// Whether the task would find enough CPU free.
+    fn has_cpu_for(&self, request: Request) -> bool {
+        self.fill() == 0 && (request.needs.cpu <= UNIT || self.free_cpu() >= request.needs.cpu)
+    }
+
     fn is_avoided(&self) -> bool {
         !self.is_home && self.is_contended()
     }
@@ -361,6 +366,9 @@ impl Fleet {
         if let Some(rare) = self.rare(request.needs) {
             return self.best_among(rare, request);
         }
+        if let Some(node) = self.free_for_large(request) {
+            return Some(node);
+        }
         let firsts = self.rankings(request.may_be_cold).filter_map(|ranking| {
             let seats = ranking.iter().map(|each| (each, &self.nodes[&each.node]));
             let mut open = seats.take_while(|(each, seat)| each.fill == 0 || seat.has_window(request));
@@ -374,11 +382,23 @@ impl Fleet {
         })
     }
 
+    /// For a task that needs several CPUs, a node with that many free. One free CPU is enough to rank a node first, and
+    /// its others may be busy for hours.
+    fn free_for_large(&self, request: Request) -> Option<NodeId> {
+        let rankings = self.rankings(request.may_be_cold).filter(|_| request.needs.cpu > UNIT);
+        let roomy = rankings.flat_map(|ranking| ranking.iter().take_while(|each| each.fill == 0));
+        roomy.map(|each| each.node).find(|node| {
+            let seat = &self.nodes[node];
+            seat.has_cpu_for(request) && seat.takes(request) && !seat.is_short_of(request)
+        })
+    }
+
     fn best_among(&self, nodes: impl Iterator<Item = NodeId>, request: Request) -> Option<NodeId> {
         let takers = nodes.map(|node| (node, &self.nodes[&node])).filter(|(_, seat)| seat.takes(request));
         let best = takers.min_by_key(|&(node, seat)| {
             (
                 seat.is_short_of(request),
+                !seat.has_cpu_for(request),
                 seat.fill(),
                 request.needs.named.is_empty().then(|| preference(self.me, node)),
                 node <= self.turn,
@@ -417,7 +437,7 @@ impl Fleet {
         let is_good = |seat: &Seat| {
             seat.takes(request)
                 && !seat.is_short_of(request)
-                && (seat.fill() == 0 || self.nodes[&best].fill() > 0)
+                && (seat.has_cpu_for(request) || !self.nodes[&best].has_cpu_for(request))
         };
         self.nodes.get(&node).is_some_and(is_good)
     }

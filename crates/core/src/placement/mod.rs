@@ -116,9 +116,6 @@ impl Placement {
 
     /// Call it before each round of choosing.
     pub fn advance(&mut self, now: Time) {
-        if self.outstanding.is_empty() {
-            self.footprint.on_idle();
-        }
         self.footprint.advance(now, self.fleet.warm_cpus());
     }
 
@@ -254,8 +251,11 @@ impl Placement {
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
         }
-        if !matches!(outcome, Outcome::HandedBack) {
-            self.footprint.on_progress(now);
+        match outcome {
+            // A recalled task is still waiting. If that were forgotten, it would be sent straight back.
+            Outcome::HandedBack => {}
+            _ if self.outstanding.is_empty() => self.footprint.on_idle(),
+            _ => self.footprint.on_progress(now),
         }
         if ran_us > 0 {
             self.stalls.on_returned(turn, ran_us.into(), now);
@@ -382,7 +382,9 @@ impl Placement {
 
     /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
     pub fn has_store_for(&self, template: &Template, size: u64) -> bool {
-        let mut profiles = self.fleet.profiles().chain(self.absentees.profiles());
+        // Nobody restarts a driver.
+        let restarting = self.absentees.profiles().filter(|profile| !profile.has_driver);
+        let mut profiles = self.fleet.profiles().chain(restarting);
         profiles.any(|profile| profile.store_bytes >= size && profile.resources.can_run(&template.needs))
     }
 
@@ -437,6 +439,10 @@ impl Placement {
     /// Whether the node is staying, and nothing is known against it.
     pub fn is_well(&self, node: NodeId) -> bool {
         self.fleet.seat(node).is_some_and(Seat::is_well)
+    }
+
+    pub fn is_avoiding(&self, node: NodeId) -> bool {
+        self.is_shunned(node) || self.fleet.seat(node).is_some_and(|seat| seat.is_slow)
     }
 
     pub fn is_shunned(&self, node: NodeId) -> bool {

@@ -196,9 +196,9 @@ impl Oracle {
         from_head.min(apart(Site::Node(job)).max(shunned.unwrap_or_default()).max(mute).max(slow))
     }
 
-    /// The nodes that own what a task was given, or came by as it ran. Its outcome waits until they have listed its runner.
+    /// The nodes that own the handles that a task was given, came by or returned. Its outcome waits for their answers.
     pub(super) fn lenders(&self, call: &Call) -> FxHashSet<NodeId> {
-        let given = self.with_all_inside(call.handles(), |_| true);
+        let given = self.with_all_inside(call.handles().chain(call.outputs()), |_| true);
         let found = call.fate.get().last_ran_on.into_iter().flat_map(|worker| self.holds.ever_by(worker));
         let found = found.filter(|(_, hold)| hold.since >= call.submitted).map(|(result, _)| result);
         given.into_iter().chain(found).map(|result| result.owner.node).collect()

@@ -85,6 +85,9 @@ exemptions! {
     TaskAwaitsDisk,
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
+    TaskFollowsAttempt,
+    NodeSavesUp,
+    NodeWithholdsOutcomes,
     NodeAvoided,
     NodeFailedToStartWorkers,
 }

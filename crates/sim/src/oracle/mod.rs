@@ -1,7 +1,7 @@
 //! The naive, all-seeing record of what really happened, against which the cores are judged.
 //!
 //! It learns from the fake processes and the fake shell, and not from a core's tables. It asks a core only for what is
-//! being judged (what it counts as held, and what is in its memory), and for which tasks are pending.
+//! being judged (what it counts as held, and what is in its memory), which tasks are pending, and which nodes it avoids.
 
 mod audit;
 mod errors;

@@ -1,8 +1,8 @@
 //! No ready task waits 5 s while a healthy node that fits it is idle, unless a stated policy holds it back.
 //!
 //! A task is ready if it is pending, is not running, and each of its inputs has been made and is intact on a node that
-//! is up. A node is idle for it if the tasks that are really running there have left it room for the whole 5 s.
-//! Nothing here looks at placement or at a runner's queue.
+//! is up. A node is idle for it if its store can take the task's values, and the tasks that are really running there
+//! have left enough free, and some CPU, for the whole 5 s. Nothing here looks at a submitter's or a runner's queue.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Time};
 
-use super::{Call, Exemption, Oracle};
+use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
 use crate::plan::Plan;
 use crate::shell::{Machine, Machines, Transfers};
@@ -30,6 +30,8 @@ pub(super) struct Waits {
     ready_since: FxHashMap<ResultId, Time>,
     /// What each node's running tasks leave free, and since when that has been so.
     free: FxHashMap<NodeId, (Resources, Time)>,
+    /// When each submitter was last seen to avoid each runner.
+    avoided_at: FxHashMap<(NodeId, NodeId), Time>,
 }
 
 impl Waits {
@@ -50,33 +52,18 @@ impl Oracle {
         env: &mut Env,
     ) -> Checked {
         let now = env.now();
-        let ready: FxHashSet<_> =
-            pending.iter().filter(|it| self.is_ready(it, machines)).map(|it| it.id).collect();
-        self.waits.ready_since.retain(|task, _| ready.contains(task));
-        if ready.is_empty() {
-            self.waits.free.clear();
-            return Ok(());
-        }
-        for machine in machines.running() {
-            match self.free_resources(machine, plan) {
-                Some(free) if self.waits.free.get(&machine.id).is_some_and(|(was, _)| *was == free) => {}
-                Some(free) => drop(self.waits.free.insert(machine.id, (free, now))),
-                None => drop(self.waits.free.remove(&machine.id)),
-            }
-        }
-        for task in ready {
-            let waited = now - *self.waits.ready_since.entry(task).or_insert(now);
-            if waited < WAIT_LIMIT {
-                continue;
-            }
+        self.note_waits(pending, plan, machines, now);
+        let overdue = self.waits.ready_since.iter().filter(|(_, since)| now - **since >= WAIT_LIMIT);
+        for (&task, &since) in overdue {
             env.coverage.count("audit: of a task that has long been ready");
             let call = self.call(task).expect("it was submitted");
-            let needs = &call.task.needs;
-            for node in self.idle_nodes(needs, machines, now) {
-                let is_allowed =
-                    env.exemptions.grant(self.why_held_back(call, node, machines, transfers, env), task);
+            for node in self.idle_nodes(call, machines, now) {
+                let exemption = self
+                    .why_task_waits(call, node, machines, transfers, env)
+                    .or_else(|| self.why_node_is_unused(node, call, machines, transfers, env));
+                let (waited, needs) = (now - since, &call.task.needs);
                 ensure!(
-                    is_allowed,
+                    env.exemptions.grant(exemption, task),
                     NoStarvation,
                     task,
                     "it has been ready for {waited:?}, and {node:?} has room for its {needs:?}"
@@ -86,11 +73,32 @@ impl Oracle {
         Ok(())
     }
 
+    fn note_waits(&mut self, pending: &[Rc<Call>], plan: &Plan, machines: &Machines, now: Time) {
+        let ready = pending.iter().filter(|call| self.is_ready(call, machines));
+        let since = |task| self.waits.ready_since.get(&task).copied().unwrap_or(now);
+        self.waits.ready_since = ready.map(|call| (call.id, since(call.id))).collect();
+        if self.waits.ready_since.is_empty() {
+            return self.waits.free.clear();
+        }
+        let submitters: FxHashSet<_> = self.waits.ready_since.keys().map(|task| task.owner.node).collect();
+        for machine in machines.running() {
+            match self.free_resources(machine, plan) {
+                Some(free) if self.waits.free.get(&machine.id).is_some_and(|(was, _)| *was == free) => {}
+                Some(free) => drop(self.waits.free.insert(machine.id, (free, now))),
+                None => drop(self.waits.free.remove(&machine.id)),
+            }
+            let avoiders = submitters.iter().filter_map(|&node| machines.get(node));
+            for avoider in avoiders.filter(|it| it.core.is_avoiding(machine.id)) {
+                self.waits.avoided_at.insert((avoider.id, machine.id), now);
+            }
+        }
+    }
+
     fn is_ready(&self, call: &Call, machines: &Machines) -> bool {
+        let is_intact = |value: &Rc<Value>| {
+            value.size < INLINE_BYTES || machines.running().any(|it| it.store.has(value.checksum))
+        };
         let is_available = |&input: &ResultId| {
-            let is_intact = |value: &Rc<super::Value>| {
-                value.size < INLINE_BYTES || machines.running().any(|it| it.store.has(value.checksum))
-            };
             !self.history.is_dead(input.owner)
                 && self.call(input).is_none_or(|maker| !machines.is_pending(maker.id))
                 && self.results[&input].values.iter().any(is_intact)
@@ -113,17 +121,22 @@ impl Oracle {
         (is_open && !machine.workers().any(is_starting)).then_some(free)
     }
 
-    fn idle_nodes(&self, needs: &Resources, machines: &Machines, now: Time) -> impl Iterator<Item = NodeId> {
-        let idle = self
-            .waits
-            .free
-            .iter()
-            .filter(move |(_, (free, since))| now - *since >= WAIT_LIMIT && free.can_run(needs));
-        idle.map(|(&node, _)| node).filter(|&node| machines.is_running(node))
+    fn idle_nodes(&self, call: &Call, machines: &Machines, now: Time) -> impl Iterator<Item = NodeId> {
+        let inputs = self.input_values(call).map(|value| value.size);
+        let largest = inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0);
+        let idle = self.waits.free.iter().filter(move |(_, (free, since))| {
+            now - *since >= WAIT_LIMIT && free.cpu > 0 && free.can_run(&call.task.needs)
+        });
+        idle.map(|(&node, _)| node)
+            .filter(move |&node| machines.is_running(node) && self.history.store_bytes[&node] >= largest)
     }
 
-    /// The policy by which the task may not have started on the idle node.
-    fn why_held_back(
+    fn input_values(&self, call: &Call) -> impl Iterator<Item = &Rc<Value>> {
+        call.inputs.iter().flat_map(|input| &self.results[input].values)
+    }
+
+    /// What the task has been waiting for within the last 5 s, if that is something other than room to run.
+    fn why_task_waits(
         &self,
         call: &Call,
         idle: NodeId,
@@ -134,43 +147,84 @@ impl Oracle {
         let (since, owner) = (env.ago(WAIT_LIMIT), call.id.owner.node);
         // An attempt that stays on its owner's node is not seen on any link.
         let runners: Vec<_> = call.runners.borrow().last().copied().into_iter().chain([owner]).collect();
-        let mut nodes: Vec<_> = [&runners[..], &[idle]].concat();
+        let has_input = |it: &&Machine| self.input_values(call).any(|value| it.store.has(value.checksum));
+        let sources = machines.running().filter(has_input).map(|machine| machine.id);
         let lenders = self.lenders(call);
-        nodes.extend(&lenders);
-        let sites: Vec<_> = nodes.iter().copied().map(Site::Node).collect();
-        let is_absent = |&node: &NodeId| self.history.outlawed_until(node) > Some(since);
+        let nodes: Vec<_> = sources.chain(runners.iter().chain(&lenders).copied()).chain([idle]).collect();
         let is_unknown = self.history.introduced(owner, idle).is_none_or(|at| at > since) && idle != owner;
-        let awaits_node =
-            env.troubles.hindered_until(&sites) > since || nodes.iter().any(is_absent) || is_unknown;
-        let without_head = [&runners[..], &[idle]]
-            .concat()
-            .into_iter()
-            .any(|node| env.troubles.hindered_until(&[Site::Head, Site::Node(node)]) > since);
-        let is_unjudged = |&node: &NodeId| {
-            !machines.is_running(node)
-                && (without_head || self.history.declared_at(node).is_none_or(|at| at > since))
+
+        let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();
+        let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
+        let mut needed = lenders.into_iter().chain(made_on);
+        let is_its_value = |result| call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result);
+        let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
+        let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
+        let remakes_input = |(worker, &task): (&OwnerId, &ResultId)| {
+            runners.contains(&worker.node) && makers.iter().any(|maker| maker.id == task)
+        };
+        Exemption::first_of([
+            (Exemption::TaskAwaitsNode, is_unknown || self.were_out_of_touch(&nodes, env)),
+            (Exemption::TaskAwaitsInput, transfers.has_moved(is_its_value, since, machines)),
+            (Exemption::TaskAwaitsDisk, hosts.any(|it| it.disk.busy_at(env.now()) > since)),
+            (Exemption::TaskAwaitsWorker, runners.iter().any(has_started_worker)),
+            (
+                Exemption::TaskAwaitsVerdict,
+                needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
+            ),
+            (Exemption::TaskFollowsAttempt, self.running.iter().any(remakes_input)),
+        ])
+    }
+
+    /// The policy by which the idle node may not have been given the task.
+    fn why_node_is_unused(
+        &self,
+        idle: NodeId,
+        call: &Call,
+        machines: &Machines,
+        transfers: &Transfers,
+        env: &Env,
+    ) -> Option<Exemption> {
+        let (owner, (free, idle_since)) = (call.id.owner.node, &self.waits.free[&idle]);
+        let waiting = self.waits.ready_since.keys().filter_map(|&task| self.call(task));
+        let mut there =
+            waiting.filter(|it| it.runners.borrow().last() == Some(&idle) || it.id.owner.node == idle);
+        let is_withheld = |other: &Rc<Call>| {
+            let lenders: Vec<_> = self.lenders(other).into_iter().chain([idle]).collect();
+            let is_unjudged = |&lender: &NodeId| self.may_await_verdict(lender, &[idle], machines, env);
+            other.id.owner.node == owner
+                && other.runs.get() > 0
+                && (self.were_out_of_touch(&lenders, env) || lenders.iter().any(is_unjudged))
         };
 
-        let needed = |result| call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result);
-        let hosts = || runners.iter().filter_map(|&node| machines.get(node));
-        let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
-        let avoided_since = env.ago(AVOIDED_FOR + WAIT_LIMIT);
-        let was_silent = env.troubles.hindered_until(&[Site::Node(owner), Site::Node(idle)]) > avoided_since;
-        let was_slow =
-            env.drags.was_slow(idle, avoided_since) || transfers.was_slow(idle, avoided_since, env.now());
+        // A node that has done nothing for this long has given no new cause to be avoided.
+        let lately = env.ago(AVOIDED_FOR + WAIT_LIMIT);
+        let may_have_given_cause = *idle_since > lately
+            || env.troubles.hindered_until(&[Site::Node(owner), Site::Node(idle)]) > lately
+            || transfers.was_slow(idle, lately, env.now());
+        let is_avoided =
+            self.waits.avoided_at.get(&(owner, idle)).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
+        let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
-            (Exemption::TaskAwaitsNode, awaits_node),
-            (Exemption::TaskAwaitsInput, transfers.has_moved(needed, since, machines)),
-            (Exemption::TaskAwaitsDisk, hosts().any(|it| it.disk.busy_at(env.now()) > since)),
-            (Exemption::TaskAwaitsWorker, runners.iter().any(has_started_worker)),
-            (Exemption::TaskAwaitsVerdict, lenders.iter().any(is_unjudged)),
-            (Exemption::NodeAvoided, was_silent || was_slow),
-            (
-                Exemption::NodeFailedToStartWorkers,
-                self.history
-                    .false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT))
-                    .any(|node| node == idle),
-            ),
+            (Exemption::NodeSavesUp, there.clone().any(|other| !free.can_run(&other.task.needs))),
+            (Exemption::NodeWithholdsOutcomes, there.any(is_withheld)),
+            (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
+            (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
         ])
+    }
+
+    /// Whether, within the last 5 s, any two of the nodes could not talk, or one counted as dead.
+    fn were_out_of_touch(&self, nodes: &[NodeId], env: &Env) -> bool {
+        let since = env.ago(WAIT_LIMIT);
+        let sites: Vec<_> = nodes.iter().copied().map(Site::Node).collect();
+        env.troubles.hindered_until(&sites) > since
+            || nodes.iter().any(|&node| self.history.outlawed_until(node) > Some(since))
+    }
+
+    /// Whether a node has died, and one of these may not have had the verdict 5 s ago.
+    fn may_await_verdict(&self, node: NodeId, hearers: &[NodeId], machines: &Machines, env: &Env) -> bool {
+        let since = env.ago(WAIT_LIMIT);
+        let had_no_head = |&it: &NodeId| env.troubles.hindered_until(&[Site::Head, Site::Node(it)]) > since;
+        !machines.is_running(node)
+            && (self.history.declared_at(node).is_none_or(|at| at > since) || hearers.iter().any(had_no_head))
     }
 }

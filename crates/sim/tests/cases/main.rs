@@ -4,6 +4,7 @@
 mod arrears;
 mod background;
 mod broken;
+mod busy;
 mod covers;
 mod drains;
 mod found;

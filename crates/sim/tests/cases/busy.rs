@@ -1,0 +1,60 @@
+//! What must happen in time though the cluster is never at rest: memory is reclaimed, and ready tasks reach idle nodes.
+
+use std::time::Duration;
+
+use tenure_core::UNIT;
+use tenure_sim::Report;
+use tenure_sim::plan::{Step, Task};
+
+use crate::script::*;
+
+/// A task that any node with this many CPUs can run.
+fn anywhere(cpus: u64, steps: impl Into<Vec<Step>>) -> Task {
+    let mut task = Task::new(steps.into(), vec![value(SMALL, &[])]);
+    task.needs.cpu = cpus * UNIT;
+    task
+}
+
+fn needs_no_exemption(report: &Report) {
+    assert!(report.exemptions.is_empty(), "{:?}", report.exemptions);
+}
+
+#[test]
+fn results_are_reclaimed_while_their_owner_has_a_task_pending() {
+    let long = submit(anywhere(1, [sleep(60.0)]), &[], &[]);
+    let steps = [long, put(LARGE, &[]), submit(leaf(1), &[], &[]), finish(2), release(1), release(2), get(0)];
+    Script::new(1, steps).check(|report| {
+        saw(report, "audit: while tasks are pending", 100..);
+        needs_no_exemption(report);
+    });
+}
+
+#[test]
+fn a_task_that_needs_two_cpus_goes_where_both_are_free() {
+    // Whichever node the driver prefers, in one of the two runs that is the one with only one CPU free.
+    for busy in [1, 2] {
+        let long = submit(task_on(busy, [sleep(20.0)], value(SMALL, &[])), &[], &[]);
+        let steps = [long, sleep(1.0), submit(anywhere(2, []), &[], &[]), get(1), get(0)];
+        Script::new(2, steps).check(needs_no_exemption);
+    }
+}
+
+/// The driver has workers only on the first node, since the second starts late. Another job then fills the first.
+#[test]
+fn a_short_task_that_waits_behind_another_job_moves_to_a_node_with_no_worker_yet() {
+    let short = || submit(anywhere(1, []), &[], &[]);
+    let steps = [short(), get(0), sleep(4.0), short(), get(1)];
+    let long = || submit(task_on(1, [sleep(20.0)], value(SMALL, &[])), &[], &[]);
+    let mut script = Script::new(2, steps).driver([sleep(3.0), long(), long(), get(0), get(1)]);
+    script.0.nodes[2].starts_after = Duration::from_secs(2);
+    script.check(needs_no_exemption);
+}
+
+#[test]
+fn a_task_does_not_wait_for_the_larger_store_of_a_driver_that_has_left() {
+    let too_large = submit(Task::new([], vec![value(3 << 20, &[])]), &[], &[]);
+    let mut script = Script::new(1, [sleep(3.0), too_large, get(0)]).driver([sleep(1.0), Step::Leave]);
+    script.0.nodes[1].store_bytes = 1 << 20;
+    script.0.nodes[2].resources.cpu = UNIT;
+    script.check(|report| saw(report, "error: store full", 1..=1));
+}
