@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
+use tenure_core::timing::DORMANCY;
 use tenure_core::{NodeId, OwnerId, ResultId, Time};
 
 use super::holds::Hold;
@@ -62,6 +63,9 @@ impl Oracle {
 
     /// A node's effects have been carried out.
     pub fn polled(&mut self, node: NodeId, machines: &Machines, env: &Env) -> Checked {
+        for worker in self.done_since_poll.extract_if(.., |it| it.node == node) {
+            self.history.life_mut(worker).heard_done();
+        }
         let due: Vec<_> = self.to_check_after_poll.extract_if(.., |it| it.owner.node == node).collect();
         due.into_iter().try_for_each(|result| self.check_held(result, machines, env))
     }
@@ -86,6 +90,7 @@ impl Oracle {
         Exemption::first_of([
             (Exemption::OwnerDeclaredDead, !is_driver(owner) && self.was_outlawed(owner, hold.since)),
             (Exemption::LenderDeclaredDead, is_borrowed && self.was_outlawed(owner, hold.since)),
+            (Exemption::LoanLapsed, is_borrowed && self.may_have_lapsed(result, env)),
             (Exemption::HolderDeclaredDead, is_borrowed && self.was_outlawed(holder, hold.since)),
             (
                 Exemption::InputsOwnerDiedUnheard,
@@ -93,6 +98,15 @@ impl Oracle {
             ),
         ])
         .or_else(|| (is_borrowed && !is_driver(holder)).then(|| self.why_late(result, hold, env))?)
+    }
+
+    /// Whether it was on loan when its owner was declared dead, and that borrower was then out of reach for an hour.
+    fn may_have_lapsed(&self, result: ResultId, env: &Env) -> bool {
+        self.holds.ever_on(result).iter().any(|loan| {
+            let path = [Site::Node(loan.process.node), Site::Node(result.owner.node)];
+            self.was_outlawed(result.owner, loan.since)
+                && env.troubles.worst_delay(&path, loan.since, env.now()) >= DORMANCY
+        })
     }
 
     /// Whether the process's node counted as dead, while it lived, at any time since shortly before then.

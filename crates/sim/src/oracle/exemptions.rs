@@ -39,6 +39,7 @@ exemptions! {
     OwnerDied,
     OwnerDeclaredDead,
     LenderDeclaredDead,
+    LoanLapsed,
     HolderDeclaredDead,
     HolderCutOff,
     SubmitterDeclaredDead,
@@ -88,6 +89,7 @@ exemptions! {
     TaskFollowsAttempt,
     NodeSavesUp,
     NodeWithholdsOutcomes,
+    NodeAtWorkerLimit,
     NodeAvoided,
     NodeFailedToStartWorkers,
 }

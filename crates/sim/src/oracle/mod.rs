@@ -132,6 +132,8 @@ pub struct Oracle {
     /// The holds that each node has been refused by another.
     refusals: FxHashSet<(NodeId, ResultId)>,
     to_check_after_poll: Vec<ResultId>,
+    /// A node may have decided to kill a worker before it heard these, and the kill comes with its next effects.
+    done_since_poll: Vec<OwnerId>,
     audited_at: Time,
     ended_since_audit: Vec<ResultId>,
     garbage: FxHashMap<ResultId, Garbage>,
@@ -190,7 +192,7 @@ impl Oracle {
                 (call.seq, self.call(process.result(call.seq)).expect("it was submitted").task.outputs.len())
             }
             Request::Create { .. } => return self.active_at = now,
-            Request::Done(_) => return self.history.life_mut(process).heard_done(),
+            Request::Done(_) => return self.done_since_poll.push(process),
             _ => return,
         };
         for index in 0..count {

@@ -8,7 +8,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Time};
+use tenure_core::timing::VERDICT_AFTER;
+use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Time, UNIT};
 
 use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
@@ -60,7 +61,7 @@ impl Oracle {
             for node in self.idle_nodes(call, machines, now) {
                 let exemption = self
                     .why_task_waits(call, node, machines, transfers, env)
-                    .or_else(|| self.why_node_is_unused(node, call, machines, transfers, env));
+                    .or_else(|| self.why_node_is_unused(node, call, plan, machines, transfers, env));
                 let (waited, needs) = (now - since, &call.task.needs);
                 ensure!(
                     env.exemptions.grant(exemption, task),
@@ -180,6 +181,7 @@ impl Oracle {
         &self,
         idle: NodeId,
         call: &Call,
+        plan: &Plan,
         machines: &Machines,
         transfers: &Transfers,
         env: &Env,
@@ -207,6 +209,7 @@ impl Oracle {
         Exemption::first_of([
             (Exemption::NodeSavesUp, there.clone().any(|other| !free.can_run(&other.task.needs))),
             (Exemption::NodeWithholdsOutcomes, there.any(is_withheld)),
+            (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
         ])
@@ -223,8 +226,16 @@ impl Oracle {
     /// Whether a node has died, and one of these may not have had the verdict 5 s ago.
     fn may_await_verdict(&self, node: NodeId, hearers: &[NodeId], machines: &Machines, env: &Env) -> bool {
         let since = env.ago(WAIT_LIMIT);
-        let had_no_head = |&it: &NodeId| env.troubles.hindered_until(&[Site::Head, Site::Node(it)]) > since;
+        // A head that is back must listen for a while before it can give one.
+        let had_no_head = |&it: &NodeId| {
+            env.troubles.hindered_until(&[Site::Head, Site::Node(it)]) > env.ago(WAIT_LIMIT + VERDICT_AFTER)
+        };
         !machines.is_running(node)
             && (self.history.declared_at(node).is_none_or(|at| at > since) || hearers.iter().any(had_no_head))
     }
+}
+
+/// Whether the node has as many workers as `docs/guarantees.md` says that it starts freely.
+fn is_crowded(machine: &Machine, plan: &Plan) -> bool {
+    machine.workers().count() as u64 >= 32 + 8 * (plan.nodes[machine.slot].resources.cpu / UNIT)
 }

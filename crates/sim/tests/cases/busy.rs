@@ -53,7 +53,8 @@ fn a_short_task_that_waits_behind_another_job_moves_to_a_node_with_no_worker_yet
 #[test]
 fn a_task_does_not_wait_for_the_larger_store_of_a_driver_that_has_left() {
     let too_large = submit(Task::new([], vec![value(3 << 20, &[])]), &[], &[]);
-    let mut script = Script::new(1, [sleep(3.0), too_large, get(0)]).driver([sleep(1.0), Step::Leave]);
+    let mut script =
+        Script::new(1, [sleep(3.0), too_large, get(0), release(0)]).driver([sleep(1.0), Step::Leave]);
     script.0.nodes[1].store_bytes = 1 << 20;
     script.0.nodes[2].resources.cpu = UNIT;
     script.check(|report| saw(report, "error: store full", 1..=1));

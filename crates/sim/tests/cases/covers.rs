@@ -139,19 +139,24 @@ fn is_queued_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
     let slow = || submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
     let late = submit(task_on(2, [get(0)], value(SMALL, &[])), &[2], &[]);
     let steps = [put(LARGE, &[]), wrap, get(1), slow(), slow(), sleep(0.5), late];
-    Script::new(2, [&steps[..], &[release(0), release(1), release(2), get(5)]].concat()).at(2.0, death)
+    Script::new(2, [&steps[..], &[release(0), release(1), release(2), get(5), release(5)]].concat())
+        .at(2.0, death)
 }
 
-/// The handle inside is owned by the worker that would run the task, which would be killed for meeting its own handle.
-#[test]
-fn a_worker_is_not_given_a_long_dead_owners_value_with_its_own_freed_handle_inside() {
+/// Like the first, but a worker in slot 2 owns the handle inside. If the task runs there too, that is its own worker.
+fn would_unpack_a_workers_freed_handle(runner: usize) -> Script {
     let lend = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
     let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[1]);
     let slow = submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
-    let late = submit(task_on(2, [get(0)], value(SMALL, &[])), &[3, 4], &[]);
+    let late = submit(task_on(runner, [get(0)], value(SMALL, &[])), &[3, 4], &[]);
     let steps = [lend, get(0), wrap, get(2), slow, late];
-    let steps = [&steps[..], &[0, 1, 2, 3].map(release), &[get(5)]].concat();
-    fails_and_costs_no_worker(Script::new(2, steps).at(2.0, Fault::CrashWorker(1)));
+    let steps = [&steps[..], &[0, 1, 2, 3].map(release), &[get(5), release(5)]].concat();
+    Script::new(3, steps).at(2.0, Fault::CrashWorker(1))
+}
+
+#[test]
+fn a_worker_is_not_given_a_long_dead_owners_value_with_its_own_freed_handle_inside() {
+    fails_and_costs_no_worker(would_unpack_a_workers_freed_handle(2));
 }
 
 #[test]
@@ -165,10 +170,12 @@ fn an_attempt_that_waits_on_its_runner_is_taken_back_when_an_inputs_owner_dies()
 fn a_worker_that_is_given_a_long_dead_owners_value_never_sees_the_gap_inside_it() {
     let (from, to) = (Some(Place::Node(1)), Some(Place::Node(0)));
     let delay_the_news = Fault::Cut { from, to, span: Duration::from_secs(40) };
-    waits_past_the_death_of_an_inputs_owner(Fault::CrashWorker(1)).at(1.9, delay_the_news).check(|report| {
-        saw(report, "message: holder killed as too late", 1..=1);
-        saw(report, "error: owner lost", 1..=1);
-    });
+    for runner in [2, 3] {
+        would_unpack_a_workers_freed_handle(runner).at(1.9, delay_the_news).check(|report| {
+            saw(report, "message: holder killed as too late", 1..=1);
+            saw(report, "error: owner lost", 1..=1);
+        });
+    }
 }
 
 #[test]
