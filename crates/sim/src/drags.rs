@@ -23,8 +23,8 @@ impl Drags {
         self.0.push(Drag { node, part, factor, until, busy_until: Time::default() });
     }
 
-    pub fn has_any(&self) -> bool {
-        !self.0.is_empty()
+    pub fn was_slow(&self, node: NodeId, since: Time) -> bool {
+        self.0.iter().any(|drag| drag.node == node && drag.until > since)
     }
 
     /// How much longer than `usual` a piece of work takes that begins now.

@@ -12,7 +12,6 @@ use crate::violation::Checked;
 use crate::world::World;
 
 pub fn inject(fault: Fault, world: &mut World) -> Checked {
-    world.oracle.history.has_been_shaken |= !matches!(fault, Fault::Drain { .. } | Fault::Slow { .. });
     match fault {
         Fault::CrashWorker(slot) => {
             strike(slot, "fault: worker crash", world).map(|node| crash_worker(node, world))
@@ -39,6 +38,7 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
                 .map(|(from, to)| begin(Trouble::Cut { from, to }, "fault: cut", span, world))
         }
         Fault::Reconnect(slot) => strike(slot, "fault: reconnect", world).map(|node| {
+            world.oracle.history.disturbed_at.insert(node, world.env.now());
             world.network.reset(node, &mut world.env);
             world.head.redial(node, &mut world.env);
         }),
@@ -102,6 +102,7 @@ fn crash_node(slot: Slot, manner: Manner, restart_after: Duration, world: &mut W
     if world.plan.nodes[slot].driver.is_none() {
         world.env.agenda.after(restart_after, Action::StartNode(slot));
     }
+    world.oracle.history.disturbed_at.insert(node, world.env.now());
     world.stop_node(node, manner)
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
-use tenure_core::{Resources, Time};
+use tenure_core::{NodeId, Resources, Time};
 
 use crate::coverage::Coverage;
 use crate::driver_of;
@@ -177,32 +177,37 @@ fn finish_work(world: &mut World) -> Checked {
 fn tidy_up(world: &mut World) -> Checked {
     let began = world.env.now();
     loop {
-        let Some(mess) = leftovers(world).next() else { break };
+        if leftovers(world).next().is_none() {
+            break;
+        }
         let idle = world.env.now() - world.oracle.progress_at.max(began);
-        let may_be_loans = world.oracle.history.a_driver_fell_silent && idle < TIDY_LIMIT + LOAN_LIMIT;
-        let is_allowed = idle < TIDY_LIMIT
-            || world.env.exemptions.grant(may_be_loans.then_some(Exemption::LoansOfSilentDriver), ());
-        ensure!(is_allowed && world.env.now() - began < WORK_LIMIT, NoLeftovers, None, "{mess}");
+        for (node, mess) in leftovers(world).filter(|_| idle >= TIDY_LIMIT) {
+            let may_be_loans = idle < TIDY_LIMIT + LOAN_LIMIT && world.oracle.may_keep_loans(node);
+            let exemption = may_be_loans.then_some(Exemption::LoansOfSilentDriver);
+            ensure!(world.env.exemptions.grant(exemption, node), NoLeftovers, None, "{mess}");
+        }
+        ensure!(world.env.now() - began < WORK_LIMIT, NoLeftovers, None, "the cluster never comes to rest");
         pass(if idle < TIDY_LIMIT { Duration::from_secs(1) } else { Duration::from_secs(60) }, world)?;
     }
     world.machines.running().for_each(|machine| machine.core.validate());
     Ok(())
 }
 
-fn leftovers<'a>(world: &'a World) -> impl Iterator<Item = String> + use<'a> {
+fn leftovers<'a>(world: &'a World) -> impl Iterator<Item = (NodeId, String)> + use<'a> {
     world.machines.running().filter_map(|machine| {
         let (tables, usage) = (machine.core.leftovers(), machine.core.usage());
         let bytes = [usage.store_bytes, usage.disk_bytes, machine.store.disk_bytes()];
         let is_empty =
             tables.is_empty() && bytes == [0; 3] && !machine.processes.values().any(Process::is_busy);
         (!is_empty).then(|| {
-            format!("{:?} has {tables:?}, and bytes in memory, on disk and untrimmed {bytes:?}", machine.id)
+            let node = machine.id;
+            (node, format!("{node:?} has {tables:?}, and bytes in memory, on disk and untrimmed {bytes:?}"))
         })
     })
 }
 
 fn explain(violation: &Violation, world: &World) -> Vec<String> {
-    let mut lines: Vec<_> = leftovers(world).collect();
+    let mut lines: Vec<_> = leftovers(world).map(|(_, mess)| mess).collect();
     for machine in world.machines.running() {
         let known = violation.result.iter().flat_map(|&result| machine.core.explain(result));
         lines.extend(known.map(|line| format!("{:?}: {line}", machine.id)));

@@ -98,6 +98,18 @@ impl Troubles {
         })
     }
 
+    /// When the node was last paused, behind, short of disk or cut off from anybody.
+    pub fn troubled_until(&self, node: NodeId) -> Time {
+        self.end_of(|trouble| match trouble {
+            Trouble::Paused(site) | Trouble::Behind(site, _) => site == Site::Node(node),
+            Trouble::Cut { from, to } => {
+                [from, to].iter().any(|end| end.is_none_or(|it| it == Site::Node(node)))
+            }
+            Trouble::DiskFull(full) => full == node,
+            Trouble::HeadDown => false,
+        })
+    }
+
     /// For how long, between two times, news may have been held up on its way along this path.
     pub fn worst_delay(&self, path: &[Site], since: Time, until: Time) -> Duration {
         let parts_any =

@@ -10,7 +10,7 @@ use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
 use crate::drags::Drags;
 use crate::env::Env;
-use crate::oracle::{Exemption, Exemptions, Oracle};
+use crate::oracle::{Exemptions, Oracle};
 use crate::plan::{Fault, Folder, Manner, Plan, Slot};
 use crate::process::{Death, Process, Scene};
 use crate::shell::{Bytes, HeadServer, Machine, Machines, Network, Transfers};
@@ -216,13 +216,15 @@ impl<'plan> World<'plan> {
     fn leave(&mut self, node: NodeId) -> Checked {
         let Some(machine) = self.machines.get_mut(node) else { return Ok(()) };
         self.env.announce(Site::Node(node), format_args!("leaves"));
+        let is_drained = machine.core.is_drained();
+        if !is_drained {
+            self.oracle.history.disturbed_at.insert(node, self.env.now());
+        }
         match machine.restart_after {
             None => self.env.coverage.count("driver: left"),
             Some(pause) => {
                 self.env.agenda.after(pause, Action::StartNode(machine.slot));
-                let is_drained = machine.core.is_drained();
                 self.env.coverage.count(if is_drained { "drain: done" } else { "drain: timed out" });
-                self.oracle.history.has_been_shaken |= !is_drained;
                 for process in machine.workers().filter(|_| is_drained) {
                     self.oracle.drained(OwnerId { node, process }, &self.env)?;
                 }
@@ -255,31 +257,7 @@ impl<'plan> World<'plan> {
         }
         self.effects = effects;
         self.oracle.polled(node, &self.machines, &self.env)?;
-        self.check_rebuilds(node)
-    }
-
-    /// A rebuild is judged as it begins, so that neither it nor anything later can be its excuse.
-    fn check_rebuilds(&mut self, node: NodeId) -> Checked {
-        let rebuilt = running(&mut self.machines, node).core.usage().tasks_rebuilt_total;
-        let history = &mut self.oracle.history;
-        if history.rebuilds.insert(node, rebuilt).unwrap_or(0) >= rebuilt {
-            return Ok(());
-        }
-        // Jitter alone can hold up a download for seconds, and a value may be made again rather than waited for.
-        if self.transfers.has_kept_a_reader_waiting(node, self.env.now()) {
-            history.have_hedged.insert(node);
-        }
-        let has_had_fault =
-            history.has_been_shaken || !self.plan.pace.is_faultless() || self.env.drags.has_any();
-        let exemption = Exemption::first_of([
-            (Exemption::RebuildAfterFault, has_had_fault),
-            // The `Free` for an output that was not accepted may hit the same bytes from the next run on that node.
-            (Exemption::RebuildAfterSecondRun, history.a_node_ran_a_task_twice),
-            (Exemption::RebuildOfSlowDownload, history.have_hedged.contains(&node)),
-        ]);
-        let is_allowed = self.env.exemptions.grant(exemption, (node, rebuilt));
-        ensure!(is_allowed, NoNeedlessRebuild, None, "{node:?} rebuilds, though nothing has gone wrong");
-        Ok(())
+        self.oracle.check_rebuilds(node, &self.machines, &self.transfers, &self.env)
     }
 
     fn carry_out(&mut self, node: NodeId, effect: Effect, kills: Death) -> Checked {

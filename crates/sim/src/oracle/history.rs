@@ -69,16 +69,13 @@ pub struct History {
     declared: FxHashMap<Incarnation, Time>,
     /// When each node was first welcomed.
     admitted: FxHashMap<NodeId, Time>,
-    /// There has been a fault, a crash or a cancellation, any of which can lose a value.
-    pub has_been_shaken: bool,
-    pub a_node_ran_a_task_twice: bool,
+    /// When each node last went without draining, or had its connections reset.
+    pub disturbed_at: FxHashMap<NodeId, Time>,
     /// How many rebuilds each node has begun.
     pub rebuilds: FxHashMap<NodeId, u64>,
-    /// The nodes that have rebuilt a value while it was slow to come.
-    pub have_hedged: FxHashSet<NodeId>,
     /// When each disk last refused a write.
     pub with_full_disks: FxHashMap<NodeId, Time>,
-    pub a_driver_fell_silent: bool,
+    pub taken_for_silent_drivers: FxHashSet<NodeId>,
     /// Each node, with each other one whose profile it has been told.
     described: FxHashSet<(NodeId, NodeId)>,
     /// When each node was first told of each other one.
@@ -169,10 +166,12 @@ impl History {
         env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
         let has_driver = self.knows(crate::driver_of(incarnation.node));
         // After a head has lost its folder, nobody may know what a node was. It is taken for a driver.
-        self.a_driver_fell_silent |= member.profile.is_none() && verdict == Verdict::Silent;
+        let may_be_driver = has_driver || member.profile.is_none();
         // A node that misses a verdict later takes it to have been for silence.
-        let may_be_missed = env.troubles.end_of(|_| true) > env.now();
-        self.a_driver_fell_silent |= has_driver && (verdict == Verdict::Silent || may_be_missed);
+        let may_be_missed = has_driver && env.troubles.end_of(|_| true) > env.now();
+        if may_be_driver && verdict == Verdict::Silent || may_be_missed {
+            self.taken_for_silent_drivers.insert(incarnation.node);
+        }
         if machines.get(incarnation.node).is_none_or(|it| it.core.incarnation() != incarnation) {
             env.coverage.count(if verdict == Verdict::Gone {
                 "verdict: gone"
@@ -220,7 +219,9 @@ impl History {
             let pair = (node, peer.incarnation.node);
             self.introduced.entry(pair).or_insert(now);
             self.described.extend(profile.is_some().then_some(pair));
-            self.a_driver_fell_silent |= *verdict == Some(Verdict::Silent) && !self.described.contains(&pair);
+            if *verdict == Some(Verdict::Silent) && !self.described.contains(&pair) {
+                self.taken_for_silent_drivers.insert(pair.1);
+            }
         }
     }
 

@@ -10,6 +10,7 @@ mod history;
 mod holds;
 mod kills;
 mod packs;
+mod rebuilds;
 mod reclaim;
 mod starvation;
 mod value;
@@ -83,6 +84,7 @@ struct Fate {
     /// How many of those were for lack of memory.
     memory_deaths: u32,
     found_no_room: bool,
+    ran_twice_on_a_node: bool,
     cancelled: bool,
     cancelled_recursively: bool,
     cancelled_by_force: bool,
@@ -227,9 +229,10 @@ impl Oracle {
         let call = self.call(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
-        self.history.a_node_ran_a_task_twice |=
-            call.fate.get().last_ran_on.is_some_and(|it| it.node == worker.node);
-        self.update(task, |fate| fate.last_ran_on = Some(worker));
+        self.update(task, |fate| {
+            fate.ran_twice_on_a_node |=
+                fate.last_ran_on.replace(worker).is_some_and(|it| it.node == worker.node);
+        });
         self.history.life_mut(worker).ran.push(task);
         self.note_late_inputs(worker, &call, env);
         self.running.insert(worker, task);
@@ -258,7 +261,6 @@ impl Oracle {
     }
 
     pub fn cancelled(&mut self, result: ResultId, Cancellation { force, recursive }: Cancellation) {
-        self.history.has_been_shaken = true;
         self.update(result, |fate| {
             fate.cancelled = true;
             fate.cancelled_recursively |= recursive;
@@ -293,7 +295,6 @@ impl Oracle {
         });
         let life = self.history.life(process);
         let is_false_start = life.ran.is_empty() && !matches!(death, Death::Killed | Death::WithNode);
-        self.history.has_been_shaken |= !matches!(death, Death::Retired | Death::Killed);
         let life = self.history.life_mut(process);
         (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
         life.was_false_start = is_false_start;

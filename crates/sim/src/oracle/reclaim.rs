@@ -116,9 +116,12 @@ impl Oracle {
     }
 
     /// The nodes that owned, held or were sent the result, or a value that contains it.
-    fn nodes_that_had(&self, result: ResultId) -> FxHashSet<NodeId> {
+    pub(super) fn nodes_that_had(&self, result: ResultId) -> FxHashSet<NodeId> {
         let contains = |&outer: &ResultId| self.with_all_inside([outer], |_| true).contains(&result);
-        let outers: FxHashSet<_> = self.results.keys().copied().filter(contains).chain([result]).collect();
+        let containers =
+            self.results.iter().filter(|(_, it)| it.values.iter().any(|it| !it.inner.is_empty()));
+        let outers: FxHashSet<_> =
+            containers.map(|(&outer, _)| outer).filter(contains).chain([result]).collect();
         let mut nodes: FxHashSet<_> = outers.iter().map(|outer| outer.owner.node).collect();
         let holds = outers.iter().flat_map(|&outer| self.holds.ever_on(outer));
         let holders: FxHashSet<_> = holds.map(|hold| hold.process).collect();
@@ -132,6 +135,17 @@ impl Oracle {
             }
         }
         nodes
+    }
+
+    /// Whether the node may be keeping, for its hour, what a silent driver had borrowed or lent.
+    pub fn may_keep_loans(&self, node: NodeId) -> bool {
+        let silent = &self.history.taken_for_silent_drivers;
+        let was_held =
+            |&it: &ResultId| self.holds.ever_on(it).iter().any(|hold| silent.contains(&hold.process.node));
+        let sent =
+            self.calls.iter().filter(|call| call.runners.borrow().iter().any(|it| silent.contains(it)));
+        let had = self.results.keys().copied().filter(was_held).chain(sent.flat_map(|call| call.handles()));
+        silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
     }
 
     /// After 30 s of rest no task can be pending, and a store has no extent that is not a referenced result's.

@@ -67,12 +67,6 @@ pub struct Pace {
     pub corrupt_spills: f32,
 }
 
-impl Pace {
-    pub(crate) fn is_faultless(&self) -> bool {
-        [self.failed_spawns, self.broken_transfers, self.corrupt_transfers, self.corrupt_spills] == [0.0; 4]
-    }
-}
-
 impl Default for Pace {
     fn default() -> Self {
         Self {

@@ -44,6 +44,7 @@ struct Transfer {
     began: Time,
     ended: Option<Time>,
     gives_up: Time,
+    has_failed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,6 +88,7 @@ impl Transfers {
             began,
             ended: None,
             gives_up,
+            has_failed: false,
         });
     }
 
@@ -125,13 +127,14 @@ impl Transfers {
         self.0.iter().map(|transfer| (transfer.to, transfer.from)).collect::<BTreeSet<_>>().len()
     }
 
-    /// Whether a download of a value that is owned on this node is taking more than a hiccup, or has just done so.
-    pub fn has_kept_a_reader_waiting(&self, owner: NodeId, now: Time) -> bool {
-        let latest = self.0.iter().filter(|transfer| !matches!(transfer.sink, Sink::Continued(_)));
-        latest.filter(|transfer| transfer.download.copy.result.owner.node == owner).any(|transfer| {
-            let until = transfer.ended.unwrap_or(now);
-            until - transfer.began >= HICCUP && now - until < HICCUP
-        })
+    /// The nodes that have begun to download such a result.
+    pub fn readers_of(&self, is_it: impl Fn(ResultId) -> bool) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter(move |it| is_it(it.download.copy.result)).map(|it| it.to)
+    }
+
+    /// Whether a download of such a result has broken off, or brought damaged bytes.
+    pub fn has_failed(&self, is_it: impl Fn(ResultId) -> bool) -> bool {
+        self.0.iter().any(|it| it.has_failed && is_it(it.download.copy.result))
     }
 
     pub fn upload(&mut self, upload: TransferId, sent: Option<(Extent, Bytes)>, env: &mut Env) -> Checked {
@@ -247,6 +250,7 @@ impl Transfer {
             return;
         }
         (self.sink, self.ended) = (Sink::Ended, Some(env.now()));
+        self.has_failed = matches!(outcome, Err(DownloadError::Broken | DownloadError::Corrupt));
         let Download { transfer: download, copy, into, .. } = self.download;
         let Some(machine) = machines.get_mut(self.to) else { return };
         match outcome {
