@@ -1,7 +1,7 @@
 //! Every reason for which a check may let something pass, and a count of how often each did.
 //!
 //! A check first applies its rule as worded. Only if that fails does it look for an exemption, and only for one
-//! that concerns that node, that task and that time. Each exemption is a line of `docs/guarantees.md`, which
+//! that concerns that node, that task and that time. Each exemption is a row of `docs/guarantees.md`, which
 //! says in plain words what it allows. A test keeps the two in step.
 
 use std::cell::RefCell;
@@ -126,8 +126,10 @@ mod tests {
     #[test]
     fn the_guarantees_explain_each_exemption_once_and_name_no_other() {
         let page = include_str!("../../../../docs/guarantees.md");
-        let tags = page.split("(Simulator:").skip(1).map(|rest| rest.split(')').next().unwrap_or_default());
-        let mut documented: Vec<_> = tags.flat_map(|tag| tag.split('`').skip(1).step_by(2)).collect();
+        let section =
+            page.split("\n## ").find(|it| it.starts_with("The exceptions")).expect("it has the section");
+        let mut documented: Vec<_> =
+            section.lines().filter_map(|row| row.strip_prefix("| `")?.split('`').next()).collect();
         let mut declared: Vec<_> = Exemption::ALL.iter().map(|exemption| format!("{exemption:?}")).collect();
         documented.sort();
         declared.sort();
