@@ -44,6 +44,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | The evidence | |
 |---|---|
 | [simulator](simulator.md) | What it checks, what it excuses, the bugs that it found, and those planted for it. |
+| [exemptions](exemptions.md) | Check reclaiming, waiting and kills while jobs run, and name and count every exception. |
 | [model-check](model-check.md) | The holding protocol in every interleaving. |
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |

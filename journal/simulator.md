@@ -18,8 +18,8 @@ There is no second evaluator to compute expected values. Each fake value names t
 for and the values that it was made from. So every read checks itself, and a value that reaches a reader
 fixes its ancestors' values too. That is what catches a chain that ran ahead on a second value.
 
-The oracle knows every handle object in every process, but not which tasks are pending. So it checks
-promise 3 only after 30 s in which no task ran and no link was cut. Crashes do not restart that clock.
+Promise 3 is checked for each result while jobs run, and again once the cluster has been at rest for 30 s
+([exemptions](exemptions.md)).
 
 Faults at random times seldom hit the microseconds in which a hand-off happens. In half the seeds a fault
 lies in wait until a process is in the middle of something. Programs that give a result away and let go of
@@ -147,7 +147,7 @@ That is not a clean million. These came after:
 | 50,000,000, a million | 5ffe0d1 | **A panic**, in 50240020. A read that had been given up rebuilt a result that nothing held, just as its recipe was packed. Unpacking then found the task still there. |
 | 52,000,000, 1.4 million | eaa7c02 | The oracle's, in 52208503: an owner whose welcome was lost could not speak. |
 | 54,000,000, a million | 6cc85fb | **None.** Yet our fix for the panic had let a read hang, which [a reader found](audit.md) and 2.4 million seeds had not. |
-| 56,000,000, a million | 6dfd28f | **One, left failing:** 56850916. A worker was given a value whose owner had died 13 s before, with one of the worker's own freed handles inside. It is killed as too late before it can see the gap, as the protocol says. But the oracle excuses that only for a borrower. With the excuse widened, as a trial, the seed passes. |
+| 56,000,000, a million | 6dfd28f | **One**, [since fixed](exemptions.md#seed-56850916): 56850916. A worker was given a value whose owner had died 13 s before, with one of the worker's own freed handles inside. It is killed as too late before it can see the gap, as the protocol says. But the oracle excuses that only for a borrower. With the excuse widened, as a trial, the seed passes. |
 
 `chaos.py` passed on seeds 421 to 440 on 5ffe0d1, 441 to 460 on 6cc85fb, and 461 to 470 on 6dfd28f. So did the five minutes of saturation on the first.
 
@@ -157,16 +157,7 @@ ever, and would then never free what the dead had held.
 
 ## What it excuses
 
-Each of these was first reported as a violation. The check was then narrowed, so each is a limit of the promises.
-
-- While the disk is full, a kept value that only a recipe needs stays in memory.
-- A read may succeed just after the owner's death, on an answer that was already on its way.
-- A reader gives up on a silent owner, or one whose address it lacks, until a head that has just returned has listened long enough to vouch.
-- A worker's read of a dead owner's handle waits while it can reach neither a head nor its driver ([giving-up](giving-up.md)).
-- What the owner's own disk has damaged, and has no recipe, reads as an error. So does what descends from a damaged pack.
-- A worker whose task waited past the slack, with a dead owner's value as an input, is killed if a handle inside has gone.
-- A rebuild is given up after nine crashes or exceptions.
-- A node that is behind is out of reach by as much as it is behind, and a head that is behind counts as none.
+[The guarantees](../docs/guarantees.md#the-exceptions) list every exemption, and each run counts them.
 
 It does not model `Want` and `Supply`, printing, or several heads, and a detour round a cut is only a cut
 that ends after 2.2 s.

@@ -133,14 +133,13 @@ fn a_task_is_not_sent_with_an_input_whose_owner_is_known_to_be_dead() {
     }
 }
 
-/// The same, but the task has been sent, and is queued on its runner behind two that take both CPUs.
-fn is_queued_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
+/// The same, but the task has been sent, and waits on its runner to follow the attempt that makes its other input.
+fn follows_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
     let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[0]);
-    let slow = || submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
-    let late = submit(task_on(2, [get(0)], value(SMALL, &[])), &[2], &[]);
-    let steps = [put(LARGE, &[]), wrap, get(1), slow(), slow(), sleep(0.5), late];
-    Script::new(2, [&steps[..], &[release(0), release(1), release(2), get(5), release(5)]].concat())
-        .at(2.0, death)
+    let slow = submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
+    let late = submit(task_on(2, [get(0)], value(SMALL, &[])), &[2, 3], &[]);
+    let steps = [put(LARGE, &[]), wrap, get(1), slow, late];
+    Script::new(2, [&steps[..], &[0, 1, 2].map(release), &[get(4), release(4)]].concat()).at(2.0, death)
 }
 
 /// Like the first, but a worker in slot 2 owns the handle inside. If the task runs there too, that is its own worker.
@@ -162,7 +161,7 @@ fn a_worker_is_not_given_a_long_dead_owners_value_with_its_own_freed_handle_insi
 #[test]
 fn an_attempt_that_waits_on_its_runner_is_taken_back_when_an_inputs_owner_dies() {
     for death in [crash(1, Plain), Fault::CrashWorker(1)] {
-        fails_and_costs_no_worker(is_queued_past_the_death_of_an_inputs_owner(death));
+        fails_and_costs_no_worker(follows_past_the_death_of_an_inputs_owner(death));
     }
 }
 
