@@ -1,4 +1,4 @@
-"""Promise 3 while jobs run: each result goes within 30 s, though its owner is never without a pending task."""
+"""Promise 3 while jobs run: each result goes within 30 s, though its owner always has a task pending."""
 
 import os
 import signal
@@ -11,7 +11,7 @@ from support import KIB, MIB, RECLAIM_LIMIT_S
 from support.tasks import digest_of, finish, gated, get, noise
 from support.trace import eventually
 
-# Far more than the running job ever holds, so the stores' total shows whether any copy of this one result is left.
+# Far more than the running job ever holds, so the stores' total shows whether any copy of it is left.
 WATCHED_BYTES = 16 * MIB
 
 make_watched = tenure.remote(lambda: noise(1, WATCHED_BYTES))
