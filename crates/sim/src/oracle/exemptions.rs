@@ -87,6 +87,7 @@ exemptions! {
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
     TaskFollowsAttempt,
+    NodeAwaitsInputs,
     NodeSavesUp,
     NodeWithholdsOutcomes,
     NodeAtWorkerLimit,

@@ -102,8 +102,13 @@ impl Oracle {
         let mut sites: Vec<_> = nodes.iter().copied().map(Site::Node).collect();
         let awaits_node = is_recent(env.troubles.hindered_until(&sites));
         sites.push(Site::Head);
-        let needs_head =
-            |&node: &NodeId| !machines.is_running(node) || self.history.outlawed_until(node).is_some();
+        let is_stranger =
+            |node, other| node != other && self.history.introduced(node, other).is_none_or(is_recent);
+        let needs_head = |&node: &NodeId| {
+            !machines.is_running(node)
+                || self.history.outlawed_until(node).is_some()
+                || nodes.iter().any(|&other| is_stranger(node, other))
+        };
         let awaits_head = nodes.iter().any(needs_head) && is_recent(env.troubles.hindered_until(&sites));
         let awaits_disk =
             copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));

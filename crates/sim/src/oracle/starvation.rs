@@ -207,6 +207,7 @@ impl Oracle {
             self.waits.avoided_at.get(&(owner, idle)).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
+            (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
             (Exemption::NodeSavesUp, there.clone().any(|other| !free.can_run(&other.task.needs))),
             (Exemption::NodeWithholdsOutcomes, there.any(is_withheld)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),

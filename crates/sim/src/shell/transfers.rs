@@ -102,6 +102,11 @@ impl Transfers {
         self.since(since).any(|it| is_wanted(it.download.copy.result) && machines.is_running(it.to))
     }
 
+    /// Whether this node has been downloading anything at any time since then.
+    pub fn has_downloaded(&self, node: NodeId, since: Time) -> bool {
+        self.since(since).any(|it| it.to == node)
+    }
+
     /// Whether a download from this node has taken more than a hiccup since then.
     pub fn was_slow(&self, source: NodeId, since: Time, now: Time) -> bool {
         self.since(since).any(|it| it.from == source && it.ended.unwrap_or(now) - it.began >= HICCUP)
