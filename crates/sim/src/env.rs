@@ -11,6 +11,7 @@ use crate::coverage::Coverage;
 use crate::drags::Drags;
 use crate::oracle::Exemptions;
 use crate::plan::{Pace, Part};
+use crate::recording::Recordings;
 use crate::story::Story;
 use crate::troubles::{Site, Troubles};
 
@@ -24,6 +25,7 @@ pub struct Env {
     pub exemptions: Exemptions,
     /// Only a replay pays for one.
     pub story: Option<Story>,
+    pub recordings: Option<Recordings>,
 }
 
 impl Env {

@@ -16,7 +16,7 @@ use crate::process::{Death, Process, Scene};
 use crate::shell::{Bytes, HeadServer, Machine, Machines, Network, Transfers};
 use crate::story::Story;
 use crate::troubles::{Site, Troubles};
-use crate::violation::{Checked, ensure};
+use crate::violation::{Checked, ensure, violation};
 use crate::{driver_of, faults};
 
 pub struct World<'plan> {
@@ -53,6 +53,7 @@ impl<'plan> World<'plan> {
                 coverage,
                 exemptions: Exemptions::default(),
                 story,
+                recordings: None,
             },
             oracle: Oracle::default(),
             machines: Machines::default(),
@@ -230,7 +231,7 @@ impl<'plan> World<'plan> {
                 }
             }
         }
-        machine.leave(&self.env);
+        machine.leave(&mut self.env);
         self.poll(node)?;
         self.stop_node(node, Manner::Plain)
     }
@@ -276,6 +277,9 @@ impl<'plan> World<'plan> {
                 );
             }
             Effect::Forget(incarnation) => self.network.close(node, Some(incarnation), env),
+            Effect::Fence(_, why) | Effect::RefuseHead(why) => {
+                return Err(violation!(NoFalseDeath, None, "{node:?} refuses a correct message: {why}"));
+            }
             Effect::ToHead(message) => self.head.send(node, message, env),
             Effect::RedialHead => self.head.redial(node, env),
             // There is one head here. `tests/election` has several.
