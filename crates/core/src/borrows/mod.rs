@@ -221,7 +221,8 @@ impl Borrows {
         cx.signal(Signal::LenderLost);
     }
 
-    /// An owner has died on a live node. The loans that are not yet listed will be refused when they are asked for.
+    /// An owner has died on a live node. The loans that are not yet listed will be refused when they are
+    /// asked for.
     pub fn on_owner_gone(&mut self, owner: OwnerId, cx: &mut Context) {
         let Some(lender) = self.lenders.get_mut(&owner.node) else { return };
         for (_, loan) in lender.loans.iter_mut().filter(|(result, _)| result.owner == owner) {

@@ -115,8 +115,9 @@ impl Owners {
         }
     }
 
-    /// Takes back the attempts that have not started and have a dead owner's value as an input. The handles inside that
-    /// value are held only for the slack. A worker that met one later would be killed, and lose all that it owns.
+    /// Takes back the attempts that have not started and have a dead owner's value as an input. The handles
+    /// inside that value are held only for the slack. A worker that met one later would be killed, and lose
+    /// all that it owns.
     pub fn withdraw_attempts_with_lost_inputs(&self, services: &mut Services) {
         for (node, attempt, task) in services.placement.attempts() {
             let inputs = self.get(task.owner).map_or(&[][..], |owner| owner.inputs_of(task.seq));

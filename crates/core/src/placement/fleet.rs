@@ -382,8 +382,8 @@ impl Fleet {
         })
     }
 
-    /// For a task that needs several CPUs, a node with that many free. One free CPU is enough to rank a node first, and
-    /// its others may be busy for hours.
+    /// For a task that needs several CPUs, a node with that many free. One free CPU is enough to rank a node
+    /// first, and its others may be busy for hours.
     fn free_for_large(&self, request: Request) -> Option<NodeId> {
         let rankings = self.rankings(request.may_be_cold).filter(|_| request.needs.cpu > UNIT);
         let roomy = rankings.flat_map(|ranking| ranking.iter().take_while(|each| each.fill == 0));

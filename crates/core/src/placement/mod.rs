@@ -490,7 +490,8 @@ impl Placement {
         self.outstanding.iter().filter(move |(_, lanes)| has_attempts(lanes)).map(|(&node, _)| node)
     }
 
-    /// Every outstanding attempt, with its runner and its task. There may be many, so it is for rare occasions.
+    /// Every outstanding attempt, with its runner and its task. There may be many, so it is for rare
+    /// occasions.
     pub fn attempts(&self) -> impl Iterator<Item = (NodeId, AttemptId, ResultId)> {
         self.outstanding.iter().flat_map(|(&node, lanes)| {
             lanes.attempts().into_iter().map(move |(attempt, task)| (node, attempt, task))

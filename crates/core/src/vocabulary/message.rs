@@ -93,7 +93,8 @@ pub enum Message {
     /// The sender has these copies. Those that are not listed come back in `Denied`.
     Audit(Round, Vec<CopyId>),
     Denied(Round, Vec<CopyId>),
-    /// The owner's process has died, and its node has not. It goes to the nodes with its copies, attempts or loans.
+    /// The owner's process has died, and its node has not. It goes to the nodes with its copies, attempts or
+    /// loans.
     OwnerGone(OwnerId),
 
     // A worker's node and its job's driver

@@ -76,7 +76,8 @@ impl Oracle {
             && self.holds.on(result).iter().any(|&hold| !self.excuse_hold(result, hold, env))
     }
 
-    /// Grants an exemption for a hold that is not honoured, if one applies. A worker must still never see the gap.
+    /// Grants an exemption for a hold that is not honoured, if one applies. A worker must still never see the
+    /// gap.
     pub(super) fn excuse_hold(&self, result: ResultId, hold: Hold, env: &Env) -> bool {
         let died = self.history.is_dead(result.owner).then_some(Exemption::OwnerDied);
         env.exemptions.grant(died.or_else(|| self.why_unlisted(result, hold, env)), (result, hold.process))
@@ -100,7 +101,8 @@ impl Oracle {
         .or_else(|| (is_borrowed && !is_driver(holder)).then(|| self.why_late(result, hold, env))?)
     }
 
-    /// Whether it was on loan when its owner was declared dead, and that borrower was then out of reach for an hour.
+    /// Whether it was on loan when its owner was declared dead, and that borrower was then out of reach for
+    /// an hour.
     fn may_have_lapsed(&self, result: ResultId, env: &Env) -> bool {
         self.holds.ever_on(result).iter().any(|loan| {
             let path = [Site::Node(loan.process.node), Site::Node(result.owner.node)];
@@ -114,8 +116,9 @@ impl Oracle {
         self.history.outlawed_until(process.node).is_some_and(|end| end + AFTERMATH > since)
     }
 
-    /// Why a worker's cover may have gone before its node could be listed: because the owner was out of reach, or
-    /// because the task that brought the handle came late, from a submitter that had died or was itself too late.
+    /// Why a worker's cover may have gone before its node could be listed: because the owner was out of
+    /// reach, or because the task that brought the handle came late, from a submitter that had died or was
+    /// itself too late.
     fn why_late(&self, result: ResultId, hold: Hold, env: &Env) -> Option<Exemption> {
         if were_apart(hold.process, result.owner, hold.since, env) {
             return Some(Exemption::HolderCutOff);
@@ -210,7 +213,8 @@ impl Oracle {
         from_head.min(apart(Site::Node(job)).max(shunned.unwrap_or_default()).max(mute).max(slow))
     }
 
-    /// The nodes that own the handles that a task was given, came by or returned. Its outcome waits for their answers.
+    /// The nodes that own the handles that a task was given, came by or returned. Its outcome waits for their
+    /// answers.
     pub(super) fn lenders(&self, call: &Call) -> FxHashSet<NodeId> {
         let given = self.with_all_inside(call.handles().chain(call.outputs()), |_| true);
         let found = call.fate.get().last_ran_on.into_iter().flat_map(|worker| self.holds.ever_by(worker));

@@ -233,7 +233,8 @@ impl Oracle {
         self.cancellations(call).any(|fate| fate.cancelled_by_force)
     }
 
-    /// The fates of the task and of those that called it, where a cancellation reaches from there to the task.
+    /// The fates of the task and of those that called it, where a cancellation reaches from there to the
+    /// task.
     fn cancellations(&self, call: &Call) -> impl Iterator<Item = Fate> {
         let parent = |call: &Call| self.call(call.parent?);
         let ancestors = std::iter::successors(parent(call), move |call| parent(call)).map(|it| it.fate.get());
@@ -271,7 +272,8 @@ impl Oracle {
         } else {
             self.may_be_lost_to(task.id, result)
         };
-        // These nodes may have had to store it, to run a task or to keep a value, with no message to show for it.
+        // These nodes may have had to store it, to run a task or to keep a value, with no message to show for
+        // it.
         let hosts: Vec<_> = self.lineage(task.id).iter().map(|it| it.owner).collect();
         let is_too_large =
             |host: &OwnerId| entry.values.iter().any(|it| it.size > self.history.store_bytes[&host.node]);

@@ -1,8 +1,8 @@
 //! Every reason for which a check may let something pass, and a count of how often each did.
 //!
-//! A check first applies its rule as worded. Only if that fails does it look for an exemption, and only for one
-//! that concerns that node, that task and that time. Each exemption is a row of `docs/guarantees.md`, which
-//! says in plain words what it allows. A test keeps the two in step.
+//! A check first applies its rule as worded. Only if that fails does it look for an exemption, and only for
+//! one that concerns that node, that task and that time. Each exemption is a row of `docs/guarantees.md`,
+//! which says in plain words what it allows. A test keeps the two in step.
 
 use std::cell::RefCell;
 use std::hash::{BuildHasher, Hash};
@@ -107,7 +107,8 @@ impl Exemption {
 pub struct Exemptions(RefCell<FxHashSet<(Exemption, u64)>>);
 
 impl Exemptions {
-    /// Records the exemption, if there is one, and returns whether there is. `case` is what it was needed for.
+    /// Records the exemption, if there is one, and returns whether there is. `case` is what it was needed
+    /// for.
     pub fn grant(&self, exemption: impl Into<Option<Exemption>>, case: impl Hash) -> bool {
         let Some(exemption) = exemption.into() else { return false };
         self.0.borrow_mut().insert((exemption, FxBuildHasher.hash_one(case)));

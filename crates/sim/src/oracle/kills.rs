@@ -15,7 +15,8 @@ use crate::violation::{Checked, ensure};
 const LOCAL_REFUSAL: Duration = Duration::from_secs(1);
 
 impl Oracle {
-    /// Its node has decided to kill a worker. The reason must concern this worker, whatever else has gone wrong.
+    /// Its node has decided to kill a worker. The reason must concern this worker, whatever else has gone
+    /// wrong.
     pub fn killed(&mut self, worker: OwnerId, death: Death, machines: &Machines, env: &Env) -> Checked {
         if !self.history.is_dead(worker) {
             let is_allowed = env.exemptions.grant(self.why_killed(worker, death, machines, env), worker);
@@ -50,7 +51,8 @@ impl Oracle {
         let life = self.history.life(worker);
         let is_gone =
             |process: OwnerId| self.history.is_dead(process) || self.was_outlawed(process, life.born);
-        // The node goes by the first task whose end it has not heard of, and the worker may have gone on since.
+        // The node goes by the first task whose end it has not heard of, and the worker may have gone on
+        // since.
         let mut tasks =
             life.ran[life.ends_heard.min(life.ran.len())..].iter().filter_map(|&task| self.call(task));
         Exemption::first_of([

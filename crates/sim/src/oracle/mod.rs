@@ -1,7 +1,8 @@
 //! The naive, all-seeing record of what really happened, against which the cores are judged.
 //!
-//! It learns from the fake processes and the fake shell, and not from a core's tables. It asks a core only for what is
-//! being judged (what it counts as held, and what is in its memory), which tasks are pending, and which nodes it avoids.
+//! It learns from the fake processes and the fake shell, and not from a core's tables. It asks a core only
+//! for what is being judged (what it counts as held, and what is in its memory), which tasks are pending, and
+//! which nodes it avoids.
 
 mod audit;
 mod errors;
@@ -85,6 +86,8 @@ struct Fate {
     memory_deaths: u32,
     found_no_room: bool,
     ran_twice_on_a_node: bool,
+    /// Its last attempt was sent to follow another.
+    is_following: bool,
     cancelled: bool,
     cancelled_recursively: bool,
     cancelled_by_force: bool,
@@ -134,7 +137,8 @@ pub struct Oracle {
     /// The holds that each node has been refused by another.
     refusals: FxHashSet<(NodeId, ResultId)>,
     to_check_after_poll: Vec<ResultId>,
-    /// A node may have decided to kill a worker before it heard these, and the kill comes with its next effects.
+    /// A node may have decided to kill a worker before it heard these, and the kill comes with its next
+    /// effects.
     done_since_poll: Vec<OwnerId>,
     audited_at: Time,
     ended_since_audit: Vec<ResultId>,
@@ -221,6 +225,7 @@ impl Oracle {
         for message in messages {
             if let Message::Run(attempt) = message {
                 self.call(attempt.task).expect("it was submitted").runners.borrow_mut().push(to);
+                self.update(attempt.task, |fate| fate.is_following = attempt.follows.is_some());
             }
         }
     }

@@ -1,7 +1,9 @@
-//! No task is run again to rebuild a value unless something has happened to a node that had or wanted such a value.
+//! No task is run again to rebuild a value unless something has happened to a node that had or wanted such a
+//! value.
 //!
-//! A node only counts its rebuilds, and one can begin and fail in the same poll. So when that count rises, the reason
-//! must concern one of the tasks that this node has had run, and must have arisen since that task was submitted.
+//! A node only counts its rebuilds, and one can begin and fail in the same poll. So when that count rises,
+//! the reason must concern one of the tasks that this node has had run, and must have arisen since that task
+//! was submitted.
 
 use rustc_hash::FxHashSet;
 use tenure_core::NodeId;
@@ -50,9 +52,11 @@ impl Oracle {
             || call.outputs().any(|it| !self.results[&it].rotten_on.is_empty());
         Exemption::first_of([
             (Exemption::RebuildAfterFault, was_damaged || nodes.iter().any(was_disturbed)),
-            // The `Free` for an output that was not accepted may hit the same bytes from the next run on that node.
+            // The `Free` for an output that was not accepted may hit the same bytes from the next run on that
+            // node.
             (Exemption::RebuildAfterSecondRun, call.fate.get().ran_twice_on_a_node),
-            // Jitter alone can hold up a download for seconds. All that only its source has may then be made again.
+            // Jitter alone can hold up a download for seconds. All that only its source has may then be made
+            // again.
             (
                 Exemption::RebuildOfSlowDownload,
                 nodes.iter().any(|&source| transfers.was_slow(source, call.submitted, env.now())),

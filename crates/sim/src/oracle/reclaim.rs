@@ -1,9 +1,9 @@
 //! Promise 3: a result's memory is reclaimed within 30 s of its last reference.
 //!
-//! Each result has its own clock, which runs however busy the cluster is. A reference is a handle in a live process,
-//! a task that is pending or running, or a referenced value that contains the handle. A task can fail or be wanted
-//! again without any process seeing it, so the owner's node is asked which tasks are pending. A second check, made
-//! once the cluster has been at rest for 30 s, does not rely on that answer.
+//! Each result has its own clock, which runs however busy the cluster is. A reference is a handle in a live
+//! process, a task that is pending or running, or a referenced value that contains the handle. A task can
+//! fail or be wanted again without any process seeing it, so the owner's node is asked which tasks are
+//! pending. A second check, made once the cluster has been at rest for 30 s, does not rely on that answer.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -153,7 +153,8 @@ impl Oracle {
         silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
     }
 
-    /// After 30 s of rest no task can be pending, and a store has no extent that is not a referenced result's.
+    /// After 30 s of rest no task can be pending, and a store has no extent that is not a referenced
+    /// result's.
     pub(super) fn check_reclaimed_at_rest(
         &mut self,
         machines: &Machines,

@@ -1,8 +1,9 @@
 //! No ready task waits 5 s while a healthy node that fits it is idle, unless a stated policy holds it back.
 //!
-//! A task is ready if it is pending, is not running, and each of its inputs has been made and is intact on a node that
-//! is up. A node is idle for it if its store can take the task's values, and the tasks that are really running there
-//! have left enough free, and some CPU, for the whole 5 s. Nothing here looks at a submitter's or a runner's queue.
+//! A task is ready if it is pending, is not running, and each of its inputs has been made and is intact on a
+//! node that is up. A node is idle for it if its store can take the task's values, and the tasks that are
+//! really running there have left enough free, and some CPU, for the whole 5 s. Nothing here looks at a
+//! submitter's or a runner's queue.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -152,7 +153,10 @@ impl Oracle {
         let sources = machines.running().filter(has_input).map(|machine| machine.id);
         let lenders = self.lenders(call);
         let nodes: Vec<_> = sources.chain(runners.iter().chain(&lenders).copied()).chain([idle]).collect();
-        let is_unknown = self.history.introduced(owner, idle).is_none_or(|at| at > since) && idle != owner;
+        let is_new_to =
+            |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
+        let is_unknown = is_new_to(idle, owner)
+            || lenders.iter().any(|&it| machines.is_running(it) && is_new_to(it, runners[0]));
 
         let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();
         let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
@@ -160,6 +164,8 @@ impl Oracle {
         let is_its_value = |result| call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result);
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
+        let follows_second_attempt =
+            call.fate.get().is_following && makers.iter().any(|it| it.runners.borrow().len() > 1);
         let remakes_input = |(worker, &task): (&OwnerId, &ResultId)| {
             runners.contains(&worker.node) && makers.iter().any(|maker| maker.id == task)
         };
@@ -172,7 +178,7 @@ impl Oracle {
                 Exemption::TaskAwaitsVerdict,
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
-            (Exemption::TaskFollowsAttempt, self.running.iter().any(remakes_input)),
+            (Exemption::TaskFollowsAttempt, follows_second_attempt || self.running.iter().any(remakes_input)),
         ])
     }
 

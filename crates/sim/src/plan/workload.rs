@@ -135,8 +135,9 @@ impl Workload {
         Step::Fork(Vec::new(), steps.into())
     }
 
-    /// A thread that has a task pending for 40 s or more without a break, and meanwhile drops the outputs of earlier
-    /// ones. It is the driver's, or else a task's. In some, a few tasks are long enough to starve those behind them.
+    /// A thread that has a task pending for 40 s or more without a break, and meanwhile drops the outputs of
+    /// earlier ones. It is the driver's, or else a task's. In some, a few tasks are long enough to starve
+    /// those behind them.
     pub fn long_job(&self, rng: &mut Rng) -> Step {
         let (longest, has_hogs) = (Duration::from_secs(one_of(rng, &[2, 4])), rng.bool());
         let (mut steps, mut total) = (vec![Step::Put(self.contents(rng))], Duration::ZERO);

@@ -1,4 +1,5 @@
-//! What must happen in time though the cluster is never at rest: memory is reclaimed, and ready tasks reach idle nodes.
+//! What must happen in time though the cluster is never at rest: memory is reclaimed, and ready tasks reach
+//! idle nodes.
 
 use std::time::Duration;
 
@@ -39,7 +40,8 @@ fn a_task_that_needs_two_cpus_goes_where_both_are_free() {
     }
 }
 
-/// The driver has workers only on the first node, since the second starts late. Another job then fills the first.
+/// The driver has workers only on the first node, since the second starts late. Another job then fills the
+/// first.
 #[test]
 fn a_short_task_that_waits_behind_another_job_moves_to_a_node_with_no_worker_yet() {
     let short = || submit(anywhere(1, []), &[], &[]);

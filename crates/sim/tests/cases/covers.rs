@@ -133,7 +133,8 @@ fn a_task_is_not_sent_with_an_input_whose_owner_is_known_to_be_dead() {
     }
 }
 
-/// The same, but the task has been sent, and waits on its runner to follow the attempt that makes its other input.
+/// The same, but the task has been sent, and waits on its runner to follow the attempt that makes its other
+/// input.
 fn follows_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
     let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[0]);
     let slow = submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
@@ -142,7 +143,8 @@ fn follows_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
     Script::new(2, [&steps[..], &[0, 1, 2].map(release), &[get(4), release(4)]].concat()).at(2.0, death)
 }
 
-/// Like the first, but a worker in slot 2 owns the handle inside. If the task runs there too, that is its own worker.
+/// Like the first, but a worker in slot 2 owns the handle inside. If the task runs there too, that is its own
+/// worker.
 fn would_unpack_a_workers_freed_handle(runner: usize) -> Script {
     let lend = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
     let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[1]);
