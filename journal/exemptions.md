@@ -42,6 +42,11 @@ Three other causes are stated as exceptions, though they could be fixed. In 4,00
 `NodeWithholdsOutcomes` and 10 `NodeAvoided`. The first matters most. A wide task that is queued on a node fills its submitter's
 window there, so narrow tasks are not sent to use the idle CPUs.
 
+Of 14,000 new seeds from 70,000,000, six failed. Five met causes that the conditions had missed: a node's CPUs kept for tasks
+that are downloading, a node that lacks an owner's address, and a second attempt that is followed but has not started. The
+conditions were widened for those. **70012380 still fails.** A submitter believed that others wanted one of a node's two CPUs when
+they had both, so it did not recall its task for a CPU that was free elsewhere.
+
 ## Seed 56850916
 
 A worker was given a value whose owner, another worker, had died 13 s before. A handle inside it had been freed after the slack, so
