@@ -13,7 +13,7 @@ import traceback
 from types import FrameType
 from typing import NoReturn
 
-from tenure import _companions, _output, _pickling, _session  # noqa: F401 (the pickler is loaded before the fork)
+from tenure import _companions, _digests, _output, _session  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._native import Newborn, Worker
 from tenure._setup import Setup
 

@@ -9,9 +9,6 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::canonical;
 use crate::value::aligned;
 
-/// Small enough that bytes read for the copy are still in the cache for the digest.
-const STRIDE_BYTES: usize = 256 * 1024;
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Digesting {
     /// The checksum will do, because the value will not be compared with a rebuild.
@@ -49,24 +46,22 @@ impl<'a> Layout<'a> {
         self.buffers.iter().fold(start, |end, buffer| aligned(end) + buffer.len()) as u64
     }
 
-    /// Hands every byte to `sink`, in order. Returns the digest, unless the checksum serves as one.
-    pub fn write<E>(
-        &self,
-        digesting: Digesting,
-        mut sink: impl FnMut(&[u8]) -> Result<(), E>,
-    ) -> Result<Option<Digest>, E> {
+    /// Appends every byte to `sink`, in order. Returns the digest, unless the checksum serves as one.
+    pub fn write<S: Sink>(&self, digesting: Digesting, sink: &mut S) -> Result<Option<Digest>, S::Error> {
         let needs_digest = self.body_is_pickle && digesting == Digesting::Meaning;
-        sink(self.header)?;
-        sink(self.body)?;
+        sink.append(self.header, |_| ())?;
+        sink.append(self.body, |_| ())?;
         let mut end = self.header.len() + self.body.len();
         let mut buffer_hashes = Vec::new();
         for buffer in &self.buffers {
-            sink(&[0; ALIGNMENT_BYTES as usize][..aligned(end) - end])?;
+            sink.append(&[0; ALIGNMENT_BYTES as usize][..aligned(end) - end], |_| ())?;
             end = aligned(end) + buffer.len();
             if needs_digest {
-                buffer_hashes.push(write_and_hash(buffer, &mut sink)?);
+                let mut hasher = Xxh3Default::new();
+                sink.append(buffer, |copy| hasher.update(copy))?;
+                buffer_hashes.push(hasher.digest());
             } else {
-                sink(buffer)?;
+                sink.append(buffer, |_| ())?;
             }
         }
         Ok(needs_digest.then(|| canonical::digest(self.body, &buffer_hashes)).flatten())
@@ -74,19 +69,44 @@ impl<'a> Layout<'a> {
 
     pub fn to_blob(&self, digesting: Digesting) -> (Blob, Option<Digest>) {
         let mut bytes = Vec::with_capacity(self.size() as usize);
-        let Ok(digest) = self.write(digesting, |piece| {
-            bytes.extend_from_slice(piece);
-            Ok::<_, Infallible>(())
-        });
+        let Ok(digest) = self.write(digesting, &mut bytes);
         (bytes.into(), digest)
+    }
+
+    /// A hasher that has been given the bytes as they are now.
+    pub fn hasher(&self) -> Xxh3Default {
+        let mut hasher = Xxh3Default::new();
+        let Ok(_) = self.write(Digesting::Bytes, &mut hasher);
+        hasher
     }
 }
 
-fn write_and_hash<E>(buffer: &[u8], sink: &mut impl FnMut(&[u8]) -> Result<(), E>) -> Result<u64, E> {
-    let mut hasher = Xxh3Default::new();
-    for stride in buffer.chunks(STRIDE_BYTES) {
-        sink(stride)?;
-        hasher.update(stride);
+/// Where a value is written.
+pub trait Sink {
+    type Error;
+
+    /// Copies `bytes`, and shows the copy to `inspect`, in one piece or several. Another thread may be
+    /// changing the original, so only the copy can be hashed.
+    fn append(&mut self, bytes: &[u8], inspect: impl FnMut(&[u8])) -> Result<(), Self::Error>;
+}
+
+impl Sink for Vec<u8> {
+    type Error = Infallible;
+
+    fn append(&mut self, bytes: &[u8], mut inspect: impl FnMut(&[u8])) -> Result<(), Infallible> {
+        let start = self.len();
+        self.extend_from_slice(bytes);
+        inspect(&self[start..]);
+        Ok(())
     }
-    Ok(hasher.digest())
+}
+
+impl Sink for Xxh3Default {
+    type Error = Infallible;
+
+    fn append(&mut self, bytes: &[u8], mut inspect: impl FnMut(&[u8])) -> Result<(), Infallible> {
+        self.update(bytes);
+        inspect(bytes);
+        Ok(())
+    }
 }

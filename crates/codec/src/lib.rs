@@ -9,7 +9,7 @@ mod layout;
 mod value;
 
 pub use call::{Arguments, Program, Rest, Slot};
-pub use layout::{Digesting, Layout};
+pub use layout::{Digesting, Layout, Sink};
 pub use value::{Form, Header, Mention, Parts, Plain};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

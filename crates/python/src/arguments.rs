@@ -6,12 +6,12 @@
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict, PyList, PyString, PyTuple};
 use smallvec::SmallVec;
-use tenure_codec::{Arguments, Malformed, Rest, Slot};
+use tenure_codec::{Arguments, Digesting, Malformed, Rest, Slot};
 use tenure_core::{Blob, Cover, ResultId};
 
 use crate::handle::{self, Mention, ObjectRef};
 use crate::session::Session;
-use crate::value::{self, Digesting, Pickled, Source, plain};
+use crate::value::{self, Pickled, Source, plain};
 use crate::{errors, holds};
 
 /// Arguments larger than this go through the store, rather than in every message and recipe.

@@ -46,7 +46,10 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(files::list_files, module)?)?;
     module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest, module)?)?;
+    module.add_function(wrap_pyfunction!(value::digest_array, module)?)?;
+    module.add_function(wrap_pyfunction!(value::digest_pickle, module)?)?;
     module.add_function(wrap_pyfunction!(value::handle_at, module)?)?;
+    module.add_function(wrap_pyfunction!(value::hash_pieces, module)?)?;
     module.add_function(wrap_pyfunction!(value::unpickle, module)?)?;
     module.add_function(wrap_pyfunction!(worker::fork_workers, module)?)?;
     module.add_function(wrap_pyfunction!(run_command, module)?)

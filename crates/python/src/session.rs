@@ -1,21 +1,22 @@
 //! A process as the owner of results: it numbers them, and writes their values into the store.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use pyo3::prelude::*;
+use tenure_codec::Sink;
 use tenure_core::{
-    Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, Reply, Request, ResultId, Sealed, Seq, StoreFull,
-    View,
+    Extent, INLINE_BYTES, Job, OwnerId, Payload, Reply, Request, ResultId, Sealed, Seq, StoreFull, View,
 };
-use tenure_store::Arena;
+use tenure_store::{Arena, Filler};
 
 use crate::channel::Channel;
 use crate::errors::{self, ObjectStoreFullError};
 use crate::handle::ObjectRef;
 use crate::sites::Sites;
 use crate::template::Registry;
-use crate::value::{Digesting, Encoded, Source};
+use crate::value::{Encoded, Source};
 
 pub struct Session {
     pub channel: Arc<Channel>,
@@ -97,8 +98,7 @@ impl Session {
     /// `what` names the value in an error.
     pub fn put(&self, py: Python<'_>, value: Encoded, what: &str) -> PyResult<ObjectRef> {
         let site = self.sites.current(py, None, &self.channel)?;
-        // It is never rebuilt, so there is nothing to compare a digest with.
-        let unsent = self.seal(py, value, INLINE_BYTES - 1, Digesting::Bytes)?.map_err(|full| {
+        let unsent = self.seal(py, value, INLINE_BYTES - 1)?.map_err(|full| {
             errors::store_full(&format!("Could not store {what} on node {}", self.owner.node), &full)
         })?;
         let (value, _inner) = unsent.send();
@@ -111,12 +111,11 @@ impl Session {
     pub fn seal(
         &self,
         py: Python<'_>,
-        value: Encoded,
+        mut value: Encoded,
         carried_bytes: u64,
-        digesting: Digesting,
     ) -> PyResult<Result<Unsent, StoreFull>> {
         let layout = value.layout(py);
-        let size = layout.size();
+        let (size, digesting) = (layout.size(), value.digesting());
         let (payload, checksum, meaning, room) = if size <= carried_bytes {
             let (blob, meaning) = layout.to_blob(digesting);
             let checksum = tenure_store::checksum(&blob);
@@ -127,18 +126,19 @@ impl Session {
                 Err(full) => return Ok(Err(full)),
             };
             let room = Room { channel: Arc::clone(&self.channel), extent: Some(extent) };
-            let mut filler = self.arena.fill(extent);
-            let meaning = py.detach(|| layout.write(digesting, |bytes| filler.append(bytes))).map_err(|error| {
+            let mut sink = StoreSink(self.arena.fill(extent));
+            let meaning = py.detach(|| layout.write(digesting, &mut sink)).map_err(|error| {
                 let node = self.owner.node;
                 ObjectStoreFullError::new_err(format!(
                     "The store of node {node} is full, and writing to its disk failed: {error}. Make room there."
                 ))
             })?;
-            (Payload::Written(extent), filler.finish(), meaning, Some(room))
+            (Payload::Written(extent), sink.0.finish(), meaning, Some(room))
         };
         drop(layout);
         let inner: Vec<ResultId> = value.live_handles().collect();
-        let sealed = Sealed { payload, checksum, digest: meaning.unwrap_or(Digest(checksum.0)), inner };
+        let digest = value.digest(py, checksum, meaning)?;
+        let sealed = Sealed { payload, checksum, digest, opaque_type: value.take_opaque_type(), inner };
         Ok(Ok(Unsent { sealed, room, handles: value.into_handles() }))
     }
 
@@ -147,6 +147,16 @@ impl Session {
             Reply::Created { extent: Some(extent), .. } => Ok(extent),
             reply => unreachable!("{reply:?} answers a Create that did not expire"),
         }
+    }
+}
+
+struct StoreSink(Filler);
+
+impl Sink for StoreSink {
+    type Error = io::Error;
+
+    fn append(&mut self, bytes: &[u8], inspect: impl FnMut(&[u8])) -> io::Result<()> {
+        self.0.append_and_inspect(bytes, inspect)
     }
 }
 

@@ -77,6 +77,12 @@ impl Arena {
         Ok(())
     }
 
+    /// Writes the start of an extent of shared memory that is the caller's to write, and returns the copy.
+    pub(crate) fn write_to_memory(&self, extent: Extent, bytes: &[u8]) -> &[u8] {
+        assert!(bytes.len() as u64 <= extent.len, "a write runs past the end of {extent:?}");
+        self.0.writable_memory.copy_in(extent.offset, bytes)
+    }
+
     /// Gives an unused extent's pages or blocks back to the system.
     pub fn trim(&self, extent: Extent) -> io::Result<()> {
         let (tier, offset) = self.locate(extent);

@@ -24,9 +24,23 @@ impl Filler {
 
     /// Only the disk tier can fail. Panics if there are more bytes than [`remaining`](Self::remaining).
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.append_and_inspect(bytes, |_| ())
+    }
+
+    /// The same, and shows `inspect` each piece as it was stored.
+    pub fn append_and_inspect(&mut self, bytes: &[u8], mut inspect: impl FnMut(&[u8])) -> io::Result<()> {
         for stride in bytes.chunks(STRIDE_BYTES) {
-            self.arena.write(self.unfilled, stride)?;
-            self.hasher.update(stride);
+            // Another thread may be changing `bytes`, so they are read only once, and the copy is hashed.
+            let snapshot;
+            let stored = if self.unfilled.is_on_disk() {
+                snapshot = stride.to_vec();
+                self.arena.write(self.unfilled, &snapshot)?;
+                &snapshot
+            } else {
+                self.arena.write_to_memory(self.unfilled, stride)
+            };
+            self.hasher.update(stored);
+            inspect(stored);
             self.unfilled.offset += stride.len() as u64;
             self.unfilled.len -= stride.len() as u64;
         }

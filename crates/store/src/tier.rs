@@ -52,8 +52,8 @@ impl Writable {
         Mapping::new(&tier.file, tier.mapping.len(), ProtFlags::READ | ProtFlags::WRITE).map(Self)
     }
 
-    /// See journal/filling-the-store.md.
-    pub(crate) fn copy_in(&self, offset: u64, bytes: &[u8]) {
+    /// Returns the copy. See journal/filling-the-store.md.
+    pub(crate) fn copy_in(&self, offset: u64, bytes: &[u8]) -> &[u8] {
         let (start, end) = (self.0.at(offset, bytes.len()), offset + bytes.len() as u64);
         // The first block is left to small pages, so that a store that holds little takes little.
         for block in (offset.max(1).next_multiple_of(BLOCK_BYTES)..end).step_by(BLOCK_BYTES as usize) {
@@ -67,8 +67,11 @@ impl Writable {
             unsafe { self.0.at(probe, 1).read_volatile() };
             probe = (probe + 1).next_multiple_of(FAULT_AROUND_BYTES);
         }
-        // SAFETY: the range is within the writable mapping. No reference into that mapping is ever made,
-        // so `bytes` cannot overlap it, and the core gives an unsealed extent to one writer only.
-        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), start, bytes.len()) }
+        // SAFETY: the range is within the writable mapping. The core gives an unsealed extent to one writer
+        // only, which writes each byte once, so nothing refers to the range yet, or changes it afterwards.
+        unsafe {
+            ptr::copy_nonoverlapping(bytes.as_ptr(), start, bytes.len());
+            slice::from_raw_parts(start, bytes.len())
+        }
     }
 }

@@ -170,7 +170,8 @@ fn is_news(
     if !is_fixed || !matches!(entry.stage, Stage::Finished(Some(digest)) if digest != output.digest) {
         return true;
     }
-    let (task, cause) = (Some(template.name.clone()), Cause::Nondeterministic);
+    let task = Some(template.name.clone());
+    let cause = Cause::Nondeterministic { opaque_type: output.opaque_type.clone() };
     let failure = Failure { result: books.results.owner.result(result), task, node: runner, cause };
     failing::fail_rebuild(books, result, &Arc::new(failure), services);
     false

@@ -33,10 +33,10 @@ pub(super) fn store(
     };
     let (task, job) = (slot.attempt.task, slot.template.job.driver);
     let (mut outputs, mut copies, mut refusal) = (SmallVec::new(), SmallVec::<[_; 1]>::new(), None);
-    for (index, Sealed { payload, checksum, digest, inner }) in sealed.into_iter().enumerate() {
+    for (index, Sealed { payload, checksum, digest, opaque_type, inner }) in sealed.into_iter().enumerate() {
         let extent = match payload {
             Payload::Bytes(bytes) if (bytes.len() as u64) < INLINE_BYTES => {
-                outputs.push(Output { body: Body::Inline(bytes), digest, inner });
+                outputs.push(Output { body: Body::Inline(bytes), digest, opaque_type, inner });
                 continue;
             }
             Payload::Bytes(bytes) => services.store.write(bytes, &mut services.cx),
@@ -45,7 +45,12 @@ pub(super) fn store(
         match extent {
             Ok(extent) => {
                 copies.push((CopyId { result: task.owner.result(task.seq.nth(index)), checksum }, extent));
-                outputs.push(Output { body: Body::Stored { checksum, size: extent.len }, digest, inner });
+                outputs.push(Output {
+                    body: Body::Stored { checksum, size: extent.len },
+                    digest,
+                    opaque_type,
+                    inner,
+                });
             }
             Err(full) => refusal = Some(full),
         }

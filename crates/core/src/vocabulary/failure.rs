@@ -21,7 +21,10 @@ pub enum Cause {
     Raised(Blob),
     OwnerLost,
     Freed,
-    Nondeterministic,
+    /// A rebuild's digest differed. If the value has this type in it, the two may have been equal even so.
+    Nondeterministic {
+        opaque_type: Option<Box<str>>,
+    },
     /// A value with no recipe failed its checksum, and there is no other copy.
     Corrupt,
     /// Its worker died this many times, the last of them so.

@@ -253,6 +253,8 @@ pub enum Reach {
 pub struct Output {
     pub body: Body,
     pub digest: Digest,
+    /// As in [`Sealed`](crate::Sealed).
+    pub opaque_type: Option<Box<str>>,
     /// The runner holds these until `Settled`.
     pub inner: Vec<ResultId>,
 }

@@ -97,6 +97,8 @@ pub struct Sealed {
     pub payload: Payload,
     pub checksum: Checksum,
     pub digest: Digest,
+    /// A type in the value that may make the digests of equal values differ.
+    pub opaque_type: Option<Box<str>>,
     /// The live handles inside it. The process still holds them when it sends this.
     pub inner: Vec<ResultId>,
 }

@@ -113,7 +113,12 @@ fn failed(evidence: &Evidence, Failure { result, task, node, cause }: &Failure) 
         }
         Cause::OwnerLost => "was lost with its owner".into(),
         Cause::Freed => "had been freed".into(),
-        Cause::Nondeterministic => format!("gave a different value when it ran again on {node}; seed it"),
+        Cause::Nondeterministic { opaque_type: None } => {
+            format!("gave a different value when it ran again on {node}; seed it")
+        }
+        Cause::Nondeterministic { opaque_type: Some(name) } => {
+            format!("ran again on {node}, and could not be verified because its value contains a {name}")
+        }
         Cause::Corrupt => format!("was damaged on {node}, and nothing can rebuild it; check that disk"),
         Cause::WorkerDied { times, exit } => {
             let remedy = if *exit == Exit::OutOfMemory { "; say what it needs with memory=" } else { "" };

@@ -6,8 +6,8 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyType};
-use tenure_codec::{Form, Header, Layout};
-use tenure_core::ResultId;
+use tenure_codec::{Digesting, Form, Header, Layout};
+use tenure_core::{Checksum, Digest, ResultId};
 
 use super::plain;
 use crate::handle::{self, Mention, ObjectRef};
@@ -44,6 +44,19 @@ pub struct Encoded {
     body: Body,
     mentions: Vec<Mention>,
     handles: Vec<Py<ObjectRef>>,
+    comparison: Comparison,
+    /// A type in the value whose pickles may differ although its values are equal.
+    opaque_type: Option<Box<str>>,
+}
+
+/// What the value's digest is taken from.
+enum Comparison {
+    /// Its checksum: it has only one encoding, or will never be compared with a rebuild.
+    Checksum,
+    /// The objects in its pickle.
+    Pickle,
+    /// Its canonical form. This Python callable returns the digest, or `None` if it cannot.
+    Canonical(Py<PyAny>),
 }
 
 enum Body {
@@ -55,15 +68,38 @@ enum Body {
 
 impl Encoded {
     pub fn new(value: &Bound<'_, PyAny>) -> PyResult<Self> {
-        if let Some(plain) = plain::of(value) {
-            Ok(Self::assemble(Form::Plain(plain), Body::Empty, Vec::new(), Vec::new()))
-        } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
-            Ok(Self::assemble(Form::Bytes, Body::Bytes(bytes.clone().unbind()), Vec::new(), Vec::new()))
-        } else if let Some((form, buffer)) = as_array(value) {
-            Ok(Self::assemble(form, Body::Array(buffer), Vec::new(), Vec::new()))
-        } else {
-            Self::from_pickled(value.py(), Pickled::value(value)?)
+        Self::without_pickle(value).map_or_else(|| Self::from_pickled(value.py(), Pickled::value(value)?), Ok)
+    }
+
+    /// For a task's result, whose digest must equal that of any equal value.
+    pub fn comparable(value: &Bound<'_, PyAny>) -> PyResult<Self> {
+        static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let py = value.py();
+        if let Some(mut encoded) = Self::without_pickle(value) {
+            if matches!(&encoded.body, Body::Array(buffer) if !buffer.is_c_contiguous()) {
+                let digest = py.import("tenure._digests")?.call_method1("array_digester", (value,))?;
+                encoded.comparison = Comparison::Canonical(digest.unbind());
+            }
+            return Ok(encoded);
         }
+        let (parts, canonical_digest, opaque_type): (_, Option<_>, Option<String>) =
+            DUMP.import(py, "tenure._digests", "dump_result")?.call1((value,))?.extract()?;
+        Ok(Self {
+            comparison: canonical_digest.map_or(Comparison::Pickle, Comparison::Canonical),
+            opaque_type: opaque_type.map(String::into_boxed_str),
+            ..Self::from_pickled(py, Pickled::from_parts(parts)?)?
+        })
+    }
+
+    fn without_pickle(value: &Bound<'_, PyAny>) -> Option<Self> {
+        let (form, body) = if let Some(plain) = plain::of(value) {
+            (Form::Plain(plain), Body::Empty)
+        } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
+            (Form::Bytes, Body::Bytes(bytes.clone().unbind()))
+        } else {
+            as_array(value).map(|(form, buffer)| (form, Body::Array(buffer)))?
+        };
+        Some(Self::assemble(form, body, Vec::new(), Vec::new()))
     }
 
     pub fn from_pickled(py: Python<'_>, Pickled { pickle, handles, buffers }: Pickled) -> PyResult<Self> {
@@ -75,7 +111,8 @@ impl Encoded {
     fn assemble(form: Form<'_>, body: Body, mentions: Vec<Mention>, handles: Vec<Py<ObjectRef>>) -> Self {
         let header = Header { mentions, form };
         let bytes = postcard::to_extend(&header, Vec::with_capacity(32)).expect("a Vec takes any header");
-        Self { header: bytes, body, mentions: header.mentions, handles }
+        let (comparison, opaque_type) = (Comparison::Checksum, None);
+        Self { header: bytes, body, mentions: header.mentions, handles, comparison, opaque_type }
     }
 
     pub fn layout(&self, py: Python<'_>) -> Layout<'_> {
@@ -90,6 +127,27 @@ impl Encoded {
         }
     }
 
+    /// How the layout is to be written.
+    pub fn digesting(&self) -> Digesting {
+        if matches!(self.comparison, Comparison::Pickle) { Digesting::Meaning } else { Digesting::Bytes }
+    }
+
+    /// The digest of the copy that has this checksum. `of_pickle` is what writing that copy returned.
+    pub fn digest(&self, py: Python<'_>, checksum: Checksum, of_pickle: Option<Digest>) -> PyResult<Digest> {
+        let Comparison::Canonical(take_digest) = &self.comparison else {
+            return Ok(of_pickle.unwrap_or(Digest(checksum.0)));
+        };
+        let digest: Option<u64> = take_digest.call0(py)?.extract(py)?;
+        // That read the original buffers. If another thread has changed them, it does not describe the copy.
+        let layout = self.layout(py);
+        let is_unchanged = py.detach(|| layout.hasher().digest()) == checksum.0;
+        Ok(Digest(digest.filter(|_| is_unchanged).unwrap_or(checksum.0)))
+    }
+
+    pub fn take_opaque_type(&mut self) -> Option<Box<str>> {
+        self.opaque_type.take()
+    }
+
     pub fn live_handles(&self) -> impl Iterator<Item = ResultId> {
         handle::live(&self.mentions)
     }
@@ -99,7 +157,7 @@ impl Encoded {
     }
 }
 
-fn contents(buffer: &PyUntypedBuffer) -> &[u8] {
+pub(super) fn contents(buffer: &PyUntypedBuffer) -> &[u8] {
     assert!(buffer.is_c_contiguous() || buffer.is_fortran_contiguous());
     if buffer.len_bytes() == 0 {
         return &[];
@@ -110,7 +168,7 @@ fn contents(buffer: &PyUntypedBuffer) -> &[u8] {
 }
 
 /// Recognises a plain `numpy.ndarray` of numbers, without importing NumPy.
-fn as_array(value: &Bound<'_, PyAny>) -> Option<(Form<'static>, PyUntypedBuffer)> {
+pub(super) fn as_array(value: &Bound<'_, PyAny>) -> Option<(Form<'static>, PyUntypedBuffer)> {
     let py = value.py();
     if !is_ndarray(&value.get_type()) {
         return None;

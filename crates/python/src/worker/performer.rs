@@ -17,7 +17,7 @@ use crate::client::Client;
 use crate::errors;
 use crate::handle::ObjectRef;
 use crate::session::{Session, Unsent};
-use crate::value::{Digesting, Encoded, Source};
+use crate::value::{Encoded, Source};
 
 pub struct Performer<'a> {
     client: &'a Client,
@@ -135,13 +135,13 @@ fn execute<'py>(
     let outputs = function.outputs(&returned)?;
     litter.push(returned);
 
-    let digesting = if function.template.verify { Digesting::Meaning } else { Digesting::Bytes };
+    let encode = if function.template.verify { Encoded::comparable } else { Encoded::new };
     let mut sealed = SmallVec::new();
     for output in &outputs {
-        let encoded = Encoded::new(output).map_err(|error| {
+        let encoded = encode(output).map_err(|error| {
             errors::unpicklable(py, &format!("what {} returned", function.template.name), error)
         })?;
-        match session.seal(py, encoded, CARRIED_BYTES, digesting)? {
+        match session.seal(py, encoded, CARRIED_BYTES)? {
             Ok(unsent) => sealed.push(unsent),
             Err(full) => return Ok(Err(full)),
         }

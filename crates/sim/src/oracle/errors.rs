@@ -92,7 +92,7 @@ impl Oracle {
                 such_deaths > 0 && call.is_some_and(|call| self.is_spent(call))
             }
             Cause::NoWorker(_) => self.may_have_had_no_worker(),
-            Cause::Nondeterministic => call.is_some_and(|call| self.has_differed(call)),
+            Cause::Nondeterministic { .. } => call.is_some_and(|call| self.has_differed(call)),
             Cause::Corrupt => self.has_rotted_with(origin, origin.owner),
             Cause::StoreFull(ref full) => return self.no_room(Some(origin), failure.node, full),
             Cause::Cancelled => {
@@ -251,7 +251,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::Raised(_) => "error: raised",
         Cause::OwnerLost => "error: owner lost",
         Cause::Freed => "error: freed",
-        Cause::Nondeterministic => "error: nondeterministic",
+        Cause::Nondeterministic { .. } => "error: nondeterministic",
         Cause::Corrupt => "error: corrupt",
         Cause::WorkerDied { exit: Exit::OutOfMemory, .. } => "error: worker died for memory",
         Cause::WorkerDied { .. } => "error: worker died",

@@ -211,7 +211,13 @@ impl Client {
                 Payload::Written(extent)
             },
         );
-        Sealed { payload, checksum: value.checksum, digest: value.digest, inner: value.inner.clone() }
+        Sealed {
+            payload,
+            checksum: value.checksum,
+            digest: value.digest,
+            opaque_type: None,
+            inner: value.inner.clone(),
+        }
     }
 
     pub fn unmap_all(&mut self, store: &mut Store) {

@@ -54,7 +54,13 @@ impl<P: Program> Worker<P> {
     pub fn finish(&mut self) -> Request {
         let (output_bytes, length) = self.making.take().expect("it is running");
         let payload = Payload::Bytes(vec![0; output_bytes as usize].into());
-        let outputs = vec![Sealed { payload, checksum: Checksum(0), digest: Digest(0), inner: Vec::new() }];
+        let outputs = vec![Sealed {
+            payload,
+            checksum: Checksum(0),
+            digest: Digest(0),
+            opaque_type: None,
+            inner: Vec::new(),
+        }];
         Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: length.as_micros() as u32 })
     }
 

@@ -1,0 +1,254 @@
+"""Canonical forms for the types whose pickles show more than their values: padding, what lies under a null,
+chunks, slices, strides, addresses and scratch space.
+
+Two objects of one type have equal forms exactly if they hold equal data. A form is only hashed, so it may
+replace bulky data by its hash. No library is imported here before a value of its own has been met.
+"""
+
+import functools
+import sys
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+from tenure._native import hash_pieces
+
+Form = Callable[[Any], object]
+
+_PICKLING_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__")
+
+_PIECE_BYTES = 1 << 20
+"""A strided array is copied in pieces that stay in the cache."""
+
+_X87_MANTISSA_BITS, _X87_BYTES = 63, 10
+"""An x86 `long double` uses 10 of its 16 bytes."""
+
+
+@functools.lru_cache(maxsize=1024)
+def form_for(cls: type) -> Form | None:
+    """A subclass has the form of its base, unless it pickles itself and so may have more to its value."""
+    for base in cls.__mro__:
+        if (form := _FORMS.get(name_of(base))) is not None:
+            return form
+        if any(method in vars(base) for method in _PICKLING_METHODS):
+            break
+    return None
+
+
+def name_of(cls: type) -> str:
+    """The package and the class, without the modules between them, which libraries often rename."""
+    return f"{str(getattr(cls, '__module__', '')).partition('.')[0]}.{cls.__name__}"
+
+
+def module_that_pickles(cls: type) -> str:
+    """Where the code is that decides what an instance's pickle holds."""
+    base, method = next(
+        (base, vars(base)[name]) for base in cls.__mro__ for name in _PICKLING_METHODS if name in vars(base)
+    )
+    return str(getattr(method, "__module__", None) or base.__module__)
+
+
+# NumPy
+
+
+def is_dense(array: Any) -> bool:
+    """Whether its memory holds its elements in C order and nothing else."""
+    return bool(array.flags.c_contiguous) and not has_padding(array.dtype)
+
+
+def has_padding(dtype: Any) -> bool:
+    """Whether an element may have bytes that are no part of it."""
+    if dtype.char in "gG":
+        return bool(sys.modules["numpy"].finfo(dtype).nmant == _X87_MANTISSA_BITS)
+    return dtype.names is not None
+
+
+def c_order_pieces(array: Any) -> Iterator[Any]:
+    """Contiguous arrays that together hold its elements in C order."""
+    if array.flags.c_contiguous:
+        yield array
+    elif (rows := _PIECE_BYTES // (array.nbytes // len(array))) == 0 and array.ndim > 1:
+        for row in array:
+            yield from c_order_pieces(row)
+    else:
+        for start in range(0, len(array), rows := max(rows, 1)):
+            yield array[start : start + rows].copy(order="C")
+
+
+def _numpy_array(array: Any) -> object:
+    """Also of a subclass, or a scalar."""
+    numpy = sys.modules["numpy"]
+    array = numpy.asarray(array)
+    if not has_padding(array.dtype):
+        return array
+    if array.dtype.names is not None:
+        return array.shape, array.dtype.metadata, [(name, array[name]) for name in array.dtype.names]
+    parts = numpy.ascontiguousarray(array, array.dtype.newbyteorder("=")).reshape(-1).view("uint8")
+    return array.shape, array.dtype, parts.reshape(-1, numpy.longdouble().itemsize)[:, :_X87_BYTES]
+
+
+def _masked_array(array: Any) -> object:
+    return array.filled(), sys.modules["numpy.ma"].getmaskarray(array), array.fill_value
+
+
+# pandas
+
+
+def _pandas_blocks(manager: Any) -> object:
+    """Which columns share a block depends on how the frame was put together."""
+    return manager.axes, [manager.iget_values(column) for column in range(len(manager.items))]
+
+
+def _pandas_nullable_array(array: Any) -> object:
+    return array.dtype, array.isna(), array.to_numpy(array.dtype.numpy_dtype, na_value=0)
+
+
+# Arrow
+
+
+def _arrow_array(array: Any) -> object:
+    return array.type, _arrow_column(array.type, getattr(array, "chunks", [array]))
+
+
+def _arrow_column(kind: Any, chunks: list[Any]) -> object:
+    """Which elements are null, and the others."""
+    import pyarrow as pa
+    import pyarrow.compute as pc
+
+    types = pa.types
+    chunks = [chunk for chunk in chunks if len(chunk)]
+    if not chunks or types.is_null(kind):
+        return sum(map(len, chunks))
+    if isinstance(kind, pa.BaseExtensionType):
+        return _arrow_column(kind.storage_type, [chunk.storage for chunk in chunks])
+    if types.is_dictionary(kind):  # As in Arrow's own comparison, both parts count.
+        whole = pa.concat_arrays(chunks)
+        return whole.dictionary, whole.indices
+    if types.is_run_end_encoded(kind):
+        return _arrow_column(kind.value_type, [pc.run_end_decode(chunk) for chunk in chunks])
+    if types.is_union(kind):
+        return [(element.type_code, element.as_py()) for chunk in chunks for element in chunk]
+    nulls = None
+    if any(chunk.null_count for chunk in chunks):
+        nulls = _hash_fixed_width(chunk.is_null() for chunk in chunks)
+    return sum(map(len, chunks)), nulls, _arrow_elements(kind, chunks)
+
+
+def _arrow_elements(kind: Any, chunks: list[Any]) -> object:
+    import pyarrow as pa
+    import pyarrow.compute as pc
+
+    if pa.types.is_struct(kind):
+        fields = zip(*(chunk.flatten() for chunk in chunks), strict=True)
+        return [_arrow_column(field[0].type, list(field)) for field in fields]
+    if pa.types.is_nested(kind):
+        if pa.types.is_map(kind):
+            chunks = [chunk.view(pa.list_(kind.field(0))) for chunk in chunks]
+        lengths = _hash_fixed_width(pc.list_value_length(chunk).drop_null() for chunk in chunks)
+        return lengths, _arrow_column(kind.field(0).type, [chunk.flatten() for chunk in chunks])
+    if "string" in str(kind) or str(kind) in ("binary", "large_binary", "binary_view"):
+        chunks = [chunk.cast(pa.large_binary()).drop_null() for chunk in chunks]
+        return _hash_fixed_width(map(pc.binary_length, chunks)), hash_pieces(map(_binary_data, chunks))
+    return _hash_fixed_width(chunk.drop_null() if chunk.null_count else chunk for chunk in chunks)
+
+
+def _hash_fixed_width(chunks: Iterable[Any]) -> int:
+    def data(chunk: Any) -> Any:
+        if chunk.type.bit_width == 1:
+            chunk = chunk.cast("uint8")
+        width = chunk.type.bit_width // 8
+        return chunk.buffers()[1].slice(chunk.offset * width, len(chunk) * width)
+
+    return hash_pieces(data(chunk) for chunk in chunks if len(chunk))
+
+
+def _binary_data(chunk: Any) -> Any:
+    _, offsets, data = chunk.buffers()
+    if not len(chunk) or data is None:
+        return b""
+    offsets = memoryview(offsets.slice(8 * chunk.offset, 8 * (len(chunk) + 1))).cast("B").cast("q")
+    return data.slice(offsets[0], offsets[-1] - offsets[0])
+
+
+# Polars, which may be installed without pyarrow
+
+
+def _polars_frame(frame: Any) -> object:
+    return frame.shape, frame.get_columns()
+
+
+def _polars_series(series: Any) -> object:
+    return series.name, repr(series.dtype), _polars_column(series)
+
+
+def _polars_column(series: Any) -> object:
+    """Which elements are null, and the others."""
+    length, nulls = len(series), None
+    if series.null_count():
+        nulls, series = hash_pieces([series.is_null().to_numpy()]), series.drop_nulls()
+    return length, nulls, _polars_elements(series) if len(series) else None
+
+
+def _polars_elements(series: Any) -> object:
+    polars, kind = sys.modules["polars"], series.dtype
+    if kind == polars.Struct:
+        return [_polars_column(field) for field in series.struct.unnest()]
+    if kind == polars.Array:
+        return _polars_elements(series.arr.to_list())
+    if kind == polars.List:
+        lengths = series.list.len()
+        return _polars_column(lengths), _polars_column(series.filter(lengths > 0).explode())
+    if kind == polars.Binary:
+        return _polars_elements(series.bin.encode("hex"))
+    if kind == polars.String:
+        return _polars_column(series.str.len_bytes()), hash_pieces([series.str.join("").cast(bytes).item()])
+    # The codes of categories are handed out by each process, and NumPy has no integers of 128 bits.
+    if kind in (polars.Categorical, polars.Decimal) or str(kind).endswith("Int128"):
+        return _polars_elements(series.cast(polars.String))
+    if (physical := series.to_physical()).dtype != kind:
+        return _polars_elements(physical)
+    return hash_pieces([series.to_numpy()])
+
+
+# SciPy
+
+
+def _kd_tree(tree: Any) -> object:
+    """Its nodes hold addresses. They follow from the data and the order into which the tree sorted it."""
+    return tree.data, tree.indices, tree.leafsize, tree.boxsize, tree.size
+
+
+def _fitpack_spline(spline: Any) -> object:
+    """FITPACK's arrays are longer than what it writes into them, and the last two are scratch space."""
+    x, y, weights, start, end, degree, smoothing, *_ = spline._data
+    fit = spline.get_knots(), spline.get_coeffs(), spline.get_residual()
+    others = {name: value for name, value in vars(spline).items() if name not in ("_data", "_eval_args")}
+    return x, y, weights, start, end, degree, smoothing, fit, others
+
+
+# The standard library
+
+
+def _set(members: Any) -> object:
+    """A subclass of `set` pickles its members as a list."""
+    return frozenset(members), members.__getstate__()
+
+
+_FORMS: dict[str, Form] = {
+    "builtins.frozenset": _set,
+    "builtins.set": _set,
+    "_weakrefset.WeakSet": frozenset,
+    "numpy.MaskedArray": _masked_array,
+    "numpy.clongdouble": _numpy_array,
+    "numpy.longdouble": _numpy_array,
+    "numpy.ndarray": _numpy_array,
+    "numpy.void": _numpy_array,
+    "pandas.BaseMaskedArray": _pandas_nullable_array,
+    "pandas.BlockManager": _pandas_blocks,
+    "polars.DataFrame": _polars_frame,
+    "polars.Series": _polars_series,
+    "pyarrow.Array": _arrow_array,
+    "pyarrow.ChunkedArray": _arrow_array,
+    "scipy.UnivariateSpline": _fitpack_spline,
+    "scipy.cKDTree": _kd_tree,
+}
+"""By `name_of`."""

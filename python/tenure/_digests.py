@@ -1,0 +1,236 @@
+"""Pickles a task's result so that a rebuild of it can be compared with it. See journal/digesting-values.md.
+
+The digest is normally a hash of the objects in the stored pickle, which native code takes as it stores them.
+If the value contains a type that can lay out equal data in several ways, the stored pickle is loaded again,
+and each object of such a type is hashed in its canonical form (`_canonical.py`).
+"""
+
+import functools
+import io
+import pickle
+import random
+import sys
+import uuid
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any, NamedTuple, TypeVar
+
+from cloudpickle import cloudpickle
+
+from tenure import _canonical, _native
+from tenure._native import ObjectRef
+from tenure._pickling import Pickled, ValuePickler, dump_value
+
+T = TypeVar("T")
+
+_MADE_BY_A_TASK = "made-by-a-task-"
+"""Starts the id by which cloudpickle tracks a class that a task defined. The id travels with the class."""
+
+_TRANSPARENT_MODULES = {"dateutil", "numpy", "pandas", "pyarrow", "sklearn", "tenure"} | (
+    sys.stdlib_module_names - {"_ctypes", "ctypes"}
+)
+"""Where a class of these packages pickles itself, and has no canonical form, it saves only its value."""
+
+_TRANSPARENT_SUBMODULES = ("polars.datatypes.", "scipy.sparse.", "scipy.stats.")
+
+
+class DumpedResult(NamedTuple):
+    pickled: Pickled
+    canonical_digest: Callable[[], int | None] | None
+    """Takes the digest, if the pickle's own will not do. It returns `None` if it cannot."""
+    opaque_type: str | None
+    """A type in the value whose pickles may differ although its values are equal."""
+
+
+def dump_result(value: object) -> DumpedResult:
+    notes = _Notes()
+    pickled = dump_value(value, functools.partial(_ResultPickler, notes))
+    digest = functools.partial(_canonical_digest, pickled, notes.classes) if notes.has_layout else None
+    return DumpedResult(pickled, digest, notes.opaque_type)
+
+
+def array_digester(array: object) -> Callable[[], int | None]:
+    """Takes the digest of a plain array in Fortran order, which is stored without a pickle."""
+    return functools.partial(_native.digest_array, array)
+
+
+def uncompared(value: T) -> T:
+    """The digest leaves out the argument of this function, which native code knows by its name."""
+    return value
+
+
+class _Uncompared:
+    """Is loaded as `value`, which is no part of the digest."""
+
+    def __init__(self, value: object) -> None:
+        self._value = value
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return uncompared, (self._value,)
+
+
+class _Notes:
+    """What a pickler has found in a value."""
+
+    def __init__(self) -> None:
+        self.has_layout = False
+        self.opaque_type: str | None = None
+        self.classes: dict[str, type] = {}
+        """Those that are pickled by value, by cloudpickle's tracking id."""
+
+
+class _ResultPickler(ValuePickler):
+    """Keeps out of the digest what cloudpickle records about the process rather than about the value."""
+
+    def __init__(self, notes: _Notes, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._notes = notes
+
+    def reducer_override(self, obj: Any) -> Any:
+        reduce = _reducer_for(type(obj))
+        return NotImplemented if reduce is None else reduce(self, obj)
+
+    def reduce_as_usual(self, obj: object) -> Any:
+        return super().reducer_override(obj)
+
+    def reduce_with_layout(self, obj: object) -> Any:
+        self._notes.has_layout = True
+        return self.reduce_as_usual(obj)
+
+    def reduce_array(self, array: Any) -> Any:
+        return self.reduce_as_usual(array) if _canonical.is_dense(array) else self.reduce_with_layout(array)
+
+    def reduce_opaque(self, obj: object) -> Any:
+        self._notes.opaque_type = self._notes.opaque_type or f"{type(obj).__module__}.{type(obj).__name__}"
+        return self.reduce_as_usual(obj)
+
+    def reduce_generator(self, generator: object) -> Any:
+        """A library's global random generator belongs to the process, so the reader gets its own."""
+        for module, name in ((random, "_inst"), (sys.modules.get("numpy.random.mtrand"), "_rand")):
+            if generator is getattr(module, name, None):
+                return getattr, (module, name)
+        return NotImplemented
+
+    def reduce_function(self, function: FunctionType) -> Any:
+        reduced = self.reduce_as_usual(function)
+        if reduced is not NotImplemented:
+            _, (_, module_attributes, *_), (_, slots), *_ = reduced
+            # These are paths on this node. A function that uses them has them among its globals as well.
+            module_attributes.pop("__file__", None)
+            module_attributes.pop("__path__", None)
+            slots["_cloudpickle_submodules"] = _Uncompared(slots["_cloudpickle_submodules"])
+        return reduced
+
+    def reduce_class(self, cls: type) -> Any:
+        is_new = cls not in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
+        if is_new and not cloudpickle._should_pickle_by_reference(cls):
+            cloudpickle._lookup_class_or_track(_MADE_BY_A_TASK + uuid.uuid4().hex, cls)
+        reduced = self.reduce_as_usual(cls)
+        if reduced is NotImplemented or len(reduced) == 2:
+            return reduced
+        make, (*arguments, tracking_id, extra), (body, slots), *rest = reduced
+        self._notes.classes[tracking_id] = cls
+        if tracking_id.startswith(_MADE_BY_A_TASK):
+            body.pop("__slotnames__", None)  # A cache, which pickling an instance fills.
+            state: object = (body, slots)
+        else:
+            # The class is the job's code, and its attributes are whatever earlier tasks left on this worker.
+            state = _Uncompared((body, slots))
+        return make, (*arguments, _Uncompared(tracking_id), extra), state, *rest
+
+    def reduce_type_variable(self, variable: object) -> Any:
+        reduced = self.dispatch_table[TypeVar](variable)
+        if reduced[0] is not cloudpickle._make_typevar:
+            return reduced
+        make, (*arguments, tracking_id) = reduced
+        return make, (*arguments, _Uncompared(tracking_id))
+
+
+@functools.lru_cache(maxsize=1024)
+def _reducer_for(cls: type) -> Callable[[_ResultPickler, Any], Any] | None:
+    """`None` for a class whose instances need nothing but `pickle`'s own treatment."""
+    name = _canonical.name_of(cls)
+    if issubclass(cls, type):
+        return _ResultPickler.reduce_class
+    if cls is FunctionType:
+        return _ResultPickler.reduce_function
+    if cls is TypeVar:
+        return _ResultPickler.reduce_type_variable
+    if cls is ObjectRef:
+        return _ResultPickler.reduce_as_usual
+    if name in ("random.Random", "numpy.RandomState"):
+        return _ResultPickler.reduce_generator
+    if name == "numpy.ndarray":
+        return _ResultPickler.reduce_array
+    if _canonical.form_for(cls) is not None:
+        return _ResultPickler.reduce_with_layout
+    module = _canonical.module_that_pickles(cls)
+    if module.partition(".")[0] in _TRANSPARENT_MODULES or module.startswith(_TRANSPARENT_SUBMODULES):
+        return None
+    return _ResultPickler.reduce_opaque
+
+
+def _canonical_digest(pickled: Pickled, classes: dict[str, type]) -> int | None:
+    try:
+        value = _Reloader(pickled, classes).load()
+        if (digest := _native.digest_array(value)) is not None:
+            return digest
+        file = io.BytesIO()
+        pickler = _CanonicalPickler(file)
+        pickler.dump(value)
+        return _native.digest_pickle(file.getvalue(), pickler.buffer_hashes)
+    except Exception:  # The value is still good. It can only be compared byte for byte.
+        return None
+
+
+class _Reloader(pickle.Unpickler):
+    """Loads a pickle in the process that made it, and leaves that process's classes as they are."""
+
+    def __init__(self, pickled: Pickled, classes: dict[str, type]) -> None:
+        data, buffers, handles = pickled
+        super().__init__(io.BytesIO(data), buffers=[buffer.toreadonly() for buffer in buffers])
+        self._substitutes: dict[object, Callable[..., object]] = {
+            _native.handle_at: handles.__getitem__,
+            cloudpickle._make_skeleton_class: lambda *arguments: classes[arguments[-2]],
+            cloudpickle._make_skeleton_enum: lambda *arguments: classes[arguments[-2]],
+            cloudpickle._class_setstate: lambda cls, state: None,
+        }
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return next((new for old, new in self._substitutes.items() if found is old), found)
+
+
+class _CanonicalPickler(_ResultPickler):
+    """Its pickle is only hashed, never loaded."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        self.buffer_hashes: list[int] = []
+        self._stand_ins: dict[pickle.PickleBuffer, int] = {}
+        # The callback must not refer to `self`: the cycle would keep the reloaded value's memory in use.
+        hashes, stand_ins = self.buffer_hashes, self._stand_ins
+
+        def hash_buffer(buffer: pickle.PickleBuffer) -> None:
+            hashes.append(stand_ins[buffer] if buffer in stand_ins else _native.hash_pieces([buffer.raw()]))
+
+        super().__init__(_Notes(), file, protocol=5, buffer_callback=hash_buffer)
+        self.handles = {}
+
+    def reducer_override(self, obj: Any) -> Any:
+        reduce = _reducer_for(type(obj))
+        if reduce is _ResultPickler.reduce_array and not _canonical.has_padding(obj.dtype):
+            return self._reduce_in_c_order(obj)
+        if reduce in (_ResultPickler.reduce_array, _ResultPickler.reduce_with_layout):
+            # As a state rather than as arguments, so that it may refer back to the object.
+            return type(obj), (), _canonical.form_for(type(obj))(obj)  # type: ignore[misc]
+        return super().reducer_override(obj)
+
+    def _reduce_in_c_order(self, array: Any) -> Any:
+        """What `array.copy(order="C")` reduces to, without that copy if its elements are plain bytes."""
+        if array.flags.c_contiguous or (array.dtype.kind in "mM" and array.dtype.isnative):
+            return self.reduce_as_usual(array)
+        if array.dtype.kind not in "biufcSU":
+            return array.copy(order="C").__reduce_ex__(5)
+        make, (stand_in, dtype, _, order) = array.flat[:1].__reduce_ex__(5)
+        self._stand_ins[stand_in] = _native.hash_pieces(_canonical.c_order_pieces(array))
+        return make, (stand_in, dtype, array.shape, order)
