@@ -9,12 +9,14 @@ mod disk;
 mod filler;
 mod heap;
 mod mapping;
+mod private;
 mod tier;
 mod turnstile;
 
 pub use arena::Arena;
 pub use filler::Filler;
 pub use heap::trim_heap;
+pub use private::PrivateView;
 pub use turnstile::Turnstile;
 
 use tenure_core::Checksum;
