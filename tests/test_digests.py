@@ -8,7 +8,12 @@ import sys
 import numpy as np
 import pytest
 
+import tenure
+from support import corpus
+from support.clusters import ON_MODEL
+from support.tasks import get
 from tenure._native import digest
+from tenure.exceptions import NondeterministicTaskError
 
 # Prints the digests of values that are equal in every process, although they pickle differently.
 VALUES = """
@@ -44,7 +49,7 @@ columns = {"desk": names, "risk": np.arange(2500.0), "limit": [None, 1] * 1250}
 values = {
     "set": set(names),
     "frozenset": frozenset([None, *names]),
-    "dict": dict.fromkeys(set(names), 1),
+    "dict": dict.fromkeys(names, set(names[:9])),
     "dataclass": [Trade(name, frozenset(names[:9])) for name in names[:3]],
     "enum": Side.BUY,
     "cycles": Book(names[:50]),
@@ -105,3 +110,173 @@ def test_different_values_have_different_digests():
         *(Point(1), Point(2), scale(1), scale(2), type("A", (), {})(), type("B", (), {})()),
     ]
     assert len({digest(value) for value in values}) == len(values)
+
+
+@pytest.mark.parametrize("name", corpus.SAME)
+def test_layout_is_no_part_of_a_value(name):
+    first, second = corpus.SAME[name]()
+    assert digest(first) == digest(second)
+
+
+@pytest.mark.parametrize("name", corpus.NEAR_MISSES)
+def test_values_that_differ_slightly_have_different_digests(name):
+    values = corpus.NEAR_MISSES[name]()
+    assert len({digest(value) for value in values}) == len(values)
+
+
+def unlike_processes(number: int) -> dict[str, str]:
+    """An environment in which sets are ordered, fresh memory is filled and work is split in its own way."""
+    return {
+        "PYTHONHASHSEED": str(number),
+        "MALLOC_PERTURB_": str(17 * number),
+        "ARROW_DEFAULT_MEMORY_POOL": "system",
+        "POLARS_MAX_THREADS": str(1 + number),
+        "OMP_NUM_THREADS": "1",  # A parallel sum of floats really does vary.
+    }
+
+
+CORPUS_DIGESTS = """
+    from support import corpus
+    from tenure._native import digest
+
+    # The order differs between processes, and so do the caches that libraries have filled by each value's turn.
+    for name in sorted(corpus.VALUES, key=hash):
+        print(digest(corpus.make(name)), name)
+"""
+
+
+def test_the_corpus_has_the_same_digests_under_two_hash_seeds(script):
+    """A node fixes its workers' hash seed, so this needs processes of its own."""
+    programs = [script(CORPUS_DIGESTS, **unlike_processes(number)) for number in (1, 2)]
+    first, second = (set(program.succeed(120).splitlines()) for program in programs)
+    assert first == second
+    assert len({line.split()[0] for line in first}) == len(corpus.VALUES)
+
+
+def outcome(handle) -> str:
+    try:
+        get(handle)
+    except NondeterministicTaskError as error:
+        return str(error)
+    return "read"
+
+
+@pytest.mark.parametrize("library", corpus.LIBRARIES)
+def test_the_corpus_is_rebuilt_on_another_node(cluster, trace, library):
+    @tenure.remote(**ON_MODEL)
+    def make(name):
+        trace.note("make")
+        return corpus.make(name), np.zeros(20_000)  # Large enough to stay on its node.
+
+    os.environ.update(unlike_processes(1))
+    first = cluster.start_model()
+    handles = {name: make.remote(name) for name in corpus.VALUES if name.startswith(library)}
+    get([tenure.remote(**ON_MODEL)(len).remote(handle) for handle in handles.values()])
+    os.environ.update(unlike_processes(2))
+    cluster.replace_model(first)
+    assert {name: outcome(handles[name]) for name in reversed(handles)} == dict.fromkeys(handles, "read")
+    assert trace.count("make") == 2 * len(handles)
+
+
+def outcome_of_a_rebuild(cluster, make) -> str:
+    """`make` is told whether it is on the first node."""
+    first = cluster.start_model()
+    name = first.name
+    task = tenure.remote(**ON_MODEL)(lambda: (make(os.environ["ACCEPTANCE_NODE"] == name), np.zeros(20_000)))
+    handle = task.remote()
+    get(tenure.remote(**ON_MODEL)(len).remote(handle))
+    cluster.replace_model(first)
+    return outcome(handle)
+
+
+def test_a_dict_that_is_rebuilt_in_another_order_is_refused(cluster):
+    error = outcome_of_a_rebuild(cluster, lambda is_first: dict.fromkeys("ab" if is_first else "ba"))
+    assert "order of its dicts" in error
+
+
+def test_a_frame_that_is_rebuilt_with_other_data_is_not_called_incomparable(cluster):
+    error = outcome_of_a_rebuild(cluster, lambda is_first: corpus.make("pandas: frame", int(is_first)))
+    assert "seed" in error
+
+
+class Solver:
+    """Stands for a native object that saves its address along with its data."""
+
+    def __getstate__(self):
+        return {"address": (os.getpid(), id(self))}
+
+
+def test_the_error_names_a_type_that_cannot_be_compared(cluster):
+    error = outcome_of_a_rebuild(cluster, lambda _: {"solver": Solver()})
+    assert "test_digests.Solver, which cannot be compared" in error
+    assert "seed" not in error
+
+
+MAKERS = """
+    import collections
+    import numpy as np
+
+    def defaultdict_of_lambda(rng):
+        return collections.defaultdict(lambda: 0.0, enumerate(rng.random(500).tolist()))
+
+    def closure(rng):
+        knots = np.sort(rng.random(1000))
+        return lambda t: np.interp(t, knots, knots)
+
+    class Party:
+        def __init__(self, name): self.name, self.peers = name, set()
+
+    def objects_in_sets(rng):
+        parties = [Party(i) for i in range(30)]
+        for party in parties:
+            party.peers.update(parties[i] for i in rng.integers(0, 30, 3))
+        return parties
+
+    def polars_group_by(rng):
+        import polars as pl
+        desks = [f"desk-number-{i}" for i in rng.integers(0, 60, 5000)]
+        trades = pl.DataFrame({"desk": desks, "notional": rng.integers(0, 1000, 5000)})
+        return trades.group_by("desk").agg(pl.col("notional").sum()).sort("desk")
+
+    def pandas_nullable_quantile(rng):
+        import pandas as pd
+        marks = pd.Series([i if i % 3 else None for i in range(1000)], dtype="Int64")
+        return marks.groupby(rng.integers(0, 500, 1000)).quantile()
+
+    def scipy_distribution(rng):
+        import scipy.stats
+        return scipy.stats.norm(rng.random(), 1.0)
+
+    def scipy_spline(rng):
+        import scipy.interpolate
+        return scipy.interpolate.UnivariateSpline(np.arange(1001), rng.normal(size=1001))
+
+    def scipy_kd_tree(rng):
+        import scipy.spatial
+        return scipy.spatial.KDTree(rng.normal(size=(1001, 4)))
+
+    def make(name, seed):
+        # The array makes the result large enough to stay on the node that made it.
+        return globals()[name](np.random.default_rng(seed)), np.zeros(100_000)
+    """
+KINDS = [line.split()[1].removesuffix("(rng):") for line in MAKERS.splitlines() if line.endswith("(rng):")]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_deterministic_result_is_readable_after_its_node_dies(site, kind):
+    """The digest must not see what is no part of the value: a node's own paths, addresses, unused bytes,
+    or a library's global random state."""
+    site.write("home/job/makers.py", MAKERS)
+    (first,) = site.add_nodes()
+    driver = site.start(f"""
+        import makers
+        refs = [tenure.remote(makers.make).remote("{kind}", seed) for seed in range(10)]
+        report([run(len, ref, timeout=60) for ref in refs])  # once read, a value may not change
+        pause()
+        report([outcome(lambda: len(tenure.get(ref, timeout=60))) for ref in reversed(refs)])
+        """)
+    assert driver.read() == [2] * 10, driver.output()
+    first.kill()
+    site.add_nodes()
+    driver.go_on()
+    assert driver.read() == [2] * 10, driver.output()[:500]

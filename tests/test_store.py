@@ -4,6 +4,7 @@ import gc
 import os
 import re
 import signal
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -269,3 +270,91 @@ def test_a_worker_killed_while_it_writes_a_result_leaves_no_trace(cluster, trace
     assert (cluster.total("store_objects"), cluster.total("spilled_bytes_total")) == (1, 0)
     del handle
     cluster.wait_until_empty()
+
+
+def test_put_of_an_array_that_another_thread_is_changing_is_not_lost(site):
+    """The checksum must be that of the stored copy. Any mixture of old and new elements will do, and `put`
+    may refuse."""
+    site.add_nodes()
+    driver = site.start("""
+        import threading, numpy as np
+        prices, stop = np.zeros(2_000_000), threading.Event()
+        def feed():
+            while not stop.is_set(): np.add(prices, 1, out=prices)
+        tenure.init()
+        threading.Thread(target=feed, daemon=True).start()
+        refs = [outcome(lambda: tenure.put(prices)) for _ in range(20)]
+        stop.set()
+        report([run(len, ref) for ref in refs if isinstance(ref, tenure.ObjectRef)])
+        """)
+    assert set(driver.read()) <= {2_000_000}, driver.output()[:500]
+
+
+def test_a_result_that_another_thread_is_changing_is_not_lost(cluster, pair):
+    @tenure.remote(**pair[0].pin)
+    def snapshot(order):
+        prices = np.zeros((1000, 1000), order=order)
+        feed = threading.Thread(target=lambda: [np.add(prices, 1, out=prices) for _ in range(200)])
+        feed.start()
+        return prices if order == "F" else {"prices": prices}
+
+    count = tenure.remote(**pair[1].pin, max_retries=0)(len)
+    assert get([count.remote(snapshot.remote(order)) for order in "CF" * 3]) == [1, 1000] * 3
+
+
+WRITERS = """
+    import numpy as np, scipy.linalg, tenure
+    from concurrent.futures import ThreadPoolExecutor
+
+    def add(array):
+        np.add.at(array, (0, 0), 1)
+
+    def factorise(array):
+        scipy.linalg.lu_factor(array.T, overwrite_a=True)
+
+    def add_from_threads(array):
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda row: np.add.at(row, np.arange(len(row)), 1), array))
+
+    def matrix(size, seed=0):
+        return np.random.default_rng(seed).random((size, size))
+
+    def check(array, seed=0):
+        assert np.array_equal(array, matrix(len(array), seed))
+
+    tenure.init(num_cpus=1, object_store_memory=16 << 20)
+    for size in (600, 40, 4):
+        for handle in (tenure.put(matrix(size)), tenure.remote(matrix).remote(size)):
+            written = tenure.get(handle)
+            WRITE(written)
+            tenure.get(tenure.remote(WRITE).options(max_retries=0).remote(handle))
+            check(tenure.get(handle))
+            tenure.get(tenure.remote(check).remote(handle))
+
+    # These use the same memory again, and the first of them are spilled.
+    handles = [tenure.put(matrix(600, seed)) for seed in range(12)]
+    for seed, handle in enumerate(handles):
+        WRITE(tenure.get(handle))
+        check(tenure.get(handle), seed)
+        tenure.get(tenure.remote(check).remote(handle, seed))
+"""
+
+
+@pytest.mark.parametrize("write", ["add", "factorise", "add_from_threads"])
+def test_native_code_that_ignores_the_read_only_flag_changes_no_later_read(script, write):
+    driver = script(WRITERS.replace("WRITE", write))
+    driver.succeed()
+    assert "wrote to a read-only array" in driver.output
+
+
+@pytest.mark.parametrize("faulthandler", ["", "1"])
+def test_any_other_bad_access_still_crashes(script, faulthandler):
+    source = """
+        import mmap, numpy as np, tenure
+        tenure.init(num_cpus=1)
+        view = tenure.get(tenure.put(np.zeros(1 << 20)))
+        np.add.at(np.frombuffer(mmap.mmap(-1, 4096, prot=mmap.PROT_READ)), 0, 1)
+    """
+    driver = script(source, PYTHONFAULTHANDLER=faulthandler)
+    assert driver.exit_code() == -signal.SIGSEGV
+    assert ("Segmentation fault" in driver.output) == bool(faulthandler)

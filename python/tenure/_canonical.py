@@ -19,6 +19,9 @@ _PICKLING_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__")
 _PIECE_BYTES = 1 << 20
 """A strided array is copied in pieces that stay in the cache."""
 
+_PIECE_ROWS = 1 << 14
+"""Polars strings are joined in pieces, so that a column is never copied whole."""
+
 _X87_MANTISSA_BITS, _X87_BYTES = 63, 10
 """An x86 `long double` uses 10 of its 16 bytes."""
 
@@ -81,7 +84,9 @@ def _numpy_array(array: Any) -> object:
     if not has_padding(array.dtype):
         return array
     if array.dtype.names is not None:
-        return array.shape, array.dtype.metadata, [(name, array[name]) for name in array.dtype.names]
+        # A field's description is its type, its offset, and then its title if it has one.
+        fields = [(name, array.dtype.fields[name][2:], array[name]) for name in array.dtype.names]
+        return array.shape, array.dtype.metadata, fields
     parts = numpy.ascontiguousarray(array, array.dtype.newbyteorder("=")).reshape(-1).view("uint8")
     return array.shape, array.dtype, parts.reshape(-1, numpy.longdouble().itemsize)[:, :_X87_BYTES]
 
@@ -100,6 +105,11 @@ def _pandas_blocks(manager: Any) -> object:
 
 def _pandas_nullable_array(array: Any) -> object:
     return array.dtype, array.isna(), array.to_numpy(array.dtype.numpy_dtype, na_value=0)
+
+
+def _pandas_dtype(dtype: Any) -> object:
+    """Columns share one instance, which caches whatever any code in the process has asked of it."""
+    return {name: value for name, value in vars(dtype).items() if name != "_cache"}
 
 
 # Arrow
@@ -200,7 +210,9 @@ def _polars_elements(series: Any) -> object:
     if kind == polars.Binary:
         return _polars_elements(series.bin.encode("hex"))
     if kind == polars.String:
-        return _polars_column(series.str.len_bytes()), hash_pieces([series.str.join("").cast(bytes).item()])
+        pieces = (series.slice(start, _PIECE_ROWS) for start in range(0, len(series), _PIECE_ROWS))
+        text = hash_pieces(piece.str.join("").cast(bytes).item() for piece in pieces)
+        return _polars_column(series.str.len_bytes()), text
     # The codes of categories are handed out by each process, and NumPy has no integers of 128 bits.
     if kind in (polars.Categorical, polars.Decimal) or str(kind).endswith("Int128"):
         return _polars_elements(series.cast(polars.String))
@@ -225,6 +237,14 @@ def _fitpack_spline(spline: Any) -> object:
     return x, y, weights, start, end, degree, smoothing, fit, others
 
 
+# scikit-learn
+
+
+def _text_vectorizer(vectorizer: Any) -> object:
+    """It notes the address of its stop words, to know whether it has checked them."""
+    return {name: value for name, value in vectorizer.__getstate__().items() if name != "_stop_words_id"}
+
+
 # The standard library
 
 
@@ -244,11 +264,13 @@ _FORMS: dict[str, Form] = {
     "numpy.void": _numpy_array,
     "pandas.BaseMaskedArray": _pandas_nullable_array,
     "pandas.BlockManager": _pandas_blocks,
+    "pandas.ExtensionDtype": _pandas_dtype,
     "polars.DataFrame": _polars_frame,
     "polars.Series": _polars_series,
     "pyarrow.Array": _arrow_array,
     "pyarrow.ChunkedArray": _arrow_array,
     "scipy.UnivariateSpline": _fitpack_spline,
     "scipy.cKDTree": _kd_tree,
+    "sklearn._VectorizerMixin": _text_vectorizer,
 }
 """By `name_of`."""

@@ -5,6 +5,7 @@ If the value contains a type that can lay out equal data in several ways, the st
 and each object of such a type is hashed in its canonical form (`_canonical.py`).
 """
 
+import contextlib
 import functools
 import io
 import pickle
@@ -31,13 +32,13 @@ _TRANSPARENT_MODULES = {"dateutil", "numpy", "pandas", "pyarrow", "sklearn", "te
 )
 """Where a class of these packages pickles itself, and has no canonical form, it saves only its value."""
 
-_TRANSPARENT_SUBMODULES = ("polars.datatypes.", "scipy.sparse.", "scipy.stats.")
+_TRANSPARENT_PREFIXES = ("_cython_", "polars.datatypes.", "scipy.sparse.", "scipy.stats.")
 
 
 class DumpedResult(NamedTuple):
     pickled: Pickled
-    canonical_digest: Callable[[], int | None] | None
-    """Takes the digest, if the pickle's own will not do. It returns `None` if it cannot."""
+    canonical_digest: Callable[[], int | str] | None
+    """Takes the digest, if the pickle's own will not do. If it cannot, it returns the name of a type."""
     opaque_type: str | None
     """A type in the value whose pickles may differ although its values are equal."""
 
@@ -45,7 +46,7 @@ class DumpedResult(NamedTuple):
 def dump_result(value: object) -> DumpedResult:
     notes = _Notes()
     pickled = dump_value(value, functools.partial(_ResultPickler, notes))
-    digest = functools.partial(_canonical_digest, pickled, notes.classes) if notes.has_layout else None
+    digest = functools.partial(_canonical_digest, pickled, notes) if notes.layout_type else None
     return DumpedResult(pickled, digest, notes.opaque_type)
 
 
@@ -73,7 +74,8 @@ class _Notes:
     """What a pickler has found in a value."""
 
     def __init__(self) -> None:
-        self.has_layout = False
+        self.layout_type: str | None = None
+        """The first that has a canonical form."""
         self.opaque_type: str | None = None
         self.classes: dict[str, type] = {}
         """Those that are pickled by value, by cloudpickle's tracking id."""
@@ -94,14 +96,14 @@ class _ResultPickler(ValuePickler):
         return super().reducer_override(obj)
 
     def reduce_with_layout(self, obj: object) -> Any:
-        self._notes.has_layout = True
+        self._notes.layout_type = self._notes.layout_type or _full_name(type(obj))
         return self.reduce_as_usual(obj)
 
     def reduce_array(self, array: Any) -> Any:
         return self.reduce_as_usual(array) if _canonical.is_dense(array) else self.reduce_with_layout(array)
 
     def reduce_opaque(self, obj: object) -> Any:
-        self._notes.opaque_type = self._notes.opaque_type or f"{type(obj).__module__}.{type(obj).__name__}"
+        self._notes.opaque_type = self._notes.opaque_type or _full_name(type(obj))
         return self.reduce_as_usual(obj)
 
     def reduce_generator(self, generator: object) -> Any:
@@ -165,22 +167,27 @@ def _reducer_for(cls: type) -> Callable[[_ResultPickler, Any], Any] | None:
     if _canonical.form_for(cls) is not None:
         return _ResultPickler.reduce_with_layout
     module = _canonical.module_that_pickles(cls)
-    if module.partition(".")[0] in _TRANSPARENT_MODULES or module.startswith(_TRANSPARENT_SUBMODULES):
+    if module.partition(".")[0] in _TRANSPARENT_MODULES or module.startswith(_TRANSPARENT_PREFIXES):
         return None
     return _ResultPickler.reduce_opaque
 
 
-def _canonical_digest(pickled: Pickled, classes: dict[str, type]) -> int | None:
-    try:
-        value = _Reloader(pickled, classes).load()
+def _full_name(cls: type) -> str:
+    return f"{cls.__module__}.{cls.__qualname__}"
+
+
+def _canonical_digest(pickled: Pickled, notes: _Notes) -> int | str:
+    """Works from the pickle, because the original objects may have changed since it was made."""
+    with contextlib.suppress(Exception):  # The value is still good. It can only be compared byte for byte.
+        value = _Reloader(pickled, notes.classes).load()
         if (digest := _native.digest_array(value)) is not None:
             return digest
         file = io.BytesIO()
         pickler = _CanonicalPickler(file)
         pickler.dump(value)
-        return _native.digest_pickle(file.getvalue(), pickler.buffer_hashes)
-    except Exception:  # The value is still good. It can only be compared byte for byte.
-        return None
+        if (digest := _native.digest_pickle(file.getvalue(), pickler.buffer_hashes)) is not None:
+            return digest
+    return str(notes.layout_type)
 
 
 class _Reloader(pickle.Unpickler):

@@ -36,14 +36,14 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
         Cause::Freed => freed(*result),
         Cause::Nondeterministic { opaque_type: Some(name) } => NondeterministicTaskError::new_err(format!(
             "{subject} was run again on node {node} to replace a lost value, and the two could not be shown \
-             to be equal. The value contains a {name}, which cannot be compared: it pickles itself, and equal \
-             objects may pickle differently. If the task is deterministic, return that object's data instead, \
-             or give the task verify=False to accept either value."
+             to be equal. The value contains a {name}, which cannot be compared, because equal objects of \
+             that type may pickle differently. If the task is deterministic, return that object's data \
+             instead, or give the task verify=False to accept either value."
         )),
         Cause::Nondeterministic { opaque_type: None } => NondeterministicTaskError::new_err(format!(
             "{subject} was run again on node {node} to replace a lost value, and returned a different one. \
-             Make it deterministic (seed its random numbers, and keep times and addresses out of its value and \
-             out of the order of its dicts), or give it verify=False to accept either."
+             Make it deterministic (seed its random numbers, and let no time or address affect its value \
+             or the order of its dicts and rows), or give it verify=False to accept either."
         )),
         Cause::Corrupt => ObjectLostError::new_err(format!(
             "{subject} is lost: its only copy, on node {node}, is damaged, and no task can rebuild it. \

@@ -14,6 +14,7 @@ use tenure_core::{DISK_BASE, DISK_BYTES, Extent};
 
 use crate::Filler;
 use crate::tier::{Tier, Writable};
+use crate::views::Views;
 
 /// One process's mappings of a store. Clones share them, and they last until the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -23,6 +24,7 @@ pub struct Arena(Arc<Tiers>);
 struct Tiers {
     memory: Tier,
     writable_memory: Writable,
+    views: Views,
     disk: Tier,
 }
 
@@ -38,7 +40,12 @@ impl Arena {
     pub fn from_descriptors([memory, spill]: [OwnedFd; 2]) -> io::Result<Self> {
         let memory = Tier::map(memory.into(), DISK_BASE)?;
         let disk = Tier::map(spill.into(), DISK_BYTES)?;
-        Ok(Self(Arc::new(Tiers { writable_memory: Writable::map(&memory)?, memory, disk })))
+        let writable_memory = Writable::map(&memory)?;
+        Ok(Self(Arc::new(Tiers { memory, writable_memory, views: Views::default(), disk })))
+    }
+
+    pub(crate) fn views(&self) -> &Views {
+        &self.0.views
     }
 
     pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {

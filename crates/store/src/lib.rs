@@ -9,15 +9,15 @@ mod disk;
 mod filler;
 mod heap;
 mod mapping;
-mod private;
 mod tier;
 mod turnstile;
+mod views;
 
 pub use arena::Arena;
 pub use filler::Filler;
 pub use heap::trim_heap;
-pub use private::PrivateView;
 pub use turnstile::Turnstile;
+pub use views::UserView;
 
 use tenure_core::Checksum;
 

@@ -55,8 +55,14 @@ enum Comparison {
     Checksum,
     /// The objects in its pickle.
     Pickle,
-    /// Its canonical form. This Python callable returns the digest, or `None` if it cannot.
+    /// Its canonical form. This Python callable returns the digest, or the name of a type that prevents it.
     Canonical(Py<PyAny>),
+}
+
+#[derive(FromPyObject)]
+enum CanonicalDigest {
+    Taken(u64),
+    PreventedBy(String),
 }
 
 enum Body {
@@ -133,15 +139,26 @@ impl Encoded {
     }
 
     /// The digest of the copy that has this checksum. `of_pickle` is what writing that copy returned.
-    pub fn digest(&self, py: Python<'_>, checksum: Checksum, of_pickle: Option<Digest>) -> PyResult<Digest> {
+    pub fn digest(
+        &mut self,
+        py: Python<'_>,
+        checksum: Checksum,
+        of_pickle: Option<Digest>,
+    ) -> PyResult<Digest> {
         let Comparison::Canonical(take_digest) = &self.comparison else {
             return Ok(of_pickle.unwrap_or(Digest(checksum.0)));
         };
-        let digest: Option<u64> = take_digest.call0(py)?.extract(py)?;
+        let digest = match take_digest.call0(py)?.extract(py)? {
+            CanonicalDigest::Taken(digest) => digest,
+            CanonicalDigest::PreventedBy(name) => {
+                self.opaque_type.get_or_insert(name.into());
+                return Ok(Digest(checksum.0));
+            }
+        };
         // That read the original buffers. If another thread has changed them, it does not describe the copy.
         let layout = self.layout(py);
         let is_unchanged = py.detach(|| layout.hasher().digest()) == checksum.0;
-        Ok(Digest(digest.filter(|_| is_unchanged).unwrap_or(checksum.0)))
+        Ok(Digest(if is_unchanged { digest } else { checksum.0 }))
     }
 
     pub fn take_opaque_type(&mut self) -> Option<Box<str>> {

@@ -1,7 +1,6 @@
 //! A value's bytes in this process, and the read-only buffers through which Python sees them in place.
 //!
-//! An extent stays pinned until the last buffer over it is gone. Each read of a value has memory of its own,
-//! copy-on-write unless it is small, so code that ignores the read-only flag changes only what it was given.
+//! An extent stays pinned, and the store mapped, until the last buffer over it is gone.
 #![allow(unsafe_code)]
 
 use std::ffi::c_int;
@@ -11,26 +10,18 @@ use std::sync::Arc;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use tenure_core::{ALIGNMENT_BYTES, Blob, Extent};
-use tenure_store::{Arena, PrivateView};
+use tenure_store::{Arena, UserView};
 
 use crate::channel::{Channel, Pin};
-
-/// Up to this size a copy costs a fraction of what a mapping does. See journal/writes-through-views.md.
-const MAX_COPIED_BYTES: u64 = 64 * 1024;
 
 pub struct Source(Bytes);
 
 enum Bytes {
     Inline(Blob),
     /// A copy that starts on the same boundary as an extent.
-    Aligned(Vec<u8>, Range<usize>),
+    Aligned(Box<[u8]>, Range<usize>),
     Pinned {
-        extent: Extent,
-        arena: Arena,
-        pin: Pin,
-    },
-    CopyOnWrite {
-        view: PrivateView,
+        view: UserView,
         _pin: Pin,
     },
 }
@@ -41,30 +32,25 @@ impl Source {
     }
 
     pub fn pinned(extent: Extent, arena: &Arena, channel: &Arc<Channel>) -> Self {
-        Self(Bytes::Pinned { extent, arena: arena.clone(), pin: Pin::new(extent, channel) })
+        let pin = Pin::new(extent, channel);
+        Self(match UserView::new(arena, extent) {
+            Ok(view) => Bytes::Pinned { view, _pin: pin },
+            Err(_) => aligned_copy(arena.view(extent)),
+        })
     }
 
     pub(super) fn bytes(&self) -> &[u8] {
         match &self.0 {
             Bytes::Inline(blob) => blob,
             Bytes::Aligned(storage, range) => &storage[range.clone()],
-            Bytes::Pinned { extent, arena, .. } => arena.view(*extent),
-            Bytes::CopyOnWrite { view, .. } => view,
+            Bytes::Pinned { view, .. } => view,
         }
     }
 
-    /// Makes it fit for buffers that the user's code will see.
+    /// Makes it fit for buffers to share.
     pub(super) fn share(self) -> Arc<Self> {
-        let view = match &self.0 {
-            Bytes::Pinned { extent, arena, .. } if extent.len > MAX_COPIED_BYTES => {
-                PrivateView::new(arena, *extent).ok()
-            }
-            _ => None,
-        };
-        Arc::new(Self(match (view, self.0) {
-            (Some(view), Bytes::Pinned { pin, .. }) => Bytes::CopyOnWrite { view, _pin: pin },
-            (_, bytes) => aligned_copy(Self(bytes).bytes()),
-        }))
+        let Bytes::Inline(blob) = &self.0 else { return Arc::new(self) };
+        Arc::new(Self(aligned_copy(blob)))
     }
 
     pub(super) fn buffer(self: &Arc<Self>, range: Range<usize>) -> Buffer {
@@ -74,11 +60,11 @@ impl Source {
 }
 
 fn aligned_copy(bytes: &[u8]) -> Bytes {
-    let mut storage = Vec::<u8>::with_capacity(bytes.len() + ALIGNMENT_BYTES as usize);
+    let mut storage = vec![0; bytes.len() + ALIGNMENT_BYTES as usize].into_boxed_slice();
     let start = storage.as_ptr().align_offset(ALIGNMENT_BYTES as usize);
-    storage.resize(start, 0);
-    storage.extend_from_slice(bytes);
-    Bytes::Aligned(storage, start..start + bytes.len())
+    let range = start..start + bytes.len();
+    storage[range.clone()].copy_from_slice(bytes);
+    Bytes::Aligned(storage, range)
 }
 
 /// Part of a result's value, read-only and in place.

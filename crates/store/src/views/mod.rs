@@ -1,0 +1,88 @@
+//! Views of the store for code that we do not control. A write through one changes nothing that is stored,
+//! and nothing that is read afterwards.
+//!
+//! Some native code ignores a buffer's read-only flag: `numpy.add.at`, or SciPy given `overwrite_a=True`.
+//! That is rare, so views share one read-only mapping, which costs nothing per read. The first write makes
+//! that mapping copy-on-write, and from then on each view gets a mapping of its own.
+//! See journal/writes-through-views.md.
+
+mod private;
+mod shared;
+
+use std::fs::File;
+use std::io;
+use std::ops::Deref;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use tenure_core::Extent;
+
+use self::private::PrivateMapping;
+use self::shared::SharedMapping;
+use crate::Arena;
+
+/// An extent's bytes in place. The extent must stay pinned while this lives.
+pub struct UserView {
+    memory: Memory,
+    /// Keeps the store's file open for the shared mapping.
+    _arena: Arena,
+}
+
+enum Memory {
+    Shared(Arc<SharedMapping>, Extent),
+    Private(PrivateMapping),
+}
+
+impl UserView {
+    /// Fails if the process has too many mappings.
+    pub fn new(arena: &Arena, extent: Extent) -> io::Result<Self> {
+        let (tier, offset) = arena.locate(extent);
+        let shared = if extent.is_on_disk() { None } else { arena.views().shared_mapping(&tier.file) };
+        let memory = match shared {
+            Some(mapping) => Memory::Shared(mapping, extent),
+            None => Memory::Private(PrivateMapping::new(&tier.file, offset, extent.len as usize)?),
+        };
+        Ok(Self { memory, _arena: arena.clone() })
+    }
+}
+
+impl Deref for UserView {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match &self.memory {
+            Memory::Shared(mapping, extent) => mapping.bytes(*extent),
+            Memory::Private(mapping) => mapping.bytes(),
+        }
+    }
+}
+
+/// How a process maps new views of one store's memory.
+#[derive(Debug, Default)]
+pub(crate) struct Views(Mutex<Mode>);
+
+#[derive(Debug, Default)]
+enum Mode {
+    #[default]
+    Unused,
+    Shared(Arc<SharedMapping>),
+    Private,
+}
+
+impl Views {
+    /// `None` once it has been written to, or if it cannot be made.
+    fn shared_mapping(&self, memory: &File) -> Option<Arc<SharedMapping>> {
+        let mut mode = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Mode::Unused = *mode {
+            *mode =
+                SharedMapping::new(memory).map_or(Mode::Private, |mapping| Mode::Shared(Arc::new(mapping)));
+        }
+        if let Mode::Shared(mapping) = &*mode
+            && !mapping.is_written()
+        {
+            return Some(Arc::clone(mapping));
+        }
+        // The pages that were copied are freed with the last view of the old mapping.
+        *mode = Mode::Private;
+        None
+    }
+}
