@@ -7,6 +7,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [holding](holding.md) | Register on a tick, ask the owner on every read, and keep outputs that contain handles. |
 | [borrowed-inputs](borrowed-inputs.md) | Keep a task's outputs until they have cost as much as its borrowed input, and then the input. |
 | [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
+| [canonical-forms](canonical-forms.md) | Hash the graph of a pickle's objects, and hash arrays and tables without their layout. |
 | [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
 | [giving-up](giving-up.md) | With no head a worker's read fails in time too, and what it makes of that waits for the verdict. |
 | [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
@@ -14,6 +15,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 | Memory | |
 |---|---|
+| [writes-through-views](writes-through-views.md) | Make the mapping copy-on-write at the first stray write, rather than map each read. |
 | [lineage](lineage.md) | Cut a history when the value is smaller than it, and otherwise pack it to disk. |
 | [small-results](small-results.md) | Results of 1 KiB and more stay where they were made. |
 | [spilling](spilling.md) | Read a spilled value where it lies, and never restore it. |

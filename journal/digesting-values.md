@@ -3,6 +3,8 @@
 A rebuilt result is compared with the lost one by digest. A false alarm denies a reader a good value,
 which breaks promise 1, so the digest must be equal for equal values in any process.
 
+This is the design of 0.1. [canonical-forms](canonical-forms.md) says what has changed since.
+
 ## The bytes will not do
 
 `tests/test_digests.py` builds ten values in two processes. Hashing their pickles told three of them apart

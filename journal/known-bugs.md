@@ -85,7 +85,10 @@ slack. The simulator had excused every loss of anything that a driver made befor
 Found by the audit, seed 521. A disk that fails a write is believed full for a second. A large output waits three for room,
 but a small one is refused at once, and its four tries took a few milliseconds. Its task now rests a second between tries.
 
-## The digest does not see a dict's order: left
+## The digest does not see a dict's order: left, and later fixed
+
+The reasoning below missed that a program can read a dict's keys before a rebuild and its values after it. See
+[canonical-forms](canonical-forms.md).
 
 A deterministic task's dict could come back in another order only if the order came from addresses, as when it
 is filled from a set of plain objects. That varies from one call to the next, even under one hash seed. To

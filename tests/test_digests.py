@@ -139,7 +139,7 @@ CORPUS_DIGESTS = """
     from support import corpus
     from tenure._native import digest
 
-    # The order differs between processes, and so do the caches that libraries have filled by each value's turn.
+    # The order differs between processes, and so does what libraries have cached by then.
     for name in sorted(corpus.VALUES, key=hash):
         print(digest(corpus.make(name)), name)
 """
@@ -210,6 +210,18 @@ def test_the_error_names_a_type_that_cannot_be_compared(cluster):
     error = outcome_of_a_rebuild(cluster, lambda _: {"solver": Solver()})
     assert "test_digests.Solver, which cannot be compared" in error
     assert "seed" not in error
+
+
+class Unloadable:
+    def __reduce__(self):
+        return int, ("not a number",)
+
+
+def test_a_value_whose_canonical_form_fails_is_still_stored(local):
+    handle = tenure.remote(lambda: (np.ones(3, "g"), Unloadable())).remote()
+    with pytest.raises(ValueError, match="not a number") as raised:
+        get(handle)
+    assert not isinstance(raised.value, tenure.exceptions.TaskError)
 
 
 MAKERS = """

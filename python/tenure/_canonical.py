@@ -16,6 +16,9 @@ Form = Callable[[Any], object]
 
 _PICKLING_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__")
 
+_PLAIN_NUMBERS = "?bBhHiIlLqQefdFD"
+"""NumPy's codes for the numbers that have no padding."""
+
 _PIECE_BYTES = 1 << 20
 """A strided array is copied in pieces that stay in the cache."""
 
@@ -100,7 +103,24 @@ def _masked_array(array: Any) -> object:
 
 def _pandas_blocks(manager: Any) -> object:
     """Which columns share a block depends on how the frame was put together."""
-    return manager.axes, [manager.iget_values(column) for column in range(len(manager.items))]
+    numpy = sys.modules["numpy"]
+    numeric: dict[str, list[Any]] = {}
+    others = {}
+    for block in manager.blocks:
+        if isinstance(block.dtype, numpy.dtype) and block.dtype.char in _PLAIN_NUMBERS:
+            numeric.setdefault(block.dtype.str, []).append(block)
+        else:
+            others |= {int(column): manager.iget_values(column) for column in block.mgr_locs}
+    numbers = [(dtype, _pandas_numbers(manager, numeric[dtype])) for dtype in sorted(numeric)]
+    return manager.axes, numbers, [(column, others[column]) for column in sorted(others)]
+
+
+def _pandas_numbers(manager: Any, blocks: list[Any]) -> object:
+    """The columns of one type. A wide frame usually has them in one block, which is quicker to hash whole."""
+    columns = sorted(column for block in blocks for column in block.mgr_locs.as_array.tolist())
+    is_one_block = blocks[0].mgr_locs.as_array.tolist() == columns
+    arrays = [blocks[0].values] if is_one_block else map(manager.iget_values, columns)
+    return columns, hash_pieces(piece for array in arrays for piece in c_order_pieces(array))
 
 
 def _pandas_nullable_array(array: Any) -> object:
@@ -131,8 +151,9 @@ def _arrow_column(kind: Any, chunks: list[Any]) -> object:
     if isinstance(kind, pa.BaseExtensionType):
         return _arrow_column(kind.storage_type, [chunk.storage for chunk in chunks])
     if types.is_dictionary(kind):  # As in Arrow's own comparison, both parts count.
-        whole = pa.concat_arrays(chunks)
-        return whole.dictionary, whole.indices
+        if not any(chunk.dictionary.null_count for chunk in chunks):  # Arrow cannot merge those.
+            chunks = [pa.concat_arrays(chunks)]
+        return [(chunk.dictionary, chunk.indices) for chunk in chunks]
     if types.is_run_end_encoded(kind):
         return _arrow_column(kind.value_type, [pc.run_end_decode(chunk) for chunk in chunks])
     if types.is_union(kind):

@@ -11,6 +11,7 @@ import decimal
 import enum
 import fractions
 import functools
+import itertools
 import pathlib
 import random
 import re
@@ -149,7 +150,7 @@ def local_dataclass(rng):
 
 
 def local_generic(rng):
-    class Box(typing.Generic[typing.TypeVar("T")]):  # noqa: UP046
+    class Box(typing.Generic[typing.TypeVar("T")]):
         size = rng.random()
 
     return Box()
@@ -221,7 +222,7 @@ NUMPY = {
 PANDAS = {
     "frame": frame,
     "sum by group": lambda rng: frame(rng).groupby("desk")[["price", "lots"]].sum(),
-    "quantile by group": lambda rng: frame(rng).groupby("book").lots.quantile(),
+    "quantile by group": lambda rng: frame(rng).groupby("book").lots.quantile(0.9),
     **{
         f"{how} by group": lambda rng, how=how: frame(rng).groupby("book").lots.agg(how)
         for how in ("min", "first", "mean", "median", "std", "cumsum", "cummax", "rank", "shift", "ohlc")
@@ -290,6 +291,9 @@ ARROW = {
     "flags": lambda rng: pc.greater(table(rng)["lots"][:77], 50),
     "strings": lambda rng: pc.split_pattern(table(rng)["desk"], " "),
     "string views": lambda rng: table(rng)["desk"].cast(pa.string_view()),
+    "null in a dictionary": lambda rng: pa.chunked_array(
+        [pa.array([text, None]).dictionary_encode("encode") for text in "ab"]
+    ),
     "dictionary": lambda rng: table(rng)["lots"].dictionary_encode(),
     "decimals": lambda rng: table(rng)["lots"].cast(pa.decimal128(25, 2)),
     "structs": lambda rng: table(rng).to_struct_array().take([1, None]),
@@ -421,6 +425,10 @@ SAME = {
         pd.DataFrame({"a": [1.0], "b": [2.0]}),
         pd.DataFrame({"a": [1.0]}).assign(b=2.0),
     ),
+    "order of a pandas block": lambda: (
+        pd.DataFrame(SQUARE, columns=list("abcd"))[list("dcba")],
+        pd.DataFrame(dict(zip("dcba", SQUARE.T[::-1], strict=True))),
+    ),
     "under a pandas null": lambda: tuple(
         pd.Series(pd.arrays.IntegerArray(np.array([1, hidden]), np.array([False, True]))) for hidden in (2, 3)
     ),
@@ -509,6 +517,10 @@ NEAR_MISSES = {
         *(pd.DataFrame({"a": [3, 4], "b": [1, 2]}), pd.DataFrame({"a": [1, 2], "b": [3, 4]}, [1, 0])),
         *(pd.Series([1, 2], name=name) for name in "ab"),
     ],
+    "pandas columns": lambda: [
+        pd.DataFrame(dict(zip("abc", row, strict=True)), [0]) for row in itertools.permutations([0, 0.0, "0"])
+    ],
+    "pandas blocks": lambda: [pd.DataFrame(each) for each in (SQUARE, SQUARE.T, nudged(SQUARE))],
     "pandas categories": lambda: [
         pd.Categorical(["a"], list(names), ordered) for names in ("a", "ab") for ordered in (False, True)
     ],
