@@ -1,9 +1,11 @@
 """A rebuild is checked by its digest, so equal values must share one, and different values must not."""
 
 import collections
+import gc
 import os
 import subprocess
 import sys
+import weakref
 
 import numpy as np
 import pytest
@@ -122,6 +124,16 @@ def test_layout_is_no_part_of_a_value(name):
 def test_values_that_differ_slightly_have_different_digests(name):
     values = corpus.NEAR_MISSES[name]()
     assert len({digest(value) for value in values}) == len(values)
+
+
+def test_a_digest_keeps_no_class_alive():
+    """A class that a task defined may hold handles and views."""
+    instance = type("Model", (), {})()
+    digest([instance, np.ones(3, "g")])
+    cls = weakref.ref(type(instance))
+    del instance
+    gc.collect()
+    assert cls() is None
 
 
 def unlike_processes(number: int) -> dict[str, str]:

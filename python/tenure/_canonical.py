@@ -5,7 +5,6 @@ Two objects of one type have equal forms exactly if they hold equal data. A form
 replace bulky data by its hash. No library is imported here before a value of its own has been met.
 """
 
-import functools
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -29,7 +28,6 @@ _X87_MANTISSA_BITS, _X87_BYTES = 63, 10
 """An x86 `long double` uses 10 of its 16 bytes."""
 
 
-@functools.lru_cache(maxsize=1024)
 def form_for(cls: type) -> Form | None:
     """A subclass has the form of its base, unless it pickles itself and so may have more to its value."""
     for base in cls.__mro__:
@@ -105,7 +103,7 @@ def _pandas_blocks(manager: Any) -> object:
     """Which columns share a block depends on how the frame was put together."""
     numpy = sys.modules["numpy"]
     numeric: dict[str, list[Any]] = {}
-    others = {}
+    others: dict[int, object] = {}
     for block in manager.blocks:
         if isinstance(block.dtype, numpy.dtype) and block.dtype.char in _PLAIN_NUMBERS:
             numeric.setdefault(block.dtype.str, []).append(block)

@@ -15,6 +15,7 @@ import uuid
 from collections.abc import Callable
 from types import FunctionType
 from typing import Any, NamedTuple, TypeVar
+from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
@@ -148,8 +149,20 @@ class _ResultPickler(ValuePickler):
         return make, (*arguments, _Uncompared(tracking_id))
 
 
-@functools.lru_cache(maxsize=1024)
-def _reducer_for(cls: type) -> Callable[[_ResultPickler, Any], Any] | None:
+Reducer = Callable[[_ResultPickler, Any], Any]
+
+_reducers: WeakKeyDictionary[type, Reducer | None] = WeakKeyDictionary()
+"""Weak, because a class that a task defined may hold handles and views."""
+
+
+def _reducer_for(cls: type) -> Reducer | None:
+    try:
+        return _reducers[cls]
+    except KeyError:
+        return _reducers.setdefault(cls, _choose_reducer(cls))
+
+
+def _choose_reducer(cls: type) -> Reducer | None:
     """`None` for a class whose instances need nothing but `pickle`'s own treatment."""
     name = _canonical.name_of(cls)
     if issubclass(cls, type):
