@@ -153,6 +153,7 @@ fn ending(returns: u32, rng: &mut Rng) -> Ending {
         payload: Payload::Bytes(vec![0; if rng.bool() { 1 } else { 2000 }].into()),
         checksum: Checksum(rng.u64(..2)),
         digest: Digest(rng.u64(..2)),
+        opaque_type: None,
         inner: Vec::new(),
     };
     Ending::Returned { outputs: (0..returns).map(output).collect(), loaded_names: false, ran_us: 1 }
