@@ -1,4 +1,4 @@
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import Future
 from types import GenericAlias
 from typing import Any, Generic, Self, TypeVar, final
@@ -15,8 +15,11 @@ __all__ = [
     "Worker",
     "__version__",
     "digest",
+    "digest_array",
+    "digest_pickle",
     "fork_workers",
     "handle_at",
+    "hash_pieces",
     "list_files",
     "load_name",
     "run_command",
@@ -133,6 +136,9 @@ class Worker:
     def take_interrupt(self) -> bool: ...
 
 def digest(value: object) -> int: ...
+def digest_array(value: object) -> int | None: ...
+def digest_pickle(pickle: bytes, buffer_hashes: list[int]) -> int | None: ...
+def hash_pieces(pieces: Iterable[Any]) -> int: ...
 def fork_workers(fork: Callable[[], int]) -> Newborn | None: ...
 def handle_at(index: int) -> ObjectRef[Any]: ...
 def list_files(root: str, excludes: Sequence[str]) -> list[str]: ...
