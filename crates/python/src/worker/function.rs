@@ -1,30 +1,61 @@
 //! A template in a worker: its function, unpickled once if that is allowed, and how to read its outcome.
 
-use std::sync::Arc;
+use std::mem;
+use std::sync::{Arc, OnceLock};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
+use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 use tenure_codec::Program;
-use tenure_core::{Cover, Template};
+use tenure_core::{Cover, Template, TemplateId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::session::Session;
 use crate::{holds, value};
 
+type Unpickled = Arc<OnceLock<Py<PyAny>>>;
+
+/// The templates that the node has defined to this worker.
+///
+/// Templates that differ only in their options share one unpickled function, and therefore its globals.
+#[derive(Default)]
+pub struct Functions {
+    templates: FxHashMap<TemplateId, Function>,
+    by_pickle_hash: FxHashMap<u128, Unpickled>,
+    /// From before the last `undefine_all`, so that a function that is still in use keeps its globals.
+    previous_by_pickle_hash: FxHashMap<u128, Unpickled>,
+}
+
+impl Functions {
+    pub fn define(&mut self, template: Arc<Template>) {
+        let Program { function, num_returns, .. } = program(&template);
+        let hash = xxh3_128(function);
+        let previous = self.previous_by_pickle_hash.remove(&hash);
+        let cached = Arc::clone(self.by_pickle_hash.entry(hash).or_insert(previous.unwrap_or_default()));
+        self.templates.insert(template.id, Function { template, num_returns: num_returns as usize, cached });
+    }
+
+    pub fn undefine_all(&mut self) {
+        self.templates.clear();
+        self.previous_by_pickle_hash = mem::take(&mut self.by_pickle_hash);
+    }
+
+    pub fn get(&mut self, id: TemplateId) -> &mut Function {
+        self.templates.get_mut(&id).expect("it was defined first")
+    }
+}
+
 pub struct Function {
     pub template: Arc<Template>,
     num_returns: usize,
-    cached: Option<Py<PyAny>>,
+    cached: Unpickled,
 }
 
 impl Function {
-    pub fn new(template: Arc<Template>) -> Self {
-        Self { num_returns: program(&template).num_returns as usize, template, cached: None }
-    }
-
     pub fn load<'py>(&mut self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
-        if let Some(cached) = &self.cached {
+        if let Some(cached) = self.cached.get() {
             return Ok(cached.bind(py).clone());
         }
         let Program { mentions, function, .. } = program(&self.template);
@@ -32,7 +63,7 @@ impl Function {
         let function = value::unpickle(&PyBytes::new(py, function), None, handles)?;
         // Otherwise the cache would hold the function's handles after its last task.
         if mentions.is_empty() {
-            self.cached = Some(function.clone().unbind());
+            self.cached.get_or_init(|| function.clone().unbind());
         }
         Ok(function)
     }

@@ -13,13 +13,12 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use pyo3::prelude::*;
-use rustc_hash::FxHashMap;
-use tenure_core::{Reply, Request, TemplateId};
+use tenure_core::{Reply, Request};
 use tenure_store::Turnstile;
 
 pub use self::activity::Activity;
 pub use self::birth::{Newborn, fork_workers};
-use self::function::Function;
+use self::function::Functions;
 use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
@@ -54,21 +53,20 @@ impl Worker {
         let session = &self.client.get().session;
         let (channel, mut numbered) = (&session.channel, session.number(0));
         let mut performer = Performer::new(self.client.get());
-        let mut functions = FxHashMap::<TemplateId, Function>::default();
+        let mut functions = Functions::default();
         let mut collect_at = None;
         loop {
             let timeout = collect_at.map(|_| COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
                 Some(Reply::Run(assignment)) if self.turnstile.claim(assignment.turn) => {
-                    let function = functions.get_mut(&assignment.template).expect("it was defined first");
-                    performer.run(py, function, assignment)?;
+                    performer.run(py, functions.get(assignment.template), assignment)?;
                     if collect_at.is_none() && channel.has_leases() {
                         collect_at = Some(Instant::now() + COLLECT_WITHIN);
                     }
                 }
                 Some(Reply::Run(_)) | None => {}
-                Some(Reply::Define(template)) => drop(functions.insert(template.id, Function::new(template))),
-                Some(Reply::UndefineAll) => functions.clear(),
+                Some(Reply::Define(template)) => functions.define(template),
+                Some(Reply::UndefineAll) => functions.undefine_all(),
                 Some(Reply::Retire) => {
                     // In this order, or a thread could submit and end between the two.
                     let is_busy = has_user_threads.call0()?.is_truthy()?;
