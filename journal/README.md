@@ -38,6 +38,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | For users | |
 |---|---|
 | [shipping-code](shipping-code.md) | Local modules travel by content hash, outside the store. |
+| [verifying-code](verifying-code.md) | Verify a node's copy of the code in each worker, and let the kernel say when to look again. |
 | [observing](observing.md) | Ask the owners when somebody wants to know, and send the head nothing. |
 
 | The evidence | |

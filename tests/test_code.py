@@ -20,6 +20,7 @@ from support.tasks import finish, get
 from support.trace import eventually
 from tenure._code import cache
 from tenure._code.parcels import Archive
+from tenure._code.unpacked import Unpacked
 
 PRICING = {
     "pricing/__init__.py": "from pricing.curves import discount",
@@ -321,7 +322,7 @@ def test_the_cache_fetches_once_and_evicts_only_what_is_unused(tmp_path, monkeyp
     monkeypatch.setenv("TENURE_CODE_FOLDER", str(root))
     driver, archive = CountingDriver(), Archive.of_files({"this.py": __file__})
     archive.offer(driver)
-    workers = [threading.Thread(target=cache.folder_of, args=(archive.parcel, driver)) for _ in range(8)]
+    workers = [threading.Thread(target=Unpacked, args=(archive.parcel, driver)) for _ in range(8)]
     for step in (threading.Thread.start, threading.Thread.join):
         list(map(step, workers))
     assert len(driver.wanted) == 1

@@ -11,6 +11,7 @@ import signal
 import sys
 
 from tenure import _native, _worker
+from tenure._code import parcels
 
 
 def main() -> None:
@@ -36,6 +37,7 @@ def _warm_up() -> None:
     """NumPy is a quarter of an idle node's memory, so it waits until a worker is first ordered."""
     with contextlib.suppress(Exception):  # If it is broken, the task that imports it will say so.
         import numpy  # noqa: F401
+    parcels.load_unpacker()
     # The collector writes to each object that it visits, which would copy these pages into every worker.
     gc.freeze()
 

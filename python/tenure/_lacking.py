@@ -7,7 +7,7 @@ _GPUS = "tenure does not manage GPUs. Offer them as a resource, and ask for it w
 GROUPS = "tenure has no placement groups or labels. Give nodes named resources, and ask for those."
 GRAPHS = "tenure has no lazy graphs. Pass handles from call to call, or use tenure.dask."
 _LIBRARY = "tenure runs tasks, and has none of Ray's libraries. See tenure.dask and the joblib backend."
-_PACKAGES = "tenure installs no packages. Install them on each node, or send pure Python in py_modules."
+_PACKAGES = "tenure installs no packages. Install them on each node, or send their wheels in py_modules."
 
 
 def _each(why: str, names: str) -> dict[str, str]:

@@ -14,6 +14,7 @@ from typing import Any
 
 import cloudpickle
 
+from tenure import _ufuncs
 from tenure._code import sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, handle_at
@@ -28,6 +29,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, obj: object) -> Any:
         if type(obj) is ObjectRef:
             return handle_at, (self.handles.setdefault(obj, len(self.handles)),)
+        if type(obj).__name__ == "ufunc" and (by_name := _ufuncs.reduce(obj)) is not None:
+            return by_name
         reduce = REDUCERS.get((getattr(type(obj), "__module__", ""), type(obj).__name__))
         if reduce is not None and (reduced := reduce(obj)) is not None:
             return reduced

@@ -1,7 +1,7 @@
 """`remote`, and the functions that it makes.
 
 A function is pickled once, at its first call, and each set of options makes one template of it. After
-that a call costs one set lookup here and one call into Rust.
+that a call costs two looks at a set here and one call into Rust.
 """
 
 import functools
@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, TypeVar, Unpack, overload
 
 from tenure import _lacking, _session
+from tenure._code import reloads, sender
 from tenure._native import Client, Code, ObjectRef, Template
 from tenure._options import Options, TaskOptions
 
@@ -84,6 +85,8 @@ class RemoteFunction(Generic[Handles_co]):
         if shape not in self._function.accepted_shapes:
             self._function.check_call(shape, args, kwargs)
         client = _session.current or _session.client()
+        if reloads.suspects and (code := sender.current) is not None:
+            code.note_function()
         template = self._template
         if template is None or not client.defined(template):
             template = self._template = self._function.template(client, self._options)

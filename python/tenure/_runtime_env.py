@@ -38,6 +38,10 @@ class RuntimeEnv(NamedTuple):
     def archives(self) -> list[Archive]:
         return [self.working_dir, *self.py_modules] if self.working_dir else self.py_modules
 
+    def module_names(self) -> set[str]:
+        """The top-level modules that tasks take from this environment, whatever else there is."""
+        return local.regular_module_names(name for archive in self.archives() for name in archive.names)
+
     def within_working_dir(self, path: str) -> str | None:
         """The path relative to the working directory, if it is in it."""
         folder = self.working_dir_path

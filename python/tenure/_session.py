@@ -6,7 +6,7 @@ import threading
 from collections.abc import Mapping
 
 from tenure import _companions, _lacking, _output
-from tenure._code import local, sender
+from tenure._code import packages, sender
 from tenure._native import Client
 from tenure._options import check_amount, check_resources
 from tenure._runtime_env import RuntimeEnv
@@ -80,6 +80,7 @@ def init(
                 "Give them to `tenure node` instead."
             )
         env = RuntimeEnv.pack({} if runtime_env is None else runtime_env)
+        installed = packages.Inventory.of_this_process()
         driver = Client.start_driver(
             address=address,
             port=_port(),
@@ -87,19 +88,11 @@ def init(
             resources=() if resources is None else check_resources("resources", resources),
             store_bytes=None if object_store_memory is None else _store_bytes(object_store_memory),
             weight=_positive("weight", weight),
-            setup=Setup.of_this_process(env, bool(log_to_driver)).encode(),
+            setup=Setup.of_this_process(env, installed, bool(log_to_driver)).encode(),
         )
-        _send_code(driver, env)
+        sender.current = sender.Sender(driver, env, installed)
         current, _notices = driver, _output.show_notices(driver)
     _companions.introduce()
-
-
-def _send_code(driver: Client, env: RuntimeEnv) -> None:
-    for archive in env.archives():
-        archive.offer(driver)
-    names = local.module_names(name for archive in env.archives() for name in archive.names)
-    folders = {path for path in local.import_paths() if env.within_working_dir(path)}
-    sender.current = sender.Sender(driver, names, folders)
 
 
 def shutdown() -> None:
@@ -109,8 +102,10 @@ def shutdown() -> None:
         if current is None or _notices is None:
             return
         leaving, notices, current, _notices = current, _notices, None, None
-        sender.current = None
+        code, sender.current = sender.current, None
         leaving.close()
+        if code is not None:
+            code.stop()
         if notices is not threading.current_thread():
             notices.join()
 

@@ -8,40 +8,58 @@ import json
 import os
 import re
 import sys
+from importlib.machinery import PathFinder
 from typing import NamedTuple
 
-from tenure._code import cache, local
+from tenure._code import folders, local, packages, parcels
+from tenure._code.guard import Guard
 from tenure._code.importer import Importer
 from tenure._code.parcels import Parcel
-from tenure._native import Client
+from tenure._native import Client, FolderWatch
 from tenure._runtime_env import RuntimeEnv
+
+# What a worker may have imported before it learns of its job.
+_PRELOADED = sys.stdlib_module_names | {"cloudpickle", "numpy", "tblib"}
 
 
 class Setup(NamedTuple):
-    folder: str | None
-    import_paths: list[str]
-    """Those that are relative are within the working directory."""
     working_dir: Parcel | None
     py_modules: list[Parcel]
+    job_key: str
+    """Names the job's own copy of its working directory on a node."""
+    folder: tuple[str, int] | None
+    """The driver's current directory, and its owner."""
+    import_paths: list[tuple[str, str | None]]
+    """Each with its `folders.identity`. Those that are relative are within the working directory."""
+    replaced_modules: list[str]
+    """Modules that a worker may have preloaded, and of which the job has its own."""
+    packages_checksum: str
     env_vars: dict[str, str]
     log_to_driver: bool
 
     @classmethod
-    def of_this_process(cls, env: RuntimeEnv, log_to_driver: bool) -> "Setup":
+    def of_this_process(cls, env: RuntimeEnv, installed: packages.Inventory, log_to_driver: bool) -> "Setup":
         folder = None
-        with contextlib.suppress(FileNotFoundError):
-            folder = os.getcwd()
+        with contextlib.suppress(OSError):
+            folder = os.getcwd(), os.stat(".").st_uid
         # A worker has its own interpreter, whose libraries must not be hidden by this one's.
-        paths = [env.within_working_dir(path) or path for path in local.import_paths()]
-        working_dir = None if env.working_dir is None else env.working_dir.parcel
-        py_modules = [archive.parcel for archive in env.py_modules]
-        return cls(folder, paths, working_dir, py_modules, env.env_vars, log_to_driver)
+        paths = local.import_paths()
+        return cls(
+            working_dir=None if env.working_dir is None else env.working_dir.parcel,
+            py_modules=[archive.parcel for archive in env.py_modules],
+            job_key=os.urandom(8).hex(),
+            folder=folder,
+            import_paths=[(env.within_working_dir(path) or path, folders.identity(path)) for path in paths],
+            replaced_modules=_replaced_modules(env),
+            packages_checksum=installed.checksum(),
+            env_vars=env.env_vars,
+            log_to_driver=log_to_driver,
+        )
 
     @classmethod
     def decode(cls, data: bytes) -> "Setup":
-        folder, paths, working_dir, py_modules, *rest = json.loads(data)
-        py_modules = [Parcel(*parcel) for parcel in py_modules]
-        return cls(folder, paths, working_dir and Parcel(*working_dir), py_modules, *rest)
+        working_dir, py_modules, *rest = json.loads(data)
+        return cls(working_dir and Parcel(*working_dir), [Parcel(*parcel) for parcel in py_modules], *rest)
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()
@@ -54,17 +72,36 @@ class Setup(NamedTuple):
 
         return {**os.environ, **{name: expand(value) for name, value in self.env_vars.items()}}
 
-    def apply(self, client: Client) -> None:
-        """Prepares a worker. On another machine than the driver's, the driver's own paths need not exist."""
-        sent = [cache.folder_of(parcel, client) for parcel in self.py_modules]
+    def apply(self, client: Client) -> FolderWatch:
+        """Prepares a worker, and returns the watch on the files that it is sent."""
+        parcels.load_unpacker()
+        differences = packages.Differences(client, self.packages_checksum)
+        guard = Guard(client)
+        importer = Importer(client, guard, differences)
+        sent = [importer.add_py_module(parcel) for parcel in self.py_modules]
         if self.working_dir is not None:
-            sent.insert(0, cache.folder_of(self.working_dir, client))
-            os.chdir(sent[0])
+            sent.insert(0, guard.enter_working_dir(self.working_dir, self.job_key))
         elif self.folder is not None:
             with contextlib.suppress(OSError):
-                os.chdir(self.folder)
+                if os.stat(self.folder[0]).st_uid == self.folder[1]:  # Anybody might have made it here.
+                    os.chdir(self.folder[0])
         if sent:
             os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [*sent, os.environ.get("PYTHONPATH")]))
-        paths = [*sent, *(os.path.abspath(path) for path in self.import_paths if os.path.exists(path))]
-        sys.path[:] = dict.fromkeys([*paths, *sys.path])
-        Importer(client).install()
+        paths = [
+            os.path.abspath(path)
+            for path, identity in self.import_paths
+            if not os.path.isabs(path) or folders.is_same(path, identity)
+        ]
+        sys.path[:] = dict.fromkeys([*sent, *paths, *sys.path])
+        if self.replaced_modules:
+            for name in [name for name in sys.modules if name.partition(".")[0] in self.replaced_modules]:
+                del sys.modules[name]
+        sys.meta_path.insert(0, importer)
+        return guard.watch
+
+
+def _replaced_modules(env: RuntimeEnv) -> list[str]:
+    candidates = set().union(*map(local.candidates_in, local.search_path())) & _PRELOADED
+    specs = (local.spec_of(name) or PathFinder.find_spec(name) for name in candidates)
+    own = {spec.name for spec in specs if spec is not None and local.locations(spec)}
+    return sorted(own | env.module_names() & _PRELOADED)

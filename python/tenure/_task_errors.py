@@ -20,6 +20,11 @@ from tblib import Traceback
 from tenure.exceptions import TaskError
 
 _HEADLINE_LENGTH = 300
+_FILE_NOT_SENT = (
+    "That path is in the node's copy of the job's code, and the driver did not send such a file. Only files "
+    "inside a package travel with it, unless git ignores them or they are too large. Send it with "
+    "runtime_env['working_dir'], or give its content to the task."
+)
 
 # What the interpreter itself keeps in an exception. A subclass may hide either behind a property that raises.
 _ARGS, _TRACEBACK = vars(BaseException)["args"], vars(BaseException)["__traceback__"]
@@ -49,6 +54,8 @@ def pack(error: BaseException) -> bytes:
     text, trace = _format(error), _TRACEBACK.__get__(error)
     if isinstance(error, ModuleNotFoundError) and not isinstance(error, TaskError):
         text += f"\n{_missing_module(error)}"
+    if isinstance(error, FileNotFoundError) and not isinstance(error, TaskError) and _is_in_sent_code(error):
+        text += f"\n{_FILE_NOT_SENT}"
     frames = None
     with contextlib.suppress(Exception):
         frames = Traceback(trace).to_dict()
@@ -93,6 +100,11 @@ def _format(error: BaseException) -> str:
     except Exception:  # It looks for notes and causes, in attributes that may raise.
         frames = "".join(traceback.format_tb(_TRACEBACK.__get__(error)))
         return f"Traceback (most recent call last):\n{frames}{type(error).__name__}: {_summary(error)}\n"
+
+
+def _is_in_sent_code(error: FileNotFoundError) -> bool:
+    folder, path = os.environ.get("TENURE_CODE_FOLDER"), vars(OSError)["filename"].__get__(error)
+    return folder is not None and isinstance(path, str) and path.startswith(folder)
 
 
 def _missing_module(error: ModuleNotFoundError) -> str:

@@ -21,9 +21,9 @@ _IMPORT_POLL_S = 0.01
 
 
 def restart_if_needed(newborn: Newborn) -> None:
-    """A job's variables must be set before any library reads them, and the fork server's already have."""
+    """The fork server has loaded NumPy, which can neither read a job's variables again nor be replaced."""
     setup = Setup.decode(newborn.setup)
-    if setup.env_vars:
+    if setup.env_vars or "numpy" in setup.replaced_modules:
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
         descriptors = map(str, newborn.bequeath())
         os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
@@ -37,8 +37,9 @@ def run(newborn: Newborn) -> NoReturn:
     try:
         setup = Setup.decode(newborn.setup)
         worker = newborn.start()
+        files = setup.apply(worker.client)
         _prepare(worker, setup)
-        worker.serve(_has_user_threads)
+        worker.serve(_has_user_threads, files)
         code = 0
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
@@ -53,7 +54,6 @@ def run(newborn: Newborn) -> NoReturn:
 
 
 def _prepare(worker: Worker, setup: Setup) -> None:
-    setup.apply(worker.client)
     _session.current = worker.client
     _companions.introduce()
     worker.forward_descriptors(setup.log_to_driver)

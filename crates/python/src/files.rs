@@ -1,12 +1,39 @@
-//! Which of a folder's files travel to other machines.
+//! Which of a folder's files travel to other machines, and the checksum that they are verified with there.
 
 use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use ignore::gitignore::GitignoreBuilder;
 use ignore::{DirEntry, WalkBuilder};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
+
+#[pyfunction]
+pub fn checksum(data: &[u8]) -> String {
+    format!("{:032x}", xxh3_128(data))
+}
+
+/// The [`checksum`] of a file's content, or `None` if it cannot be read.
+#[pyfunction]
+pub fn file_checksum(py: Python<'_>, path: PathBuf) -> Option<String> {
+    py.detach(|| hash_file(&path)).ok().map(|hash| format!("{hash:032x}"))
+}
+
+fn hash_file(path: &Path) -> io::Result<u128> {
+    let (mut file, mut hasher) = (BufReader::with_capacity(64 << 10, File::open(path)?), Xxh3::new());
+    loop {
+        let chunk = file.fill_buf()?;
+        if chunk.is_empty() {
+            return Ok(hasher.digest128());
+        }
+        hasher.update(chunk);
+        let length = chunk.len();
+        file.consume(length);
+    }
+}
 
 /// The files under `root` that neither a `.gitignore` nor `excludes`, in the same syntax, leaves out.
 #[pyfunction]

@@ -40,9 +40,12 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<completions::Completions>()?;
     module.add_class::<handle::ObjectRef>()?;
     module.add_class::<template::Code>()?;
+    module.add_class::<worker::FolderWatch>()?;
     module.add_class::<template::Template>()?;
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
+    module.add_function(wrap_pyfunction!(files::checksum, module)?)?;
+    module.add_function(wrap_pyfunction!(files::file_checksum, module)?)?;
     module.add_function(wrap_pyfunction!(files::list_files, module)?)?;
     module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest, module)?)?;

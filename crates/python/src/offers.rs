@@ -9,6 +9,9 @@ use rustc_hash::FxHashMap;
 use tenure_core::{Blob, Request, Wanter};
 use tenure_node::Requests;
 
+/// A key with this prefix only tells the driver something. The worker does not wait for the driver's GIL.
+const REPORT_PREFIX: &str = "report/";
+
 #[derive(Default)]
 pub struct Offers {
     requests: OnceLock<Requests>,
@@ -39,6 +42,11 @@ impl Offers {
         match entries.get_mut(key) {
             Some(Entry::Offered(blob)) => self.supply(wanter, blob),
             Some(Entry::Wanted(wanters)) => wanters.push(wanter),
+            None if key.starts_with(REPORT_PREFIX) => {
+                entries.insert(key.to_owned(), Entry::Offered(Blob::default()));
+                self.supply(wanter, &Blob::default());
+                return false;
+            }
             None => {
                 entries.insert(key.to_owned(), Entry::Wanted(vec![wanter]));
                 return false;

@@ -3,10 +3,15 @@
 | Module | Runs in | Subject |
 |---|---|---|
 | `parcels` | both | Files, packed and named by their content |
+| `folders` | both | Whether a path on a node is the very folder that the driver has there |
+| `packages` | both | Installed packages, and the warning that a node has other versions |
 | `local` | the driver | Which modules are the user's own, and which files they have |
 | `sender` | the driver | Freezes those modules, and offers them to the job's workers |
-| `cache` | a worker | Parcels on the node's disk, each fetched once |
+| `reloads` | the driver | Warns when the driver runs another version of a module than it sent |
+| `cache` | a worker | Space for parcels on the node's disk |
+| `unpacked` | a worker | One parcel's files there, verified and repaired |
+| `guard` | a worker | Keeps those files right while the worker lives |
 | `importer` | a worker | Imports a module from its parcel |
 
-**A job has one version of each module.** The driver packs it once, and never looks at its files again.
+**A job has one version of each module.** The driver packs it once, and never sends another.
 """

@@ -1,4 +1,7 @@
-"""The worker's side: the driver's local modules come from their parcels, whatever else this machine has."""
+"""The worker's side: the driver's local modules come from their parcels, whatever else this machine has.
+
+Python holds its global import lock while it calls `find_spec`, so nothing here may import a new module.
+"""
 
 import json
 import os
@@ -6,38 +9,68 @@ import sys
 from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
+from typing import Any, NamedTuple
 
-from tenure._code import cache
+from tenure._code import folders, local
+from tenure._code.guard import Guard
+from tenure._code.packages import Differences
 from tenure._code.parcels import Parcel
 from tenure._native import Client
 
 
+class _Place(NamedTuple):
+    import_path: str
+    original: str | None
+    """The driver's own file or folder, if this worker sees the very same one."""
+
+
 class Importer:
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, guard: Guard, differences: Differences) -> None:
         self._client = client
+        self._guard = guard
+        self._differences = differences
         self._names: frozenset[str] = frozenset()
         self._names_asked_in: str | None = None
-        self._places: dict[str, tuple[str, str]] = {}
-        """For each top-level module: its import path here, and its location on the driver's machine."""
+        self._places: dict[str, _Place] = {}
+        self._py_module_names: set[str] = set()
 
-    def install(self) -> None:
-        sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
+    def add_py_module(self, parcel: Parcel) -> str:
+        """Returns the entry that the caller must put on `sys.path`."""
+        copy = self._guard.add(parcel)
+        self._py_module_names |= local.module_names(name for name in copy.manifest if name.endswith(".py"))
+        return copy.folder
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
         top = name.partition(".")[0]
-        if name == top and top not in self._places and self._client.is_open and self._may_be_local(top):
-            self._fetch(top)
-        if top not in self._places:
+        if name == top and top not in self._places and self._client.is_open:
+            if top in sys.builtin_module_names:
+                return None
+            if self._may_be_local(top):
+                self._fetch(top)
+            if top not in self._places:
+                self._differences.note_import(top)
+        if top not in self._places and top not in self._py_module_names:
             return None
-        here, there = self._places[top]
-        spec = PathFinder.find_spec(name, path or [here], target)
-        if spec is not None and spec.origin and spec.origin.startswith(here) and spec.origin.endswith(".py"):
-            # The code is the parcel's. But where the driver's files are at hand, `__file__` leads to them.
-            _, slash, within = os.path.relpath(spec.origin, here).partition("/")
-            if os.path.exists(original := there + slash + within):
-                spec.origin = original
+        spec = self._find_in_parcels(name, list(sys.path if path is None else path), target)
+        if spec is not None and (place := self._places.get(top)) is not None:
+            _point_at_original(spec, place)
+        return spec
+
+    def _find_in_parcels(self, name: str, path: list[str], target: ModuleType | None) -> ModuleSpec | None:
+        """Looks there first, or a package of the node's would hide a namespace package of the job's."""
+        sent = [entry for entry in path if self._guard.is_sent(entry)]
+        if (place := self._places.get(name)) is not None:
+            sent.insert(0, place.import_path)
+        spec = PathFinder.find_spec(name, list(dict.fromkeys(sent)), target)
+        if spec is not None and spec.loader is None:
+            # A namespace package may have installed parts too, which come from the node.
+            parts: Any = spec.submodule_search_locations
+            for entry in path:
+                part = os.path.join(entry, name.rpartition(".")[2])
+                if entry not in sent and os.path.isdir(part):
+                    parts.append(part)
         return spec
 
     def _may_be_local(self, name: str) -> bool:
@@ -49,9 +82,29 @@ class Importer:
         return name in self._names
 
     def _fetch(self, name: str) -> None:
-        if (answer := json.loads(self._client.want(f"module/{name}"))) is not None:
-            parcel, there = answer
-            here = cache.import_path_of(Parcel(*parcel), self._client)
-            self._places[name] = here, there
-            # Namespace packages look there for their parts, and so do the children of `multiprocessing`.
-            sys.path.insert(0, here)
+        if (answer := json.loads(self._client.want(f"module/{name}"))) is None:
+            return
+        fields, original, identity = answer
+        here = self._import_path_of(Parcel(*fields))
+        is_shared = folders.is_same(os.path.dirname(original), identity)
+        self._places[name] = _Place(here, original if is_shared else None)
+        # Namespace packages look there for their parts, and so do the children of `multiprocessing`.
+        sys.path.insert(0, here)
+
+    def _import_path_of(self, parcel: Parcel) -> str:
+        """A full disk must fail no task, so then it is the archive, in memory."""
+        try:
+            return self._guard.add(parcel).folder
+        except OSError:
+            with open(os.memfd_create("tenure-parcel"), "wb", closefd=False) as archive:
+                archive.write(parcel.fetch(self._client))
+                return f"/proc/{os.getpid()}/fd/{archive.fileno()}"
+
+
+def _point_at_original(spec: ModuleSpec, place: _Place) -> None:
+    """The code is the parcel's. But where the driver's files are at hand, `__file__` leads to them."""
+    origin = spec.origin or ""
+    if place.original is not None and origin.startswith(place.import_path) and origin.endswith(".py"):
+        _, slash, within = os.path.relpath(origin, place.import_path).partition("/")
+        if os.path.exists(original := place.original + slash + within):
+            spec.origin = original

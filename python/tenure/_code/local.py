@@ -2,12 +2,15 @@
 
 import contextlib
 import functools
+import json
 import os
 import sys
 from collections.abc import Iterable
 from importlib.machinery import ModuleSpec
+from typing import Any
 
 from tenure import _native
+from tenure._code import packages
 from tenure._code.parcels import exceeds
 
 _CODE_SUFFIXES = (".py", ".so")
@@ -16,32 +19,58 @@ _DATA_LIMIT_BYTES = 16 << 20
 
 @functools.lru_cache(maxsize=1024)
 def is_local(folder: str) -> bool:
-    """Whether the top-level modules in this folder are local."""
+    """Whether this folder may have local modules."""
     libraries = tuple(os.path.join(prefix, "lib", "python") for prefix in (sys.prefix, sys.base_prefix))
     if folder.startswith((*libraries, os.path.dirname(os.__file__))):
         return False
-    if {"site-packages", "dist-packages"}.intersection(folder.split(os.sep)):
-        return False
-    try:  # `pip install --target` can make any folder one of packages.
-        return not any(name.endswith(".dist-info") for name in os.listdir(folder))
-    except OSError:
-        return True
+    return not {"site-packages", "dist-packages"}.intersection(folder.split(os.sep))
+
+
+def search_path() -> list[str]:
+    """The entries of `sys.path`, absolute and in order."""
+    paths = [path for path in sys.path if isinstance(path, str)]
+    try:
+        return list(dict.fromkeys(map(os.path.abspath, paths)))
+    except FileNotFoundError:  # The working directory has been removed.
+        return list(dict.fromkeys(filter(os.path.isabs, paths)))
 
 
 def import_paths() -> list[str]:
     """The local entries of `sys.path`, in order."""
-    try:
-        paths = [os.path.abspath(path) for path in sys.path]
-    except FileNotFoundError:  # The working directory has been removed.
-        paths = [path for path in sys.path if os.path.isabs(path)]
-    return [path for path in dict.fromkeys(paths) if is_local(path)]
+    return [path for path in search_path() if is_local(path)]
 
 
-def names_in(folder: str) -> set[str]:
-    """The top-level modules that this folder may have."""
+def candidates_in(entry: str) -> set[str]:
+    """The top-level modules that may be local because of this entry of `sys.path`. It errs towards more."""
+    if not is_local(entry):
+        return _editable_names(entry)
+    if os.path.isfile(entry):
+        import zipfile
+
+        with contextlib.suppress(OSError, zipfile.BadZipFile), zipfile.ZipFile(entry) as archive:
+            return module_names(archive.namelist())
+    return (_names_in(entry) - packages.modules_installed_in(entry)) | _editable_names(entry)
+
+
+def _names_in(folder: str) -> set[str]:
     with contextlib.suppress(OSError), os.scandir(folder) as entries:
         return module_names(entry.name + "/" * entry.is_dir() for entry in entries)
     return set()
+
+
+def _editable_names(folder: str) -> set[str]:
+    """An editable install may use an import hook, so that its source is on no path. PEP 610 marks it."""
+    names = set()
+    for distribution in packages.distributions_in(folder):
+        with contextlib.suppress(ValueError, KeyError, TypeError):
+            origin = json.loads(distribution.read("direct_url.json") or "{}")
+            if origin["dir_info"]["editable"]:
+                from urllib.parse import unquote, urlparse
+
+                project = unquote(urlparse(origin["url"]).path)
+                names |= {distribution.name, *distribution.read("top_level.txt").split()}
+                names.update(*(_names_in(os.path.join(project, part)) for part in ("", "src", "python")))
+    return names
 
 
 def module_names(paths: Iterable[str]) -> set[str]:
@@ -55,15 +84,60 @@ def module_names(paths: Iterable[str]) -> set[str]:
     return {name for name in names if name.isidentifier()}
 
 
+def regular_module_names(paths: Iterable[str]) -> set[str]:
+    """Those of `module_names` that hide any later module of their name, which a plain folder does not."""
+    return module_names(path for path in paths if "/" not in path or path.partition("/")[2] == "__init__.py")
+
+
+def spec_of(name: str) -> ModuleSpec | None:
+    """The spec of a module that has been imported."""
+    spec = _attribute(name, "__spec__")
+    return spec if isinstance(spec, ModuleSpec) else None
+
+
+def _attribute(module: str, name: str) -> Any:
+    """It does not go through `getattr`, which would load a lazy module."""
+    try:
+        return object.__getattribute__(sys.modules.get(module), name)
+    except AttributeError:
+        return None
+
+
 def locations(spec: ModuleSpec) -> list[str]:
-    """The file or the folders of a top-level module, or nothing unless it is local."""
+    """The file of a local top-level module, or the local folders of a package that may have others too."""
     if spec.submodule_search_locations is not None:
-        paths = [os.path.abspath(path) for path in spec.submodule_search_locations]
+        paths = list(_attribute(spec.name, "__path__") or spec.submodule_search_locations)
     elif spec.has_location and spec.origin is not None and spec.origin.endswith(_CODE_SUFFIXES):
-        paths = [os.path.abspath(spec.origin)]
+        paths = [spec.origin]
     else:
         return []
-    return paths if all(is_local(os.path.dirname(path)) and os.path.exists(path) for path in paths) else []
+    paths = [path for path in map(os.path.abspath, paths) if _is_local_module(spec.name, path)]
+    # An installed package may add a local folder of plugins to its path. That folder cannot replace it.
+    is_installed = spec.origin is not None and os.path.dirname(os.path.abspath(spec.origin)) not in paths
+    if spec.submodule_search_locations is not None and is_installed:
+        return [path for path in paths if os.path.basename(path) == spec.name and _has_init(path)]
+    return paths
+
+
+def _has_init(folder: str) -> bool:
+    return os.path.exists(os.path.join(folder, "__init__.py"))
+
+
+def _is_local_module(name: str, path: str) -> bool:
+    folder = os.path.dirname(path)
+    # `pip install --target` can put packages in any folder.
+    return is_local(folder) and os.path.exists(path) and name not in packages.modules_installed_in(folder)
+
+
+def editable_parts(namespace: str) -> dict[str, str]:
+    """The folders that setuptools' import hooks map into a namespace package, by their names in a parcel."""
+    parts = {}
+    for finder in sys.meta_path:
+        if (module := getattr(finder, "__module__", "")).startswith("__editable__"):
+            for name, path in (_attribute(module, "MAPPING") or {}).items():
+                if name.partition(".")[0] == namespace and os.path.isdir(path):
+                    parts[name.replace(".", "/")] = path
+    return parts
 
 
 def files_of(name: str, paths: list[str]) -> dict[str, str]:

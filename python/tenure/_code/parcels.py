@@ -1,23 +1,31 @@
 """A parcel is a zip archive, named by its hash. A driver offers it in pieces, and workers ask for them.
 
-What takes long to import is imported where it is used, since a job with no code to send needs none of it.
+Its manifest has a checksum of each file, against which a node's unpacked copy is verified.
+
+What takes long to import is imported where it is used, since a driver with no code to send needs none of it.
 """
 
 import io
+import json
 import os
-from collections.abc import Mapping
+import re
+from collections.abc import Container, Iterator, Mapping
 from typing import NamedTuple
 
-from tenure._native import Client
+from tenure._native import Client, checksum
 
 # Pieces share a link with outcomes and holds, which must not wait long behind one.
 _PIECE_BYTES = 256 << 10
+
+Manifest = dict[str, tuple[str, bool]]
+"""For each file: its checksum, and whether it is executable. A name that ends in a slash is a folder."""
 
 
 class Parcel(NamedTuple):
     digest: str
     pieces: int
     unpacked_bytes: int
+    manifest_checksum: str
 
     def fetch(self, client: Client) -> bytes:
         return b"".join(client.want(f"piece/{self.digest}/{index}") for index in range(self.pieces))
@@ -26,17 +34,18 @@ class Parcel(NamedTuple):
 class Archive:
     """A parcel with its bytes."""
 
-    def __init__(self, data: bytes) -> None:
-        import hashlib
-        import zipfile
-
-        members = zipfile.ZipFile(io.BytesIO(data)).infolist()
+    def __init__(self, data: bytes, sources: Mapping[str, str] = {}) -> None:
+        """`sources` has the path that each member was read from."""
         self._data = data
-        self.names = [member.filename for member in members]
+        manifest, unpacked_bytes = describe(data)
+        self.names = list(manifest)
+        self.checksums = {path: manifest[name][0] for name, path in sources.items() if name in manifest}
+        """What each of this machine's files contained when it was packed."""
         self.parcel = Parcel(
-            hashlib.sha256(data).hexdigest()[:32],
+            digest_of(data),
             -(-len(data) // _PIECE_BYTES),
-            sum(member.file_size for member in members),
+            unpacked_bytes,
+            checksum(encode(manifest)),
         )
 
     @classmethod
@@ -51,7 +60,7 @@ class Archive:
                 member.external_attr = (0o755 if os.stat(path).st_mode & 0o100 else 0o644) << 16
                 with open(path, "rb") as file:
                     archive.writestr(member, file.read(), zipfile.ZIP_DEFLATED, compresslevel=1)
-        return cls(data.getvalue())
+        return cls(data.getvalue(), files)
 
     def offer(self, client: Client) -> None:
         for index in range(self.parcel.pieces):
@@ -59,15 +68,49 @@ class Archive:
             client.offer(f"piece/{self.parcel.digest}/{index}", piece)
 
 
-def unpack(data: bytes, folder: str) -> None:
+def load_unpacker() -> None:
+    """Imports all that unpacking needs.
+
+    A worker unpacks while it holds Python's global import lock. Importing then could deadlock with a thread
+    that has begun to import the same module.
+    """
+    import encodings.cp437  # noqa: F401
+    import shutil  # noqa: F401
+    import zipfile  # noqa: F401
+
+
+def digest_of(data: bytes) -> str:
+    import hashlib
+
+    return hashlib.sha256(data).hexdigest()[:32]
+
+
+def describe(data: bytes) -> tuple[Manifest, int]:
+    """An archive's manifest, and the total size of its files."""
+    manifest, size = {}, 0
+    for name, content, is_executable in members(data):
+        manifest[name] = checksum(content), is_executable
+        size += len(content)
+    return manifest, size
+
+
+def encode(manifest: Manifest) -> bytes:
+    return json.dumps(manifest).encode()
+
+
+def members(data: bytes, only: Container[str] | None = None) -> Iterator[tuple[str, bytes, bool]]:
+    """The name and content of each member, and whether it is executable."""
     import zipfile
 
-    os.mkdir(folder)
     archive = zipfile.ZipFile(io.BytesIO(data))
+    is_wheel = any(name.endswith(".dist-info/WHEEL") for name in archive.namelist())
     for member in archive.infolist():
-        path = archive.extract(member, folder)
-        if member.external_attr >> 16 & 0o100:
-            os.chmod(path, 0o755)
+        name = "/".join(part for part in member.filename.split("/") if part not in ("", ".", ".."))
+        name += "/" * member.is_dir()
+        if is_wheel:  # An installer moves these to the top.
+            name = re.sub(r"^[^/]+\.data/(purelib|platlib)/", "", name)
+        if name.strip("/") and (only is None or name in only):
+            yield name, archive.read(member), bool(member.external_attr >> 16 & 0o100)
 
 
 def exceeds(files: Mapping[str, str], limit_bytes: int) -> bool:

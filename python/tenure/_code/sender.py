@@ -6,8 +6,10 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | Key | Answer |
 |---|---|
 | `names` | The top-level modules that may be local |
-| `module/NAME` | Its parcel and where the driver has it, or `null` if it is not local after all |
+| `module/NAME` | Its parcel and its location in the driver, or `null` if it is not local after all |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
+| `packages` | The versions of the driver's installed packages |
+| `report/...` | Nothing. The key says which versions differ on a node. |
 """
 
 import contextlib
@@ -17,36 +19,49 @@ import os
 import sys
 import threading
 import warnings
-from collections.abc import Set
 from importlib.machinery import ModuleSpec
+from zipimport import zipimporter
 
-from tenure._code import local
+from tenure._code import folders, local, packages, reloads
 from tenure._code.parcels import Archive, exceeds
 from tenure._native import Client
+from tenure._runtime_env import RuntimeEnv
 
 _MODULE_LIMIT_BYTES = 64 << 20
 _NEVER_SENT = frozenset({"__main__", "__mp_main__", "sitecustomize", "tenure", "usercustomize"})
+# How long a driver that is leaving waits for a warning that has arrived to be shown.
+_STOP_TIMEOUT_S = 1
 
 current: "Sender | None" = None
 """Only a driver has one."""
 
 
 class Sender:
-    def __init__(self, client: Client, names_sent: Set[str], folders_sent: Set[str]) -> None:
-        """The names, and the modules in the folders, are left to `runtime_env`."""
+    def __init__(self, client: Client, env: RuntimeEnv, installed: packages.Inventory) -> None:
         self._client = client
-        self._names_sent = names_sent | _NEVER_SENT
-        self._folders_sent = folders_sent
+        # These names, and the modules in these folders, are left to `runtime_env`.
+        self._names_sent = env.module_names() | _NEVER_SENT
+        self._folders_sent = {path for path in local.import_paths() if env.within_working_dir(path)}
         self._lock = threading.RLock()
         self._module_count = 0
         self._seen: set[str] = set()
         self._listed: list[tuple[str, int]] = []
         self._names: set[str] = set()
         self._frozen: set[str] = set()
-        self._imported: dict[str, object] = {}
-        """The spec that each frozen module had. A reload gives it another."""
+        self._reloads = reloads.Reloads()
+        self._mismatches = packages.Mismatches(installed, self._is_sent)
+        for archive in env.archives():
+            self._offer(archive)
         client.offer("names", b"[]")
-        threading.Thread(target=self._serve, name="tenure-code", daemon=True).start()
+        client.offer("packages", installed.encode())
+        self._thread = threading.Thread(target=self._serve, name="tenure-code", daemon=True)
+        self._thread.start()
+
+    def stop(self) -> None:
+        """Call it once the client is closed."""
+        self._reloads.stop()
+        if self._thread is not threading.current_thread():
+            self._thread.join(_STOP_TIMEOUT_S)
 
     def note_value(self) -> None:
         """A value has been pickled. There may be a million, so this is quick."""
@@ -54,7 +69,7 @@ class Sender:
             self.note_function()
 
     def note_function(self) -> None:
-        """A function has been pickled."""
+        """A function has been pickled, or modules have been loaded since the last submission."""
         if not self._client.is_open:  # In a forked child the lock may be taken for good.
             return
         with self._lock:
@@ -65,78 +80,104 @@ class Sender:
             if len(self._names) != known:
                 self._client.offer("names", json.dumps(sorted(self._names)).encode())
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
-            self._warn_of_reloads()
+            for warning in self._reloads.warnings():
+                _warn(warning)
+
+    def _is_sent(self, name: str) -> bool:
+        return name in self._frozen or name in self._names_sent
+
+    def _offer(self, archive: Archive) -> None:
+        archive.offer(self._client)
+        self._reloads.note_sent(archive.checksums)
 
     def _list_folders(self) -> None:
-        folders = []
-        for folder in local.import_paths():
+        entries = []
+        for entry in local.search_path():
             with contextlib.suppress(OSError):
-                folders.append((folder, os.stat(folder).st_mtime_ns))
-        for folder, _ in set(folders).difference(self._listed):
-            if folder not in self._folders_sent:
-                self._names |= local.names_in(folder) - self._names_sent
-        self._listed = folders
+                entries.append((entry, os.stat(entry).st_mtime_ns))
+        for entry, _ in set(entries).difference(self._listed):
+            if entry not in self._folders_sent:
+                self._names |= local.candidates_in(entry) - self._names_sent
+        self._listed = entries
 
     def _freeze_imported(self) -> None:
         new = sys.modules.copy().keys() - self._seen
         self._seen |= new
-        for name in new:
-            if "." not in name and (spec := _spec_of(name)) is not None and spec.name == name:
+        specs = {name: spec for name in new if (spec := local.spec_of(name)) is not None}
+        for name, spec in specs.items():
+            if "." not in name and spec.name == name:
                 self._freeze(name, spec)
-        for name in new:
-            if name.partition(".")[0] in self._frozen:
-                self._imported[name] = _spec_of(name)
+        for name, spec in specs.items():
+            if self._reloads.is_newer_than_loaded(spec):
+                _warn(
+                    f"The module {name} has been edited since this driver imported it, and tasks get the "
+                    "edited version. Reload it, so that both run the same code."
+                )
 
     def _freeze(self, name: str, spec: ModuleSpec) -> None:
-        if name in self._frozen or name in self._names_sent:
+        if self._is_sent(name):
             return
         try:
-            paths = local.locations(spec)
-            if not paths or os.path.dirname(paths[0]) in self._folders_sent:
+            if (packed := self._pack(name, spec)) is None:
                 return
-            if not (files := local.files_of(name, paths)):
-                return
-            if exceeds(files, _MODULE_LIMIT_BYTES):
-                raise ValueError(f"it is larger than {_MODULE_LIMIT_BYTES >> 20} MiB")
-            archive = Archive.of_files(files)
         except (OSError, ValueError) as error:
             remedy = "Install it on each node, or name it in runtime_env['py_modules']."
-            warnings.warn(f"tenure cannot send the module {name}: {error}. {remedy}", stacklevel=1)
+            _warn(f"tenure cannot send the module {name}: {error}. {remedy}")
             return
-        archive.offer(self._client)
-        self._client.offer(f"module/{name}", json.dumps([archive.parcel, paths[0]]).encode())
+        archive, location = packed
+        self._offer(archive)
+        answer = [archive.parcel, location, folders.identity(os.path.dirname(location))]
+        self._client.offer(f"module/{name}", json.dumps(answer).encode())
         self._frozen.add(name)
         self._names.add(name)
 
-    def _warn_of_reloads(self) -> None:
-        for name, before in self._imported.items():
-            if (spec := _spec_of(name)) is not None and spec is not before:
-                self._imported[name] = spec
-                warnings.warn(
-                    f"The module {name} has been reloaded, but a job's tasks keep its first version. "
-                    "Call tenure.shutdown() and tenure.init() to run the new one.",
-                    stacklevel=1,
-                )
+    def _pack(self, name: str, spec: ModuleSpec) -> tuple[Archive, str] | None:
+        """A module's archive and its location here, unless it is not to be sent."""
+        if isinstance(loader := spec.loader, zipimporter):
+            path = os.path.abspath(loader.archive)
+            if loader.prefix or not local.is_local(path) or path in self._folders_sent:
+                return None
+            _check_size({name: path})
+            with open(path, "rb") as file:
+                return Archive(file.read()), path
+        paths = [path for path in local.locations(spec) if os.path.dirname(path) not in self._folders_sent]
+        files = local.files_of(name, paths) if paths else {}
+        for part, folder in local.editable_parts(name).items() if spec.origin is None else ():
+            files = local.files_of(part, [folder]) | files
+        if not files:
+            return None
+        _check_size(files)
+        return Archive.of_files(files), paths[0] if paths else ""
 
     def _serve(self) -> None:
         while (key := self._client.next_wanted()) is not None:
-            name = key.removeprefix("module/")
-            # Whatever a finder raises, the worker is answered. It then looks among its own packages.
-            spec = None
+            if not key.startswith(packages.REPORT_PREFIX):
+                self._serve_module(key)
+            elif (warning := self._mismatches.warning_for(key)) is not None:
+                _warn(warning)
+
+    def _serve_module(self, key: str) -> None:
+        name = key.removeprefix("module/")
+        # Whatever a finder raises, the worker is answered. It then looks among its own packages.
+        spec = None
+        with contextlib.suppress(Exception):
+            spec = importlib.util.find_spec(name)
+        with self._lock:
             with contextlib.suppress(Exception):
-                spec = importlib.util.find_spec(name)
-            with self._lock:
-                with contextlib.suppress(Exception):
-                    if spec is not None:
-                        self._freeze(name, spec)
-                if name not in self._frozen:
-                    self._client.offer(key, b"null")
+                if spec is not None:
+                    self._freeze(name, spec)
+            if name not in self._frozen:
+                self._client.offer(key, b"null")
 
 
-def _spec_of(name: str) -> ModuleSpec | None:
-    """It does not go through `getattr`, which would load a lazy module."""
+def _check_size(files: dict[str, str]) -> None:
+    if exceeds(files, _MODULE_LIMIT_BYTES):
+        raise ValueError(f"it is larger than {_MODULE_LIMIT_BYTES >> 20} MiB")
+
+
+def _warn(text: str) -> None:
+    """A filter may turn a warning into an exception, which on the sender's thread nobody would see."""
     try:
-        spec = object.__getattribute__(sys.modules.get(name), "__spec__")
-    except AttributeError:
-        return None
-    return spec if isinstance(spec, ModuleSpec) else None
+        warnings.warn(text, stacklevel=1)
+    except UserWarning:
+        print(text, file=sys.stderr)

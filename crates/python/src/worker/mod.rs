@@ -3,6 +3,7 @@
 mod activity;
 mod birth;
 mod descriptors;
+mod folder_watch;
 mod function;
 mod lifeline;
 mod performer;
@@ -18,6 +19,7 @@ use tenure_store::Turnstile;
 
 pub use self::activity::Activity;
 pub use self::birth::{Newborn, fork_workers};
+pub use self::folder_watch::FolderWatch;
 use self::function::Functions;
 use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
@@ -49,10 +51,15 @@ impl Worker {
     }
 
     /// Runs tasks, and returns when it is retired. A task's `SystemExit` passes through.
-    fn serve(&self, py: Python<'_>, has_user_threads: &Bound<'_, PyAny>) -> PyResult<()> {
+    fn serve(
+        &self,
+        py: Python<'_>,
+        has_user_threads: &Bound<'_, PyAny>,
+        files: &FolderWatch,
+    ) -> PyResult<()> {
         let session = &self.client.get().session;
         let (channel, mut numbered) = (&session.channel, session.number(0));
-        let mut performer = Performer::new(self.client.get());
+        let mut performer = Performer::new(self.client.get(), files);
         let mut functions = Functions::default();
         let mut collect_at = None;
         loop {

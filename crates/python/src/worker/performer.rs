@@ -11,6 +11,7 @@ use pyo3::types::PyBytes;
 use smallvec::SmallVec;
 use tenure_core::{Argument, Assignment, CARRIED_BYTES, Ending, Payload, Request, StoreFull, View};
 
+use super::FolderWatch;
 use super::function::Function;
 use crate::arguments::{self, Decoded};
 use crate::client::Client;
@@ -21,6 +22,7 @@ use crate::value::{Digesting, Encoded, Source};
 
 pub struct Performer<'a> {
     client: &'a Client,
+    files: &'a FolderWatch,
     previous: Option<Previous>,
 }
 
@@ -36,11 +38,11 @@ type Litter<'py> = SmallVec<[Bound<'py, PyAny>; 4]>;
 type Outputs = Result<SmallVec<[Unsent; 1]>, StoreFull>;
 
 impl<'a> Performer<'a> {
-    pub fn new(client: &'a Client) -> Self {
-        Self { client, previous: None }
+    pub fn new(client: &'a Client, files: &'a FolderWatch) -> Self {
+        Self { client, files, previous: None }
     }
 
-    /// Leaves the channel corked. An error is the task's call to exit, which ends the worker.
+    /// Leaves the channel corked. An error ends the worker: the task called exit, or its files went wrong.
     pub fn run(&mut self, py: Python<'_>, function: &mut Function, assignment: Assignment) -> PyResult<()> {
         let Client { session, activity, .. } = self.client;
         let Assignment { turn, task, args, inputs, .. } = assignment;
@@ -49,12 +51,16 @@ impl<'a> Performer<'a> {
             return Ok(());
         };
         let mut litter = Litter::new();
+        self.files.check_before_task(py)?;
         activity.begin(turn, task, function.template.clone());
         let loaded = function.load(py, session);
         let began = Instant::now();
         let outcome =
             loaded.and_then(|callable| execute(session, function, callable, &args, inputs, &mut litter));
         let ran_us = began.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
+        if session.channel.is_open() {
+            self.files.check_after_task(py)?;
+        }
         let ran = activity.end();
         if !session.channel.is_open() {
             // The task forked, and this is the child returning from it.

@@ -1,0 +1,126 @@
+"""Keeps a worker's unpacked parcels right for as long as it lives.
+
+**A task starts with the files that the driver sent, and its outcome counts only if they stayed so.** The
+kernel says when to look (`FolderWatch`). Source and bytecode are also verified each time that they are read.
+"""
+
+import contextlib
+import importlib
+import importlib.machinery as machinery
+import importlib.util
+import marshal
+import os
+import sys
+from types import CodeType
+from typing import Any
+
+from tenure._code.parcels import Parcel
+from tenure._code.unpacked import Unpacked, WorkingDir
+from tenure._native import Client, FolderWatch, checksum
+
+
+class Guard:
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._copies: list[Unpacked] = []
+        self._working_dir: str | None = None
+        self.watch = FolderWatch(self._on_change)
+        sys.path_hooks.insert(0, self._finder_for)
+
+    def add(self, parcel: Parcel) -> Unpacked:
+        return self._guard(Unpacked(parcel, self._client))
+
+    def enter_working_dir(self, parcel: Parcel, job_key: str) -> str:
+        self._working_dir = self._guard(WorkingDir(parcel, self._client, job_key)).folder
+        os.chdir(self._working_dir)
+        return self._working_dir
+
+    def is_sent(self, path: str) -> bool:
+        return self._copy_at(path) is not None
+
+    def _copy_at(self, path: str) -> Unpacked | None:
+        return next((copy for copy in self._copies if f"{path}/".startswith(f"{copy.folder}/")), None)
+
+    def _guard(self, copy: Unpacked) -> Unpacked:
+        self._watch(copy)
+        copy.changed.clear()
+        self._copies.append(copy)
+        return copy
+
+    def _watch(self, copy: Unpacked) -> None:
+        for folder in copy.folders:
+            self.watch.add(os.path.join(copy.folder, folder))
+        copy.repair()  # The kernel does not report what happened before the watch began.
+
+    def _on_change(self, task_was_running: bool) -> None:
+        changed: list[str] = []
+        for copy in self._copies:
+            copy.repair()
+            if copy.changed:
+                self._watch(copy)  # Its folders may be new ones.
+                changed += copy.changed
+                copy.changed.clear()
+        if not changed:
+            return
+        if task_was_running:
+            print(
+                f"tenure: the job's file {min(changed)} was changed or deleted on {os.uname().nodename} "
+                "while this task ran. It has been restored, and this worker ends. If tasks write to it, have "
+                "them write elsewhere, or leave it out with .gitignore or runtime_env['excludes'].",
+                file=sys.stderr,
+            )
+            # Running the task again here is not enough, since a module may have kept what it read.
+            raise SystemExit(1)
+        importlib.invalidate_caches()
+        if self._working_dir is not None and not _has_cwd():
+            os.chdir(self._working_dir)
+
+    def _finder_for(self, path: str) -> machinery.FileFinder:
+        """A hook for `sys.path_hooks`."""
+        if (copy := self._copy_at(path)) is None or not os.path.isdir(path):
+            raise ImportError(f"{path} is not a folder of a parcel")
+        return _finder(path, copy)
+
+
+def _has_cwd() -> bool:
+    with contextlib.suppress(FileNotFoundError):
+        return bool(os.getcwd())
+    return False
+
+
+def _finder(path: str, copy: Unpacked) -> machinery.FileFinder:
+    source_loader: Any = lambda module, file: _VerifyingLoader(module, file, copy)  # noqa: E731
+    return machinery.FileFinder(
+        path,
+        (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
+        (source_loader, machinery.SOURCE_SUFFIXES),
+        (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
+    )
+
+
+class _VerifyingLoader(machinery.SourceFileLoader):
+    """Python's own bytecode files have no checksum, so this keeps its own, beside the parcel's files."""
+
+    def __init__(self, module: str, file: str, copy: Unpacked) -> None:
+        super().__init__(module, file)
+        self._copy = copy
+
+    def get_data(self, path: str) -> bytes:
+        name = os.path.normpath(path).removeprefix(os.path.normpath(self._copy.folder) + "/")
+        return self._copy.read(name) if name in self._copy.manifest else super().get_data(path)
+
+    def get_code(self, fullname: str | None) -> CodeType:
+        source = self.get_data(self.path)
+        inputs = repr((importlib.util.MAGIC_NUMBER, sys.flags.optimize, self.path)).encode() + source
+        key = checksum(inputs)
+        stored = self._copy.slot.read(f"bytecode/{key}")
+        expected, _, bytecode = stored.partition(b"\n")
+        if expected == checksum(key.encode() + bytecode).encode():
+            code: CodeType = marshal.loads(bytecode)
+            return code
+        code = self.source_to_code(source, self.path)
+        bytecode = marshal.dumps(code)
+        with contextlib.suppress(OSError):
+            stored = checksum(key.encode() + bytecode).encode() + b"\n" + bytecode
+            self._copy.slot.write(f"bytecode/{key}", stored)
+        return code

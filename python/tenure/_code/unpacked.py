@@ -1,0 +1,146 @@
+"""A parcel's files on a node's disk, where a cleaner, a task or a bad disk may change them at any time.
+
+**Each worker verifies every file before it uses the folder**, and puts back those that are wrong. The
+manifest is on the disk too, and is verified against the checksum that the driver gave.
+"""
+
+import contextlib
+import json
+import os
+
+from tenure._code import cache, parcels
+from tenure._code.cache import Slot
+from tenure._code.parcels import Manifest, Parcel
+from tenure._native import Client, checksum, file_checksum
+
+
+class Unpacked:
+    """A copy that all jobs with this parcel share. It has the parcel's files and no others."""
+
+    def __init__(self, parcel: Parcel, client: Client, slot_name: str | None = None) -> None:
+        self._parcel = parcel
+        self._client = client
+        self.slot = Slot(slot_name or parcel.digest, parcel.unpacked_bytes)
+        self.folder = os.path.join(self.slot.path, "files")
+        self._verified: dict[str, os.stat_result] = {}
+        """The status that each file had when its content was last found right."""
+        self.changed: set[str] = set()
+        """The files that have not been right at all times since the caller last cleared this."""
+        self.manifest = self._read_manifest() or self._fill()
+        self.folders = {""}
+        for name in self.manifest:
+            while (name := os.path.dirname(name)) not in self.folders:
+                self.folders.add(name)
+        self._remove_additions()
+        self.repair()
+        self.changed.clear()
+
+    def repair(self) -> None:
+        """Puts back what is wrong. It reads only the files whose status has changed."""
+        if not self._damaged() and os.path.isdir(self.folder):
+            return
+        with self.slot.filling():
+            os.makedirs(self.folder, exist_ok=True)
+            if damaged := self._damaged():  # Another worker may have repaired them meanwhile.
+                self._unpack(self._archive(), damaged)
+        if damaged := self._damaged():
+            raise OSError(f"{self._path(min(damaged))} is wrong again as soon as it has been repaired.")
+
+    def read(self, name: str) -> bytes:
+        """A file's content, verified now. This finds damage that changed no status."""
+        for _ in range(2):
+            if checksum(content := self.slot.read(f"files/{name}")) == self.manifest[name][0]:
+                return content
+            self._verified.pop(name, None)
+            self.repair()
+        raise OSError(f"{self._path(name)} is wrong again as soon as it has been repaired.")
+
+    def _path(self, name: str) -> str:
+        return f"{self.folder}/{name}"
+
+    def _archive(self) -> bytes:
+        return self._parcel.fetch(self._client)
+
+    def _read_manifest(self) -> Manifest | None:
+        data = self.slot.read("manifest")
+        return json.loads(data) if checksum(data) == self._parcel.manifest_checksum else None
+
+    def _fill(self) -> Manifest:
+        with self.slot.filling():
+            if (manifest := self._read_manifest()) is not None:
+                return manifest
+            self.slot.make_room()
+            self.manifest, _ = parcels.describe(archive := self._archive())
+            self._unpack(archive, self._damaged())
+            self.slot.write("manifest", parcels.encode(self.manifest))
+            return self.manifest
+
+    def _unpack(self, archive: bytes, names: set[str]) -> None:
+        for name, content, is_executable in parcels.members(archive, names):
+            if name.endswith("/"):
+                os.makedirs(self._path(name), exist_ok=True)
+                continue
+            if os.path.isdir(self._path(name)):
+                cache.remove(self._path(name))
+            self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644)
+
+    def _damaged(self) -> set[str]:
+        damaged = {name for name in self.manifest if not self._is_right(name)}
+        self.changed |= damaged
+        return damaged
+
+    def _is_right(self, name: str) -> bool:
+        try:
+            status = os.stat(path := self._path(name))
+        except OSError:
+            return False
+        if name.endswith("/"):
+            return True
+        if (before := self._verified.get(name)) is not None:
+            if (before.st_ino, before.st_ctime_ns) == (status.st_ino, status.st_ctime_ns):
+                return True
+            if before.st_mtime_ns != status.st_mtime_ns:  # Though another worker may have repaired it.
+                self.changed.add(name)
+        if (file_checksum(path), bool(status.st_mode & 0o100)) != tuple(self.manifest[name]):
+            return False
+        self._verified[name] = status
+        return True
+
+    def _remove_additions(self) -> None:
+        """An added file may hide a module, or be stale bytecode, or change what a task finds."""
+        for folder in self.folders:
+            for name in self._names_in(folder):
+                if name in self.manifest or name in self.folders:
+                    continue
+                if os.path.basename(name) != "__pycache__":
+                    cache.remove(self._path(name))
+                    continue
+                # Compilers such as Numba keep their work there, and may be writing it now.
+                for file in self._names_in(name):
+                    if file.endswith(".pyc"):
+                        cache.remove(self._path(file))
+
+    def _names_in(self, folder: str) -> list[str]:
+        with contextlib.suppress(OSError):
+            return [os.path.join(folder, entry) for entry in os.listdir(self._path(folder))]
+        return []
+
+
+class WorkingDir(Unpacked):
+    """A copy for one job, since its tasks may add files that other jobs must not see.
+
+    Jobs with the same parcel share its archive, so the node still fetches it once.
+    """
+
+    def __init__(self, parcel: Parcel, client: Client, job_key: str) -> None:
+        super().__init__(parcel, client, f"{parcel.digest}_{job_key}")
+
+    def _archive(self) -> bytes:
+        shared = Slot(f"{self._parcel.digest}_archive", self._parcel.unpacked_bytes)
+        with shared.filling():
+            if parcels.digest_of(archive := shared.read("archive")) != self._parcel.digest:
+                shared.write("archive", archive := super()._archive())
+        return archive
+
+    def _remove_additions(self) -> None:
+        pass

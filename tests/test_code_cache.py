@@ -1,0 +1,157 @@
+"""Tasks get the files that their driver sent, whatever has happened to the node's copy."""
+
+import os
+import shutil
+
+import pytest
+
+pytestmark = pytest.mark.privileged
+
+
+def remove_from_nodes(nodes, name):
+    """As a cleaner of old files would, while no job is running."""
+    for node in nodes:
+        for file in node.folder.rglob(name):
+            file.unlink()
+
+
+def test_job_sees_all_of_its_working_dir_though_a_cleaner_has_been_at_the_nodes_cache(site):
+    nodes = site.add_nodes()
+    site.write("home/job/overrides.json", '{"haircut": 0.25}')
+    script = """
+        tenure.init(runtime_env={"working_dir": ".", "excludes": ["driver*.py"]})
+        def haircut():
+            return json.load(open("overrides.json"))["haircut"] if os.path.exists("overrides.json") else 0.0
+        report(run(haircut))
+        """
+    first = site.start(script)
+    assert first.read() == 0.25
+    first.finish()
+    remove_from_nodes(nodes, "overrides.json")
+    assert site.start(script).read() == 0.25
+
+
+def test_module_is_sent_again_when_a_cleaner_has_removed_the_nodes_copy(site):
+    nodes = site.add_nodes()
+    site.write("home/job/pricing.py", "def price(): return 7")
+    script = "import pricing; report(run(pricing.price))"
+    first = site.start(script)
+    assert first.read() == 7
+    first.finish()
+    remove_from_nodes(nodes, "pricing.py")
+    second = site.start(script)
+    assert second.read() == 7, second.output()[-500:]
+
+
+def overwrite(cache, name, old, new):
+    """As a bad disk would: the size and the times stay as they were."""
+    files = [file for file in cache.rglob(name) if file.is_file() and old in file.read_bytes()]
+    assert files
+    for file in files:
+        before = file.stat()
+        file.write_bytes(file.read_bytes().replace(old, new))
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def add_a_package_that_hides_a_module(cache):
+    for module in list(cache.rglob("late.py")):
+        module.with_suffix("").mkdir()
+        (module.with_suffix("") / "__init__.py").write_text("WORD = 'wrong'")
+
+
+DAMAGE = {
+    "data": lambda cache: overwrite(cache, "word.txt", b"right", b"wrong"),
+    "source": lambda cache: overwrite(cache, "late.py", b"right", b"wrong"),
+    "everything": lambda cache: overwrite(cache, "*", b"right", b"wrong"),
+    "bytecode": lambda cache: overwrite(cache, "bytecode/*", b"right", b"wrong"),
+    "manifest": lambda cache: overwrite(cache, "manifest", b"word", b"ward"),
+    "deleted file": lambda cache: [file.unlink() for file in cache.rglob("late.py")],
+    "deleted cache": shutil.rmtree,
+}
+WAYS = {"module": {}, "working_dir": {"working_dir": "."}, "py_modules": {"py_modules": ["desk"]}}
+
+
+def start_job(site, way, script):
+    site.write("home/job/desk/word.txt", "right")
+    site.write("home/job/desk/late.py", "WORD = 'right'")
+    site.write(
+        "home/job/desk/__init__.py",
+        """
+        import os, pathlib
+        FIRST = "right"
+        def words():
+            from desk import late
+            os.getcwd()
+            return [FIRST, late.WORD, pathlib.Path(__file__).with_name("word.txt").read_text()]
+        """,
+    )
+    return site.start(
+        f"import desk\ntenure.init(runtime_env={WAYS[way] | {'excludes': ['driver*']}})\n{script}"
+    )
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_damage_between_jobs_is_repaired(site, way):
+    (node,) = site.add_nodes()
+    for damage in [lambda cache: None, *DAMAGE.values(), add_a_package_that_hides_a_module]:
+        damage(node.folder / "tenure.code")
+        driver = start_job(site, way, "report(run(desk.words))")
+        assert driver.read() == ["right"] * 3, driver.output()
+        driver.finish()
+
+
+@pytest.mark.parametrize("way", ["module", "working_dir"])
+@pytest.mark.parametrize("damage", ["everything", "deleted file", "deleted cache"])
+def test_damage_between_two_tasks_of_one_worker_is_repaired(site, way, damage):
+    (node,) = site.add_nodes()
+    script = "report(run(lambda: desk.FIRST)); pause(); report(run(desk.words, max_retries=0))"
+    driver = start_job(site, way, script)
+    assert driver.read() == "right"
+    DAMAGE[damage](node.folder / "tenure.code")
+    driver.go_on()
+    assert driver.read() == ["right"] * 3, driver.output()
+
+
+def test_task_runs_again_if_its_files_were_damaged_while_it_ran(site):
+    (node,) = site.add_nodes()
+    started, damaged = site.root / "started", site.root / "damaged"
+    script = f"""
+def task():
+    desk.words()
+    open("{started}", "w").close()
+    while not os.path.exists("{damaged}"):
+        time.sleep(0.01)
+    return vars(desk).setdefault("REMEMBERED", desk.words())
+report(run(task))
+"""
+    driver = start_job(site, "module", script)
+    assert site.watch(started.exists, 60)
+    DAMAGE["data"](node.folder / "tenure.code")
+    damaged.touch()
+    assert driver.read() == ["right"] * 3, driver.output()
+
+
+def test_damage_is_repaired_where_the_kernel_refuses_to_watch_files(site):
+    limit = 'echo 0 > /proc/sys/user/max_inotify_instances && exec "$@"'
+    (node,) = site.cluster.add_nodes(
+        1, cpus=1, prefix=["unshare", "--map-root-user", "sh", "-c", limit, "sh"]
+    )
+    driver = start_job(site, "working_dir", "report(run(desk.words)); pause(); report(run(desk.words))")
+    assert driver.read() == ["right"] * 3
+    DAMAGE["data"](node.folder / "tenure.code")
+    driver.go_on()
+    assert driver.read() == ["right"] * 3, driver.output()
+
+
+def test_task_that_overwrites_a_sent_file_is_told_so(site):
+    site.add_nodes()
+    driver = start_job(site, "working_dir", "report(run(lambda: open('desk/word.txt', 'w').close()))")
+    assert driver.read() == "error" and "desk/word.txt was changed" in driver.finish()
+
+
+def test_file_that_a_task_adds_to_its_working_dir_is_seen_by_its_job_alone(site):
+    site.add_nodes()
+    exists = "report(run(os.path.exists, 'output'))"
+    writer = start_job(site, "working_dir", f"run(lambda: open('output', 'w').close()); {exists}")
+    assert writer.read() is True
+    assert start_job(site, "working_dir", exists).read() is False
