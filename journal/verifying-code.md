@@ -1,0 +1,53 @@
+# Verifying a job's code
+
+Fourteen tests showed tasks running other code or reading other data than their driver had, mostly in silence.
+They had three causes.
+
+| Cause | Now |
+|---|---|
+| A node trusted its cache once a folder existed. | Each worker verifies the folder, and repairs it. |
+| A node trusted whatever it had at the driver's paths. | Only the very same folder counts: the same inode, on the same kernel or on a network file system. |
+| The driver decided by folder what is installed. | It decides by module, from the installer's `RECORD`, and by part for a namespace package. |
+
+## When to verify
+
+Only the last option was built. The figures are CPU time, each the median of 21, with the files in the page cache.
+
+| Option | One file | 375 files, 6 MB | Against it |
+|---|---|---|---|
+| Read every file when a worker starts | 0.10 ms | 6.5 ms | Alone, it misses damage during a worker's life. |
+| Also `stat` every file around each task | 0.008 ms | 1.3 ms | It would be paid twice for each task. |
+| Verify only in the importer | | | It cannot see `open` or `os.path.exists`. |
+| Verify at the start and at each import, and `stat` when inotify reports a change | | | Two system calls for each task of a job that has sent files. |
+
+The kernel limits each user's inotify instances, often to 128. A worker that gets none falls back to `stat`.
+
+The manifest lies beside the files, and the driver gives only its checksum, so verifying needs no round trip.
+Python's bytecode files have no checksum, so the loader keeps its own.
+
+## A file that changes while a task runs
+
+The first version raised an error that allowed a retry. That was wrong: the retry may run in the same worker, where
+a module still has what it read from the damaged file. The worker now ends.
+
+A cleaner cannot be told from a task that overwrites a sent file, so such a task now fails, with a message that
+says why. Files that tasks add are allowed, so each job has its own copy of its working directory. Jobs share the
+archive, and a node still fetches it once.
+
+## Versions of installed packages
+
+With 91 packages, `importlib.metadata` took 57 ms of CPU to list their versions, and reading the names of their
+metadata folders took 0.6 ms. Each worker does the latter, and says nothing if its checksum is the driver's.
+
+## Reloads
+
+A job could send the new version, but a rebuild would then need to know which version its task first ran. The driver
+warns instead. It compares a file with what it sent only after Python has looked for that module or `%autoreload`
+has run, so an edit alone gives no warning.
+
+## Limits
+
+- Data files and native libraries are verified when a worker first uses their parcel, and after any change that
+  the kernel reports. A disk that later returns other bytes with no write is noticed only for Python source.
+- The rule for network file systems has not been tried on one.
+- A package without a metadata folder has no version to compare.
