@@ -30,6 +30,11 @@ Python's bytecode files have no checksum, so the loader keeps its own.
 The first version raised an error that allowed a retry. That was wrong: the retry may run in the same worker, where
 a module still has what it read from the damaged file. The worker now ends.
 
+Watching only for changes was wrong too. While a test truncated and rewrote a file several times a second under two
+jobs, some of the 22,000 to 31,000 tasks of a job returned an empty read, in six runs of six. The kernel reports a
+truncation only once it is complete, and a whole task fits in between. A worker now also looks at each file that
+has been opened.
+
 A cleaner cannot be told from a task that overwrites a sent file, so such a task now fails, with a message that
 says why. Files that tasks add are allowed, so each job has its own copy of its working directory. Jobs share the
 archive, and a node still fetches it once.
@@ -49,5 +54,7 @@ has run, so an edit alone gives no warning.
 
 - Data files and native libraries are verified when a worker first uses their parcel, and after any change that
   the kernel reports. A disk that later returns other bytes with no write is noticed only for Python source.
+- The kernel reports a deletion just after it takes effect. A task that misses the file and ends in that instant
+  is not caught.
 - The rule for network file systems has not been tried on one.
 - A package without a metadata folder has no version to compare.

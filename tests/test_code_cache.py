@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 
+from support.trace import eventually
+
 pytestmark = pytest.mark.privileged
 
 
@@ -129,6 +131,26 @@ report(run(task))
     DAMAGE["data"](node.folder / "tenure.code")
     damaged.touch()
     assert driver.read() == ["right"] * 3, driver.output()
+
+
+@pytest.mark.parametrize("way", ["module", "working_dir"])
+def test_no_task_returns_what_it_read_of_a_file_that_is_being_rewritten(site, way):
+    (node,) = site.add_nodes(cpus=3)
+    script = """
+task, seen = tenure.remote(max_retries=-1)(desk.words), set()
+report(tenure.get(task.remote()))
+while not os.path.exists(sys.argv[1] + "/go"):
+    seen.update(*tenure.get([task.remote() for _ in range(30)]))
+report(sorted(seen))
+"""
+    driver = start_job(site, way, script)
+    assert driver.read() == ["right"] * 3
+    (file,) = node.folder.rglob("word.txt")
+    for _ in range(100):
+        file.write_text("wrong")
+        eventually(lambda: file.read_text() == "right", "the repair")
+    driver.go_on()
+    assert driver.read() == ["right"]
 
 
 def test_damage_is_repaired_where_the_kernel_refuses_to_watch_files(site):

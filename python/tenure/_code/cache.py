@@ -5,6 +5,7 @@ only a slot that can be locked alone is ever removed. Nothing in a slot is trust
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 import re
@@ -91,7 +92,8 @@ def _make_private(root: str) -> None:
     """The node's folder may be open to other users, who must neither read code here nor plant any."""
     os.makedirs(root, mode=0o700, exist_ok=True)
     if os.lstat(root).st_uid != os.geteuid():
-        raise PermissionError(f"{root} is another user's; give the node a --dir that only its user can write")
+        remedy = "give the node a --dir that only its user can write"
+        raise PermissionError(errno.EPERM, f"{root} is another user's; {remedy}")
 
 
 def _remove_if_unused(slot: str) -> bool:

@@ -5,18 +5,25 @@ kernel says when to look (`FolderWatch`). Source and bytecode are also verified 
 """
 
 import contextlib
+import errno
+import functools
 import importlib
 import importlib.machinery as machinery
 import importlib.util
 import marshal
 import os
 import sys
+from collections.abc import Callable
 from types import CodeType
-from typing import Any
+from typing import Any, TypeVar
 
 from tenure._code.parcels import Parcel
 from tenure._code.unpacked import Unpacked, WorkingDir
 from tenure._native import Client, FolderWatch, checksum
+
+T = TypeVar("T")
+
+_RETRIES = 10
 
 
 class Guard:
@@ -28,10 +35,11 @@ class Guard:
         sys.path_hooks.insert(0, self._finder_for)
 
     def add(self, parcel: Parcel) -> Unpacked:
-        return self._guard(Unpacked(parcel, self._client))
+        return self._guard(_with_retries(lambda: Unpacked(parcel, self._client)))
 
     def enter_working_dir(self, parcel: Parcel, job_key: str) -> str:
-        self._working_dir = self._guard(WorkingDir(parcel, self._client, job_key)).folder
+        copy = _with_retries(lambda: WorkingDir(parcel, self._client, job_key))
+        self._working_dir = self._guard(copy).folder
         os.chdir(self._working_dir)
         return self._working_dir
 
@@ -42,24 +50,29 @@ class Guard:
         return next((copy for copy in self._copies if f"{path}/".startswith(f"{copy.folder}/")), None)
 
     def _guard(self, copy: Unpacked) -> Unpacked:
-        self._watch(copy)
-        copy.changed.clear()
+        _with_retries(lambda: self._watch(copy))
         self._copies.append(copy)
         return copy
 
     def _watch(self, copy: Unpacked) -> None:
+        """Leaves the copy right and watched, with no changes on record."""
+        copy.repair()
+        copy.changed.clear()
         for folder in copy.folders:
             self.watch.add(os.path.join(copy.folder, folder))
         copy.repair()  # The kernel does not report what happened before the watch began.
+        if copy.changed:  # A repair may have made new folders, which are not watched.
+            raise OSError(f"Something keeps changing the files in {copy.folder}.")
 
-    def _on_change(self, task_was_running: bool) -> None:
+    def _on_change(self, task_was_running: bool, opened: set[str] | None) -> None:
+        if opened is not None and all(copy.is_unchanged(opened) for copy in self._copies):
+            return
         changed: list[str] = []
         for copy in self._copies:
-            copy.repair()
+            _with_retries(copy.repair)
             if copy.changed:
-                self._watch(copy)  # Its folders may be new ones.
                 changed += copy.changed
-                copy.changed.clear()
+                _with_retries(functools.partial(self._watch, copy))
         if not changed:
             return
         if task_was_running:
@@ -80,6 +93,17 @@ class Guard:
         if (copy := self._copy_at(path)) is None or not os.path.isdir(path):
             raise ImportError(f"{path} is not a folder of a parcel")
         return _finder(path, copy)
+
+
+def _with_retries(action: Callable[[], T]) -> T:
+    """A cleaner may be at work during a repair. A disk that is full or closed will stay so."""
+    for _ in range(_RETRIES):
+        try:
+            return action()
+        except OSError as error:
+            if error.errno not in (None, errno.ENOENT, errno.EEXIST):
+                raise
+    return action()
 
 
 def _has_cwd() -> bool:

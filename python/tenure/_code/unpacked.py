@@ -22,18 +22,26 @@ class Unpacked:
         self._client = client
         self.slot = Slot(slot_name or parcel.digest, parcel.unpacked_bytes)
         self.folder = os.path.join(self.slot.path, "files")
-        self._verified: dict[str, os.stat_result] = {}
-        """The status that each file had when its content was last found right."""
+        self._verified: dict[str, tuple[int, int, int]] = {}
+        """The inode, size and change time that each file had when its content was last found right."""
         self.changed: set[str] = set()
         """The files that have not been right at all times since the caller last cleared this."""
         self.manifest = self._read_manifest() or self._fill()
         self.folders = {""}
+        self._by_base_name: dict[str, list[str]] = {}
         for name in self.manifest:
+            self._by_base_name.setdefault(os.path.basename(name), []).append(name)
             while (name := os.path.dirname(name)) not in self.folders:
                 self.folders.add(name)
         self._remove_additions()
         self.repair()
         self.changed.clear()
+
+    def is_unchanged(self, base_names: set[str]) -> bool:
+        """Whether the files with these names, in whichever folder, have been right all along."""
+        names = (name for base_name in base_names for name in self._by_base_name.get(base_name, ()))
+        self.changed.update([name for name in names if not self._is_right(name)])
+        return not self.changed
 
     def repair(self) -> None:
         """Puts back what is wrong. It reads only the files whose status has changed."""
@@ -96,14 +104,14 @@ class Unpacked:
             return False
         if name.endswith("/"):
             return True
-        if (before := self._verified.get(name)) is not None:
-            if (before.st_ino, before.st_ctime_ns) == (status.st_ino, status.st_ctime_ns):
-                return True
-            if before.st_mtime_ns != status.st_mtime_ns:  # Though another worker may have repaired it.
-                self.changed.add(name)
+        stamp = status.st_ino, status.st_size, status.st_ctime_ns
+        if (before := self._verified.get(name)) == stamp:
+            return True
+        if before is not None:  # Even if it is right now, since another worker may have repaired it.
+            self.changed.add(name)
         if (file_checksum(path), bool(status.st_mode & 0o100)) != tuple(self.manifest[name]):
             return False
-        self._verified[name] = status
+        self._verified[name] = stamp
         return True
 
     def _remove_additions(self) -> None:
