@@ -8,13 +8,17 @@ mod local;
 mod look;
 mod serve;
 
+use std::backtrace::Backtrace;
 use std::ffi::OsString;
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
+use std::panic;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Parser;
 use tenure_link::{Credentials, PythonVersion, Secret};
+use tenure_node::QueuedStderr;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -30,16 +34,24 @@ pub fn run(argv: Vec<OsString>, interpreter: PathBuf, python: PythonVersion) -> 
             return error.exit_code();
         }
     };
-    start_logging();
-    match dispatch(arguments, interpreter, python) {
+    let log = match start_logging() {
+        Ok(log) => log,
+        Err(error) => {
+            eprintln!("error: cannot start a thread: {error}");
+            return 1;
+        }
+    };
+    let code = match dispatch(arguments, interpreter, python) {
         Ok(()) => 0,
         // Whoever reads the output, such as `head`, has had enough.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => 0,
         Err(error) => {
-            eprintln!("error: {error}");
+            let _ = (&*log).write_all(format!("error: {error}\n").as_bytes());
             1
         }
-    }
+    };
+    log.drain();
+    code
 }
 
 fn dispatch(arguments: Arguments, interpreter: PathBuf, python: PythonVersion) -> Result<()> {
@@ -57,15 +69,23 @@ fn dispatch(arguments: Arguments, interpreter: PathBuf, python: PythonVersion) -
     }
 }
 
-fn start_logging() {
+/// Neither a log line nor a panic waits for stderr, or a head or node would stop when nobody reads it.
+fn start_logging() -> io::Result<Arc<QueuedStderr>> {
+    let log = Arc::new(QueuedStderr::start()?);
+    let for_panics = Arc::clone(&log);
+    panic::set_hook(Box::new(move |panic| {
+        let _ = (&*for_panics).write_all(format!("{panic}\n{}\n", Backtrace::capture()).as_bytes());
+        for_panics.drain();
+    }));
     let filter =
         EnvFilter::builder().with_env_var("TENURE_LOG").with_default_directive(LevelFilter::INFO.into());
     // It fails only if the process has a logger already, and then that one is used.
     let _ = tracing_subscriber::fmt()
         .with_env_filter(filter.from_env_lossy())
-        .with_writer(io::stderr)
+        .with_writer(Arc::clone(&log))
         .with_ansi(io::stderr().is_terminal())
         .with_target(false)
         .log_internal_errors(false)
         .try_init();
+    Ok(log)
 }

@@ -22,11 +22,12 @@ const AMPLE_DESCRIPTORS: u64 = 4096;
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Result<()> {
     let arguments::Head { host, port, dir, etcd } = arguments;
     let keeping = etcd.options().map(Keeping::Etcd).or(dir.map(Keeping::Folder)).unwrap_or(Keeping::Nowhere);
-    let mut signals = prepare()?;
+    let mut signals = prepare(&credentials)?;
     let server = HeadServer::start(HeadOptions { host, port, keeping, credentials })?;
     info!(address = %server.address(), "the head is listening");
     // A head is still of use when nobody reads its output.
-    let _ = writeln!(io::stdout(), "{}", server.address());
+    let address = server.address();
+    thread::spawn(move || writeln!(io::stdout(), "{address}"));
 
     let (ended, waiting) = (server.end_waiter(), signals.handle());
     thread::spawn(move || {
@@ -41,7 +42,7 @@ pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Resu
 }
 
 pub(crate) fn node(arguments: arguments::Node, credentials: Credentials, interpreter: PathBuf) -> Result<()> {
-    let mut signals = prepare()?;
+    let mut signals = prepare(&credentials)?;
     let node = tenure_node::start(NodeOptions {
         host: arguments.host,
         port: arguments.port.unwrap_or(0),
@@ -85,12 +86,18 @@ fn drain(node: &RunningNode, timeout: Duration) {
 }
 
 /// Signals are caught from before anything is made, so that whatever is made is cleared away.
-fn prepare() -> Result<Signals> {
+fn prepare(credentials: &Credentials) -> Result<Signals> {
     const REMEDY: &str = "raise the hard limit (`ulimit -Hn`, or LimitNOFILE in a systemd unit)";
     let limit = tenure_link::raise_descriptor_limit();
     ensure!(limit >= FEWEST_DESCRIPTORS, "only {limit} file descriptors are allowed; {REMEDY}");
     if limit < AMPLE_DESCRIPTORS {
         warn!("{limit} file descriptors are too few for a large cluster; {REMEDY}");
+    }
+    if credentials.secret().is_weak() {
+        warn!(
+            "the cluster's secret is weak: anybody who can reach this port can test guesses offline, and then run \
+             any code here; set TENURE_TOKEN to the output of `openssl rand -hex 32`"
+        );
     }
     Ok(Signals::new([SIGINT, SIGTERM])?)
 }

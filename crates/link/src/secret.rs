@@ -1,5 +1,6 @@
 //! The cluster's secret, and where it is found. It is never logged, and never leaves the machine.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,6 +10,9 @@ use ring::hkdf;
 use ring::rand::{SecureRandom, SystemRandom};
 
 const VARIABLE: &str = "TENURE_TOKEN";
+/// Twenty random hex digits are 80 bits, and all but certainly have six different ones.
+const FEWEST_CHARS: usize = 20;
+const FEWEST_DISTINCT_CHARS: usize = 6;
 
 /// Whoever knows it is a member. Anybody who can reach a port can test guesses at it offline, so it
 /// must be long and random, as the one made on first use is.
@@ -43,6 +47,12 @@ impl Secret {
             Ok(token) => Ok(Self::new(&token)),
             Err(error) => Err(SecretError::File { path, error }),
         }
+    }
+
+    /// Whether it is plainly too short or too repetitive. One that passes may still be easy to guess.
+    pub fn is_weak(&self) -> bool {
+        self.0.chars().count() < FEWEST_CHARS
+            || BTreeSet::from_iter(self.0.chars()).len() < FEWEST_DISTINCT_CHARS
     }
 
     /// Only for a node to give its own workers.
