@@ -25,6 +25,8 @@ class Setup(NamedTuple):
     py_modules: list[Parcel]
     env_vars: dict[str, str]
     log_to_driver: bool
+    logging_level: int | None = None
+    logging_format: str | None = None
 
     @classmethod
     def of_this_process(cls, env: RuntimeEnv, log_to_driver: bool) -> "Setup":

@@ -4,6 +4,7 @@ import _thread
 import contextlib
 import faulthandler
 import functools
+import logging
 import os
 import signal
 import sys
@@ -31,9 +32,9 @@ def restart_if_needed(newborn: Newborn) -> None:
 
 def run(newborn: Newborn) -> NoReturn:
     code = 1
-    # A dying worker cannot forward its last words, so they go where the node's own do.
-    node_log = os.fdopen(os.dup(2), "w", buffering=1)
-    faulthandler.enable(node_log, all_threads=False)
+    # A dying worker cannot forward its output. Its first stderr is a file that the node forwards afterwards.
+    crash_log = os.fdopen(os.dup(2), "w", buffering=1)
+    faulthandler.enable(crash_log, all_threads=False)
     try:
         setup = Setup.decode(newborn.setup)
         worker = newborn.start()
@@ -43,7 +44,7 @@ def run(newborn: Newborn) -> NoReturn:
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
     except BaseException:
-        traceback.print_exc(file=node_log)
+        traceback.print_exc(file=crash_log)
     finally:
         for stream in (sys.stdout, sys.stderr):
             with contextlib.suppress(Exception):
@@ -58,6 +59,9 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     _companions.introduce()
     worker.forward_descriptors(setup.log_to_driver)
     _output.forward_streams(worker.client)
+    if setup.logging_level is not None or setup.logging_format is not None:
+        log_format = setup.logging_format or logging.BASIC_FORMAT
+        logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
     _trace_descent_of_threads()
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:

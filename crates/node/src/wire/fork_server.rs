@@ -9,6 +9,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{
@@ -128,7 +129,12 @@ impl ForkServer {
 
     fn adopt(&mut self, process: ProcessId, forked: Forked, lifeline: Option<Lifeline>) -> io::Result<()> {
         let report = Report::Forked { process, pid: forked.pid.as_raw_pid().cast_unsigned() };
-        let attached = [forked.channel.as_fd(), forked.turnstile.as_fd(), forked.pidfd.as_fd()];
+        let attached = [
+            forked.channel.as_fd(),
+            forked.turnstile.as_fd(),
+            forked.pidfd.as_fd(),
+            forked.crash_log.as_fd(),
+        ];
         let sent = packets::send(&self.socket, &report, &attached);
         self.children.push(Child { process, pid: forked.pid, pidfd: forked.pidfd, _lifeline: lifeline });
         sent
@@ -158,32 +164,37 @@ struct Forked {
     pidfd: OwnedFd,
     channel: UnixStream,
     turnstile: OwnedFd,
+    crash_log: OwnedFd,
 }
 
 struct Newborn {
     server: Pid,
     channel: UnixStream,
     turnstile: OwnedFd,
+    /// Its first standard error: a file, which never blocks and which the node reads once the worker is dead.
+    crash_log: OwnedFd,
 }
 
 impl Birth {
     fn attempt(fork: impl FnOnce() -> io::Result<u32>) -> io::Result<Self> {
         let (node_end, worker_end) = UnixStream::pair()?;
         let (_, turnstile) = Turnstile::create()?;
+        let crash_log = memfd_create("tenure-crash-log", MemfdFlags::CLOEXEC)?;
         let server = getpid();
         let Some(pid) = Pid::from_raw(fork()?.cast_signed()) else {
-            return Ok(Self::InWorker(Newborn { server, channel: worker_end, turnstile }));
+            return Ok(Self::InWorker(Newborn { server, channel: worker_end, turnstile, crash_log }));
         };
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
             bury(pid);
         })?;
-        Ok(Self::InServer(Forked { pid, pidfd, channel: node_end, turnstile }))
+        Ok(Self::InServer(Forked { pid, pidfd, channel: node_end, turnstile, crash_log }))
     }
 }
 
 impl Newborn {
     fn settle(self, attached: Vec<OwnedFd>) -> io::Result<WorkerKit> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
+        rustix::stdio::dup2_stderr(&self.crash_log)?;
         if getppid() != Some(self.server) {
             return Err(io::Error::other("the fork server died while it forked this worker"));
         }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tenure_core::{Exit, ProcessId};
 
 const PACKET_BYTES: usize = 32;
-const ATTACHMENT_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
+const ATTACHMENT_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
 
 /// Asks for a worker. It comes with the arena's descriptors and the pass, and ends in one [`Report::Ended`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct Fork(pub ProcessId);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
-    /// Comes with the node's end of the worker's channel, its turnstile, and its pidfd.
+    /// Comes with the node's end of the worker's channel, its turnstile, its pidfd, and its crash log.
     Forked { process: ProcessId, pid: u32 },
     /// The worker is dead, or could not be forked.
     Ended { process: ProcessId, exit: Exit },

@@ -19,6 +19,7 @@ use tenure_store::Arena;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use crate::QueuedStderr;
 use crate::watch::watch;
 use crate::wire::Pass;
 use crate::wire::packets::{self, Fork, Report};
@@ -147,6 +148,8 @@ impl ForkServer {
         rustix::io::ioctl_fionbio(&ours, true)?;
         let socket = watch(ours, Interest::READABLE)?;
         let pass = launch.pass.write()?;
+        let (output, output_writer) = io::pipe()?;
+        QueuedStderr::start()?.copy_from(output)?;
         let process = Command::new(&launch.interpreter)
             // `-P` keeps files in the working directory from shadowing modules.
             .args(["-P", "-m", "tenure._fork_server"])
@@ -156,6 +159,8 @@ impl ForkServer {
             // A rebuild on another node must walk its sets in the same order.
             .env("PYTHONHASHSEED", "0")
             .stdin(theirs)
+            .stdout(output_writer.try_clone()?)
+            .stderr(output_writer)
             // Out of the terminal's foreground group, so Ctrl-C reaches the node alone.
             .process_group(0)
             .spawn()?;
@@ -197,7 +202,7 @@ impl ForkServer {
                     self.children.insert(process);
                     if self.unborn.remove(&process) == Some(Order::Wanted) {
                         news.push(News::Born { process, pid, descriptors });
-                    } else if let [_, _, pidfd] = &descriptors[..] {
+                    } else if let [_, _, pidfd, _] = &descriptors[..] {
                         let _ = pidfd_send_signal(pidfd, Signal::KILL);
                     }
                 }

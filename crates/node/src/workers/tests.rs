@@ -48,7 +48,7 @@ impl Rig {
         let (ours, channel) = UnixStream::pair().unwrap();
         let (turnstile, turnstile_fd) = Turnstile::create().unwrap();
         let pidfd = pidfd_open(Pid::from_child(&process), PidfdFlags::empty()).unwrap();
-        let descriptors = vec![ours.into(), turnstile_fd, pidfd];
+        let descriptors = vec![ours.into(), turnstile_fd, pidfd, tempfile::tempfile().unwrap().into()];
         rig.workers.hear(News::Born { process: WORKER, pid: process.id(), descriptors }, &mut rig.events);
         assert_eq!(rig.events.pop(), Some(Event::Spawned(WORKER)));
         (rig, StandIn { process, channel, turnstile })

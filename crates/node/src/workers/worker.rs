@@ -2,19 +2,24 @@
 //!
 //! A closed channel does not prove it dead, nor an open one alive, since a task may close or fork anything.
 
+use std::fs::File;
 use std::io;
 use std::ops::ControlFlow;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::task::{Context, Waker};
 
 use rustix::process::{Signal, pidfd_send_signal};
-use tenure_core::{Event, Exit, ProcessId, Reply};
+use tenure_core::{Event, Exit, Printed, ProcessId, Reply, Request};
 use tenure_store::Turnstile;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::channel::{Broken, Channel};
 use crate::watch::watch;
+
+/// Of a longer crash log, only the end is read.
+const CRASH_LOG_BYTES: u64 = 16 << 10;
 
 pub struct Worker {
     process: ProcessId,
@@ -23,6 +28,8 @@ pub struct Worker {
     pidfd: AsyncFd<OwnedFd>,
     turnstile: Turnstile,
     channel: Channel,
+    /// What it could not forward itself: why it failed to start, or the stack at which it crashed.
+    crash_log: File,
     bell: Waker,
     life: Life,
     /// An `Interrupt` is in the outbox. A busy worker looks for it only when it is signalled.
@@ -40,7 +47,7 @@ enum Life {
 
 impl Worker {
     pub fn adopt(process: ProcessId, pid: u32, descriptors: Vec<OwnedFd>, bell: Waker) -> io::Result<Self> {
-        let [socket, turnstile, pidfd] =
+        let [socket, turnstile, pidfd, crash_log] =
             descriptors.try_into().map_err(|_| io::Error::other("too many open files; raise `ulimit -n`"))?;
         bell.wake_by_ref();
         Ok(Self {
@@ -49,6 +56,7 @@ impl Worker {
             pidfd: watch(pidfd, Interest::READABLE)?,
             turnstile: Turnstile::open(turnstile)?,
             channel: Channel::new(socket)?,
+            crash_log: crash_log.into(),
             bell,
             life: Life::Running,
             owes_signal: false,
@@ -123,9 +131,23 @@ impl Worker {
 
     /// Only for a process that is dead.
     pub fn bury(self, exit: Exit, events: &mut Vec<Event>) {
-        let process = self.process;
+        let (process, pid) = (self.process, self.pid);
+        let crash_log = self.read_crash_log().ok().filter(|text| !text.is_empty());
         self.channel.drain(|request| events.push(Event::Request(process, request)));
+        if let Some(text) = crash_log {
+            tracing::warn!(pid, ?exit, "a worker has ended, and left this:\n{}", text.trim_end());
+            let printed =
+                Printed { pid, task: "worker".into(), id: None, to_stderr: true, to_driver: true, text };
+            events.push(Event::Request(process, Request::Print(printed)));
+        }
         events.push(Event::Exited { process, exit, claimed: self.turnstile.position() });
+    }
+
+    fn read_crash_log(&self) -> io::Result<String> {
+        let len = self.crash_log.metadata()?.len();
+        let mut end = vec![0; len.min(CRASH_LOG_BYTES) as usize];
+        self.crash_log.read_exact_at(&mut end, len.saturating_sub(CRASH_LOG_BYTES))?;
+        Ok(String::from_utf8_lossy(&end).into_owned())
     }
 
     fn signal(&self, signal: Signal) {
