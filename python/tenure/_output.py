@@ -3,14 +3,21 @@
 import contextlib
 import io
 import os
+import select
+import signal
 import sys
 import threading
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TextIO
 
 from tenure._native import Client
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
+
+_STALL_S = 5.0
+"""Once the session has ended, a stream that takes nothing for this long is given up on."""
+
+_CHUNK_BYTES = 16 << 10
 
 
 class _ToNode(io.RawIOBase):
@@ -44,16 +51,76 @@ def forward_streams(client: Client) -> None:
     )
 
 
-def show_notices(client: Client) -> threading.Thread:
-    """Starts the thread that shows tasks' output and the runtime's warnings, until the client closes."""
-    thread = threading.Thread(target=_show, args=(client,), name="tenure-notices", daemon=True)
-    thread.start()
-    return thread
+class Notices:
+    """Shows tasks' output and the runtime's warnings on a thread, until the client closes.
 
+    A pipe that nobody reads blocks that thread, but neither the job nor the driver's exit.
+    """
 
-def _show(client: Client) -> None:
-    while (notice := client.next_notice()) is not None:
-        text, to_stderr = notice
-        # A stream that is closed or broken loses this notice only.
-        with contextlib.suppress(OSError, ValueError):
-            print(text, end="", file=sys.stderr if to_stderr else sys.stdout, flush=True)
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._pid = os.getpid()
+        self._writes = 0
+        self._current = "", False  # The notice that is being written.
+        self._stalled: set[bool] = set()  # The streams that were given up on: True is stderr.
+        self._lost_lines = 0
+        self._start()
+
+    def finish(self) -> None:
+        """Waits for the rest to be shown, for as long as that makes progress. Close the client first."""
+        if self._pid != os.getpid():  # The thread did not come along.
+            return
+        while self._thread.is_alive() and self._thread is not threading.current_thread():
+            writes = self._writes
+            self._thread.join(_STALL_S)
+            if self._thread.is_alive() and self._writes == writes:
+                text, to_stderr = self._current
+                if to_stderr in self._stalled:
+                    return
+                self._stalled.add(to_stderr)
+                self._lost_lines += text.count("\n")
+                with contextlib.suppress(RuntimeError):  # Python 3.12 starts no thread at exit.
+                    self._start()  # For what is left for the other stream.
+
+    def _start(self) -> None:
+        self._thread = threading.Thread(target=self._run, name="tenure-notices", daemon=True)
+        self._thread.start()
+
+    def _run(self) -> None:
+        # A closed pipe must not kill a driver that has restored this signal's default.
+        signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGPIPE})
+        while self._thread is threading.current_thread():
+            if (notice := self._client.next_notice()) is None:
+                if self._lost_lines:
+                    lost = f"{self._lost_lines} lines of tasks' output were dropped"
+                    self._show(f"tenure: warning: {lost}, because they could not be written.\n", True)
+                return
+            self._show(*notice)
+
+    def _show(self, text: str, to_stderr: bool) -> None:
+        self._current = text, to_stderr
+        stream = sys.stderr if to_stderr else sys.stdout
+        try:
+            if stream is None or to_stderr in self._stalled:
+                self._lost_lines += text.count("\n")
+            elif stream in (sys.__stdout__, sys.__stderr__):
+                self._write_unbuffered(text, stream)
+            else:
+                print(text, end="", file=stream, flush=True)
+        except (OSError, ValueError):
+            self._lost_lines += text.count("\n")
+        self._writes += 1
+
+    def _write_unbuffered(self, text: str, stream: TextIO) -> None:
+        """A thread that is blocked inside the stream has its lock, and the interpreter aborts at exit."""
+        writable = select.poll()
+        writable.register(stream, select.POLLOUT)
+        writable.poll()
+        stream.flush()  # What the driver has printed itself comes first.
+        data = memoryview(text.encode(stream.encoding, "backslashreplace"))
+        while data:
+            try:
+                data = data[os.write(stream.fileno(), data[:_CHUNK_BYTES]) :]
+                self._writes += 1
+            except BlockingIOError:
+                writable.poll()

@@ -1,6 +1,7 @@
 """This process's one connection to a cluster: `init`, `shutdown`, and the client in between."""
 
 import atexit
+import logging
 import os
 import threading
 from collections.abc import Mapping
@@ -13,20 +14,17 @@ from tenure._runtime_env import RuntimeEnv
 from tenure._setup import Setup
 
 _HARMLESS_RAY_OPTIONS = {
-    "configure_logging",
     "dashboard_host",
     "dashboard_port",
     "include_dashboard",
     "logging_config",
-    "logging_format",
-    "logging_level",
     "namespace",
 }
 
 current: Client | None = None
 """In a forked child this is still the parent's client, which refuses every call and says why."""
 
-_notices: threading.Thread | None = None  # Only a driver has it.
+_notices: _output.Notices | None = None  # Only a driver has it.
 _lock = threading.RLock()
 _forking = threading.local()
 
@@ -40,6 +38,9 @@ def init(
     runtime_env: Mapping[str, object] | None = None,
     ignore_reinit_error: bool = False,
     log_to_driver: bool = True,
+    configure_logging: bool = True,
+    logging_level: int | str | None = None,
+    logging_format: str | None = None,
     weight: float = 1.0,
     **ignored: object,
 ) -> None:
@@ -55,6 +56,9 @@ def init(
             modules reach them without it.
         ignore_reinit_error: Do nothing if there is a session already, rather than raise.
         log_to_driver: Whether what tasks print is shown here. `tenure logs` has it either way.
+        configure_logging: Whether the next two apply.
+        logging_level: The level of the root logger in this job's workers, such as `logging.INFO`.
+        logging_format: The format of what they log, as for `logging.basicConfig`.
         weight: This job's share of a busy cluster, relative to other jobs.
         ignored: Those of Ray's options that mean nothing here, such as `include_dashboard`.
 
@@ -80,6 +84,10 @@ def init(
                 "Give them to `tenure node` instead."
             )
         env = RuntimeEnv.pack({} if runtime_env is None else runtime_env)
+        setup = Setup.of_this_process(env, bool(log_to_driver))
+        if configure_logging:
+            logging.Formatter(logging_format)  # A bad format raises here, rather than in every worker.
+            setup = setup._replace(logging_level=_log_level(logging_level), logging_format=logging_format)
         driver = Client.start_driver(
             address=address,
             port=_port(),
@@ -87,10 +95,10 @@ def init(
             resources=() if resources is None else check_resources("resources", resources),
             store_bytes=None if object_store_memory is None else _store_bytes(object_store_memory),
             weight=_positive("weight", weight),
-            setup=Setup.of_this_process(env, bool(log_to_driver)).encode(),
+            setup=setup.encode(),
         )
         _send_code(driver, env)
-        current, _notices = driver, _output.show_notices(driver)
+        current, _notices = driver, _output.Notices(driver)
     _companions.introduce()
 
 
@@ -111,8 +119,7 @@ def shutdown() -> None:
         leaving, notices, current, _notices = current, _notices, None, None
         sender.current = None
         leaving.close()
-        if notices is not threading.current_thread():
-            notices.join()
+        notices.finish()
 
 
 def is_initialized() -> bool:
@@ -149,6 +156,13 @@ def _port() -> int:
     if not (port.isdecimal() and int(port) < 1 << 16):
         raise ValueError(f"TENURE_PORT must be a port number, not {port!r}.")
     return int(port)
+
+
+def _log_level(level: int | str | None) -> int | None:
+    number = logging.getLevelNamesMapping().get(level.upper(), level) if isinstance(level, str) else level
+    if number is not None and not isinstance(number, int):
+        raise ValueError(f"logging_level must be a level such as logging.INFO or 'info', not {level!r}.")
+    return number
 
 
 def _store_bytes(value: object) -> int:

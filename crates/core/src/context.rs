@@ -16,6 +16,7 @@ use crate::hubs::Hubs;
 use crate::locator::{Asker, Locator};
 use crate::memoirs::Memoirs;
 use crate::placement::Placement;
+use crate::prints::Prints;
 use crate::processes::Processes;
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
@@ -107,6 +108,7 @@ pub(crate) struct Services {
     pub hubs: Hubs,
     pub locator: Locator,
     pub placement: Placement,
+    pub prints: Prints,
     pub processes: Processes,
     pub store: Store,
     pub trees: Trees,

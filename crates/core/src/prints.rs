@@ -1,10 +1,11 @@
 //! What workers print, on its way to their drivers.
 //!
 //! No task waits for its driver, and a link never drops a message. So output is dropped here, while **a window
-//! of it has been sent that the driver's node has not confirmed**. The node's own log has it in any case.
+//! of it has been sent that the driver's node has not confirmed**. The node's own log has it in any case, and the
+//! driver is told how much it missed once it has caught up. Warnings that come by the task share the window.
 
 use crate::context::Context;
-use crate::{Map, Message, NodeId, Printed};
+use crate::{Map, Message, NodeId, Printed, ProcessId, Reply, Warning};
 
 const WINDOW_BYTES: u64 = 64 << 20;
 /// Confirmation is asked for this often, so a job that prints little costs no more messages.
@@ -20,28 +21,51 @@ struct Flow {
     unconfirmed_bytes: u64,
     /// The last of those, which have not been asked about.
     unasked_bytes: u64,
+    dropped_lines: u64,
 }
 
 impl Prints {
     pub fn relay(&mut self, job: NodeId, printed: Printed, cx: &mut Context) {
-        let flow = self.by_job.entry(job).or_default();
-        if flow.unconfirmed_bytes >= WINDOW_BYTES {
-            return;
+        let (bytes, lines) = (printed.task.len() + printed.text.len(), printed.text.lines().count());
+        self.send(job, Message::Print(printed), bytes, lines, cx);
+    }
+
+    pub fn warn(&mut self, job: NodeId, warning: Warning, cx: &mut Context) {
+        // A driver that is leaving no longer routes messages to itself, and must still be told.
+        if job == cx.me.node {
+            return cx.reply(ProcessId::DRIVER, Reply::Warn(warning));
         }
-        let bytes = (size_of::<Printed>() + printed.task.len() + printed.text.len()) as u64;
-        flow.unconfirmed_bytes += bytes;
-        flow.unasked_bytes += bytes;
-        cx.send(job, Message::Print(printed));
-        if flow.unasked_bytes >= ASK_EVERY_BYTES {
-            cx.send(job, Message::PrintsSent { bytes: std::mem::take(&mut flow.unasked_bytes) });
+        // A dead job has been forgotten, and its flow would never be again.
+        if !cx.roster.is_dead(job) {
+            let bytes = warning.heap_bytes();
+            self.send(job, Message::Warn(warning), bytes, 1, cx);
         }
     }
 
-    pub fn on_confirmed(&mut self, job: NodeId, bytes: u64) {
-        self.by_job.entry(job).and_modify(|flow| flow.unconfirmed_bytes -= bytes);
+    pub fn on_confirmed(&mut self, job: NodeId, bytes: u64, cx: &mut Context) {
+        let Some(flow) = self.by_job.get_mut(&job) else { return };
+        flow.unconfirmed_bytes = flow.unconfirmed_bytes.saturating_sub(bytes);
+        if let lines @ 1.. = std::mem::take(&mut flow.dropped_lines) {
+            cx.send(job, Message::Warn(Warning::OutputDropped { lines }));
+        }
     }
 
     pub fn forget(&mut self, job: NodeId) {
         self.by_job.remove(&job);
+    }
+
+    fn send(&mut self, job: NodeId, message: Message, heap_bytes: usize, lines: usize, cx: &mut Context) {
+        let flow = self.by_job.entry(job).or_default();
+        if flow.unconfirmed_bytes >= WINDOW_BYTES {
+            flow.dropped_lines += lines as u64;
+            return;
+        }
+        let bytes = (size_of::<Printed>() + heap_bytes) as u64;
+        flow.unconfirmed_bytes += bytes;
+        flow.unasked_bytes += bytes;
+        cx.send(job, message);
+        if flow.unasked_bytes >= ASK_EVERY_BYTES {
+            cx.send(job, Message::PrintsSent { bytes: std::mem::take(&mut flow.unasked_bytes) });
+        }
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::context::{Services, Signal};
 use crate::locator::Asker;
+use crate::owner::send_acknowledgements;
 use crate::store::{Taker, Unavailable};
 use crate::timing::CONFIRM_OWNERS_EVERY;
 use crate::{
@@ -92,14 +93,17 @@ impl Reads {
         let witnesses = may_outlast_owner.then(Map::default);
         let mut read = Read { mode, items, short: enough, not_before: services.cx.now, witnesses };
         let mut unknown = Vec::new();
-        for (index, result) in (0..).zip(results) {
+        for (index, result) in (0..).zip(results.iter().copied()) {
             let item = Item { read: id, index };
             read.items.push((result, Progress::Locating));
             match known(result, mode.need(), services).map(|answer| read.on_answer(item, answer, services)) {
                 // A loop of `wait`s would otherwise look at every result each time.
                 Some(Ok(())) if read.short == 0 => break,
                 Some(Ok(())) => {}
-                Some(Err(failure)) => return read.answer(id, Some(failure), services),
+                Some(Err(failure)) => {
+                    send_acknowledgements(results[read.items.len()..].iter().copied(), &mut services.cx);
+                    return read.answer(id, Some(failure), services);
+                }
                 None => unknown.push((item, result)),
             }
         }
@@ -292,6 +296,9 @@ impl Read {
                 Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }
             }
             (Mode::Get, failure) => {
+                if failure.is_some() {
+                    send_acknowledgements(self.items.iter().map(|(result, _)| *result), &mut services.cx);
+                }
                 self.abandon(id, services);
                 Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
             }

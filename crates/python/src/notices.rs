@@ -11,6 +11,7 @@ use tenure_core::timing::EXPECTED_BACK_FOR;
 use tenure_core::{NodeId, Printed, Reply, Warning};
 
 use crate::channel::{Channel, Topic};
+use crate::unread::UnreadFailures;
 use crate::{errors, resources};
 
 const WINDOW: Duration = Duration::from_secs(5);
@@ -29,6 +30,7 @@ pub struct Notices {
     recent: FxHashMap<Line, (String, u64)>,
     windows: VecDeque<(Instant, Line)>,
     bytes: usize,
+    unread: UnreadFailures,
 }
 
 impl Notices {
@@ -39,13 +41,21 @@ impl Notices {
             if let Some(count) = self.next_count(now) {
                 return Some(count);
             }
-            match channel.receive(Topic::Notices, self.windows.front().map(|(end, _)| *end - now)) {
+            if self.unread.period_ends().is_some_and(|end| end <= now)
+                && let Some(count) = self.unread.end_period()
+            {
+                return Some((count, true));
+            }
+            let due = self.windows.front().map(|(end, _)| *end).into_iter().chain(self.unread.period_ends());
+            match channel.receive(Topic::Notices, due.min().map(|due| due - now)) {
                 Ok(Some(notice)) => match self.render(notice) {
                     (text, _) if text.is_empty() => {}
                     notice => return Some(notice),
                 },
                 Ok(None) => {}
-                Err(_) => return self.next_count(now + WINDOW),
+                Err(_) => {
+                    return self.next_count(now + WINDOW).or_else(|| Some((self.unread.end_period()?, true)));
+                }
             }
         }
     }
@@ -53,7 +63,7 @@ impl Notices {
     fn render(&mut self, notice: Reply) -> Notice {
         match notice {
             Reply::Print { node, printed } => (self.new_lines(node, &printed), printed.to_stderr),
-            Reply::Warn(warning) => (format!("tenure: warning: {}\n", describe(warning)), true),
+            Reply::Warn(warning) => (self.describe(warning), true),
             other => unreachable!("{other:?} is not a notice"),
         }
     }
@@ -94,21 +104,27 @@ impl Notices {
         }
         None
     }
-}
 
-fn describe(warning: Warning) -> String {
-    match warning {
-        Warning::Unplaceable { task, needs } => format!(
-            "task {task} needs {:?}, and no live node can fit it. It waits for a node that can: start one, or ask \
-             for less.",
-            resources::to_amounts(&needs)
-        ),
-        Warning::NoWorkers { task, node, exit } => format!(
-            "task {task} cannot begin: {} A node that has left may only be restarting, so the task waits for \
-             that, for up to {} s.",
-            errors::no_workers(node, exit),
-            EXPECTED_BACK_FOR.as_secs()
-        ),
+    fn describe(&mut self, warning: Warning) -> String {
+        let text = match warning {
+            Warning::UnreadFailure(failure) => return self.unread.report(&failure, Instant::now()),
+            Warning::Unplaceable { task, needs } => format!(
+                "task {task} needs {:?}, and no live node can fit it. It waits for a node that can: start one, or \
+                 ask for less.",
+                resources::to_amounts(&needs)
+            ),
+            Warning::NoWorkers { task, node, exit } => format!(
+                "task {task} cannot begin: {} A node that has left may only be restarting, so the task waits for \
+                 that, for up to {} s.",
+                errors::no_workers(node, exit),
+                EXPECTED_BACK_FOR.as_secs()
+            ),
+            Warning::OutputDropped { lines } => format!(
+                "{lines} lines of tasks' output were dropped, because this driver could not show them fast enough. \
+                 `tenure logs` has the latest."
+            ),
+        };
+        format!("tenure: warning: {text}\n")
     }
 }
 

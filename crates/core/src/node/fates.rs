@@ -182,7 +182,7 @@ impl Node {
         services.cx.suspicion.forget(node);
         services.cx.drop_unsent(node);
         services.hubs.forget(node);
-        self.prints.forget(node);
+        services.prints.forget(node);
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
         self.owners.on_lost(node, departure, services);

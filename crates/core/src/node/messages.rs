@@ -50,6 +50,13 @@ impl Node {
                     owner.cancel(result.seq, how, services);
                 }
             }
+            Message::Acknowledge(results) => {
+                for result in results {
+                    if let Some(owner) = self.owners.get_mut(result.owner) {
+                        owner.acknowledge(result.seq);
+                    }
+                }
+            }
             Message::Hurry { result, depth } => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.hurry(result.seq, depth, services);
@@ -112,7 +119,7 @@ impl Node {
             Message::Pong => self.on_pong(from),
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
             Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
-            Message::PrintsReceived { bytes } => self.prints.on_confirmed(from, bytes),
+            Message::PrintsReceived { bytes } => services.prints.on_confirmed(from, bytes, &mut services.cx),
             Message::Warn(warning) => self.tell_driver(Reply::Warn(warning)),
         }
     }

@@ -83,7 +83,7 @@ impl Node {
                 if let Some(job) = self.runner.job_of(process) {
                     services.cx.effects.push(Effect::Log(job, Box::new(printed.clone())));
                     if printed.to_driver {
-                        self.prints.relay(job, printed, &mut services.cx);
+                        services.prints.relay(job, printed, &mut services.cx);
                     }
                 }
             }

@@ -8,6 +8,7 @@ use super::results::Results;
 use super::stand_ins::StandIns;
 use super::tasks::Tasks;
 use super::timers::Timers;
+use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
 use crate::{NodeId, OwnerId, Seq};
@@ -26,6 +27,7 @@ pub(super) struct Books {
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
     pub resting: Timers<Seq>,
+    pub unread: Unread,
     pub attempts_outstanding: usize,
     pub tally: Tally,
     pub sites: Sites,
@@ -50,6 +52,7 @@ impl Books {
             stirred: VecDeque::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),
+            unread: Unread::default(),
             attempts_outstanding: 0,
             tally: Tally::default(),
             sites: Sites::default(),

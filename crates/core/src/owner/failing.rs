@@ -9,7 +9,7 @@ use super::books::Books;
 use super::ending::RunEnd;
 use super::entry::{Stage, Value};
 use super::tasks::Phase;
-use super::{ending, securing, starting};
+use super::{ending, securing, starting, unread};
 use crate::context::Services;
 use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
@@ -89,8 +89,15 @@ pub(super) fn fail(books: &mut Books, seq: Seq, failure: Arc<Failure>, services:
     stop(books, seq, failure, Stop::IfQueued, services);
 }
 
+/// Ends a run with the failure of one of its inputs.
+pub(super) fn inherit(books: &mut Books, seq: Seq, failure: Arc<Failure>, services: &mut Services) {
+    unread::on_inherited(books, seq, &failure, &mut services.cx);
+    fail(books, seq, failure, services);
+}
+
 /// Cancels the task that makes a result. Does nothing if it has finished, even if it is being rebuilt.
 pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation, services: &mut Services) {
+    unread::acknowledge(books, result);
     let how = Stop::Cancel(cancellation);
     let seq = match books.results.get(result).map(|entry| &entry.value) {
         // It no longer depends on its task, but a cancellation says which that was.
@@ -120,6 +127,7 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
 
 fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
     securing::undo(books, seq, services);
+    unread::on_failed(books, seq, &failure, services);
     for result in books.tasks.task(seq).outputs(seq) {
         match books.results.get_mut(result) {
             Some(entry) if entry.stage == Stage::Pending => {

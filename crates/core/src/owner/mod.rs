@@ -14,6 +14,7 @@
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 //! | `estates` | what outlasts a dead owner |
+//! | `unread` | failures that nobody reads |
 //! | `views` | what inquirers are told |
 //! | `seq_map`, `timers` | containers, which decide nothing |
 
@@ -35,6 +36,7 @@ mod starting;
 mod table;
 mod tasks;
 mod timers;
+mod unread;
 mod views;
 mod waiters;
 
@@ -44,6 +46,7 @@ use books::Tally;
 use estates::Estates;
 pub(crate) use holders::Departure;
 pub(crate) use table::Owner;
+pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::placement::Ended;

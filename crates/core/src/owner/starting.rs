@@ -87,7 +87,7 @@ pub(super) fn restart(books: &mut Books, seq: Seq) {
 pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     match readiness(books, seq, from as usize, None, services) {
-        Readiness::Failed(failure) => failing::fail(books, seq, failure, services),
+        Readiness::Failed(failure) => failing::inherit(books, seq, failure, services),
         Readiness::Ready => enqueue(books, seq, services),
         Readiness::Missing { input } => {
             books.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
@@ -159,7 +159,7 @@ pub(super) fn on_located(
     books.tasks.run(seq).borrowed.insert(input, Some(answer));
     let Phase::Waiting { input: awaited } = phase else { return };
     if let Some(failure) = failure {
-        failing::fail(books, seq, failure, services);
+        failing::inherit(books, seq, failure, services);
     } else if books.tasks.task(seq).inputs()[awaited as usize] == input {
         books.stirred.push_back(seq);
     }

@@ -12,7 +12,7 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, starting};
+use super::{copies, ending, failing, hedging, lineage, packs, starting, unread};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::{Keeping, Unavailable};
@@ -102,6 +102,11 @@ impl Owner {
     pub fn list(&mut self, node: NodeId, seq: Seq) -> Result<(), Refusal> {
         let is_listed = self.holders.list(node, seq, &mut self.books.results);
         if is_listed { Ok(()) } else { Err(self.refusal(seq)) }
+    }
+
+    /// The result's failure, if it has one or comes to, needs no report.
+    pub fn acknowledge(&mut self, seq: Seq) {
+        unread::acknowledge(&mut self.books, seq);
     }
 
     pub fn unlist(&mut self, node: NodeId, seq: Seq) {
@@ -290,6 +295,7 @@ impl Owner {
 
     /// Tells all who need to know that the process has died.
     pub(super) fn die(mut self, services: &mut Services) -> Estate {
+        std::mem::take(&mut self.books.unread).report_all(self.books.results.job, services);
         let Books { results, tasks, waiters, attempts_outstanding, sites, .. } = &mut self.books;
         let Context { memoirs, roster, .. } = &mut services.cx;
         memoirs.retired.add(sites.rows(results.job), |job| roster.peer(job).is_some());
@@ -329,6 +335,7 @@ impl Owner {
             starting::advance(books, task, services);
         } else if let Some(swept) = books.results.sweep(services) {
             books.waiters.refuse(swept.seq, &books.results, Refusal::Freed, &mut services.cx);
+            books.unread.on_released(swept.seq, books.results.job, services);
             self.holders.pass_on_dormancy(swept.seq, &books.results, &mut services.cx);
             let what = if swept.is_gone { Happening::Forgotten } else { Happening::Released };
             services.cx.note(books.results.owner.result(swept.seq), what);
@@ -409,13 +416,14 @@ impl Owner {
 
     pub(super) fn sizes(&self) -> Sizes {
         let mut sizes = self.holders.sizes();
-        let Books { results, tasks, waiters, stand_ins, packs, .. } = &self.books;
+        let Books { results, tasks, waiters, stand_ins, packs, unread, .. } = &self.books;
         sizes.extend([
             ("results", results.len()),
             ("tasks", tasks.len()),
             ("waiters", waiters.len()),
             ("stand-ins", stand_ins.len()),
             ("packs", packs.len()),
+            ("failures", unread.len()),
         ]);
         sizes
     }

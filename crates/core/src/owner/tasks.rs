@@ -62,6 +62,8 @@ pub(super) struct Run {
     pub times_raised: u32,
     pub times_no_room: u32,
     pub times_too_late: u8,
+    /// If it fails, the driver need not be warned that nobody read the failure.
+    pub is_acknowledged: bool,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
@@ -240,6 +242,7 @@ impl Tasks {
             times_raised: 0,
             times_no_room: 0,
             times_too_late: 0,
+            is_acknowledged: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),
         };

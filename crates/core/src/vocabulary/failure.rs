@@ -1,5 +1,7 @@
 //! Why a result has no value. A dependent task fails with the very same failure. And why one has none yet.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, NodeId, OwnerId, Resources, ResultId};
@@ -59,13 +61,31 @@ pub struct StoreFull {
     pub largest: Vec<(OwnerId, u64)>,
 }
 
-/// Why a task, named here, is waiting for a node. It is for the job's driver to show.
+/// What a job's driver is to tell its user.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Warning {
-    /// No live node fits it.
+    /// This task waits, because no live node fits it.
     Unplaceable { task: String, needs: Resources },
     /// None that fits it can start a worker, but one that has left is expected back. The last to try ended so.
     NoWorkers { task: String, node: NodeId, exit: Exit },
+    /// A task failed, and nobody read the error while they could.
+    UnreadFailure(Arc<Failure>),
+    /// So many lines of output, or warnings, were dropped because the driver was too far behind.
+    OutputDropped { lines: u64 },
+}
+
+impl Warning {
+    /// About how much memory it takes, apart from its own size.
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Unplaceable { task, .. } | Self::NoWorkers { task, .. } => task.len(),
+            Self::UnreadFailure(failure) => match &failure.cause {
+                Cause::Raised(exception) => size_of::<Failure>() + exception.len(),
+                _ => size_of::<Failure>(),
+            },
+            Self::OutputDropped { .. } => 0,
+        }
+    }
 }
 
 impl Failure {

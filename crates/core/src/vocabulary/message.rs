@@ -127,6 +127,8 @@ pub enum Message {
         bytes: u64,
     },
     Warn(Warning),
+    /// To these results' owner: somebody has been given an error for them, so their failures need no report.
+    Acknowledge(Vec<ResultId>),
 }
 
 /// A download whose source is far slower than its reader's other sources.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use pyo3::PyErr;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{Reply, RequestId};
+use tenure_core::{Reply, RequestId, Warning};
 
 use crate::errors::TenureError;
 
@@ -60,7 +60,9 @@ struct Contents {
     routes: FxHashMap<RequestId, StreamId>,
     streams: FxHashMap<StreamId, VecDeque<Reply>>,
     orders: VecDeque<Reply>,
-    notices: Unshown,
+    prints: Unshown,
+    /// Apart from the prints, so that no flood of those displaces one.
+    warnings: Unshown,
     wanted: VecDeque<Reply>,
     /// The latest turn that the node wants interrupted.
     interrupted: Option<u64>,
@@ -190,8 +192,12 @@ impl Contents {
                 self.orders.push_back(reply);
                 Topic::Orders
             }
-            Reply::Print { .. } | Reply::Warn(_) => {
-                self.notices.push(reply);
+            Reply::Print { .. } => {
+                self.prints.push(reply);
+                Topic::Notices
+            }
+            Reply::Warn(_) => {
+                self.warnings.push(reply);
                 Topic::Notices
             }
             Reply::Wanted(..) => {
@@ -216,7 +222,7 @@ impl Contents {
             Topic::Stream(stream) => self.streams.get_mut(&stream)?.pop_front(),
             Topic::Wanted => self.wanted.pop_front(),
             Topic::Orders => self.orders.pop_front(),
-            Topic::Notices => self.notices.pop(),
+            Topic::Notices => self.warnings.take().or_else(|| self.prints.take()),
         }
     }
 
@@ -233,15 +239,28 @@ impl Contents {
 struct Unshown {
     notices: VecDeque<Reply>,
     bytes: usize,
+    dropped_lines: u64,
 }
 
 impl Unshown {
     fn push(&mut self, notice: Reply) {
         while self.bytes > MAX_NOTICE_BYTES {
-            self.pop();
+            self.dropped_lines += match self.pop() {
+                Some(Reply::Print { printed, .. }) => printed.text.lines().count() as u64,
+                Some(Reply::Warn(Warning::OutputDropped { lines })) => lines,
+                _ => 1,
+            };
         }
         self.bytes += weight(&notice);
         self.notices.push_back(notice);
+    }
+
+    /// The count of what was dropped comes once the rest has been taken, so a slow terminal gets it once.
+    fn take(&mut self) -> Option<Reply> {
+        self.pop().or_else(|| match std::mem::take(&mut self.dropped_lines) {
+            0 => None,
+            lines => Some(Reply::Warn(Warning::OutputDropped { lines })),
+        })
     }
 
     fn pop(&mut self) -> Option<Reply> {
@@ -252,6 +271,7 @@ impl Unshown {
 fn weight(notice: &Reply) -> usize {
     match notice {
         Reply::Print { printed, .. } => size_of::<Reply>() + printed.task.len() + printed.text.len(),
+        Reply::Warn(warning) => size_of::<Reply>() + warning.heap_bytes(),
         _ => size_of::<Reply>(),
     }
 }

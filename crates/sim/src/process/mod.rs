@@ -188,7 +188,11 @@ impl Process {
                 scene.env.coverage.count("driver: warned of a wait for a sound node");
                 Ok(())
             }
-            Reply::Print { .. } => Ok(()),
+            Reply::Warn(Warning::UnreadFailure(_)) => {
+                scene.env.coverage.count("driver: warned of an unread failure");
+                Ok(())
+            }
+            Reply::Print { .. } | Reply::Warn(Warning::OutputDropped { .. }) => Ok(()),
             reply @ (Reply::Wanted(..) | Reply::Supplied { .. }) => {
                 Err(violation!(ShellContract, None, "nobody asked for {reply:?}"))
             }
