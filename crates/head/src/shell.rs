@@ -11,7 +11,7 @@ use tenure_core::election::Deposed;
 use tenure_core::timing::REMEMBRANCE;
 use tenure_core::{
     ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
-    RosterRecord, Time,
+    RosterRecord, Time, Verdict,
 };
 use tenure_link::{ArrearsGauge, Credentials, is_gone};
 use tokio::sync::{mpsc, oneshot};
@@ -140,10 +140,13 @@ impl Shell {
     }
 }
 
-fn log(Member { peer: Peer { incarnation, address }, verdict, .. }: &Member) {
+fn log(Member { peer: Peer { incarnation, address }, verdict, profile }: &Member) {
     let Incarnation { node, number: incarnation } = incarnation;
     match verdict {
         None => info!(%node, incarnation, %address, "a node is alive"),
+        Some(Verdict::Gone) if profile.as_ref().is_some_and(|profile| profile.has_driver) => {
+            info!(%node, incarnation, %address, "a driver has ended");
+        }
         Some(verdict) => info!(%node, incarnation, %address, ?verdict, "a node is dead"),
     }
 }

@@ -58,6 +58,11 @@ impl From<Roster> for Status {
 }
 
 impl NodeStatus {
+    /// Every job ends, so that is no death. A driver that has gone silent is one.
+    fn is_ended_driver(&self) -> bool {
+        self.has_driver && self.verdict == Some(Verdict::Gone)
+    }
+
     /// `None` for a node that has never said what it is.
     fn new(member: &Member, usage: &Usage) -> Option<Self> {
         let profile = member.profile.as_ref()?;
@@ -106,7 +111,7 @@ impl fmt::Display for Status {
             f,
             "{} alive, {} dead; {} of {} CPUs in use; {} of {} stored",
             alive.len(),
-            nodes.len() - alive.len(),
+            nodes.iter().filter(|node| !node.alive && !node.is_ended_driver()).count(),
             Amount(total(|node| node.cpus_in_use.0)),
             Amount(total(|node| node.cpus.0)),
             ByteSize(total(|node| node.store_bytes)),

@@ -100,14 +100,18 @@ pub(crate) fn span(seconds: f64) -> String {
     }
 }
 
+/// A longer cell pushes the rest of its own row along, rather than widen every row.
+const WIDEST_COLUMN: usize = 120;
+
 /// Lines up the columns.
 pub(crate) fn table<const COLUMNS: usize>(
     headings: [&str; COLUMNS],
     rows: impl IntoIterator<Item = [String; COLUMNS]>,
 ) -> String {
     let rows: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
-    let widths: [_; COLUMNS] =
-        std::array::from_fn(|at| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0));
+    let widths: [_; COLUMNS] = std::array::from_fn(|at| {
+        rows.iter().map(|row| row[at].chars().count().min(WIDEST_COLUMN)).max().unwrap_or(0)
+    });
     let line = |row: &[String; COLUMNS]| {
         let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
         cells.join("  ").trim_end().to_owned()

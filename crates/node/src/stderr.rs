@@ -124,7 +124,7 @@ fn write_all(destination: BorrowedFd, mut text: &[u8]) -> io::Result<()> {
             Ok(count) => text = &text[count..],
             // Whoever shares the pipe may have made it non-blocking.
             Err(Errno::INTR | Errno::AGAIN) => {
-                drop(poll(&mut [PollFd::new(&destination, PollFlags::OUT)], None))
+                let _ = poll(&mut [PollFd::new(&destination, PollFlags::OUT)], None);
             }
             Err(error) => return Err(error.into()),
         }

@@ -71,7 +71,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         cpus,
         resources: options.resources.into_iter().collect(),
         store_bytes: options.store_bytes,
-        program: program(py),
+        program: crate::text::short_name(&program(py)),
         head_patience: Some(HEAD_PATIENCE),
         driver: Some(Box::new(Postman { mailbox: Arc::clone(&mailbox), offers: Arc::clone(&offers) })),
         ..NodeOptions::new(heads.clone(), credentials.clone(), interpreter(py)?)

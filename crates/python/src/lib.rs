@@ -25,6 +25,7 @@ mod roster;
 mod session;
 mod sites;
 mod template;
+mod text;
 mod unread;
 mod value;
 mod worker;

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use tenure_core::{Request, Site, SiteId};
 
 use crate::channel::Channel;
+use crate::text::short_name;
 
 const PLACES: usize = 4096;
 const SITES: usize = 4096;
@@ -103,6 +104,6 @@ fn line(frame: &Bound<'_, PyAny>, code: &Bound<'_, PyAny>) -> PyResult<Option<(S
     if module.extract::<&str>().is_ok_and(|name| name.starts_with("tenure.")) {
         return Ok(None);
     }
-    let file = code.getattr("co_filename")?.str()?.to_string_lossy().into_owned();
+    let file = short_name(&code.getattr("co_filename")?.str()?.to_string_lossy());
     Ok(Some((file, frame.getattr("f_lineno")?.extract().unwrap_or(0))))
 }

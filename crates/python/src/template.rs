@@ -73,7 +73,7 @@ impl Template {
         name: String,
         options: Options<'_>,
     ) -> PyResult<Self> {
-        let py = code.py();
+        let (py, name) = (code.py(), crate::text::short_name(&name));
         let Options { num_returns, retry_exceptions, .. } = &options;
         let retry_on =
             (!retry_exceptions.is_empty()).then(|| Pickled::function(retry_exceptions)).transpose()?;

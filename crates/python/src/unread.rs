@@ -6,6 +6,7 @@ use pyo3::prelude::*;
 use tenure_core::{Failure, ResultId};
 
 use crate::errors;
+use crate::text::abridged;
 
 const PERIOD: Duration = Duration::from_secs(60);
 const SHOWN_PER_PERIOD: usize = 20;
@@ -36,7 +37,10 @@ impl UnreadFailures {
         }
         self.shown.push((failure.result, failure.task.clone()));
         let text = Python::attach(|py| errors::failed(py, failure).value(py).to_string());
-        format!("tenure: warning: a task failed, and nobody read its error. {}\n", abridged(&text))
+        format!(
+            "tenure: warning: a task failed, and nobody read its error. {}\n",
+            abridged(&text, END_CHARS, "\n[...]\n")
+        )
     }
 
     pub fn period_ends(&self) -> Option<Instant> {
@@ -49,13 +53,5 @@ impl UnreadFailures {
         (count > 0).then(|| {
             format!("tenure: warning: nobody read the errors of {count} more failed tasks. `tenure jobs` counts failures.\n")
         })
-    }
-}
-
-fn abridged(text: &str) -> String {
-    let mut starts = text.char_indices().map(|(start, _)| start);
-    match (starts.nth(END_CHARS), starts.nth_back(END_CHARS)) {
-        (Some(head), Some(tail)) => format!("{}\n[...]\n{}", &text[..head], &text[tail..]),
-        _ => text.to_owned(),
     }
 }
