@@ -9,7 +9,7 @@ from pathlib import Path
 
 import tenure
 from support import MIB
-from support.looking import ask, next_line, say
+from support.looking import ask, fetch, next_line, say
 from support.processes import command
 from support.tasks import echo, fail, finish, gated, get, make, noise
 from support.trace import eventually
@@ -218,3 +218,28 @@ def test_a_log_of_many_short_lines_is_read_in_little_memory(cluster):
         get(flood.remote(str(number)))
     assert [line["text"] for line in ask(cluster, "logs", "--lines=2")["lines"]] == ["", "29"]
     assert memory_mib(node, "VmHWM") < 200
+
+
+def test_a_timeline_keeps_the_newest_runs_and_costs_the_head_no_more_for_more_nodes(cluster):
+    nodes = cluster.start(12, cpus=1)
+    for node in nodes:
+        task = tenure.remote(int).options(**node.pin)
+        last = [task.remote() for _ in range(33_000)]
+        get(last)
+    before_mib = memory_mib(cluster.head, "VmHWM")
+    timeline = json.loads(fetch(tenure.dashboard_url() + "api/timeline")[1])
+    assert memory_mib(cluster.head, "VmHWM") - before_mib < 120
+    runs = {event["args"]["task"] for event in timeline["traceEvents"] if event["ph"] == "X"}
+    assert timeline["is_partial"] and len(runs) == 1 << 17
+    assert last[-1].hex() in runs
+
+
+def test_long_lines_on_many_nodes_give_the_newest_that_fit_in_one_answer(cluster):
+    nodes = cluster.add_nodes(8, cpus=1)
+    tenure.init(cluster.address, log_to_driver=False)
+    speak = tenure.remote(lambda number: print(f"{number:<200000}\n", end=""))
+    for number in range(160):
+        get(speak.options(**nodes[number % 8].pin).remote(number))
+    log = ask(cluster, "logs")
+    numbers = [int(line["text"]) for line in log["lines"]]
+    assert log["is_partial"] and numbers == list(range(160 - 24 * MIB // 200_100, 160))

@@ -26,7 +26,7 @@ pub(crate) fn run(look: Look, credentials: Credentials) -> Result<()> {
         }
         Look::Logs { asking: Asking { target, json }, job, task, lines } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;
-            show(&survey.logs(&LogQuery { job, task, lines }), json)
+            show(&survey.logs(&LogQuery { job, task }, lines), json)
         }
         Look::Timeline { target, job } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;

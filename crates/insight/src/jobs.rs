@@ -3,19 +3,22 @@
 //! Tasks are counted by their owners, so those counts end with the job. Runs are counted by the nodes that
 //! ran them, and outlast it.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tenure_core::{Effort, NodeId, Progress, Question, Site, Verdict, Workload};
+use tenure_core::{Effort, NodeId, Progress, Question, Site, SiteTable, Verdict, Workload};
 
 use crate::Survey;
-use crate::survey::Unanswered;
+use crate::survey::{AT_ONCE, ROWS, Unanswered};
 use crate::words::{self, Origin, table};
 
 /// Text shows this many of a job's lines.
 const LINES_SHOWN: usize = 10;
+/// Nodes remember jobs that the roster has forgotten. So many of those are listed.
+const FORGOTTEN_JOBS: usize = 1024;
 
 #[derive(Debug, Serialize)]
 pub struct Jobs {
@@ -71,16 +74,28 @@ struct Counts {
 
 impl Survey {
     pub fn jobs(&mut self) -> Jobs {
-        let workloads = self.interview_all(async |node| node.ask::<Workload>(Question::Workload).await);
-        let mut counts: BTreeMap<_, _> = self.drivers().map(|(job, _)| (job, Counts::default())).collect();
-        for Workload { submitted, worked } in workloads.values() {
-            worked.iter().for_each(|&(job, effort)| counts.entry(job).or_default().effort += effort);
-            // Without the driver's own, the rest would pass for the whole.
-            for (job, site, progress) in submitted.iter().filter(|(job, ..)| workloads.contains_key(job)) {
-                *counts.entry(*job).or_default().by_site.entry(site.clone()).or_default() += *progress;
+        let counts: BTreeMap<_, _> = self.drivers().map(|(job, _)| (job, Counts::default())).collect();
+        let most_jobs = counts.len() + FORGOTTEN_JOBS;
+        let merged = RefCell::new((counts, SiteTable::new(ROWS)));
+        // The answers that are on their way together have twice as many rows as are kept.
+        let rows = (2 * ROWS / self.living().count().clamp(1, AT_ONCE)) as u32;
+        let answered = self.interview_all(async |node| {
+            let Workload { submitted, worked } = node.ask(Question::Workload { rows }).await?;
+            let (counts, sites) = &mut *merged.borrow_mut();
+            for (job, effort) in worked {
+                if counts.len() < most_jobs || counts.contains_key(&job) {
+                    counts.entry(job).or_default().effort += effort;
+                }
             }
+            submitted.into_iter().for_each(|(job, site, progress)| sites.add(job, site, progress));
+            Ok(())
+        });
+        let (mut counts, sites) = merged.into_inner();
+        // Without the driver's own, the rest would pass for the whole.
+        for (job, site, progress) in sites.rows().filter(|(job, ..)| answered.contains_key(job)) {
+            counts.entry(job).or_default().by_site.insert(site, progress);
         }
-        let describe = |(job, counts)| self.job(job, counts, workloads.contains_key(&job));
+        let describe = |(job, counts)| self.job(job, counts, answered.contains_key(&job));
         let mut jobs: Vec<_> = counts.into_iter().map(describe).collect();
         jobs.sort_by_key(|job| (job.state, job.started.map_or(0, |started| -(started * 1e6) as i64)));
         Jobs { jobs, unanswered: self.unanswered() }

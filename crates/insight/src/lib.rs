@@ -7,6 +7,7 @@
 //! | Module | Answers |
 //! |---|---|
 //! | `survey` | nothing: it carries the questions |
+//! | `newest` | nothing: it merges the nodes' logs, or their timelines, within a bound |
 //! | `status`, `jobs`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
 //! | `dashboard`, `metrics` | browsers and Prometheus, over HTTP |
 
@@ -16,6 +17,7 @@ mod jobs;
 mod logs;
 mod memory;
 mod metrics;
+mod newest;
 mod status;
 mod survey;
 mod timeline;

@@ -6,6 +6,7 @@ use serde::Serialize;
 use tenure_core::{Inquiry, LogQuery, Logged, Logs, NodeId};
 
 use crate::Survey;
+use crate::newest::Merger;
 use crate::survey::Unanswered;
 use crate::words::{self, bytes};
 
@@ -14,6 +15,8 @@ pub struct Log {
     /// Oldest first, by their nodes' clocks.
     lines: Vec<Line>,
     lost_bytes: u64,
+    /// Whether some of the lines that were asked for are left out, because the answer would be too large.
+    is_partial: bool,
     unanswered: Unanswered,
 }
 
@@ -30,17 +33,23 @@ struct Line {
 }
 
 impl Survey {
-    pub fn logs(&mut self, query: &LogQuery) -> Log {
-        let answers =
-            self.interview_all(async |node| node.inquire::<Logs>(Inquiry::Logs(query.clone())).await);
-        let lost_bytes = answers.values().map(|logs| logs.lost_bytes).sum();
-        let mut lines: Vec<_> = answers
-            .into_iter()
-            .flat_map(|(node, logs)| logs.lines.into_iter().map(move |line| (node, line)))
-            .collect();
-        lines.sort_by_key(|(_, line)| line.at);
-        lines.drain(..lines.len().saturating_sub(query.lines as usize));
-        Log { lines: lines.into_iter().map(Line::new).collect(), lost_bytes, unanswered: self.unanswered() }
+    /// The last so many lines.
+    pub fn logs(&mut self, query: &LogQuery, count: u32) -> Log {
+        let merger = Merger::new(count);
+        let losses = self.interview_all(async |node| {
+            let (id, mut lost_bytes) = (node.id, 0);
+            let ask = async |window| {
+                let logs: Logs = node.inquire(Inquiry::Logs(query.clone(), window)).await?;
+                lost_bytes = logs.lost_bytes;
+                Ok(logs.lines)
+            };
+            merger.gather(id, ask).await?;
+            Ok(lost_bytes)
+        });
+        let has_older = merger.is_partial();
+        let lines: Vec<_> = merger.into_items().map(Line::new).collect();
+        let is_partial = has_older && lines.len() < count as usize;
+        Log { lines, lost_bytes: losses.values().sum(), is_partial, unanswered: self.unanswered() }
     }
 }
 
@@ -69,6 +78,9 @@ impl fmt::Display for Log {
         })?;
         if self.lost_bytes > 0 {
             write!(f, "\nLogs are bounded, and {} of output has not been kept.", bytes(self.lost_bytes))?;
+        }
+        if self.is_partial {
+            f.write_str("\nOlder lines do not fit in one answer. Narrow it with --job or --task.")?;
         }
         self.unanswered.fmt(f)
     }

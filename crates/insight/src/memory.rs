@@ -2,15 +2,17 @@
 //!
 //! Owners know each result's line and all its copies, so it is they who are asked, and not the stores.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::AddAssign;
 
 use serde::Serialize;
-use tenure_core::{NodeId, Question, ResultId, Stock, Volume};
+use tenure_core::{NodeId, Question, ResultId, SiteTable, Stock, Volume};
 
 use crate::Survey;
-use crate::survey::Unanswered;
+use crate::survey::{ROWS, Unanswered};
 use crate::words::{Origin, bytes, count, table};
 
 /// Text shows this many of a job's lines.
@@ -46,23 +48,36 @@ struct Line {
     largest: String,
 }
 
+/// What several owners have from one line.
+#[derive(Clone, Copy)]
+struct Total {
+    volume: Volume,
+    largest: (u64, ResultId),
+}
+
+impl AddAssign for Total {
+    fn add_assign(&mut self, other: Self) {
+        self.volume += other.volume;
+        self.largest = self.largest.max(other.largest);
+    }
+}
+
 impl Survey {
     pub fn memory(&mut self, only: Option<NodeId>) -> Memory {
-        let stocks = self.interview_all(async |node| node.ask_pages::<Stock>(Question::Census).await);
-        let mut by_job = BTreeMap::<_, BTreeMap<_, (Volume, (u64, ResultId))>>::new();
-        for stock in stocks.into_values().flatten().filter(|stock| only.is_none_or(|job| job == stock.job)) {
-            let largest = (stock.largest.0, stock.owner.result(stock.largest.1));
-            let line = by_job
-                .entry(stock.job)
-                .or_default()
-                .entry(stock.site)
-                .or_insert((Volume::default(), largest));
-            line.0 += stock.volume;
-            line.1 = line.1.max(largest);
+        let totals = RefCell::new(SiteTable::new(ROWS));
+        let add = |Stock { job, owner, site, volume, largest: (bytes, seq) }| {
+            if only.is_none_or(|only| only == job) {
+                totals.borrow_mut().add(job, site, Total { volume, largest: (bytes, owner.result(seq)) });
+            }
+        };
+        self.interview_all(async |node| node.ask_pages(Question::Census, add).await);
+        let mut by_job = BTreeMap::<_, Vec<_>>::new();
+        for (job, site, total) in totals.into_inner().rows() {
+            by_job.entry(job).or_default().push((site, total));
         }
         let jobs = by_job.into_iter().map(|(job, by_site)| {
             let (mut total, mut lines) = (Volume::default(), Vec::new());
-            for (site, (volume, (_, largest))) in by_site {
+            for (site, Total { volume, largest: (_, largest) }) in by_site {
                 total += volume;
                 lines.push(Line { origin: (&site).into(), volume, largest: largest.to_string() });
             }

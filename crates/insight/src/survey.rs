@@ -2,6 +2,8 @@
 //!
 //! A node that does not answer costs a few seconds once, and is then left out and named. People look hardest
 //! when something is wrong, so no answer waits for every node.
+//!
+//! The head does this for its dashboard, so what nodes say is merged as it arrives, and never all kept.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,7 +11,7 @@ use std::{fmt, io};
 
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
-use tenure_core::{Cursor, Inquiry, Member, NodeId, Page, Profile, Question, Report, Usage};
+use tenure_core::{Cursor, Inquiry, Member, NodeId, Page, Peer, Profile, Question, Report, Usage};
 use tenure_link::{Credentials, DialError, HeadError, Heads, Interview};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
@@ -17,7 +19,9 @@ use tokio::time::timeout;
 use crate::Status;
 
 const PATIENCE: Duration = Duration::from_secs(3);
-const AT_ONCE: usize = 128;
+pub(crate) const AT_ONCE: usize = 128;
+/// How many rows an answer keeps of all that the nodes report.
+pub(crate) const ROWS: usize = 1 << 15;
 
 /// Its methods block, and are not to be called from within a runtime.
 #[derive(Clone, Debug)]
@@ -57,7 +61,10 @@ struct Silence {
 }
 
 /// A node that is being asked.
-pub(crate) struct Witness(Interview);
+pub(crate) struct Witness {
+    pub id: NodeId,
+    interview: Interview,
+}
 
 impl Cluster {
     pub fn status(&self) -> Result<Status, Error> {
@@ -141,9 +148,10 @@ impl Survey {
         questions: impl AsyncFn(&mut Witness) -> Result<T, DialError>,
     ) -> BTreeMap<NodeId, T> {
         let Cluster { heads, credentials } = &self.cluster;
-        let hear = async |peer| {
+        let hear = async |peer: Peer| {
             let opening = timeout(PATIENCE, Interview::open(peer, heads, credentials));
-            questions(&mut Witness(opening.await.map_err(|_| DialError::Silent)??)).await
+            let interview = opening.await.map_err(|_| DialError::Silent)??;
+            questions(&mut Witness { id: peer.incarnation.node, interview }).await
         };
         let nodes = nodes.into_iter().filter(|node| self.is_alive(*node) && !self.silent.contains_key(node));
         let hearings = stream::iter(nodes).map(async |node| (node, hear(self.roster[&node].0.peer).await));
@@ -169,7 +177,8 @@ impl Survey {
 
 impl Witness {
     pub async fn inquire<T: TryFrom<Report>>(&mut self, inquiry: Inquiry) -> Result<T, DialError> {
-        let report = timeout(PATIENCE, self.0.ask(&inquiry)).await.map_err(|_| DialError::Silent)??;
+        let report =
+            timeout(PATIENCE, self.interview.ask(&inquiry)).await.map_err(|_| DialError::Silent)??;
         report.try_into().map_err(|_| io::Error::other("it answered another question").into())
     }
 
@@ -177,17 +186,21 @@ impl Witness {
         self.inquire(Inquiry::Tables(question)).await
     }
 
-    pub async fn ask_pages<T>(&mut self, question: impl Fn(Cursor) -> Question) -> Result<Vec<T>, DialError>
+    pub async fn ask_pages<T>(
+        &mut self,
+        question: impl Fn(Cursor) -> Question,
+        mut each: impl FnMut(T),
+    ) -> Result<(), DialError>
     where
         Page<T>: TryFrom<Report>,
     {
-        let (mut items, mut next) = (Vec::new(), Some(Cursor::default()));
+        let mut next = Some(Cursor::default());
         while let Some(from) = next {
             let page: Page<T> = self.ask(question(from)).await?;
-            items.extend(page.items);
+            page.items.into_iter().for_each(&mut each);
             next = page.next;
         }
-        Ok(items)
+        Ok(())
     }
 }
 

@@ -1,19 +1,25 @@
 //! Recent attempts in the Trace Event format, which Perfetto opens. A node is a process, and a worker a thread.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use serde_json::{Value, json};
 use tenure_core::{NodeId, Question, Span, SpanEnd};
 
 use crate::Survey;
+use crate::newest::Merger;
 use crate::survey::Unanswered;
 use crate::words::short;
+
+/// Of all the nodes together.
+const RUNS: u32 = 1 << 17;
 
 #[derive(Debug, Serialize)]
 pub struct Timeline {
     #[serde(rename = "traceEvents")]
     events: Vec<Event>,
+    /// Whether older runs are left out, because the answer would be too large.
+    is_partial: bool,
     unanswered: Unanswered,
 }
 
@@ -35,9 +41,14 @@ struct Details {
 
 impl Survey {
     pub fn timeline(&mut self, job: Option<NodeId>) -> Timeline {
-        let answers = self.interview_all(async |node| node.ask::<Vec<Span>>(Question::Spans(job)).await);
+        let merger = Merger::new(RUNS);
+        self.interview_all(async |node| {
+            merger.gather(node.id, async |window| node.ask(Question::Spans(job, window)).await).await
+        });
+        let (is_partial, mut by_node) = (merger.is_partial(), BTreeMap::<_, Vec<Span>>::new());
+        merger.into_items().for_each(|(node, span)| by_node.entry(node).or_default().push(span));
         let mut events = Vec::new();
-        for (pid, (node, spans)) in (1..).zip(answers.into_iter().filter(|(_, spans)| !spans.is_empty())) {
+        for (pid, (node, spans)) in (1..).zip(by_node) {
             let naming =
                 |name, tid, text: String| Event::Naming { name, pid, tid, args: json!({ "name": text }) };
             let host = self.profile(node).map_or("?", |profile| &profile.hostname);
@@ -59,6 +70,6 @@ impl Survey {
                 args: Details { task: span.task.to_string(), job: span.label.job.to_string(), end: span.end },
             }));
         }
-        Timeline { events, unanswered: self.unanswered() }
+        Timeline { events, is_partial, unanswered: self.unanswered() }
     }
 }

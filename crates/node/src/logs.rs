@@ -4,6 +4,7 @@
 //! its lines. The files have no names, and so go with the node however it ends. A thread does all the
 //! reading and writing, and a line that it has no room for is counted and dropped: no task waits for a log.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -13,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::{io, mem, thread};
 
-use tenure_core::{LogQuery, Logged, Logs, Moment, NodeId, Printed, Report};
+use tenure_core::{LogQuery, Logged, Logs, Moment, Newest, NodeId, Printed, Report, Window};
 use tenure_link::Inquirer;
 
 const FILE_BYTES: u64 = 4 << 20;
@@ -22,7 +23,6 @@ const JOBS: usize = 16;
 const QUEUE_BYTES: u64 = 4 << 20;
 /// Of one print that is longer than this, only the start is kept.
 const PRINT_BYTES: usize = 256 << 10;
-const ANSWER_LINES: usize = 200_000;
 
 pub struct LogKeeper {
     orders: Sender<Order>,
@@ -34,7 +34,7 @@ pub struct LogKeeper {
 enum Order {
     /// With the bytes that were dropped before it.
     Append(Logged, u64),
-    Answer(LogQuery, u64, Inquirer),
+    Answer(LogQuery, Window, u64, Inquirer),
 }
 
 impl LogKeeper {
@@ -62,8 +62,8 @@ impl LogKeeper {
     }
 
     /// The answer has all that was appended before.
-    pub fn answer(&self, query: LogQuery, inquirer: Inquirer) {
-        let _ = self.orders.send(Order::Answer(query, self.dropped_bytes, inquirer));
+    pub fn answer(&self, query: LogQuery, window: Window, inquirer: Inquirer) {
+        let _ = self.orders.send(Order::Answer(query, window, self.dropped_bytes, inquirer));
     }
 }
 
@@ -99,8 +99,8 @@ impl Shelf {
                     queued_bytes.fetch_sub(weight(&logged), Ordering::Relaxed);
                     self.append(&logged, dropped_bytes);
                 }
-                Order::Answer(query, dropped_bytes, inquirer) => {
-                    let logs = self.search(&query);
+                Order::Answer(query, window, dropped_bytes, inquirer) => {
+                    let logs = self.search(&query, window);
                     inquirer.tell(Report::Logs(Logs { lost_bytes: logs.lost_bytes + dropped_bytes, ..logs }));
                 }
             }
@@ -120,20 +120,23 @@ impl Shelf {
         self.jobs.push(log);
     }
 
-    fn search(&self, query: &LogQuery) -> Logs {
-        let (mut logs, wanted) = (Logs::default(), ANSWER_LINES.min(query.lines as usize));
+    fn search(&self, query: &LogQuery, window: Window) -> Logs {
+        let (mut found, mut lost_bytes) = (Newest { items: Vec::new(), cut_at: None }, 0);
         for log in self.jobs.iter().filter(|log| query.job.is_none_or(|job| job == log.job)) {
-            let records = log.files.iter().flat_map(LogFile::records);
+            let records =
+                log.files.iter().flat_map(LogFile::records).filter(|record| record.at >= window.since);
             let records: Vec<_> =
                 records.filter(|record| is_of(&record.printed, query.task.as_deref())).collect();
             // From the end, since a line takes far more room than its text.
-            let last: Vec<_> = records.iter().flat_map(lines).rev().take(wanted).collect();
-            logs.lines.extend(last.into_iter().rev());
-            logs.lines.sort_by_key(|line| line.at);
-            logs.lines.drain(..logs.lines.len().saturating_sub(wanted));
-            logs.lost_bytes += log.lost_bytes;
+            let of_job = window.select(records.iter().flat_map(lines).rev());
+            let cut_at = found.cut_at.max(of_job.cut_at);
+            found.items.extend(of_job.items);
+            found.items.sort_by_key(|line| Reverse(line.at));
+            found = window.select(found.items.into_iter().take_while(|line| Some(line.at) >= cut_at));
+            found.cut_at = found.cut_at.max(cut_at);
+            lost_bytes += log.lost_bytes;
         }
-        logs
+        Logs { lines: found, lost_bytes }
     }
 }
 
@@ -196,7 +199,8 @@ mod tests {
     }
 
     fn search(shelf: &Shelf, job: u64) -> Logs {
-        shelf.search(&LogQuery { job: Some(NodeId(job)), task: None, lines: u32::MAX })
+        let all = Window { since: Moment(0), items: u32::MAX, bytes: u64::MAX };
+        shelf.search(&LogQuery { job: Some(NodeId(job)), task: None }, all)
     }
 
     #[test]
@@ -209,9 +213,9 @@ mod tests {
         let on_disk = shelf.jobs[1].files.iter().map(|file| file.file.metadata().unwrap().len());
         assert!(on_disk.sum::<u64>() <= 2 * FILE_BYTES);
         let flood = search(&shelf, 2);
-        assert_eq!(flood.lines.last().unwrap().printed.text.trim(), "399");
-        assert_eq!(flood.lost_bytes + 50_000 * flood.lines.len() as u64, 400 * 50_000);
-        assert_eq!(search(&shelf, 1).lines.len(), 2);
+        assert_eq!(flood.lines.items[0].printed.text.trim(), "399");
+        assert_eq!(flood.lost_bytes + 50_000 * flood.lines.items.len() as u64, 400 * 50_000);
+        assert_eq!(search(&shelf, 1).lines.items.len(), 2);
     }
 
     #[test]
@@ -221,6 +225,6 @@ mod tests {
         for job in (0..JOBS as u64).chain([0, 99]) {
             print(&mut shelf, job, "line\n".into());
         }
-        assert_eq!([0, 1, 99].map(|job| search(&shelf, job).lines.len()), [2, 0, 1]);
+        assert_eq!([0, 1, 99].map(|job| search(&shelf, job).lines.items.len()), [2, 0, 1]);
     }
 }

@@ -281,7 +281,7 @@ impl Shell {
                 inquirer.tell(self.core.answer(question, self.time(Instant::now()), calendar::date()));
             }
             Some((Inquiry::Workers, inquirer)) => inquirer.tell(Report::Workers(self.workers.pids())),
-            Some((Inquiry::Logs(query), inquirer)) => self.logs.answer(query, inquirer),
+            Some((Inquiry::Logs(query, window), inquirer)) => self.logs.answer(query, window, inquirer),
             None => {}
         }
     }

@@ -1,10 +1,9 @@
 //! The lines of code at which an owner makes results, and how the tasks of each are getting on.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use crate::{NodeId, Progress, Site, SiteId};
+use crate::{NodeId, Progress, Site, SiteId, SiteTable};
 
 const RETIRED_LIMIT: usize = 4096;
 
@@ -48,23 +47,27 @@ impl Sites {
 }
 
 /// The progress of owners that have died, so that a job's counts do not fall when a worker retires.
-#[derive(Clone, Default)]
-pub(crate) struct Retired(BTreeMap<(NodeId, Option<Arc<Site>>), Progress>);
+#[derive(Clone)]
+pub(crate) struct Retired(SiteTable<Progress>);
+
+impl Default for Retired {
+    fn default() -> Self {
+        Self(SiteTable::new(RETIRED_LIMIT))
+    }
+}
 
 impl Retired {
-    pub fn add(&mut self, rows: impl Iterator<Item = Row>, mut is_running: impl FnMut(NodeId) -> bool) {
-        if self.0.len() >= RETIRED_LIMIT {
-            self.0.retain(|(job, _), _| is_running(*job));
+    pub fn add(&mut self, rows: impl Iterator<Item = Row>, is_running: impl FnMut(NodeId) -> bool) {
+        if self.0.is_full() {
+            self.0.retain_jobs(is_running);
         }
         for (job, site, mut progress) in rows {
             progress.failed += progress.pending();
-            let key = (job, site);
-            let has_room = self.0.len() < RETIRED_LIMIT || self.0.contains_key(&key);
-            *self.0.entry(if has_room { key } else { (job, None) }).or_default() += progress;
+            self.0.add(job, site, progress);
         }
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        self.0.iter().map(|((job, site), progress)| (*job, site.clone(), *progress))
+        self.0.rows()
     }
 }

@@ -78,8 +78,9 @@ impl Spans {
         }
     }
 
+    /// Newest first.
     pub fn ended(&self, calendar: Calendar) -> impl Iterator<Item = Span> {
-        self.ended.iter().map(move |(stint, label)| stint.dated(label.clone(), calendar))
+        self.ended.iter().rev().map(move |(stint, label)| stint.dated(label.clone(), calendar))
     }
 
     pub fn efforts(&self) -> impl Iterator<Item = (NodeId, Effort)> {

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::context::Services;
 use crate::memoirs::Calendar;
-use crate::{CopyId, Effort, Handles, Moment, Presence, Question, Report, Time, Workload};
+use crate::{CopyId, Effort, Handles, Moment, Presence, Question, Report, SiteTable, Time, Workload};
 
 impl Node {
     /// `date` is what the machine's calendar says at `now`.
@@ -25,18 +25,22 @@ impl Node {
             }
             Question::Uses(result, from) => Report::Uses(self.owners.uses(result, from)),
             Question::Census(from) => Report::Census(self.owners.census(from)),
-            Question::Workload => {
+            Question::Workload { rows } => {
+                let mut submitted = SiteTable::new(rows as usize);
+                for (job, site, progress) in self.owners.progress().chain(memoirs.retired.rows()) {
+                    submitted.add(job, site, progress);
+                }
                 let running = self.runner.running_spans(calendar);
                 let running = running
                     .map(|span| (span.label.job, Effort { running: 1, runs: 0, busy_us: span.took_us }));
                 Report::Workload(Workload {
-                    submitted: self.owners.progress().chain(memoirs.retired.rows()).collect(),
+                    submitted: submitted.rows().collect(),
                     worked: memoirs.spans.efforts().chain(running).collect(),
                 })
             }
-            Question::Spans(job) => {
-                let spans = memoirs.spans.ended(calendar).chain(self.runner.running_spans(calendar));
-                Report::Spans(spans.filter(|span| job.is_none_or(|job| span.label.job == job)).collect())
+            Question::Spans(job, window) => {
+                let spans = self.runner.running_spans(calendar).chain(memoirs.spans.ended(calendar));
+                Report::Spans(window.select(spans.filter(|span| job.is_none_or(|job| span.label.job == job))))
             }
         }
     }

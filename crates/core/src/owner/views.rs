@@ -17,6 +17,8 @@ use crate::{
 
 /// How many entries and handles one page looks at.
 const PAGE_WORK: usize = 8192;
+/// A row of the answer counts as so many entries, so a page has at most 512.
+const ROW_WORK: usize = 16;
 const ANCESTORS: usize = 48;
 const INPUTS: usize = 8;
 
@@ -49,6 +51,7 @@ impl Owners {
     pub fn uses(&self, result: ResultId, from: Cursor) -> Page<Use> {
         let mut found = BTreeMap::new();
         let next = self.walk(from, |books, seq| {
+            let rows = found.len();
             let mut count = |kind, site| {
                 let example = books.results.owner.result(seq);
                 let first = || Use { kind, site: books.sites.get(site), example, count: 0 };
@@ -67,7 +70,7 @@ impl Owners {
                 inside.filter(|&each| each == result).for_each(|_| count(kind, *site));
                 work += inner.own.len() + inner.borrowed.len();
             }
-            work
+            work + ROW_WORK * (found.len() - rows)
         });
         Page { items: found.into_values().collect(), next }
     }
@@ -76,7 +79,7 @@ impl Owners {
         let mut stocks = BTreeMap::new();
         let next = self.walk(from, |books, seq| {
             let Some(entry) = books.results.get(seq) else { return 0 };
-            let (owner, volume) = (books.results.owner, volume(entry));
+            let (owner, volume, rows) = (books.results.owner, volume(entry), stocks.len());
             let stock = stocks.entry((owner, entry.site)).or_insert_with(|| Stock {
                 job: books.results.job,
                 owner,
@@ -86,7 +89,7 @@ impl Owners {
             });
             stock.volume += volume;
             stock.largest = stock.largest.max((volume.stored_bytes + volume.inline_bytes, seq));
-            0
+            ROW_WORK * (stocks.len() - rows)
         });
         Page { items: stocks.into_values().collect(), next }
     }
@@ -98,8 +101,8 @@ impl Owners {
             .flat_map(|books| books.sites.rows(books.results.job))
     }
 
-    /// Visits each number that has a result or a task, until a page's work is done. A visit says how many
-    /// handles it looked at. Returns where to go on from.
+    /// Visits each number that has a result or a task, until a page's work is done. A visit says how much
+    /// more work it did. Returns where to go on from.
     fn walk(&self, from: Cursor, mut visit: impl FnMut(&Books, Seq) -> usize) -> Option<Cursor> {
         let mut work = 0;
         let walk = self.living.range(from.process..).try_for_each(|(&process, owner)| {

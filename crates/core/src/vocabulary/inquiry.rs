@@ -1,20 +1,23 @@
 //! What anybody who knows the secret may ask a node about itself, and what it reports.
 //!
 //! An inquiry changes nothing, and takes a bounded time. One that would go through a whole table is
-//! answered a [`Page`] at a time, so its pages need not agree with each other.
+//! answered a [`Page`] at a time, so its pages need not agree with each other. Of a long record, only a
+//! [`Window`] is sent.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checksum, Dossier, Moment, NodeId, OwnerId, Printed, ProcessId, ResultId, Seq, Site};
+use crate::{
+    Checksum, Dossier, Moment, Newest, NodeId, OwnerId, Printed, ProcessId, ResultId, Seq, Site, Window,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Inquiry {
     /// For the core. The shell answers the others.
     Tables(Question),
     Workers,
-    Logs(LogQuery),
+    Logs(LogQuery, Window),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,9 +32,12 @@ pub enum Question {
     },
     Uses(ResultId, Cursor),
     Census(Cursor),
-    Workload,
+    /// In about so many rows: see [`SiteTable`](crate::SiteTable).
+    Workload {
+        rows: u32,
+    },
     /// Of one job, or of all.
-    Spans(Option<NodeId>),
+    Spans(Option<NodeId>, Window),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,8 +45,6 @@ pub struct LogQuery {
     pub job: Option<NodeId>,
     /// A task's name, or its id.
     pub task: Option<String>,
-    /// Only the last so many lines are wanted.
-    pub lines: u32,
 }
 
 macro_rules! reports {
@@ -67,7 +71,7 @@ reports! {
     Uses(Page<Use>),
     Census(Page<Stock>),
     Workload(Workload),
-    Spans(Vec<Span>),
+    Spans(Newest<Span>),
     Workers(Vec<(ProcessId, u32)>),
     Logs(Logs),
 }
@@ -170,7 +174,7 @@ pub struct Volume {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
-    /// Of the tasks that its processes have submitted, by job and site. A pair may come more than once.
+    /// Of the tasks that its processes have submitted, by job and site.
     pub submitted: Vec<(NodeId, Option<Arc<Site>>, Progress)>,
     /// Of its workers, by job.
     pub worked: Vec<(NodeId, Effort)>,
@@ -220,10 +224,10 @@ pub enum SpanEnd {
     WorkerDied,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Logs {
-    /// A line each, oldest first.
-    pub lines: Vec<Logged>,
+    /// A line each.
+    pub lines: Newest<Logged>,
     /// How many bytes of the job's output have made way for newer, or could not be written.
     pub lost_bytes: u64,
 }

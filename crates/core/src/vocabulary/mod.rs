@@ -9,8 +9,10 @@ mod ids;
 mod inquiry;
 mod membership;
 mod message;
+mod site_table;
 mod task;
 mod value;
+mod window;
 
 pub use channel::*;
 pub use dossier::*;
@@ -20,5 +22,7 @@ pub use ids::*;
 pub use inquiry::*;
 pub use membership::*;
 pub use message::*;
+pub use site_table::*;
 pub use task::*;
 pub use value::*;
+pub use window::*;

@@ -15,7 +15,7 @@ use serde::Serialize;
 use tenure_core::LogQuery;
 use tenure_link::Credentials;
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
 use self::http::Response;
@@ -23,7 +23,7 @@ pub use self::http::Visit;
 use crate::metrics::Metrics;
 use crate::{Cluster, Error};
 
-/// How many answers are worked out at once, each on a thread that the head's own work does not share.
+/// How many answers of each kind exist at once, from when a thread starts to work one out until it is sent.
 const AT_ONCE: usize = 4;
 const VISIT_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_LINES: u32 = 500;
@@ -47,12 +47,15 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
 #[derive(Clone)]
 pub struct Dashboard {
     cluster: Cluster,
-    turns: Arc<Semaphore>,
+    /// For pages that need only the roster, so that a scrape never waits for a timeline.
+    roster_turns: Arc<Semaphore>,
+    survey_turns: Arc<Semaphore>,
 }
 
 impl Dashboard {
     pub fn new(cluster: Cluster) -> Self {
-        Self { cluster, turns: Arc::new(Semaphore::new(AT_ONCE)) }
+        let turns = || Arc::new(Semaphore::new(AT_ONCE));
+        Self { cluster, roster_turns: turns(), survey_turns: turns() }
     }
 
     /// What to open in a browser, for a dashboard that is served at `host:port`.
@@ -63,8 +66,9 @@ impl Dashboard {
     /// Answers one request. The caller bounds how long that may take.
     pub async fn serve(self, mut socket: TcpStream) {
         if let Ok(visit) = Visit::read(&mut socket).await {
+            let (response, _turn) = self.respond(visit).await;
             // Whoever has hung up needs no telling.
-            let _ = self.respond(visit).await.write(&mut socket).await;
+            let _ = response.write(&mut socket).await;
         }
     }
 
@@ -81,24 +85,29 @@ impl Dashboard {
         })
     }
 
-    async fn respond(self, visit: Visit) -> Response {
+    async fn respond(self, visit: Visit) -> (Response, Option<OwnedSemaphorePermit>) {
         let Some(page) = self.admit(&visit).map(str::to_owned) else {
-            return Response::refusal("403 Forbidden", "Open the address that `tenure dashboard` prints.\n");
+            return (
+                Response::refusal("403 Forbidden", "Open the address that `tenure dashboard` prints.\n"),
+                None,
+            );
         };
         let file = if page.is_empty() { "index.html" } else { &page };
         if let Some((_, kind, text)) = ASSETS.iter().find(|(name, ..)| *name == file) {
-            return Response::ok(kind, *text);
+            return (Response::ok(kind, *text), None);
         }
-        let turn = self.turns.acquire_owned().await.expect("it is never closed");
+        let turns =
+            if matches!(&*page, "metrics" | "api/status") { self.roster_turns } else { self.survey_turns };
+        let turn = turns.acquire_owned().await.expect("it is never closed");
         let (done, response) = oneshot::channel();
         // If there is no thread to be had, `done` is dropped.
         let _ = thread::Builder::new().name("tenure-dashboard".into()).spawn(move || {
-            let _turn = turn;
-            let _ = done.send(answer(&self.cluster, &page, &visit).unwrap_or_else(Response::from));
+            let _ =
+                done.send((answer(&self.cluster, &page, &visit).unwrap_or_else(Response::from), Some(turn)));
         });
-        response
-            .await
-            .unwrap_or_else(|_| Response::refusal("500 Internal Server Error", "It could not be worked out."))
+        let failed =
+            |_| (Response::refusal("500 Internal Server Error", "It could not be worked out."), None);
+        response.await.unwrap_or_else(failed)
     }
 
     /// The rest of the path, for a caller that has the key.
@@ -120,11 +129,9 @@ fn answer(cluster: &Cluster, page: &str, visit: &Visit) -> Result<Response, Erro
         "api/jobs" => json(&survey.jobs()),
         "api/memory" => json(&survey.memory(job)),
         "api/timeline" => json(&survey.timeline(job)),
-        "api/logs" => json(&survey.logs(&LogQuery {
-            job,
-            task: visit.parameter("task").map(String::from),
-            lines: LOG_LINES,
-        })),
+        "api/logs" => {
+            json(&survey.logs(&LogQuery { job, task: visit.parameter("task").map(String::from) }, LOG_LINES))
+        }
         "api/explain" => match visit.parameter("handle").unwrap_or_default().parse() {
             Ok(result) => json(&survey.explain(result)),
             Err(error) => Response::refusal("400 Bad Request", error),

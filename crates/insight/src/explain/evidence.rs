@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use tenure_core::{
     Condition, Dossier, Inquiry, NodeId, OwnerId, Presence, ProcessId, Question, ResultId, Sketch, Step, Use,
 };
+use tenure_link::DialError;
 
 use crate::Survey;
+use crate::survey::{ROWS, Witness};
 use crate::words::short;
 
 pub(super) struct Evidence<'a> {
@@ -20,7 +22,36 @@ pub(super) struct Evidence<'a> {
 pub(super) struct Testimony {
     pub presence: Presence,
     pub uses: Vec<Use>,
+    /// Whether some handles or uses were left out.
+    pub is_partial: bool,
     pids: Vec<(ProcessId, u32)>,
+}
+
+impl Testimony {
+    /// Keeps so many rows of handles, and as many of uses.
+    async fn hear(
+        node: &mut Witness,
+        result: ResultId,
+        presence: Question,
+        rows: usize,
+    ) -> Result<Self, DialError> {
+        let mut presence: Presence = node.ask(presence).await?;
+        let mut is_partial = presence.handles.len() > rows;
+        presence.handles.truncate(rows);
+        // Each page has counted on its own.
+        let mut uses = BTreeMap::new();
+        let add = |each: Use| {
+            let key = (each.example.owner, each.kind, each.site.clone());
+            if uses.len() < rows || uses.contains_key(&key) {
+                uses.entry(key).or_insert_with(|| Use { count: 0, ..each.clone() }).count += each.count;
+            } else {
+                is_partial = true;
+            }
+        };
+        node.ask_pages(|from| Question::Uses(result, from), add).await?;
+        let pids = node.inquire(Inquiry::Workers).await?;
+        Ok(Self { presence, uses: uses.into_values().collect(), is_partial, pids })
+    }
 }
 
 impl<'a> Evidence<'a> {
@@ -42,12 +73,11 @@ impl<'a> Evidence<'a> {
                 nodes.extend(if let Some(Step::SentTo(node)) = recipe.step { Some(node) } else { None });
             }
         }
+        let share = (ROWS / nodes.len()).max(1);
         let testimony = survey.interview(nodes, async |node| {
-            Ok(Testimony {
-                presence: node.ask(Question::Presence { result, task, checksum }).await?,
-                uses: node.ask_pages(|from| Question::Uses(result, from)).await?,
-                pids: node.inquire(Inquiry::Workers).await?,
-            })
+            // The owner's handles are worked out from its uses, so those must be complete.
+            let rows = if node.id == home { usize::MAX } else { share };
+            Testimony::hear(node, result, Question::Presence { result, task, checksum }, rows).await
         });
         Self { survey, result, dossier, testimony }
     }

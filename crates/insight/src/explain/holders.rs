@@ -1,7 +1,5 @@
 //! Who keeps a result and why, and where its copies are.
 
-use std::collections::BTreeMap;
-
 use serde::Serialize;
 use tenure_core::timing::SLACK;
 use tenure_core::{Condition, Handles, NodeId, OwnerId, Shelved, Use, UseKind};
@@ -47,7 +45,7 @@ pub(super) fn holders(evidence: &Evidence) -> Vec<Holder> {
     let mut holders = Vec::from_iter(owners_handles(evidence, holding.own));
     for (&node, Testimony { presence, uses, .. }) in &evidence.testimony {
         holders.extend(presence.handles.iter().map(|handles| borrowed_handles(evidence, node, handles)));
-        holders.extend(merged(uses).map(|each| used(evidence, &each)));
+        holders.extend(uses.iter().map(|each| used(evidence, each)));
     }
     let of_node = |reason, node: NodeId, why: &str| {
         let text = format!("{}, {why}", evidence.node(node));
@@ -106,16 +104,6 @@ fn borrowed_handles(evidence: &Evidence, node: NodeId, handles: &Handles) -> Hol
     };
     let text = format!("{} in {}{doing}", count(handles.count, "handle"), evidence.process(process));
     in_process(evidence, Reason::Handle, process, handles.count.into(), text)
-}
-
-/// Each page of an answer has counted on its own.
-fn merged(uses: &[Use]) -> impl Iterator<Item = Use> {
-    let mut merged = BTreeMap::new();
-    for each in uses {
-        let key = (each.example.owner, each.kind, each.site.clone());
-        merged.entry(key).or_insert_with(|| Use { count: 0, ..each.clone() }).count += each.count;
-    }
-    merged.into_values()
 }
 
 fn used(evidence: &Evidence, Use { kind, site, example, count: number }: &Use) -> Holder {

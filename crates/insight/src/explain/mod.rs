@@ -42,6 +42,8 @@ pub struct Explanation {
     owner: Owner,
     waits_for: Vec<String>,
     holders: Vec<Holder>,
+    /// Whether some are left out, because the answer would be too large.
+    are_holders_partial: bool,
     copies: Vec<Copy>,
     recipe: Option<String>,
     history: Vec<Event>,
@@ -90,6 +92,7 @@ impl Survey {
             owner: owner(&evidence),
             waits_for: standing::waits_for(&evidence),
             holders: holders::holders(&evidence),
+            are_holders_partial: evidence.testimony.values().any(|said| said.is_partial),
             copies: holders::copies(&evidence),
             recipe: sketch.and_then(recipe),
             history: history::events(&evidence),
@@ -175,8 +178,8 @@ impl Explanation {
 }
 
 fn abridged<'a>(lines: impl ExactSizeIterator<Item = &'a String>) -> Vec<String> {
-    let rest = (lines.len() > LINES_SHOWN)
-        .then(|| format!("...and {} more; --json has all", lines.len() - LINES_SHOWN));
+    let rest =
+        (lines.len() > LINES_SHOWN).then(|| format!("...and {} more; see --json", lines.len() - LINES_SHOWN));
     lines.take(LINES_SHOWN).cloned().chain(rest).collect()
 }
 
