@@ -1,5 +1,6 @@
 """`tenure.dask.get` as Dask's scheduler."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 from operator import add
 
@@ -134,3 +135,40 @@ def test_a_shuffle_through_one_disk_is_refused(local):
     for collection in (parts.shuffle("key", shuffle_method="disk"), groups):
         with pytest.raises(ValueError, match="one machine's disk"):
             collection.compute(scheduler=tenure.dask.get)
+
+
+def test_array_that_dask_computes_can_be_written_to(site):
+    site.add_nodes()
+    driver = site.start("""
+        import tenure.dask, dask.array as da
+        report(da.arange(10, chunks=5).compute(scheduler=tenure.dask.get).flags.writeable)
+        """)
+    assert driver.read() is True
+
+
+@pytest.mark.parametrize("size", [8, MIB])
+def test_tasks_and_the_caller_may_write_to_whatever_they_are_given(local, size):
+    def increment(tables):
+        tables["array"] += 1
+        tables["dates"] += 1
+        tables["frame"].iloc[0, 0] += 1
+        return tables
+
+    given = {"array": np.zeros(size), "dates": np.zeros(size, "M8[D]"), "frame": pd.DataFrame(np.zeros(size))}
+    once = dask.delayed(increment)(dask.delayed(given, traverse=False))
+    tables = increment(dask.delayed(increment)(once).compute(scheduler=tenure.dask.get))
+    assert (tables["array"][0], tables["dates"][0].astype(int), tables["frame"].iloc[0, 0]) == (3, 3, 3)
+
+
+def test_the_initializer_of_dasks_process_scheduler_is_run(local):
+    desk = dask.delayed(os.getenv)("DESK")
+    assert desk.compute(scheduler=tenure.dask.get, initializer=lambda: os.environ.update(DESK="a")) == "a"
+    with dask.config.set({"multiprocessing.initializer": lambda: os.environ.update(DESK="b")}):
+        assert desk.compute(scheduler=tenure.dask.get) == "b"
+
+
+def test_the_caller_gets_the_exception_that_the_task_raised(local):
+    with pytest.raises(KeyError) as caught:
+        dask.delayed(lambda: {}["trade"])().compute(scheduler=tenure.dask.get)
+    assert (type(caught.value), str(caught.value)) == (KeyError, "'trade'")
+    assert "<lambda>" in str(caught.value.__cause__)

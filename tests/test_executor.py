@@ -2,7 +2,9 @@
 
 import os
 import re
+import sys
 from concurrent.futures import BrokenExecutor
+from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path
 
 import numpy as np
@@ -119,3 +121,105 @@ def test_the_end_of_the_session_fails_every_call_and_starts_no_other(local, trac
     assert isinstance(running.exception(PATIENCE_S), tenure.exceptions.TenureError)
     assert isinstance(queued.exception(PATIENCE_S), BrokenExecutor)
     assert not tenure.is_initialized()
+
+
+def test_executor_initializer_sets_the_scripts_globals_for_its_calls(site):
+    site.add_nodes(cpus=2)
+    driver = site.start("""
+        MODEL = None
+        def set_up():
+            global MODEL
+            MODEL = "curve"
+        def price(trade): return MODEL
+        with tenure.Executor(2, initializer=set_up) as pool:
+            report(list(pool.map(price, range(3))))
+        """)
+    assert driver.read() == ["curve"] * 3
+
+
+AS_A_PROCESS_POOL = """
+    import concurrent.futures, dataclasses, enum, multiprocessing, sys, threading
+    import numpy as np
+    import tenure
+
+    CACHE, CALLS, LOCK = {}, 0, None
+
+    class Settings:
+        desk = None
+
+    class Side(enum.Enum):
+        BUY = 1
+
+    @dataclasses.dataclass
+    class Trade:
+        side: Side
+        def price(self): return CACHE["curve"], LOCK is not None
+
+    def set_up(curve):
+        global LOCK
+        curve += 1
+        CACHE["curve"], LOCK, Settings.desk, count.step = int(curve[0]), threading.Lock(), "rates", 2
+
+    def count():
+        global CALLS
+        CALLS += count.step
+        return CALLS
+
+    def look(trade): return trade, trade.price(), Settings.desk
+    def fail(): raise KeyError("bad trade")
+    def double(array):
+        array *= 2
+        return np.broadcast_to(array, array.shape)
+
+    def observe(make):
+        fork = multiprocessing.get_context("fork")
+        with make(1, mp_context=fork, initializer=set_up, initargs=[np.zeros(1 << 18)]) as pool:
+            seen = [pool.submit(count).result() for _ in range(3)]
+            price = Trade.price
+            for _ in range(2):
+                seen.append(pool.submit(look, Trade(Side.BUY)).result())
+                if tenure.is_initialized():  # An ordinary task is sent the same class.
+                    tenure.get(tenure.remote(lambda: Settings.desk).remote())
+            doubled = pool.submit(double, np.frombuffer(bytes(80))).result()
+            error, leaving = pool.submit(fail).exception(), pool.submit(sys.exit, 3).exception()
+        seen += Trade.price is price, doubled.flags.writeable, type(leaving), leaving.code
+        return [*seen, type(error), str(error), "in fail" in str(error.__cause__)]
+
+    expected = observe(concurrent.futures.ProcessPoolExecutor)
+    tenure.init(num_cpus=1)
+    assert (seen := observe(tenure.Executor)) == expected, (seen, expected)
+"""
+
+
+def test_a_script_sees_what_it_would_with_a_process_pool(script):
+    script(AS_A_PROCESS_POOL).succeed()
+
+
+def test_a_global_that_no_worker_has_set_follows_the_caller(script):
+    script("""
+        import tenure
+        def set_up():
+            global CURVE
+            CURVE = "curve"
+        def read(): return CURVE, DAY
+        tenure.init(num_cpus=1)
+        with tenure.Executor(1, set_up) as pool:
+            for DAY in range(3):
+                assert pool.submit(read).result() == ("curve", DAY)
+    """).succeed()
+
+
+def test_the_initializer_runs_before_a_call_is_unpickled(local):
+    class Desk:
+        def __reduce__(self):
+            return os.getenv, ("DESK",)
+
+    with tenure.Executor(1, lambda: os.environ.update(DESK="rates")) as pool:
+        assert pool.submit(str, Desk()).result(PATIENCE_S) == "rates"
+
+
+def test_a_bad_initializer_is_refused_or_breaks_the_pool(local):
+    with pytest.raises(TypeError, match="callable"):
+        tenure.Executor(1, "set_up")
+    with tenure.Executor(1, sys.exit) as pool:
+        assert isinstance(pool.submit(int).exception(PATIENCE_S), BrokenProcessPool)

@@ -1,9 +1,12 @@
 """The joblib backend, with scikit-learn on top."""
 
+import os
+
 import numpy as np
 import pytest
 from joblib import Parallel, delayed, parallel_config
 
+import tenure
 from support import MIB
 from support.trace import eventually, this_node
 
@@ -80,3 +83,38 @@ def test_an_error_reaches_the_caller_and_cancels_the_rest(local, trace):
         Parallel(backend="tenure")(delayed(work)(index) for index in range(100))
     trace.wait_for("ended")
     assert Parallel(backend="tenure")(delayed(abs)(-index) for index in range(3)) == [0, 1, 2]
+
+
+def test_joblib_initializer_is_run(site):
+    site.add_nodes(cpus=2)
+    driver = site.start("""
+        import joblib
+        tenure.init()
+        def set_up(): os.environ["DESK"] = "rates"
+        def desks():
+            parallel = joblib.Parallel(2, backend="tenure", initializer=set_up)
+            return parallel(joblib.delayed(os.getenv)("DESK") for _ in range(2))
+        report(outcome(desks))
+        """)
+    assert driver.read() == ["rates"] * 2
+
+
+def test_a_configured_initializer_runs_once_for_all_the_calls_of_a_parallel(trace):
+    def set_up(desk):
+        trace.note("set up")
+        os.environ["DESK"] = desk
+
+    tenure.init(num_cpus=1)
+    with parallel_config("tenure", initializer=set_up, initargs=["rates"]), Parallel() as parallel:
+        assert [parallel([delayed(os.getenv)("DESK")]) for _ in range(3)] == [["rates"]] * 3
+    assert trace.count("set up") == 1
+
+
+@pytest.mark.parametrize("size", [8, MIB])
+@pytest.mark.parametrize("view", [lambda mapped: mapped, np.asarray])
+def test_a_write_to_a_mapped_file_raises_rather_than_get_lost(local, tmp_path, size, view):
+    mapped = view(np.memmap(tmp_path / "output", np.uint8, "w+", shape=size))
+    mapped[0] = 7
+    assert Parallel(backend="tenure")([delayed(np.sum)(mapped)]) == [7]
+    with pytest.raises(ValueError, match="read-only"):
+        Parallel(backend="tenure")([delayed(lambda output: output.fill(1))(mapped)])

@@ -12,28 +12,24 @@ import os
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import BrokenExecutor, Future
-from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
+from concurrent.futures import Future
+from concurrent.futures.process import BrokenProcessPool
+from typing import Any, ParamSpec, TypeVar, Unpack
 from weakref import WeakSet
 
-from tenure import _session
+from tenure import _pool, _session, _task_errors
 from tenure._cluster import cluster_resources
 from tenure._native import ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import remote
-from tenure._writable import Writable
+from tenure._writable import Deferred, Writable
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 
-class _Initializer(NamedTuple):
-    token: bytes
-    call: Callable[[], object]
-
-
-class _InitializerError(Exception):
-    pass
+class _ExitError(Exception):
+    """Carries the code of a call's `SystemExit`."""
 
 
 class Executor(concurrent.futures.Executor):
@@ -42,6 +38,7 @@ class Executor(concurrent.futures.Executor):
     Args:
         max_workers: How many calls may be in the cluster at once. The default is twice its CPUs now.
         initializer: Is called with `initargs` in each worker, before this executor's first call there.
+        mp_context: Is ignored. Nodes start the workers.
         options: Those of `tenure.remote`, for every call.
     """
 
@@ -50,6 +47,8 @@ class Executor(concurrent.futures.Executor):
         max_workers: int | None = None,
         initializer: Callable[..., object] | None = None,
         initargs: Iterable[Any] = (),
+        *,
+        mp_context: object = None,
         **options: Unpack[TaskOptions],
     ) -> None:
         if max_workers is not None and max_workers <= 0:
@@ -61,10 +60,7 @@ class Executor(concurrent.futures.Executor):
         self._max_workers = max_workers or 2 * int(
             max(cluster_resources().get("CPU", 0), os.cpu_count() or 1)
         )
-        self._initializer = None
-        if initializer is not None:
-            call = functools.partial(initializer, *initargs)
-            self._initializer = self._client.put(_Initializer(os.urandom(16), call))
+        self._pool = _pool.Pool(initializer, initargs)
         self._changed = threading.Condition()
         self._queued: deque[tuple[Future[Any], functools.partial[Any]]] = deque()
         self._running: dict[Future[Any], ObjectRef[Any] | None] = {}
@@ -76,7 +72,7 @@ class Executor(concurrent.futures.Executor):
         future: Future[T] = Future()
         with self._changed:
             if self._broken is not None:
-                raise BrokenExecutor(self._broken)
+                raise BrokenProcessPool(self._broken)
             if self._is_shut_down:
                 raise RuntimeError("cannot schedule new futures after shutdown")
             self._queued.append((future, functools.partial(fn, *args, **kwargs)))
@@ -125,22 +121,26 @@ class Executor(concurrent.futures.Executor):
 
     def _start(self, future: Future[Any], call: functools.partial[Any]) -> None:
         if self._broken is not None or not self._client.is_open:
-            raise BrokenExecutor(self._broken or "The session that this executor belongs to has ended.")
+            raise BrokenProcessPool(self._broken or "The session that this executor belongs to has ended.")
         name = self._name or getattr(call.func, "__name__", type(call.func).__name__)
         handle = self._running[future] = self._task.options(name=name).remote(
-            self._initializer, self._pack(call)
+            self._pool.initializer, self._pack(call)
         )
         handle.future().add_done_callback(functools.partial(self._on_done, future))
 
-    def _pack(self, call: Callable[[], object]) -> Writable:
-        return Writable(call)
+    def _pack(self, call: Callable[[], object]) -> Deferred:
+        return self._pool.pack(call)
 
     def _on_done(self, future: Future[Any], outcome: Future[Any]) -> None:
         error = outcome.exception()
-        if isinstance(error, _InitializerError):
+        if isinstance(error, _pool.InitializerError):
             logging.getLogger("concurrent.futures").critical("Exception in initializer: %s", error)
             self._broken = f"An initializer failed, so this executor cannot be used. {error}"
-            error = BrokenExecutor(self._broken)
+            error = BrokenProcessPool(self._broken)
+        elif isinstance(error, _ExitError):
+            error = SystemExit(*error.args)
+        elif error is not None:
+            error = _task_errors.as_raised(error)
         self._settle(future, error, outcome.result() if error is None else None)
         self._start_queued()
 
@@ -154,19 +154,14 @@ class Executor(concurrent.futures.Executor):
 
 
 _executors: WeakSet[Executor] = WeakSet()
-_last_initialized: bytes | None = None  # In a worker, which several executors may share.
 
 
-def _run(initializer: _Initializer | None, call: Callable[[], object]) -> Writable:
-    global _last_initialized
-    if initializer is not None and initializer.token != _last_initialized:
-        _last_initialized = None
+def _run(initializer: _pool.PackedInitializer | None, load: Callable[[], Callable[[], object]]) -> Writable:
+    with _pool.calling(initializer):
         try:
-            initializer.call()
-        except Exception as error:
-            raise _InitializerError from error
-        _last_initialized = initializer.token
-    return Writable(call())
+            return _pool.pack_result(load()())
+        except SystemExit as request:  # It would end the worker, and the call would be tried again.
+            raise _ExitError(request.code) from request
 
 
 def _chunk(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:

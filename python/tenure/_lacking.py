@@ -7,6 +7,7 @@ _GPUS = "tenure does not manage GPUs. Offer them as a resource, and ask for it w
 GROUPS = "tenure has no placement groups or labels. Give nodes named resources, and ask for those."
 GRAPHS = "tenure has no lazy graphs. Pass handles from call to call, or use tenure.dask."
 _LIBRARY = "tenure runs tasks, and has none of Ray's libraries. See tenure.dask and the joblib backend."
+_RECYCLING = "tenure reuses a worker for as long as its job needs one. Run what leaks in a subprocess."
 _PACKAGES = "tenure installs no packages. Install them on each node, or send pure Python in py_modules."
 
 
@@ -27,7 +28,7 @@ OPTIONS = {
     **_each(ACTORS, "max_restarts max_task_retries"),
     **_each(_GPUS, "accelerator_type num_gpus"),
     **_each(GROUPS, "label_selector placement_group placement_group_bundle_index"),
-    "max_calls": "tenure reuses a worker for as long as its job needs one. Run what leaks in a subprocess.",
+    **_each(_RECYCLING, "max_calls max_tasks_per_child"),
     "runtime_env": "In tenure a whole job has one runtime_env. Give it to tenure.init().",
 }
 

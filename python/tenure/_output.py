@@ -103,7 +103,7 @@ class Notices:
         try:
             if stream is None or to_stderr in self._stalled:
                 self._lost_lines += text.count("\n")
-            elif stream in (sys.__stdout__, sys.__stderr__):
+            elif id(stream) in map(id, (sys.__stdout__, sys.__stderr__)):
                 self._write_unbuffered(text, stream)
             else:
                 print(text, end="", file=stream, flush=True)

@@ -87,6 +87,19 @@ def unpack(packed: bytes, task: str, result: str, node: str) -> TaskError:
     return error
 
 
+class RemoteTraceback(Exception):
+    """Shows where in a worker an exception was raised."""
+
+
+def as_raised(error: BaseException) -> BaseException:
+    """The task's own exception, as a process pool gives it: with the remote traceback for its cause."""
+    cause: BaseException | None = vars(error).get("cause") if isinstance(error, TaskError) else None
+    if cause is None:
+        return error
+    vars(BaseException)["__cause__"].__set__(cause, RemoteTraceback(str(error)))
+    return cause
+
+
 def _format(error: BaseException) -> str:
     try:
         return "".join(traceback.format_exception(error))

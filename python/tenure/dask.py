@@ -1,13 +1,14 @@
 """A Dask scheduler: `collection.compute(scheduler=tenure.dask.get)`.
 
 Each node of the graph is a task, whose result stays in the cluster as a handle until its readers are done.
-So a machine's death costs only a rebuild.
+So a machine's death costs only a rebuild. As with Dask's own schedulers, tasks and the caller get arrays that
+they may write to.
 
 Importing this makes Dask shuffle with tasks by default. Its own default shuffles through one machine's disk.
 """
 
 import contextlib
-from collections.abc import Hashable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterator, Mapping
 from typing import Any
 
 import dask.config
@@ -17,11 +18,12 @@ from dask.local import nested_get
 from dask.order import order
 from dask.utils import key_split
 
-from tenure import _results, _session
+from tenure import _pool, _results, _session, _task_errors
 from tenure._native import Completions, ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import RemoteFunction, remote
-from tenure.exceptions import TenureError
+from tenure._writable import writable
+from tenure.exceptions import TaskError, TenureError
 
 __all__ = ["get"]
 
@@ -35,33 +37,49 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
     """Computes a key, or nested lists of keys. If one fails, or on Ctrl-C, the rest is cancelled.
 
     Args:
-        options: Those of `tenure.remote` apply to every task. Those meant for other schedulers are ignored.
+        options: Those of `tenure.remote` apply to every task. `initializer` is as for Dask's process
+            scheduler. The rest, which are meant for other schedulers, are ignored.
     """
     wanted = set(flatten(keys)) if isinstance(keys, list) else {keys}
     nodes = convert_legacy_graph(graph if isinstance(graph, Mapping) else graph.__dask_graph__())
     nodes = cull(nodes, wanted)
     _refuse_disk_shuffles(nodes)
     task = _run.options(**{name: options[name] for name in options.keys() & TaskOptions.__optional_keys__})
+    pool = _pool.Pool(options.get("initializer") or dask.config.get("multiprocessing.initializer", None))
     unfinished = _session.client().completions(False)
     try:
-        outputs = _submit(nodes, wanted, task, unfinished)
+        outputs = _submit(nodes, wanted, task, pool, unfinished)
         _check_finished(unfinished, timeout=None)
-        return nested_get(keys, dict(zip(outputs, _results.get(list(outputs.values())), strict=True)))
-    except BaseException:
+        values = writable(_results.get(list(outputs.values())))
+        return nested_get(keys, dict(zip(outputs, values, strict=True)))
+    except BaseException as error:
         with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
             for receipt in unfinished.remaining():
                 _results.cancel(receipt)
-        raise
+        if not isinstance(error, TaskError):
+            raise
+        failure = _task_errors.as_raised(error)
+    raise failure
 
 
 @remote(num_returns=2)
-def _run(node: Any, keys: list[Hashable], /, *values: object) -> tuple[object, None]:
+def _run(
+    initializer: _pool.PackedInitializer | None,
+    load: Callable[[], Any],
+    keys: list[Hashable],
+    /,
+    *values: object,
+) -> tuple[object, None]:
     """The second result is a receipt. It shows how the task ended, and neither holds nor moves the first."""
-    return node(dict(zip(keys, values, strict=True))), None
+    try:
+        with _pool.calling(initializer):
+            return load()(dict(zip(keys, writable(values), strict=True))), None
+    finally:
+        del values  # A module that is imported meanwhile may keep a traceback, and with that this frame.
 
 
 def _submit(
-    nodes: _Graph, wanted: set[Hashable], task: RemoteFunction[Any], unfinished: Completions
+    nodes: _Graph, wanted: set[Hashable], task: RemoteFunction[Any], pool: _pool.Pool, unfinished: Completions
 ) -> dict[Hashable, ObjectRef[Any]]:
     """Submits every node, and keeps no handle but the wanted ones once its last reader is submitted."""
     readers = dict.fromkeys(nodes, 0)
@@ -78,7 +96,9 @@ def _submit(
             handles[key] = _results.put(node.value)
         else:
             named = task.options(name=key_split(key))
-            handles[key], receipt = named.remote(node, inputs, *(handles[read] for read in inputs))
+            handles[key], receipt = named.remote(
+                pool.initializer, pool.pack(node), inputs, *(handles[read] for read in inputs)
+            )
             unfinished.add(receipt)
         for read in inputs:
             readers[read] -= 1
