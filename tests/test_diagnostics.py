@@ -92,10 +92,11 @@ def test_stack_of_a_segmentation_fault_reaches_the_driver(site):
 
 
 @pytest.mark.parametrize("env_vars", [{}, {"DESK": "rates"}])
-def test_the_stack_of_an_abort_reaches_the_driver(script, env_vars):
+def test_the_stack_of_an_abort_reaches_the_driver(cluster, script, env_vars):
+    cluster.add_node()
     driver = script(f"""
         import os, tenure
-        tenure.init(num_cpus=1, runtime_env={{"env_vars": {env_vars}}})
+        tenure.init("{cluster.address}", runtime_env={{"env_vars": {env_vars}}})
         def give_up(): os.abort()
         tenure.wait([tenure.remote(max_retries=0)(lambda: give_up()).remote()])
     """)
