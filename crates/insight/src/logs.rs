@@ -49,7 +49,12 @@ impl Survey {
         let has_older = merger.is_partial();
         let lines: Vec<_> = merger.into_items().map(Line::new).collect();
         let is_partial = has_older && lines.len() < count as usize;
-        Log { lines, lost_bytes: losses.values().sum(), is_partial, unanswered: self.unanswered() }
+        Log {
+            lines,
+            lost_bytes: words::total(losses.into_values()),
+            is_partial,
+            unanswered: self.unanswered(),
+        }
     }
 }
 

@@ -43,7 +43,8 @@ impl Testimony {
         let add = |each: Use| {
             let key = (each.example.owner, each.kind, each.site.clone());
             if uses.len() < rows || uses.contains_key(&key) {
-                uses.entry(key).or_insert_with(|| Use { count: 0, ..each.clone() }).count += each.count;
+                let sum = uses.entry(key).or_insert_with(|| Use { count: 0, ..each.clone() });
+                sum.count = sum.count.saturating_add(each.count);
             } else {
                 is_partial = true;
             }
