@@ -36,6 +36,8 @@ class Setup(NamedTuple):
     packages_checksum: str
     env_vars: dict[str, str]
     log_to_driver: bool
+    logging_level: int | None = None
+    logging_format: str | None = None
 
     @classmethod
     def of_this_process(cls, env: RuntimeEnv, installed: packages.Inventory, log_to_driver: bool) -> "Setup":
