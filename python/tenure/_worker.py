@@ -4,6 +4,7 @@ import _thread
 import contextlib
 import faulthandler
 import functools
+import logging
 import os
 import signal
 import sys
@@ -13,7 +14,7 @@ import traceback
 from types import FrameType
 from typing import NoReturn
 
-from tenure import _companions, _output, _pickling, _session  # noqa: F401 (the pickler is loaded before the fork)
+from tenure import _companions, _digests, _output, _session  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._native import Newborn, Worker
 from tenure._setup import Setup
 
@@ -21,9 +22,9 @@ _IMPORT_POLL_S = 0.01
 
 
 def restart_if_needed(newborn: Newborn) -> None:
-    """A job's variables must be set before any library reads them, and the fork server's already have."""
+    """The fork server has loaded NumPy, which can neither read a job's variables again nor be replaced."""
     setup = Setup.decode(newborn.setup)
-    if setup.env_vars:
+    if setup.env_vars or "numpy" in setup.replaced_modules:
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
         descriptors = map(str, newborn.bequeath())
         os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
@@ -31,19 +32,20 @@ def restart_if_needed(newborn: Newborn) -> None:
 
 def run(newborn: Newborn) -> NoReturn:
     code = 1
-    # A dying worker cannot forward its last words, so they go where the node's own do.
-    node_log = os.fdopen(os.dup(2), "w", buffering=1)
-    faulthandler.enable(node_log, all_threads=False)
+    # A dying worker cannot forward its output. Its first stderr is a file that the node forwards afterwards.
+    crash_log = os.fdopen(os.dup(2), "w", buffering=1)
+    faulthandler.enable(crash_log, all_threads=False)
     try:
         setup = Setup.decode(newborn.setup)
         worker = newborn.start()
+        files = setup.apply(worker.client)
         _prepare(worker, setup)
-        worker.serve(_has_user_threads)
+        worker.serve(_has_user_threads, files)
         code = 0
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
     except BaseException:
-        traceback.print_exc(file=node_log)
+        traceback.print_exc(file=crash_log)
     finally:
         for stream in (sys.stdout, sys.stderr):
             with contextlib.suppress(Exception):
@@ -53,11 +55,13 @@ def run(newborn: Newborn) -> NoReturn:
 
 
 def _prepare(worker: Worker, setup: Setup) -> None:
-    setup.apply(worker.client)
     _session.current = worker.client
     _companions.introduce()
     worker.forward_descriptors(setup.log_to_driver)
     _output.forward_streams(worker.client)
+    if setup.logging_level is not None or setup.logging_format is not None:
+        log_format = setup.logging_format or logging.BASIC_FORMAT
+        logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
     _trace_descent_of_threads()
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:

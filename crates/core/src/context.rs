@@ -16,6 +16,7 @@ use crate::locator::{Asker, Locator};
 use crate::memoirs::Memoirs;
 use crate::placement::Placement;
 use crate::policy::{ClusterView, Hubs, Trees};
+use crate::prints::Prints;
 use crate::processes::Processes;
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
@@ -52,6 +53,8 @@ pub(crate) enum Signal {
         process: ProcessId,
         request: RequestId,
     },
+    /// Something that this node has borrowed has turned out to have a dead owner.
+    LenderLost,
     Kill(ProcessId, Doom),
     CancelChildren {
         process: ProcessId,
@@ -106,6 +109,7 @@ pub(crate) struct Services {
     pub hubs: Hubs,
     pub locator: Locator,
     pub placement: Placement,
+    pub prints: Prints,
     pub processes: Processes,
     pub store: Store,
     pub trees: Trees,

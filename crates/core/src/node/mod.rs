@@ -38,8 +38,8 @@ use crate::runner::Runner;
 use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::{
-    Effect, Event, Extent, Incarnation, JobId, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId,
-    Sizes, Time, ToHead, Usage,
+    CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, Peer, ProcessId, Profile, Remains,
+    ResultId, Sizes, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -64,7 +64,6 @@ pub struct Node {
     services: Services,
     owners: Owners,
     reads: Reads,
-    prints: Prints,
     runner: Runner,
     membership: Membership,
     admission: Admission,
@@ -85,6 +84,7 @@ impl Node {
             hubs: Hubs::new(neighbourhood),
             locator: Locator::default(),
             placement: Placement::new(id),
+            prints: Prints::default(),
             processes: Processes::default(),
             store: Store::new(profile.store_bytes),
             trees: Trees::new(address.ip()),
@@ -100,7 +100,6 @@ impl Node {
             services,
             owners,
             reads: Reads::default(),
-            prints: Prints::default(),
             runner: Runner::new(profile.resources.clone()),
             membership: Membership::new(address, profile),
             admission: Admission::default(),
@@ -245,6 +244,20 @@ impl Node {
     /// Whether this node is the result's owner's, and still counts it as held.
     pub fn is_held(&self, result: ResultId) -> bool {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
+    }
+
+    /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.
+    pub fn is_pending(&self, task: ResultId) -> bool {
+        self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
+    }
+
+    /// Whether this node takes that one for slow or unreliable, and so sends it little work.
+    pub fn is_avoiding(&self, node: NodeId) -> bool {
+        self.services.placement.policy.is_avoiding(node)
+    }
+
+    pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
+        self.services.store.copies_in_memory()
     }
 
     /// Cross-checks every index, and panics if two disagree. It is slow.

@@ -9,7 +9,7 @@ use super::books::Books;
 use super::ending::RunEnd;
 use super::entry::{Stage, Value};
 use super::tasks::Phase;
-use super::{ending, securing, starting};
+use super::{ending, securing, starting, unread};
 use crate::context::Services;
 use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
@@ -96,8 +96,15 @@ pub(super) fn fail(books: &mut Books, seq: Seq, failure: Arc<Failure>, services:
     stop(books, seq, failure, Stop::IfQueued, services);
 }
 
+/// Ends a run with the failure of one of its inputs.
+pub(super) fn inherit(books: &mut Books, seq: Seq, failure: Arc<Failure>, services: &mut Services) {
+    unread::on_inherited(books, seq, &failure, &mut services.cx);
+    fail(books, seq, failure, services);
+}
+
 /// Cancels the task that makes a result. Does nothing if it has finished, even if it is being rebuilt.
 pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation, services: &mut Services) {
+    unread::acknowledge(books, result);
     let how = Stop::Cancel(cancellation);
     let seq = match books.results.get(result).map(|entry| &entry.value) {
         // It no longer depends on its task, but a cancellation says which that was.
@@ -117,7 +124,8 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
         }
         // It may have been cancelled already, and have taken no notice.
         None if cancellation.force && task.is_covering() => {
-            for (node, attempt) in services.placement.attempts_of(books.results.owner.result(seq)) {
+            let task = books.results.owner.result(seq);
+            for (node, attempt, _) in services.placement.attempts().filter(|&(.., of)| of == task) {
                 services.cx.send(node, Message::Stop { attempt, how });
             }
         }
@@ -127,6 +135,7 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
 
 fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
     securing::undo(books, seq, services);
+    unread::on_failed(books, seq, &failure, services);
     for result in books.tasks.task(seq).outputs(seq) {
         match books.results.get_mut(result) {
             Some(entry) if entry.stage == Stage::Pending => {

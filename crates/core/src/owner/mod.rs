@@ -14,6 +14,7 @@
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 //! | `estates` | what outlasts a dead owner |
+//! | `unread` | failures that nobody reads |
 //! | `views` | what inquirers are told |
 //! | `seq_map`, `timers` | containers, which decide nothing |
 
@@ -35,6 +36,7 @@ mod starting;
 mod table;
 mod tasks;
 mod timers;
+mod unread;
 mod views;
 mod waiters;
 
@@ -44,10 +46,11 @@ use books::Tally;
 use estates::Estates;
 pub(crate) use holders::Departure;
 pub(crate) use table::Owner;
+pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes};
+use crate::{Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes, Stop};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -112,6 +115,18 @@ impl Owners {
             owner.prolong_cover(task.seq, services);
         } else {
             self.estates.prolong(task.owner.process, services.cx.now);
+        }
+    }
+
+    /// Takes back the attempts that have not started and have a dead owner's value as an input. The handles
+    /// inside that value are held only for the slack. A worker that met one later would be killed, and lose
+    /// all that it owns.
+    pub fn withdraw_attempts_with_lost_inputs(&self, services: &mut Services) {
+        for (node, attempt, task) in services.placement.attempts() {
+            let inputs = self.get(task.owner).map_or(&[][..], |owner| owner.inputs_of(task.seq));
+            if inputs.iter().any(|&input| services.borrows.is_owner_lost(input)) {
+                services.cx.send(node, Message::Stop { attempt, how: Stop::IfQueued });
+            }
         }
     }
 

@@ -1,25 +1,32 @@
 //! How much of the fleet one job's tasks on this node should ask the head for, and when to say so.
 //!
 //! A new node costs a connection, a worker's start and a copy of popular inputs, so a job asks only for what is worth
-//! having. Long tasks are worth a CPU each. Short ones are worth more CPUs only as the time that they spend waiting
-//! and running adds up, so a burst that one node clears in a few milliseconds asks for no other.
+//! having. A task is worth a CPU of its own if it takes as long as a worker's start. Shorter tasks are worth more CPUs
+//! if they keep busy those that they have. So a burst that one node clears in a few milliseconds asks for no other.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::seat::Totals;
 use crate::timing::HEARTBEAT;
 use crate::vocabulary::{POOLS_LIMIT, SHARE_LIMIT};
 use crate::{JobDemand, JobId, NodePool, Resources, Time, UNIT};
 
-/// The mean number of unfinished tasks is taken over about this long.
+/// About how long a new worker takes to start.
+const WORKER_START_US: u64 = 10_000;
+
+/// The mean number of busy CPUs is taken over about this long.
 const MEAN_OVER: Duration = Duration::from_millis(100);
 
-/// Short tasks ask for this many times their mean, which leaves room for bursts.
+/// A job asks for this many times that mean, if it has the tasks. That leaves room for bursts, and for growth.
 const BURST_FACTOR: f64 = 4.0;
 
-/// A driver reports a change at most this often, unless its demand has doubled. There may be a hundred times as many
-/// nodes whose workers submit tasks, so those wait for a heartbeat's time.
+/// A driver reports a large change at most this often, unless its demand has doubled. There may be a hundred times as
+/// many nodes whose workers submit tasks, so those wait for a heartbeat's time.
 const DRIVER_REPORTS_EVERY: Duration = Duration::from_millis(100);
+
+/// A small change is reported at most this often.
+const DRIFT_REPORTS_EVERY: Duration = Duration::from_secs(2);
 
 /// While the mean is catching up with a burst, the demand is looked at again this soon.
 const RECHECK_AFTER: Duration = Duration::from_millis(10);
@@ -50,9 +57,11 @@ pub(super) struct DemandEstimate {
 struct PoolDemand {
     /// What the lanes that have been sent to nodes count for.
     outstanding: u64,
-    /// What the ready tasks count for, and whether any is long. It is counted afresh for each update.
-    ready: (u64, bool),
+    /// What the ready tasks count for, and what they are worth by their length. Both are counted afresh for each update.
+    ready: (u64, u64),
     unfinished: u64,
+    /// As much of `unfinished` as the job's nodes could run at once, and its mean.
+    busy: u64,
     mean: f64,
     /// The most that was worth having, in this interval between reports and in the last.
     peaks: [u64; 2],
@@ -82,14 +91,17 @@ impl DemandEstimate {
         self.pool(pool).outstanding -= cpu;
     }
 
-    /// Counts some ready tasks toward the next [`Self::update`].
-    pub fn count_ready(&mut self, pool: &NodePool, cpu: u64, are_long: bool) {
-        let (total, any_long) = &mut self.pool(pool).ready;
-        (*total, *any_long) = (total.saturating_add(cpu), *any_long || are_long);
+    /// Counts some ready tasks toward the next [`Self::update`]. `lane_us` is how long each takes, if that is known.
+    pub fn count_ready(&mut self, pool: &NodePool, cpu: u64, lane_us: Option<u64>) {
+        let cpu = cpu.min(SHARE_LIMIT);
+        let (total, worth) = &mut self.pool(pool).ready;
+        *total += cpu;
+        *worth += cpu * lane_us.unwrap_or(WORKER_START_US).min(WORKER_START_US) / WORKER_START_US;
     }
 
-    /// `unblocked` is the fraction of the outstanding lanes that are not blocked in a read, and so want their CPUs.
-    pub fn update(&mut self, unblocked: f64, fleet_cpu: u64, now: Time) {
+    pub fn update(&mut self, fleet: Totals, now: Time) {
+        // A lane that is blocked in a read has given its CPU back.
+        let unblocked = 1.0 - fleet.blocked as f64 / fleet.mine.max(1) as f64;
         let decay = ((now - self.updated).as_secs_f64() / MEAN_OVER.as_secs_f64()).min(1.0);
         let intervals = (now - self.peaks_began).as_micros() / self.interval().as_micros();
         self.updated = now;
@@ -97,11 +109,13 @@ impl DemandEstimate {
             self.peaks_began = now;
         }
         for demand in self.pools.values_mut() {
-            let (ready, any_long) = std::mem::take(&mut demand.ready);
-            demand.mean += (demand.unfinished as f64 - demand.mean) * decay;
-            demand.unfinished = ready.saturating_add((demand.outstanding as f64 * unblocked) as u64);
-            let worth = if any_long { u64::MAX } else { (BURST_FACTOR * demand.mean) as u64 };
-            let worth = worth.min(demand.unfinished).min(fleet_cpu).min(SHARE_LIMIT);
+            let (ready, ready_worth) = std::mem::take(&mut demand.ready);
+            demand.mean += (demand.busy as f64 - demand.mean) * decay;
+            demand.unfinished = ready + (demand.outstanding as f64 * unblocked) as u64;
+            demand.busy = demand.unfinished.min(fleet.in_scope.max(UNIT));
+            let for_ready = if ready > 0 { demand.busy + ready_worth } else { 0 };
+            let worth = for_ready.max((BURST_FACTOR * demand.mean) as u64);
+            let worth = worth.min(demand.unfinished).min(fleet.cpu).min(SHARE_LIMIT);
             demand.peaks = match intervals {
                 0 => [demand.peaks[0].max(worth), demand.peaks[1]],
                 1 => [worth, demand.peaks[0]],
@@ -156,14 +170,19 @@ impl DemandEstimate {
             return Some(now);
         }
         let has_changed =
-            self.pools.values().any(PoolDemand::has_changed) || was_waiting != self.waiting(now).is_some();
-        has_changed.then(|| last + self.interval())
+            |parts, least| self.pools.values().any(|demand| demand.has_changed_by(parts, least));
+        if has_changed(4, UNIT) || was_waiting != self.waiting(now).is_some() {
+            return Some(last + self.interval());
+        }
+        has_changed(8, UNIT / 8).then(|| last + DRIFT_REPORTS_EVERY)
     }
 
     /// When the demand should be updated again, even if nothing happens meanwhile.
     pub fn update_due(&self, now: Time) -> Option<Time> {
-        let is_rising =
-            |it: &PoolDemand| BURST_FACTOR * it.mean < it.unfinished as f64 && it.unfinished > it.reported;
+        let is_rising = |it: &PoolDemand| {
+            let settled = (BURST_FACTOR * it.busy as f64).min(it.unfinished as f64);
+            BURST_FACTOR * it.mean < 0.9 * settled && settled > it.reported as f64
+        };
         self.pools.values().any(is_rising).then(|| now + RECHECK_AFTER)
     }
 
@@ -198,7 +217,8 @@ impl PoolDemand {
         self.wanted() >= self.reported + self.reported.max(UNIT / 2)
     }
 
-    fn has_changed(&self) -> bool {
-        self.wanted().abs_diff(self.reported) >= self.reported.max(UNIT) / 8
+    /// Whether it differs from the last report by one part in so many, and by at least so much.
+    fn has_changed_by(&self, parts: u64, least: u64) -> bool {
+        self.wanted().abs_diff(self.reported) >= least.max(self.reported / parts)
     }
 }

@@ -13,16 +13,12 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 
-use smallvec::SmallVec;
-
 use super::allocator::capacity;
-use crate::{JobId, Load, Map, NodeId, NodePool, Profile, Resources, Time, UNIT};
+use super::seat::{Request, Seat, Standing, Totals};
+use crate::{JobId, Map, NodeId, NodePool, Profile, Resources, Time, UNIT};
 
 /// Nodes that offer a resource are not allocated if there are no more than this many. Any job may use all of them.
 const RARE: usize = 8;
-
-/// Windows that differ by less than about a sixteenth count as equally full.
-const FILL_BITS: u32 = 5;
 
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
@@ -67,171 +63,6 @@ struct Offering {
     cpu: u64,
 }
 
-/// Sums over all the nodes.
-#[derive(Clone, Copy, Debug, Default)]
-struct Totals {
-    cpu: u64,
-    allocated: u64,
-    mine: u64,
-    blocked: u64,
-}
-
-/// This node's standing with one runner.
-#[derive(Clone, Debug)]
-pub(super) struct Seat {
-    profile: Arc<Profile>,
-    /// What this node's lanes there need.
-    pub mine: Resources,
-    /// As the runner last reported it.
-    pub load: Load,
-    pub is_suspect: bool,
-    /// Its workers die as they start, so it gets only the tasks that no other node could run.
-    is_broken: bool,
-    /// It has finished nothing since work was recalled from it, so its window has no backlog.
-    pub is_stuck: bool,
-    /// It gets work only while no other node has a free CPU.
-    pub is_slow: bool,
-    /// What it makes is slow to fetch, or often out of reach, so it gets only work that no other node could do.
-    is_shunned: bool,
-    /// When it alone, or nearly so, last came under suspicion.
-    pub fell_silent: Option<Time>,
-    /// It has ended an attempt whose time was a fair sample.
-    pub has_been_timed: bool,
-    /// The jobs that have it in their scopes, and the sum of their shares of it.
-    jobs: SmallVec<[JobId; 1]>,
-    allocated: u64,
-    /// Among nodes with as much room, the lowest is used first: this node, and then the longest in a scope.
-    seniority: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Standing {
-    /// Zero if a CPU is free, and otherwise more than zero and growing with this node's share of its queue.
-    fill: u64,
-    seniority: u64,
-    node: NodeId,
-}
-
-/// What one task asks of the fleet.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Request<'a> {
-    pub job: JobId,
-    pub needs: &'a Resources,
-    /// The smallest store that will do.
-    pub store_bytes: u64,
-    /// See [`Rank::inherits_resources`](crate::Rank::inherits_resources).
-    pub inherits_resources: bool,
-    /// How many lanes may queue behind each CPU, in sixteenths.
-    pub backlog_16ths: u64,
-}
-
-impl Seat {
-    fn cpus(&self) -> u64 {
-        self.profile.resources.cpu
-    }
-
-    /// The CPU that this node's lanes there could use now.
-    pub fn active(&self) -> u64 {
-        self.mine.cpu.saturating_sub(self.load.blocked + self.load.fetching)
-    }
-
-    /// A lane that is fetching leaves room in the window, but its CPU is spoken for.
-    pub fn free_cpu(&self) -> u64 {
-        self.cpus().saturating_sub(self.mine.cpu.saturating_sub(self.load.blocked) + self.load.others)
-    }
-
-    /// The CPU's worth of this node's lanes that must be waiting there.
-    pub fn excess(&self) -> u64 {
-        (self.active() + self.load.others).saturating_sub(self.cpus()).min(self.active())
-    }
-
-    /// Whether other submitters alone would keep it busy.
-    pub fn is_contended(&self) -> bool {
-        self.load.others >= self.cpus()
-    }
-
-    /// Whether work should be moved here from a node that is not.
-    pub fn is_well(&self) -> bool {
-        self.is_usable() && !self.is_slow
-    }
-
-    /// Whether this node's lanes there may be waiting for something that is no fault of the runner's.
-    pub fn has_excuse(&self) -> bool {
-        self.load.blocked > 0 || (self.load.others > 0 && self.excess() > 0)
-    }
-
-    pub fn is_oversubscribed(&self) -> bool {
-        self.mine.cpu > self.cpus()
-    }
-
-    /// The CPU that this node can count on. Even a node that others keep busy gets some work, since a job must have
-    /// tasks queued there to be given its turn.
-    fn share(&self) -> u64 {
-        if self.cpus() == 0 {
-            return UNIT;
-        }
-        let least = match self.jobs.is_empty() {
-            true => self.cpus().div_ceil(2),
-            false => self.allocated.max(1).next_multiple_of(UNIT).min(self.cpus()),
-        };
-        self.cpus().saturating_sub(self.load.others).max(least)
-    }
-
-    fn totals(&self) -> Totals {
-        let (mine, blocked) = (self.mine.cpu, self.load.blocked.min(self.mine.cpu));
-        Totals { cpu: capacity(&self.profile.resources), allocated: self.allocated, mine, blocked }
-    }
-
-    fn standing(&self, node: NodeId) -> Option<Standing> {
-        let is_ranked = !self.jobs.is_empty() && self.cpus() > 0 && self.is_usable();
-        is_ranked.then(|| Standing { fill: self.fill(), seniority: self.seniority, node })
-    }
-
-    fn fill(&self) -> u64 {
-        match self.active() * 8 / self.share() {
-            _ if self.free_cpu() >= UNIT.min(self.cpus()) && !self.is_slow => 0,
-            8.. if self.has_no_backlog() => u64::MAX,
-            eighths => 1 + coarsen(eighths),
-        }
-    }
-
-    pub fn is_usable(&self) -> bool {
-        !self.is_suspect && !self.is_broken && !self.is_shunned
-    }
-
-    fn has_no_backlog(&self) -> bool {
-        self.is_stuck || self.is_slow
-    }
-
-    fn has_window(&self, request: Request) -> bool {
-        let backlog = if self.has_no_backlog() { 0 } else { self.share() * request.backlog_16ths / 16 };
-        self.active() < self.share() + backlog
-    }
-
-    fn takes(&self, request: Request) -> bool {
-        self.is_usable() && self.has_room(request)
-    }
-
-    /// Named resources get no backlog: nobody would know to recall it.
-    fn has_room(&self, request: Request) -> bool {
-        let may_inherit = request.inherits_resources && self.load.blocked > 0;
-        !self.is_suspect
-            && self.has_window(request)
-            && self.fits(request)
-            && (may_inherit || self.profile.resources.has_named(request.needs, &self.mine))
-    }
-
-    /// Whether the node could run the task if it had nothing else to do.
-    fn fits(&self, request: Request) -> bool {
-        self.profile.resources.can_run(request.needs) && self.profile.store_bytes >= request.store_bytes
-    }
-
-    /// Whether the task would probably wait there for a named resource that other submitters' tasks hold.
-    fn is_short_of(&self, request: Request) -> bool {
-        self.load.lacks_named && !request.needs.named.is_empty()
-    }
-}
-
 impl Fleet {
     pub fn new(me: NodeId) -> Self {
         Self {
@@ -259,21 +90,7 @@ impl Fleet {
             offering.amount += u128::from(amount);
             offering.cpu += capacity(&profile.resources);
         }
-        let seat = Seat {
-            profile: profile.clone(),
-            mine: Resources::default(),
-            load: Load::default(),
-            is_suspect,
-            is_broken: false,
-            is_stuck: false,
-            is_slow: false,
-            is_shunned: false,
-            fell_silent: None,
-            has_been_timed: false,
-            jobs: SmallVec::new(),
-            allocated: 0,
-            seniority: 0,
-        };
+        let seat = Seat::new(profile.clone(), is_suspect);
         self.totals.replace(Totals::default(), seat.totals());
         self.nodes.insert(node, seat);
         self.refresh_access(node);
@@ -401,7 +218,7 @@ impl Fleet {
         }
         if !seat.jobs.is_empty() {
             self.leaving.remove(&node);
-        } else if was_in_scope && seat.mine.cpu > 0 {
+        } else if was_in_scope && seat.has_lanes() {
             self.leaving.insert(node);
         }
     }
@@ -486,9 +303,13 @@ impl Fleet {
         }
         if let Some(rare) = self.rare(request.needs) {
             let takers = rare.map(|node| (node, &self.nodes[&node])).filter(|(_, seat)| seat.takes(request));
-            let best = takers
-                .min_by_key(|&(node, seat)| (seat.is_short_of(request), seat.fill(), node <= self.turn));
+            let best = takers.min_by_key(|&(node, seat)| {
+                (seat.is_short_of(request), !seat.has_cpu_for(request), seat.fill(), node <= self.turn)
+            });
             return best.map(|(node, _)| node);
+        }
+        if let Some(node) = self.free_for_wide(request) {
+            return Some(node);
         }
         let mut open =
             self.ranked(request.job).take_while(|(each, seat)| each.fill == 0 || seat.has_window(request));
@@ -496,6 +317,18 @@ impl Fleet {
             Some((each, seat)) if !seat.is_slow => Some(each.node),
             slow => self.best_outside(request).or(slow.map(|(each, _)| each.node)),
         }
+    }
+
+    /// For a task that needs several CPUs, a node with that many free. One free CPU is enough to rank a node
+    /// first, and its others may be busy for hours.
+    fn free_for_wide(&self, request: Request) -> Option<NodeId> {
+        if request.needs.cpu <= UNIT {
+            return None;
+        }
+        let mut roomy = self.ranked(request.job).take_while(|(each, _)| each.fill == 0);
+        let found = roomy
+            .find(|(_, seat)| seat.has_cpu_for(request) && seat.takes(request) && !seat.is_short_of(request));
+        found.map(|(each, _)| each.node)
     }
 
     /// A task that no good node in its job's scope could run goes to the first that could, in this node's own order.
@@ -519,9 +352,9 @@ impl Fleet {
 
     /// Whether the task would start on `node` about as soon as on `best`. Outside its scope, that takes a free CPU.
     pub fn is_as_good(&self, node: NodeId, best: NodeId, request: Request) -> bool {
-        let may_queue = || self.nodes[&best].fill() > 0 && self.is_in_scope(node, request);
+        let may_queue = || !self.nodes[&best].has_cpu_for(request) && self.is_in_scope(node, request);
         let is_good = |seat: &Seat| {
-            seat.takes(request) && !seat.is_short_of(request) && (seat.fill() == 0 || may_queue())
+            seat.takes(request) && !seat.is_short_of(request) && (seat.has_cpu_for(request) || may_queue())
         };
         self.nodes.get(&node).is_some_and(is_good)
     }
@@ -596,18 +429,13 @@ impl Fleet {
         self.nodes.get(&node).is_some_and(|seat| seat.takes(request))
     }
 
-    pub fn total_cpu(&self) -> u64 {
-        self.totals.cpu
+    pub fn totals(&self) -> Totals {
+        self.totals
     }
 
     /// How many CPUs this node's tasks can count on.
     pub fn allocated_cpus(&self) -> usize {
         self.totals.allocated.div_ceil(UNIT).max(1) as usize
-    }
-
-    /// The fraction of this node's lanes that are not blocked in a read.
-    pub fn fraction_unblocked(&self) -> f64 {
-        1.0 - self.totals.blocked as f64 / self.totals.mine.max(1) as f64
     }
 
     /// The pool that such a task should be allocated nodes of, and the CPU that it counts for there. That is more than it
@@ -652,22 +480,6 @@ impl Fleet {
     fn is_rare(&self, offering: &Offering) -> bool {
         offering.nodes.len() <= RARE && offering.nodes.len() < self.nodes.len()
     }
-}
-
-impl Totals {
-    fn replace(&mut self, before: Self, after: Self) {
-        self.cpu = self.cpu - before.cpu + after.cpu;
-        self.allocated = self.allocated - before.allocated + after.allocated;
-        self.mine = self.mine - before.mine + after.mine;
-        self.blocked = self.blocked - before.blocked + after.blocked;
-    }
-}
-
-/// Rounds down to the leading bits. A deep window is thus filled with a run of tasks at a time, and its node is
-/// ranked anew once for the run. Neighbours then end together, and their records are still in the cache.
-fn coarsen(eighths: u64) -> u64 {
-    let dropped = (eighths >> FILL_BITS).checked_ilog2().map_or(0, |log| log + 1);
-    eighths >> dropped << dropped
 }
 
 /// Each node prefers itself, and then the others in an order of its own, so that small jobs spread out.

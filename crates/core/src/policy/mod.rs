@@ -8,7 +8,7 @@
 //! | `allocator` | which nodes each job should use; it runs in the head |
 //! | `scheduler` | which task goes to which node, drawing on the files below |
 //! | `ready` | which task goes next |
-//! | `fleet` | which node has room for it |
+//! | `fleet`, `seat` | which node has room for it |
 //! | `demand` | how many nodes a job should ask the head for |
 //! | `headless` | how many it may take without a head |
 //! | `recalls` | which queued tasks to take back for a free CPU |
@@ -27,6 +27,7 @@ mod paces;
 mod ready;
 mod recalls;
 mod scheduler;
+mod seat;
 mod stalls;
 mod trees;
 

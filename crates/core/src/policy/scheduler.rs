@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use super::absentees::Absentees;
 use super::demand::DemandEstimate;
-use super::fleet::{Access, Fleet, Request, Seat};
+use super::fleet::{Access, Fleet};
 use super::headless::SlowStart;
 use super::paces::{Paces, SCORE_LASTS};
 use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
 use super::recalls::{RecallPlan, Recalls};
+use super::seat::{Request, Seat};
 use super::stalls::Stalls;
 use crate::cluster::Suspicion;
 use crate::lanes::{Lane, Lanes, Outstanding, Turn};
@@ -26,9 +27,6 @@ use crate::{
 /// A window holds about this much work for each CPU, beyond what is running.
 const WINDOW_US: u64 = 4_000;
 const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
-
-/// A lane that takes about as long as a worker's start is worth a CPU of its own.
-const LONG_LANE_US: u64 = 10_000;
 
 /// A task leaves its job's scope to run beside an input of this size.
 const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
@@ -183,10 +181,7 @@ impl Scheduler {
         job.outstanding_cpu += template.needs.weight();
         demand.iter().for_each(|(pool, cpu)| job.demand.on_lane_started(pool, *cpu));
         self.fleet.stop_leaving(node);
-        self.fleet.update(node, |seat| {
-            seat.mine.cpu += template.needs.weight();
-            seat.mine.add_named(&template.needs);
-        });
+        self.fleet.update(node, |seat| seat.add_lane(&template.needs));
         demand
     }
 
@@ -241,10 +236,7 @@ impl Scheduler {
     /// `has_run` unless its last attempt was handed back, failed or was lost.
     pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool) {
         self.uncount(lane);
-        self.fleet.update(node, |seat| {
-            seat.mine.cpu -= lane.template.needs.weight();
-            seat.mine.subtract_named(&lane.template.needs);
-        });
+        self.fleet.update(node, |seat| seat.remove_lane(&lane.template.needs));
         if has_run {
             self.paces.on_lane(lane.template.id, lane.ran_us, WINDOW_US);
         }
@@ -327,7 +319,9 @@ impl Scheduler {
 
     /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
     pub fn has_store_for(&self, template: &Template, size: u64) -> bool {
-        let mut profiles = self.fleet.profiles().chain(self.absentees.profiles());
+        // Nobody restarts a driver.
+        let restarting = self.absentees.profiles().filter(|profile| !profile.has_driver);
+        let mut profiles = self.fleet.profiles().chain(restarting);
         profiles.any(|profile| profile.store_bytes >= size && profile.resources.can_run(&template.needs))
     }
 
@@ -380,6 +374,10 @@ impl Scheduler {
     /// Whether the node is staying, and nothing is known against it.
     pub fn is_well(&self, node: NodeId) -> bool {
         self.fleet.seat(node).is_some_and(Seat::is_well)
+    }
+
+    pub fn is_avoiding(&self, node: NodeId) -> bool {
+        self.is_shunned(node) || self.fleet.seat(node).is_some_and(|seat| seat.is_slow)
     }
 
     pub fn is_shunned(&self, node: NodeId) -> bool {
@@ -447,12 +445,14 @@ impl Scheduler {
             if let Some((job, (pool, cpu))) =
                 self.submitting.get_mut(&id.job).zip(self.fleet.demand_of(&template.needs))
             {
-                let are_long = self.paces.lane_us(template.id).is_none_or(|lane_us| lane_us >= LONG_LANE_US);
-                job.demand.count_ready(&pool, cpu.saturating_mul(queue.len() as u64), are_long);
+                job.demand.count_ready(
+                    &pool,
+                    cpu.saturating_mul(queue.len() as u64),
+                    self.paces.lane_us(template.id),
+                );
             }
         }
-        let (unblocked, fleet_cpu) = (self.fleet.fraction_unblocked(), self.fleet.total_cpu());
-        self.submitting.values_mut().for_each(|job| job.demand.update(unblocked, fleet_cpu, now));
+        self.submitting.values_mut().for_each(|job| job.demand.update(self.fleet.totals(), now));
     }
 
     /// Gives `report` what the head should be told now, and says when to be called again.

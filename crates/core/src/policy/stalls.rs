@@ -10,8 +10,9 @@
 
 use std::time::Duration;
 
-use super::fleet::{Fleet, Seat};
+use super::fleet::Fleet;
 use super::paces::{Estimates, fade, late_after_us, very_late_after_us};
+use super::seat::Seat;
 use crate::lanes::{Lane, Lanes, Outstanding, Turn};
 use crate::{NodeId, TemplateId, Time};
 

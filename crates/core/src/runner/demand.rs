@@ -29,6 +29,7 @@ pub(super) struct Demand {
     cpus: u64,
     submitters: BTreeMap<NodeId, Submitter>,
     active: u64,
+    backfill: u64,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
     warned: BTreeSet<NodeId>,
@@ -48,7 +49,7 @@ struct Submitter {
 impl Demand {
     pub fn new(cpus: u64) -> Self {
         let (submitters, changed, warned, last_invited, shortages) = Default::default();
-        Self { cpus, submitters, active: 0, changed, warned, last_invited, shortages }
+        Self { cpus, submitters, active: 0, backfill: 0, changed, warned, last_invited, shortages }
     }
 
     pub fn shift(&mut self, node: NodeId, cpu: u64, from: Activity, to: Activity) {
@@ -62,6 +63,19 @@ impl Demand {
         }
         self.active += submitter.active;
         self.changed.insert(node);
+    }
+
+    /// See [`Load::backfill`].
+    pub fn set_backfill(&mut self, cpu: u64) {
+        if std::mem::replace(&mut self.backfill, cpu) != cpu {
+            self.changed.extend(self.submitters.keys());
+        }
+    }
+
+    /// A submitter is told of the others whenever its own demand changes. This also tells those whose attempts are only
+    /// waiting, which would otherwise not know to recall them.
+    pub fn refresh(&mut self) {
+        self.changed.extend(self.submitters.iter().filter(|(_, it)| it.active > 0).map(|(&node, _)| node));
     }
 
     /// One of a submitter's attempts lacks a named resource. Returns whether that is news to the submitter.
@@ -104,6 +118,7 @@ impl Demand {
                 others,
                 blocked: submitter.blocked,
                 fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
+                backfill: self.backfill,
                 lacks_named: self.shortages.contains_key(&node),
             };
             if std::mem::replace(&mut submitter.told, load) != load {

@@ -184,6 +184,7 @@ impl Runner {
     /// Starts all that can start, and says when to be called again if that is soon.
     pub fn poll(&mut self, services: &mut Services) -> Option<Time> {
         let wake = self.dispatch.run(&mut self.slots, &mut self.pool, services);
+        self.slots.demand.set_backfill(self.dispatch.backfill(&self.slots, &self.pool));
         self.slots.demand.report(&mut services.cx);
         if self.slots.is_empty() {
             self.service.part(self.templates.keys().copied(), &mut services.cx);
@@ -201,6 +202,7 @@ impl Runner {
             self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
+        self.slots.demand.refresh();
         self.slots.recent.age();
         self.pool.surplus(now)
     }

@@ -45,7 +45,7 @@ pub struct AllocationUpdate {
     pub job: JobId,
     /// Whether every node that is not listed is taken away.
     pub is_complete: bool,
-    /// The job's new share of each node. Zero takes the node away.
+    /// The job's new share of each node, rounded up to whole CPUs. Zero takes the node away.
     pub grants: Vec<(NodeId, u64)>,
 }
 

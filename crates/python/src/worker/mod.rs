@@ -3,6 +3,7 @@
 mod activity;
 mod birth;
 mod descriptors;
+mod folder_watch;
 mod function;
 mod lifeline;
 mod performer;
@@ -13,13 +14,13 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use pyo3::prelude::*;
-use rustc_hash::FxHashMap;
-use tenure_core::{Reply, Request, TemplateId};
+use tenure_core::{Reply, Request};
 use tenure_store::Turnstile;
 
 pub use self::activity::Activity;
 pub use self::birth::{Newborn, fork_workers};
-use self::function::Function;
+pub use self::folder_watch::FolderWatch;
+use self::function::Functions;
 use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
@@ -50,25 +51,29 @@ impl Worker {
     }
 
     /// Runs tasks, and returns when it is retired. A task's `SystemExit` passes through.
-    fn serve(&self, py: Python<'_>, has_user_threads: &Bound<'_, PyAny>) -> PyResult<()> {
+    fn serve(
+        &self,
+        py: Python<'_>,
+        has_user_threads: &Bound<'_, PyAny>,
+        files: &FolderWatch,
+    ) -> PyResult<()> {
         let session = &self.client.get().session;
         let (channel, mut numbered) = (&session.channel, session.number(0));
-        let mut performer = Performer::new(self.client.get());
-        let mut functions = FxHashMap::<TemplateId, Function>::default();
+        let mut performer = Performer::new(self.client.get(), files);
+        let mut functions = Functions::default();
         let mut collect_at = None;
         loop {
             let timeout = collect_at.map(|_| COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
                 Some(Reply::Run(assignment)) if self.turnstile.claim(assignment.turn) => {
-                    let function = functions.get_mut(&assignment.template).expect("it was defined first");
-                    performer.run(py, function, assignment)?;
+                    performer.run(py, functions.get(assignment.template), assignment)?;
                     if collect_at.is_none() && channel.has_leases() {
                         collect_at = Some(Instant::now() + COLLECT_WITHIN);
                     }
                 }
                 Some(Reply::Run(_)) | None => {}
-                Some(Reply::Define(template)) => drop(functions.insert(template.id, Function::new(template))),
-                Some(Reply::UndefineAll) => functions.clear(),
+                Some(Reply::Define(template)) => functions.define(template),
+                Some(Reply::UndefineAll) => functions.undefine_all(),
                 Some(Reply::Retire) => {
                     // In this order, or a thread could submit and end between the two.
                     let is_busy = has_user_threads.call0()?.is_truthy()?;

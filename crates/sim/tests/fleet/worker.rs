@@ -74,7 +74,13 @@ impl<P: Program> Worker<P> {
         let carried = || Payload::Bytes(vec![0; output_bytes as usize].into());
         let payload = written.map_or_else(carried, Payload::Written);
         self.last_written = written;
-        let outputs = vec![Sealed { payload, checksum: Checksum(0), digest: Digest(0), inner: Vec::new() }];
+        let outputs = vec![Sealed {
+            payload,
+            checksum: Checksum(0),
+            digest: Digest(0),
+            opaque_type: None,
+            inner: Vec::new(),
+        }];
         let ending = Ending::Returned { outputs, loaded_names: false, ran_us: length.as_micros() as u32 };
         let unpin = (!self.pinned.is_empty()).then(|| Request::Unpin(std::mem::take(&mut self.pinned)));
         unpin.into_iter().chain([Request::Done(ending)])

@@ -195,7 +195,9 @@ impl Allocator {
     fn update_submitters(&mut self, advice: &mut Vec<(NodeId, Advice)>) {
         for job in std::mem::take(&mut self.jobs_to_update) {
             let Some(submitters) = self.jobs.get_mut(&job) else { continue };
-            let allocation = sums(self.pools.values().flat_map(|partition| partition.grants_of(job)));
+            let mut allocation = sums(self.pools.values().flat_map(|partition| partition.grants_of(job)));
+            // A submitter needs to know only how many tasks to keep there, and the fractions change far more often.
+            allocation.values_mut().for_each(|cpu| *cpu = cpu.next_multiple_of(UNIT));
             let updates = submitters.updates(job, &allocation).into_iter();
             advice.extend(updates.map(|(node, update)| (node, Advice::Allocation(update))));
         }

@@ -245,7 +245,10 @@ impl Partition {
     fn take(&mut self, job: JobId, node: NodeId, step: Step) -> bool {
         let (claim, host) = (&self.claims[&job], &self.hosts[&node]);
         let cpu = claim.portion_of(self.room(node, step));
-        let is_sliver = cpu < (claim.target / TOLERANCE).min(host.capacity / 2);
+        // What no job takes is used by those on the node, so it must be too little to matter to them either.
+        let targets = host.grants.iter().map(|(holder, _)| &self.claims[holder]).filter(|it| it.is_limited());
+        let smallest_target = targets.map(|it| it.target).fold(claim.target, u64::min);
+        let is_sliver = cpu < (smallest_target / TOLERANCE).min(host.capacity / 2);
         if cpu == 0 || (is_sliver && !claim.nodes.contains(&node)) {
             return false;
         }

@@ -1,0 +1,251 @@
+//! What this node knows of one runner, and whether a task should be sent there now.
+//!
+//! A runner is sent as much as it can run, and a *window* of queued work beyond that to hide the round trip.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::allocator::capacity;
+use crate::{JobId, Load, NodeId, Profile, Resources, Time, UNIT};
+
+/// Windows that differ by less than about a sixteenth count as equally full.
+const FILL_BITS: u32 = 5;
+
+/// This node's standing with one runner.
+#[derive(Clone, Debug)]
+pub(super) struct Seat {
+    pub profile: Arc<Profile>,
+    /// What this node's lanes there need.
+    mine: Resources,
+    /// How many of those need no CPU.
+    cpuless_lanes: u64,
+    /// As the runner last reported it.
+    pub load: Load,
+    pub is_suspect: bool,
+    /// Its workers die as they start, so it gets only the tasks that no other node could run.
+    pub is_broken: bool,
+    /// It has finished nothing since work was recalled from it, so its window has no backlog.
+    pub is_stuck: bool,
+    /// It gets work only while no other node has a free CPU.
+    pub is_slow: bool,
+    /// What it makes is slow to fetch, or often out of reach, so it gets only work that no other node could do.
+    pub is_shunned: bool,
+    /// When it alone, or nearly so, last came under suspicion.
+    pub fell_silent: Option<Time>,
+    /// It has ended an attempt whose time was a fair sample.
+    pub has_been_timed: bool,
+    /// The jobs that have it in their scopes, and the sum of their shares of it.
+    pub jobs: SmallVec<[JobId; 1]>,
+    pub allocated: u64,
+    /// Among nodes with as much room, the lowest is used first: this node, and then the longest in a scope.
+    pub seniority: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Standing {
+    /// Zero if a CPU is free, and otherwise more than zero and growing with this node's share of its queue.
+    pub fill: u64,
+    pub seniority: u64,
+    pub node: NodeId,
+}
+
+/// What one task asks of the fleet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request<'a> {
+    pub job: JobId,
+    pub needs: &'a Resources,
+    /// The smallest store that will do.
+    pub store_bytes: u64,
+    /// See [`Rank::inherits_resources`](crate::Rank::inherits_resources).
+    pub inherits_resources: bool,
+    /// How many lanes may queue behind each CPU, in sixteenths.
+    pub backlog_16ths: u64,
+}
+
+/// Amounts of CPU, for one node or summed over many.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Totals {
+    pub cpu: u64,
+    /// Of the nodes that are in some job's scope.
+    pub in_scope: u64,
+    pub allocated: u64,
+    /// What this node's lanes need, and how much of that is blocked in reads.
+    pub mine: u64,
+    pub blocked: u64,
+}
+
+impl Seat {
+    pub fn new(profile: Arc<Profile>, is_suspect: bool) -> Self {
+        Self {
+            profile,
+            mine: Resources::default(),
+            cpuless_lanes: 0,
+            load: Load::default(),
+            is_suspect,
+            is_broken: false,
+            is_stuck: false,
+            is_slow: false,
+            is_shunned: false,
+            fell_silent: None,
+            has_been_timed: false,
+            jobs: SmallVec::new(),
+            allocated: 0,
+            seniority: 0,
+        }
+    }
+
+    pub fn has_lanes(&self) -> bool {
+        self.mine.cpu > 0
+    }
+
+    pub fn cpus(&self) -> u64 {
+        self.profile.resources.cpu
+    }
+
+    pub fn add_lane(&mut self, needs: &Resources) {
+        self.mine.cpu += needs.weight();
+        self.mine.add_named(needs);
+        self.cpuless_lanes += u64::from(needs.cpu == 0);
+        self.load.backfill = self.load.backfill.saturating_sub(needs.cpu);
+    }
+
+    pub fn remove_lane(&mut self, needs: &Resources) {
+        self.mine.cpu -= needs.weight();
+        self.mine.subtract_named(needs);
+        self.cpuless_lanes -= u64::from(needs.cpu == 0);
+    }
+
+    /// The CPU that this node's lanes there could use now.
+    pub fn active(&self) -> u64 {
+        self.mine.cpu.saturating_sub(self.load.blocked + self.load.fetching)
+    }
+
+    /// A lane that is fetching leaves room in the window, but its CPU is spoken for.
+    pub fn free_cpu(&self) -> u64 {
+        self.cpus().saturating_sub(self.mine.cpu.saturating_sub(self.load.blocked) + self.load.others)
+    }
+
+    /// The CPU's worth of this node's lanes that must be waiting there.
+    pub fn excess(&self) -> u64 {
+        (self.active() + self.load.others).saturating_sub(self.cpus()).min(self.active())
+    }
+
+    /// Whether other submitters alone would keep it busy.
+    pub fn is_contended(&self) -> bool {
+        self.load.others >= self.cpus()
+    }
+
+    /// Whether work should be moved here from a node that is not.
+    pub fn is_well(&self) -> bool {
+        self.is_usable() && !self.is_slow
+    }
+
+    /// Whether this node's lanes there may be waiting for something that is no fault of the runner's.
+    pub fn has_excuse(&self) -> bool {
+        self.load.blocked > 0 || (self.load.others > 0 && self.excess() > 0)
+    }
+
+    pub fn is_oversubscribed(&self) -> bool {
+        self.mine.cpu > self.cpus()
+    }
+
+    /// The CPU that this node can count on. Even a node that others keep busy gets some work, since a job must have
+    /// tasks queued there to be given its turn.
+    pub fn share(&self) -> u64 {
+        if self.cpus() == 0 {
+            return UNIT;
+        }
+        let least = match self.jobs.is_empty() {
+            true => self.cpus().div_ceil(2),
+            false => self.allocated.max(1).next_multiple_of(UNIT).min(self.cpus()),
+        };
+        self.cpus().saturating_sub(self.load.others).max(least)
+    }
+
+    pub fn totals(&self) -> Totals {
+        let (mine, blocked) = (self.mine.cpu, self.load.blocked.min(self.mine.cpu));
+        let cpu = capacity(&self.profile.resources);
+        Totals {
+            cpu,
+            in_scope: if self.jobs.is_empty() { 0 } else { cpu },
+            allocated: self.allocated,
+            mine,
+            blocked,
+        }
+    }
+
+    pub fn standing(&self, node: NodeId) -> Option<Standing> {
+        let is_ranked = !self.jobs.is_empty() && self.cpus() > 0 && self.is_usable();
+        is_ranked.then(|| Standing { fill: self.fill(), seniority: self.seniority, node })
+    }
+
+    pub fn fill(&self) -> u64 {
+        match self.active() * 8 / self.share() {
+            _ if self.free_cpu().max(self.load.backfill) >= UNIT.min(self.cpus()) && !self.is_slow => 0,
+            8.. if self.has_no_backlog() => u64::MAX,
+            eighths => 1 + coarsen(eighths),
+        }
+    }
+
+    /// Whether the task would find enough CPU free.
+    pub fn has_cpu_for(&self, request: Request) -> bool {
+        self.fill() == 0 && (request.needs.cpu <= UNIT || self.free_cpu() >= request.needs.cpu)
+    }
+
+    pub fn is_usable(&self) -> bool {
+        !self.is_suspect && !self.is_broken && !self.is_shunned
+    }
+
+    fn has_no_backlog(&self) -> bool {
+        self.is_stuck || self.is_slow
+    }
+
+    pub fn has_window(&self, request: Request) -> bool {
+        let backlog = if self.has_no_backlog() { 0 } else { self.share() * request.backlog_16ths / 16 };
+        let can_backfill = (1..=self.load.backfill).contains(&request.needs.cpu);
+        // Such a task can start though every CPU is busy.
+        let needs_no_cpu = request.needs.cpu == 0 && self.cpuless_lanes < self.cpus().div_ceil(UNIT);
+        self.active() < self.share() + backlog || can_backfill || needs_no_cpu
+    }
+
+    pub fn takes(&self, request: Request) -> bool {
+        self.is_usable() && self.has_room(request)
+    }
+
+    /// Named resources get no backlog: nobody would know to recall it.
+    pub fn has_room(&self, request: Request) -> bool {
+        let may_inherit = request.inherits_resources && self.load.blocked > 0;
+        !self.is_suspect
+            && self.has_window(request)
+            && self.fits(request)
+            && (may_inherit || self.profile.resources.has_named(request.needs, &self.mine))
+    }
+
+    /// Whether the node could run the task if it had nothing else to do.
+    pub fn fits(&self, request: Request) -> bool {
+        self.profile.resources.can_run(request.needs) && self.profile.store_bytes >= request.store_bytes
+    }
+
+    /// Whether the task would probably wait there for a named resource that other submitters' tasks hold.
+    pub fn is_short_of(&self, request: Request) -> bool {
+        self.load.lacks_named && !request.needs.named.is_empty()
+    }
+}
+
+impl Totals {
+    pub fn replace(&mut self, before: Self, after: Self) {
+        self.cpu = self.cpu - before.cpu + after.cpu;
+        self.in_scope = self.in_scope - before.in_scope + after.in_scope;
+        self.allocated = self.allocated - before.allocated + after.allocated;
+        self.mine = self.mine - before.mine + after.mine;
+        self.blocked = self.blocked - before.blocked + after.blocked;
+    }
+}
+
+/// Rounds down to the leading bits. A deep window is thus filled with a run of tasks at a time, and its node is
+/// ranked anew once for the run. Neighbours then end together, and their records are still in the cache.
+fn coarsen(eighths: u64) -> u64 {
+    let dropped = (eighths >> FILL_BITS).checked_ilog2().map_or(0, |log| log + 1);
+    eighths >> dropped << dropped
+}

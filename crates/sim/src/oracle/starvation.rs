@@ -1,0 +1,248 @@
+//! No ready task waits 5 s while a healthy node that fits it is idle, unless a stated policy holds it back.
+//!
+//! A task is ready if it is pending, is not running, and each of its inputs has been made and is intact on a
+//! node that is up. A node is idle for it if its store can take the task's values, and the tasks that are
+//! really running there have left enough free, and some CPU, for the whole 5 s. Nothing here looks at a
+//! submitter's or a runner's queue.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_core::timing::VERDICT_AFTER;
+use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Time, UNIT};
+
+use super::{Call, Exemption, Oracle, Value};
+use crate::env::Env;
+use crate::plan::Plan;
+use crate::shell::{Machine, Machines, Transfers};
+use crate::troubles::Site;
+use crate::violation::{Checked, ensure};
+
+const WAIT_LIMIT: Duration = Duration::from_secs(5);
+
+/// A node that was slow or silent is avoided for this long.
+const AVOIDED_FOR: Duration = Duration::from_secs(20);
+
+/// A node on which a job's workers failed to start is tried again after this long.
+const BROKEN_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Waits {
+    ready_since: FxHashMap<ResultId, Time>,
+    /// What each node's running tasks leave free, and since when that has been so.
+    free: FxHashMap<NodeId, (Resources, Time)>,
+    /// When each submitter was last seen to avoid each runner.
+    avoided_at: FxHashMap<(NodeId, NodeId), Time>,
+}
+
+impl Waits {
+    /// A task has started or ended on this node.
+    pub fn note_run(&mut self, task: ResultId, node: NodeId) {
+        self.ready_since.remove(&task);
+        self.free.remove(&node);
+    }
+}
+
+impl Oracle {
+    pub(super) fn check_none_starves(
+        &mut self,
+        pending: &[Rc<Call>],
+        plan: &Plan,
+        machines: &Machines,
+        transfers: &Transfers,
+        env: &mut Env,
+    ) -> Checked {
+        let now = env.now();
+        self.note_waits(pending, plan, machines, now);
+        let overdue = self.waits.ready_since.iter().filter(|(_, since)| now - **since >= WAIT_LIMIT);
+        for (&task, &since) in overdue {
+            env.coverage.count("audit: of a task that has long been ready");
+            let call = self.call(task).expect("it was submitted");
+            for node in self.idle_nodes(call, machines, now) {
+                let exemption = self
+                    .why_task_waits(call, node, machines, transfers, env)
+                    .or_else(|| self.why_node_is_unused(node, call, plan, machines, transfers, env));
+                let (waited, needs) = (now - since, &call.task.needs);
+                ensure!(
+                    env.exemptions.grant(exemption, task),
+                    NoStarvation,
+                    task,
+                    "it has been ready for {waited:?}, and {node:?} has room for its {needs:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn note_waits(&mut self, pending: &[Rc<Call>], plan: &Plan, machines: &Machines, now: Time) {
+        let ready = pending.iter().filter(|call| self.is_ready(call, machines));
+        let since = |task| self.waits.ready_since.get(&task).copied().unwrap_or(now);
+        self.waits.ready_since = ready.map(|call| (call.id, since(call.id))).collect();
+        if self.waits.ready_since.is_empty() {
+            return self.waits.free.clear();
+        }
+        let submitters: FxHashSet<_> = self.waits.ready_since.keys().map(|task| task.owner.node).collect();
+        for machine in machines.running() {
+            match self.free_resources(machine, plan) {
+                Some(free) if self.waits.free.get(&machine.id).is_some_and(|(was, _)| *was == free) => {}
+                Some(free) => drop(self.waits.free.insert(machine.id, (free, now))),
+                None => drop(self.waits.free.remove(&machine.id)),
+            }
+            let avoiders = submitters.iter().filter_map(|&node| machines.get(node));
+            for avoider in avoiders.filter(|it| it.core.is_avoiding(machine.id)) {
+                self.waits.avoided_at.insert((avoider.id, machine.id), now);
+            }
+        }
+    }
+
+    fn is_ready(&self, call: &Call, machines: &Machines) -> bool {
+        let is_intact = |value: &Rc<Value>| {
+            value.size < INLINE_BYTES || machines.running().any(|it| it.store.has(value.checksum))
+        };
+        let is_available = |&input: &ResultId| {
+            !self.history.is_dead(input.owner)
+                && self.call(input).is_none_or(|maker| !machines.is_pending(maker.id))
+                && self.results[&input].values.iter().any(is_intact)
+        };
+        !self.running.values().any(|&task| task == call.id) && call.inputs.iter().all(is_available)
+    }
+
+    /// `None` if the node takes no tasks, or is about to run one on a new worker.
+    fn free_resources(&self, machine: &Machine, plan: &Plan) -> Option<Resources> {
+        let mut free = plan.nodes[machine.slot].resources.clone();
+        let is_open = free.cpu > 0 && machine.restart_after.is_none() && self.history.has_joined(machine.id);
+        for (task, is_blocked) in machine.processes.values().filter_map(|process| process.running_task()) {
+            let needs = &self.call(task).expect("it is running").task.needs;
+            free.cpu = free.cpu.saturating_sub(if is_blocked { 0 } else { needs.cpu });
+            for (name, amount) in &needs.named {
+                free.named.entry(name.clone()).and_modify(|left| *left = left.saturating_sub(*amount));
+            }
+        }
+        let is_starting = |process| self.history.life(OwnerId { node: machine.id, process }).booted.is_none();
+        (is_open && !machine.workers().any(is_starting)).then_some(free)
+    }
+
+    fn idle_nodes(&self, call: &Call, machines: &Machines, now: Time) -> impl Iterator<Item = NodeId> {
+        let inputs = self.input_values(call).map(|value| value.size);
+        let largest = inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0);
+        let idle = self.waits.free.iter().filter(move |(_, (free, since))| {
+            now - *since >= WAIT_LIMIT && free.cpu > 0 && free.can_run(&call.task.needs)
+        });
+        idle.map(|(&node, _)| node)
+            .filter(move |&node| machines.is_running(node) && self.history.store_bytes[&node] >= largest)
+    }
+
+    fn input_values(&self, call: &Call) -> impl Iterator<Item = &Rc<Value>> {
+        call.inputs.iter().flat_map(|input| &self.results[input].values)
+    }
+
+    /// What the task has been waiting for within the last 5 s, if that is something other than room to run.
+    fn why_task_waits(
+        &self,
+        call: &Call,
+        idle: NodeId,
+        machines: &Machines,
+        transfers: &Transfers,
+        env: &Env,
+    ) -> Option<Exemption> {
+        let (since, owner) = (env.ago(WAIT_LIMIT), call.id.owner.node);
+        // An attempt that stays on its owner's node is not seen on any link.
+        let runners: Vec<_> = call.runners.borrow().last().copied().into_iter().chain([owner]).collect();
+        let has_input = |it: &&Machine| self.input_values(call).any(|value| it.store.has(value.checksum));
+        let sources = machines.running().filter(has_input).map(|machine| machine.id);
+        let lenders = self.lenders(call);
+        let nodes: Vec<_> = sources.chain(runners.iter().chain(&lenders).copied()).chain([idle]).collect();
+        let is_new_to =
+            |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
+        let is_unknown = is_new_to(idle, owner)
+            || lenders.iter().any(|&it| machines.is_running(it) && is_new_to(it, runners[0]));
+
+        let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();
+        let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
+        let mut needed = lenders.into_iter().chain(made_on);
+        let is_its_value = |result| call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result);
+        let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
+        let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
+        let follows_second_attempt =
+            call.fate.get().is_following && makers.iter().any(|it| it.runners.borrow().len() > 1);
+        let remakes_input = |(worker, &task): (&OwnerId, &ResultId)| {
+            runners.contains(&worker.node) && makers.iter().any(|maker| maker.id == task)
+        };
+        Exemption::first_of([
+            (Exemption::TaskAwaitsNode, is_unknown || self.were_out_of_touch(&nodes, env)),
+            (Exemption::TaskAwaitsInput, transfers.has_moved(is_its_value, since, machines)),
+            (Exemption::TaskAwaitsDisk, hosts.any(|it| it.disk.busy_at(env.now()) > since)),
+            (Exemption::TaskAwaitsWorker, runners.iter().any(has_started_worker)),
+            (
+                Exemption::TaskAwaitsVerdict,
+                needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
+            ),
+            (Exemption::TaskFollowsAttempt, follows_second_attempt || self.running.iter().any(remakes_input)),
+        ])
+    }
+
+    /// The policy by which the idle node may not have been given the task.
+    fn why_node_is_unused(
+        &self,
+        idle: NodeId,
+        call: &Call,
+        plan: &Plan,
+        machines: &Machines,
+        transfers: &Transfers,
+        env: &Env,
+    ) -> Option<Exemption> {
+        let (owner, (free, idle_since)) = (call.id.owner.node, &self.waits.free[&idle]);
+        let waiting = self.waits.ready_since.keys().filter_map(|&task| self.call(task));
+        let mut there =
+            waiting.filter(|it| it.runners.borrow().last() == Some(&idle) || it.id.owner.node == idle);
+        let is_withheld = |other: &Rc<Call>| {
+            let lenders: Vec<_> = self.lenders(other).into_iter().chain([idle]).collect();
+            let is_unjudged = |&lender: &NodeId| self.may_await_verdict(lender, &[idle], machines, env);
+            other.id.owner.node == owner
+                && other.runs.get() > 0
+                && (self.were_out_of_touch(&lenders, env) || lenders.iter().any(is_unjudged))
+        };
+
+        // A node that has done nothing for this long has given no new cause to be avoided.
+        let lately = env.ago(AVOIDED_FOR + WAIT_LIMIT);
+        let may_have_given_cause = *idle_since > lately
+            || env.troubles.hindered_until(&[Site::Node(owner), Site::Node(idle)]) > lately
+            || transfers.was_slow(idle, lately, env.now());
+        let is_avoided =
+            self.waits.avoided_at.get(&(owner, idle)).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
+        let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
+        Exemption::first_of([
+            (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
+            (Exemption::NodeSavesUp, there.clone().any(|other| !free.can_run(&other.task.needs))),
+            (Exemption::NodeWithholdsOutcomes, there.any(is_withheld)),
+            (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
+            (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
+            (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
+        ])
+    }
+
+    /// Whether, within the last 5 s, any two of the nodes could not talk, or one counted as dead.
+    fn were_out_of_touch(&self, nodes: &[NodeId], env: &Env) -> bool {
+        let since = env.ago(WAIT_LIMIT);
+        let sites: Vec<_> = nodes.iter().copied().map(Site::Node).collect();
+        env.troubles.hindered_until(&sites) > since
+            || nodes.iter().any(|&node| self.history.outlawed_until(node) > Some(since))
+    }
+
+    /// Whether a node has died, and one of these may not have had the verdict 5 s ago.
+    fn may_await_verdict(&self, node: NodeId, hearers: &[NodeId], machines: &Machines, env: &Env) -> bool {
+        let since = env.ago(WAIT_LIMIT);
+        // A head that is back must listen for a while before it can give one.
+        let had_no_head = |&it: &NodeId| {
+            env.troubles.hindered_until(&[Site::Head, Site::Node(it)]) > env.ago(WAIT_LIMIT + VERDICT_AFTER)
+        };
+        !machines.is_running(node)
+            && (self.history.declared_at(node).is_none_or(|at| at > since) || hearers.iter().any(had_no_head))
+    }
+}
+
+/// Whether the node has as many workers as `docs/guarantees.md` says that it starts freely.
+fn is_crowded(machine: &Machine, plan: &Plan) -> bool {
+    machine.workers().count() as u64 >= 32 + 8 * (plan.nodes[machine.slot].resources.cpu / UNIT)
+}
