@@ -40,8 +40,8 @@ pub(crate) struct Lane {
     /// That of its first attempt. All of them have the same needs.
     pub template: Arc<Template>,
     pub ran_us: u64,
-    /// What it counts for in its job's demand.
-    pub demand: Option<(NodePool, u64)>,
+    /// `None` if it needs a resource so rare that its nodes are not allocated.
+    pub demand: Option<LaneDemand>,
     /// The template of the attempt at its front, and since when that has been there.
     pub front: (TemplateId, Time),
     /// It began while another attempt of its task was still out.
@@ -49,6 +49,15 @@ pub(crate) struct Lane {
     len: u32,
     last: AttemptId,
     is_abandoned: bool,
+}
+
+/// What a lane counts for in its job's demand.
+#[derive(Clone, Debug)]
+pub(crate) struct LaneDemand {
+    pub pool: NodePool,
+    pub cpu: u64,
+    /// The part of that which it is worth asking for, given how short the lane is.
+    pub worth: u64,
 }
 
 /// How long an attempt was at the front of its lane. `None` if the lane had been given up.
@@ -76,7 +85,7 @@ impl Lanes {
         id: AttemptId,
         task: ResultId,
         template: Arc<Template>,
-        demand: Option<(NodePool, u64)>,
+        demand: Option<LaneDemand>,
         is_second: bool,
         now: Time,
     ) {

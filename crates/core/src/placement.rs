@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use crate::cluster::Membership;
 use crate::context::Context;
 use crate::lanes::{Ended, Lanes, Outstanding};
 use crate::policy::{Scheduler, Ticket, WithoutWorkers};
@@ -188,11 +189,13 @@ impl Placement {
 
     // Clocks
 
-    /// Tells the head what this node's jobs could use, if that has changed. Says when to be called again.
-    pub fn report_demand(&mut self, is_welcomed: bool, cx: &mut Context) -> Option<Time> {
+    /// Tells the head what this node's jobs could use, if that has changed. Call it after each round of choosing.
+    /// Says when to be called again.
+    pub fn report_demand(&mut self, membership: &Membership, cx: &mut Context) -> Option<Time> {
+        let mut report = |demand| cx.effects.push(Effect::ToHead(ToHead::Demand(demand)));
+        self.policy.review_jobs(&self.outstanding, membership.head_vouches(cx.now), &mut report, cx.now);
         self.policy.update_demand(cx.now);
-        let report = |demand| cx.effects.push(Effect::ToHead(ToHead::Demand(demand)));
-        is_welcomed.then(|| self.policy.report_demand(report, cx.now))?
+        membership.is_welcomed().then(|| self.policy.report_demand(report, cx.now))?
     }
 
     /// Recalls work that has waited while a CPU is free elsewhere. Says when to be called again.
@@ -203,10 +206,8 @@ impl Placement {
     }
 
     /// `is_waiting` tells a ticket from a stale one.
-    pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, has_head: bool, cx: &mut Context) {
+    pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
         self.policy.review_broken(cx.now);
-        let withdrawals = self.policy.review_jobs(&self.outstanding, has_head, cx.now);
-        cx.effects.extend(withdrawals.into_iter().map(|last| Effect::ToHead(ToHead::Demand(last))));
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
             cx.send(template.job.driver, Message::Warn(warning));

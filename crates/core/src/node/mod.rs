@@ -256,6 +256,11 @@ impl Node {
         self.services.placement.policy.is_avoiding(node)
     }
 
+    /// Whether that node is among those that this one has been allocated for the job, or has borrowed.
+    pub fn may_use(&self, job: JobId, node: NodeId) -> bool {
+        self.services.placement.policy.is_in_scope(job, node)
+    }
+
     pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
         self.services.store.copies_in_memory()
     }
@@ -279,8 +284,7 @@ impl Node {
         self.owners.work(WORK_BUDGET, &mut self.services);
         self.route_signals();
         self.place_tasks();
-        let report =
-            self.services.placement.report_demand(self.membership.is_welcomed(), &mut self.services.cx);
+        let report = self.services.placement.report_demand(&self.membership, &mut self.services.cx);
         let recall = self.services.placement.rebalance(&mut self.services.cx);
         let expiry = self.reads.poll(&mut self.services);
         self.services.store.poll(&mut self.services.cx);
@@ -332,7 +336,6 @@ impl Node {
         }
         placement.tick(
             |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
-            self.membership.head_vouches(now),
             cx,
         );
         for (read, rank) in self.runner.overdue_reads(now) {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::seat::Totals;
+use crate::lanes::LaneDemand;
 use crate::timing::HEARTBEAT;
 use crate::vocabulary::{POOLS_LIMIT, SHARE_LIMIT};
 use crate::{JobDemand, JobId, NodePool, Resources, Time, UNIT};
@@ -15,11 +16,14 @@ use crate::{JobDemand, JobId, NodePool, Resources, Time, UNIT};
 /// About how long a new worker takes to start.
 const WORKER_START_US: u64 = 10_000;
 
-/// The mean number of busy CPUs is taken over about this long.
+/// The CPU that a job uses is averaged over about this long.
 const MEAN_OVER: Duration = Duration::from_millis(100);
 
 /// A job asks for this many times that mean, if it has the tasks. That leaves room for bursts, and for growth.
 const BURST_FACTOR: f64 = 4.0;
+
+/// When nothing has finished for this long, either the tasks are not short or they are behind some that are not.
+const STALLED_AFTER: Duration = Duration::from_millis(100);
 
 /// A driver reports a large change at most this often, unless its demand has doubled. There may be a hundred times as
 /// many nodes whose workers submit tasks, so those wait for a heartbeat's time.
@@ -27,9 +31,6 @@ const DRIVER_REPORTS_EVERY: Duration = Duration::from_millis(100);
 
 /// A small change is reported at most this often.
 const DRIFT_REPORTS_EVERY: Duration = Duration::from_secs(2);
-
-/// While the mean is catching up with a burst, the demand is looked at again this soon.
-const RECHECK_AFTER: Duration = Duration::from_millis(10);
 
 /// A job whose tasks have waited this long may use idle nodes outside its allocation.
 const WAITING_AFTER: Duration = Duration::from_secs(1);
@@ -47,6 +48,8 @@ pub(super) struct DemandEstimate {
     updated: Time,
     peaks_began: Time,
     last_busy: Time,
+    /// Since when it has had tasks and none has finished.
+    no_progress_since: Option<Time>,
     /// Since when tasks have been waiting without a break, and what one of them needs.
     backlog: Option<(Time, Resources)>,
     /// When the head was last told on this connection, and whether it was told of waiting tasks.
@@ -55,17 +58,26 @@ pub(super) struct DemandEstimate {
 
 #[derive(Clone, Debug, Default)]
 struct PoolDemand {
-    /// What the lanes that have been sent to nodes count for.
-    outstanding: u64,
-    /// What the ready tasks count for, and what they are worth by their length. Both are counted afresh for each update.
-    ready: (u64, u64),
-    unfinished: u64,
-    /// As much of `unfinished` as the job's nodes could run at once, and its mean.
-    busy: u64,
-    mean: f64,
+    outstanding: Tasks,
+    /// They are counted afresh for each update.
+    ready: Tasks,
+    mean_used: f64,
     /// The most that was worth having, in this interval between reports and in the last.
     peaks: [u64; 2],
     reported: u64,
+}
+
+/// The CPU that some tasks could use at once, and how much of that they are worth by their length.
+#[derive(Clone, Copy, Debug, Default)]
+struct Tasks {
+    cpu: u64,
+    worth: u64,
+}
+
+/// `lane_us` is how long the lanes take, if that is known.
+pub(super) fn demand_of(pool: NodePool, cpu: u64, lane_us: Option<u64>) -> LaneDemand {
+    let cpu = cpu.min(SHARE_LIMIT);
+    LaneDemand { pool, cpu, worth: cpu * lane_us.unwrap_or(u64::MAX).min(WORKER_START_US) / WORKER_START_US }
 }
 
 impl DemandEstimate {
@@ -78,25 +90,29 @@ impl DemandEstimate {
             updated: now,
             peaks_began: now,
             last_busy: now,
+            no_progress_since: None,
             backlog: None,
             reported: None,
         }
     }
 
-    pub fn on_lane_started(&mut self, pool: &NodePool, cpu: u64) {
-        self.pool(pool).outstanding += cpu;
+    pub fn on_lane_started(&mut self, lane: &LaneDemand) {
+        self.pool(&lane.pool).outstanding.add(lane);
     }
 
-    pub fn on_lane_ended(&mut self, pool: &NodePool, cpu: u64) {
-        self.pool(pool).outstanding -= cpu;
+    pub fn on_lane_ended(&mut self, lane: &LaneDemand, ran_us: u64) {
+        let demand = self.pool(&lane.pool);
+        demand.outstanding.cpu -= lane.cpu;
+        demand.outstanding.worth -= lane.worth;
+        demand.mean_used += lane.cpu as f64 * ran_us as f64 / MEAN_OVER.as_micros() as f64;
+        if ran_us > 0 {
+            self.no_progress_since = None;
+        }
     }
 
-    /// Counts some ready tasks toward the next [`Self::update`]. `lane_us` is how long each takes, if that is known.
-    pub fn count_ready(&mut self, pool: &NodePool, cpu: u64, lane_us: Option<u64>) {
-        let cpu = cpu.min(SHARE_LIMIT);
-        let (total, worth) = &mut self.pool(pool).ready;
-        *total += cpu;
-        *worth += cpu * lane_us.unwrap_or(WORKER_START_US).min(WORKER_START_US) / WORKER_START_US;
+    /// Counts some ready tasks toward the next [`Self::update`].
+    pub fn count_ready(&mut self, tasks: &LaneDemand) {
+        self.pool(&tasks.pool).ready.add(tasks);
     }
 
     pub fn update(&mut self, fleet: Totals, now: Time) {
@@ -104,27 +120,36 @@ impl DemandEstimate {
         let unblocked = 1.0 - fleet.blocked as f64 / fleet.mine.max(1) as f64;
         let decay = ((now - self.updated).as_secs_f64() / MEAN_OVER.as_secs_f64()).min(1.0);
         let intervals = (now - self.peaks_began).as_micros() / self.interval().as_micros();
-        self.updated = now;
-        if intervals > 0 {
-            self.peaks_began = now;
-        }
+        let is_stalled = self.no_progress_since.is_some_and(|since| now - since >= STALLED_AFTER);
+        let mut has_tasks = false;
         for demand in self.pools.values_mut() {
-            let (ready, ready_worth) = std::mem::take(&mut demand.ready);
-            demand.mean += (demand.busy as f64 - demand.mean) * decay;
-            demand.unfinished = ready + (demand.outstanding as f64 * unblocked) as u64;
-            demand.busy = demand.unfinished.min(fleet.in_scope.max(UNIT));
-            let for_ready = if ready > 0 { demand.busy + ready_worth } else { 0 };
-            let worth = for_ready.max((BURST_FACTOR * demand.mean) as u64);
-            let worth = worth.min(demand.unfinished).min(fleet.cpu).min(SHARE_LIMIT);
+            let (ready, outstanding) = (std::mem::take(&mut demand.ready), demand.outstanding);
+            demand.mean_used *= 1.0 - decay;
+            let usable = ready.cpu + (outstanding.cpu as f64 * unblocked) as u64;
+            let by_length = ready.worth + (outstanding.worth as f64 * unblocked) as u64;
+            let worth =
+                if is_stalled { usable } else { by_length.max((BURST_FACTOR * demand.mean_used) as u64) };
+            let worth = worth.min(usable).min(fleet.cpu).min(SHARE_LIMIT);
             demand.peaks = match intervals {
                 0 => [demand.peaks[0].max(worth), demand.peaks[1]],
                 1 => [worth, demand.peaks[0]],
                 _ => [worth, 0],
             };
-            if demand.unfinished > 0 || demand.outstanding > 0 {
-                self.last_busy = now;
-            }
+            has_tasks |= ready.cpu + outstanding.cpu > 0;
         }
+        self.updated = now;
+        self.no_progress_since = self.no_progress_since.or(Some(now)).filter(|_| has_tasks);
+        if intervals > 0 {
+            self.peaks_began = now;
+        }
+        if has_tasks {
+            self.last_busy = now;
+        }
+    }
+
+    /// When the demand will change, even if nothing happens meanwhile.
+    pub fn update_due(&self, now: Time) -> Option<Time> {
+        self.no_progress_since.map(|since| since + STALLED_AFTER).filter(|&due| due > now)
     }
 
     /// Call it on every tick, with the needs of a task that is waiting for a CPU, if there is one.
@@ -177,19 +202,10 @@ impl DemandEstimate {
         has_changed(8, UNIT / 8).then(|| last + DRIFT_REPORTS_EVERY)
     }
 
-    /// When the demand should be updated again, even if nothing happens meanwhile.
-    pub fn update_due(&self, now: Time) -> Option<Time> {
-        let is_rising = |it: &PoolDemand| {
-            let settled = (BURST_FACTOR * it.busy as f64).min(it.unfinished as f64);
-            BURST_FACTOR * it.mean < 0.9 * settled && settled > it.reported as f64
-        };
-        self.pools.values().any(is_rising).then(|| now + RECHECK_AFTER)
-    }
-
     pub fn take_report(&mut self, now: Time) -> JobDemand {
         let waiting = self.waiting(now).cloned();
         self.reported = Some((now, waiting.is_some()));
-        self.pools.retain(|pool, it| *pool == NodePool::All || it.outstanding > 0 || it.wanted() > 1);
+        self.pools.retain(|pool, it| *pool == NodePool::All || it.outstanding.cpu > 0 || it.wanted() > 1);
         self.pools.values_mut().for_each(|demand| demand.reported = demand.wanted());
         let cpu = self.pools.iter().take(POOLS_LIMIT).map(|(pool, it)| (pool.clone(), it.reported)).collect();
         JobDemand { cpu, waiting, ..self.withdrawal() }
@@ -204,6 +220,13 @@ impl DemandEstimate {
             self.pools.insert(pool.clone(), PoolDemand::default());
         }
         self.pools.get_mut(pool).expect("it was just added")
+    }
+}
+
+impl Tasks {
+    fn add(&mut self, more: &LaneDemand) {
+        self.cpu += more.cpu;
+        self.worth += more.worth;
     }
 }
 

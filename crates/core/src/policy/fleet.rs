@@ -33,7 +33,6 @@ pub(super) struct Fleet {
     leaving: BTreeSet<NodeId>,
     offering: Map<String, Offering>,
     totals: Totals,
-    admissions: u64,
     /// Where the last task that takes turns went.
     turn: NodeId,
     last_heir: NodeId,
@@ -74,7 +73,6 @@ impl Fleet {
             leaving: BTreeSet::new(),
             offering: Map::default(),
             totals: Totals::default(),
-            admissions: 0,
             turn: me,
             last_heir: me,
         }
@@ -90,7 +88,7 @@ impl Fleet {
             offering.amount += u128::from(amount);
             offering.cpu += capacity(&profile.resources);
         }
-        let seat = Seat::new(profile.clone(), is_suspect);
+        let seat = Seat::new(profile.clone(), preference(self.me, node), is_suspect);
         self.totals.replace(Totals::default(), seat.totals());
         self.nodes.insert(node, seat);
         self.refresh_access(node);
@@ -160,6 +158,15 @@ impl Fleet {
         }
     }
 
+    /// Takes the nodes that a job has borrowed, and is not using, out of its scope.
+    pub fn return_unused(&mut self, job: JobId) {
+        let borrowed =
+            self.scope(job).filter(|(_, access)| *access == Access::Borrowed).map(|(node, _)| node);
+        for node in borrowed.filter(|node| !self.nodes[node].has_lanes()).collect::<Vec<_>>() {
+            self.set_access(job, node, None);
+        }
+    }
+
     pub fn remove_scope(&mut self, job: JobId) {
         for (node, _) in self.scope(job).collect::<Vec<_>>() {
             self.set_access(job, node, None);
@@ -185,7 +192,7 @@ impl Fleet {
         };
         let mut nodes: Vec<_> =
             self.nodes.iter().filter(|(_, seat)| is_candidate(seat)).map(|(&node, _)| node).collect();
-        nodes.sort_by_cached_key(|&node| preference(self.me, node));
+        nodes.sort_by_cached_key(|node| self.nodes[node].preference);
         nodes
     }
 
@@ -203,10 +210,7 @@ impl Fleet {
     fn refresh_access(&mut self, node: NodeId) {
         let Some(seat) = self.nodes.get_mut(&node) else { return };
         let (before, totals, was_in_scope) = (seat.standing(node), seat.totals(), !seat.jobs.is_empty());
-        if !was_in_scope && node != self.me {
-            self.admissions += 1;
-            seat.seniority = self.admissions;
-        }
+        seat.is_warm &= was_in_scope || seat.has_lanes();
         let accesses = self.scopes.iter().filter_map(|(&job, scope)| Some((job, *scope.members.get(&node)?)));
         seat.allocated =
             accesses.clone().map(|(_, it)| if let Access::Allocated(cpu) = it { cpu } else { 0 }).sum();
@@ -339,8 +343,7 @@ impl Fleet {
             return None;
         }
         let fitting = self.nodes.iter().filter(|(_, seat)| seat.is_usable() && seat.fits(request));
-        let (&node, seat) =
-            fitting.min_by_key(|&(&node, seat)| (!is_good(seat), preference(self.me, node)))?;
+        let (&node, seat) = fitting.min_by_key(|(_, seat)| (!is_good(seat), seat.preference))?;
         seat.has_room(request).then_some(node)
     }
 
@@ -440,7 +443,7 @@ impl Fleet {
 
     /// The pool that such a task should be allocated nodes of, and the CPU that it counts for there. That is more than it
     /// needs if its other resources take more of a typical node (its dominant share). `None` if it needs a rare resource.
-    pub fn demand_of(&self, needs: &Resources) -> Option<(NodePool, u64)> {
+    pub fn pool_and_cpu_of(&self, needs: &Resources) -> Option<(NodePool, u64)> {
         let (mut pool, mut fewest, mut cpu) = (NodePool::All, self.nodes.len() / 2, needs.weight());
         for (name, &need) in &needs.named {
             let offering = self.offering.get(name).filter(|offering| !self.is_rare(offering))?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::absentees::Absentees;
-use super::demand::DemandEstimate;
+use super::demand::{DemandEstimate, demand_of};
 use super::fleet::{Access, Fleet};
 use super::headless::SlowStart;
 use super::paces::{Paces, SCORE_LASTS};
@@ -18,10 +18,11 @@ use super::recalls::{RecallPlan, Recalls};
 use super::seat::{Request, Seat};
 use super::stalls::Stalls;
 use crate::cluster::Suspicion;
-use crate::lanes::{Lane, Lanes, Outstanding, Turn};
+use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
+use crate::timing::TICK;
 use crate::{
-    AllocationUpdate, JobDemand, JobId, Load, NodeId, NodePool, Outcome, ProcessId, Profile, Resources,
-    Template, Time, UNIT,
+    AllocationUpdate, JobDemand, JobId, Load, NodeId, Outcome, ProcessId, Profile, Resources, Template, Time,
+    UNIT,
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
@@ -50,6 +51,7 @@ pub(crate) struct Scheduler {
     paces: Paces,
     stalls: Stalls,
     recalls: Recalls,
+    next_review: Time,
     next_roll_call: Time,
     forgive_at: Option<Time>,
 }
@@ -87,6 +89,7 @@ impl Scheduler {
             paces: Paces::default(),
             stalls: Stalls::default(),
             recalls: Recalls::default(),
+            next_review: Time::default(),
             next_roll_call: Time::default(),
             forgive_at: None,
         }
@@ -170,16 +173,11 @@ impl Scheduler {
     }
 
     /// Returns what the lane counts for in its job's demand. That must be given back as it is when the lane ends.
-    pub fn on_lane_started(
-        &mut self,
-        node: NodeId,
-        template: &Template,
-        now: Time,
-    ) -> Option<(NodePool, u64)> {
-        let demand = self.fleet.demand_of(&template.needs);
+    pub fn on_lane_started(&mut self, node: NodeId, template: &Template, now: Time) -> Option<LaneDemand> {
+        let demand = self.demand_of(template, 1);
         let job = self.job(template, now);
         job.outstanding_cpu += template.needs.weight();
-        demand.iter().for_each(|(pool, cpu)| job.demand.on_lane_started(pool, *cpu));
+        demand.iter().for_each(|demand| job.demand.on_lane_started(demand));
         self.fleet.stop_leaving(node);
         self.fleet.update(node, |seat| seat.add_lane(&template.needs));
         demand
@@ -376,6 +374,10 @@ impl Scheduler {
         self.fleet.seat(node).is_some_and(Seat::is_well)
     }
 
+    pub fn is_in_scope(&self, job: JobId, node: NodeId) -> bool {
+        self.fleet.seat(node).is_some_and(|seat| seat.jobs.contains(&job))
+    }
+
     pub fn is_avoiding(&self, node: NodeId) -> bool {
         self.is_shunned(node) || self.fleet.seat(node).is_some_and(|seat| seat.is_slow)
     }
@@ -441,15 +443,10 @@ impl Scheduler {
     /// Call it after each round of choosing.
     pub fn update_demand(&mut self, now: Time) {
         for (id, queue) in self.ready.queues() {
-            let template = &queue.first().template;
-            if let Some((job, (pool, cpu))) =
-                self.submitting.get_mut(&id.job).zip(self.fleet.demand_of(&template.needs))
+            if let Some((tasks, job)) =
+                self.demand_of(&queue.first().template, queue.len()).zip(self.submitting.get_mut(&id.job))
             {
-                job.demand.count_ready(
-                    &pool,
-                    cpu.saturating_mul(queue.len() as u64),
-                    self.paces.lane_us(template.id),
-                );
+                job.demand.count_ready(&tasks);
             }
         }
         self.submitting.values_mut().for_each(|job| job.demand.update(self.fleet.totals(), now));
@@ -470,8 +467,18 @@ impl Scheduler {
         wakes.min()
     }
 
-    /// Call it on every tick. Returns the last reports on the jobs for which this node has stopped submitting.
-    pub fn review_jobs(&mut self, outstanding: &Outstanding, has_head: bool, now: Time) -> Vec<JobDemand> {
+    /// Notes which jobs have tasks waiting. Gives `report` the last word on those for which this node has stopped submitting.
+    pub fn review_jobs(
+        &mut self,
+        outstanding: &Outstanding,
+        has_head: bool,
+        mut report: impl FnMut(JobDemand),
+        now: Time,
+    ) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + TICK;
         let queued_there = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
         let waiting = (self.ready.queues().map(|(_, queue)| &queue.first().template))
             .chain(queued_there.flat_map(|(_, lanes)| lanes.iter()).map(|lane| &lane.template));
@@ -486,18 +493,18 @@ impl Scheduler {
             state.demand.note_backlog(backlogs.get(&job), now);
             if !has_head {
                 state.grow_without_head(job, &mut self.fleet, now);
+            } else if !backlogs.contains_key(&job) {
+                self.fleet.return_unused(job);
             }
         }
-        let mut withdrawals = Vec::new();
         self.submitting.retain(|&job, state| {
             let is_over = state.outstanding_cpu == 0 && state.demand.is_over(now);
             if is_over {
                 self.fleet.remove_scope(job);
-                withdrawals.push(state.demand.withdrawal());
+                report(state.demand.withdrawal());
             }
             !is_over
         });
-        withdrawals
     }
 
     // Clocks
@@ -529,10 +536,16 @@ impl Scheduler {
         state
     }
 
+    /// What so many lanes that begin with this template count for.
+    fn demand_of(&self, template: &Template, count: usize) -> Option<LaneDemand> {
+        let (pool, cpu) = self.fleet.pool_and_cpu_of(&template.needs)?;
+        Some(demand_of(pool, cpu.saturating_mul(count as u64), self.paces.lane_us(template.id)))
+    }
+
     fn uncount(&mut self, lane: &Lane) {
         let job = self.submitting.get_mut(&lane.template.job.id()).expect("its lane was counted");
         job.outstanding_cpu -= lane.template.needs.weight();
-        lane.demand.iter().for_each(|(pool, cpu)| job.demand.on_lane_ended(pool, *cpu));
+        lane.demand.iter().for_each(|demand| job.demand.on_lane_ended(demand, lane.ran_us));
     }
 
     fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {

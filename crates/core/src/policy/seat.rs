@@ -38,15 +38,18 @@ pub(super) struct Seat {
     /// The jobs that have it in their scopes, and the sum of their shares of it.
     pub jobs: SmallVec<[JobId; 1]>,
     pub allocated: u64,
-    /// Among nodes with as much room, the lowest is used first: this node, and then the longest in a scope.
-    pub seniority: u64,
+    /// It has been sent a lane since it came into a scope, so it probably has a worker and popular inputs.
+    pub is_warm: bool,
+    /// Among nodes that are otherwise equal, the lowest is used first.
+    pub preference: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Standing {
     /// Zero if a CPU is free, and otherwise more than zero and growing with this node's share of its queue.
     pub fill: u64,
-    pub seniority: u64,
+    is_cold: bool,
+    preference: u64,
     pub node: NodeId,
 }
 
@@ -67,8 +70,6 @@ pub(super) struct Request<'a> {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Totals {
     pub cpu: u64,
-    /// Of the nodes that are in some job's scope.
-    pub in_scope: u64,
     pub allocated: u64,
     /// What this node's lanes need, and how much of that is blocked in reads.
     pub mine: u64,
@@ -76,7 +77,7 @@ pub(super) struct Totals {
 }
 
 impl Seat {
-    pub fn new(profile: Arc<Profile>, is_suspect: bool) -> Self {
+    pub fn new(profile: Arc<Profile>, preference: u64, is_suspect: bool) -> Self {
         Self {
             profile,
             mine: Resources::default(),
@@ -91,7 +92,8 @@ impl Seat {
             has_been_timed: false,
             jobs: SmallVec::new(),
             allocated: 0,
-            seniority: 0,
+            is_warm: false,
+            preference,
         }
     }
 
@@ -104,6 +106,7 @@ impl Seat {
     }
 
     pub fn add_lane(&mut self, needs: &Resources) {
+        self.is_warm = true;
         self.mine.cpu += needs.weight();
         self.mine.add_named(needs);
         self.cpuless_lanes += u64::from(needs.cpu == 0);
@@ -166,18 +169,17 @@ impl Seat {
     pub fn totals(&self) -> Totals {
         let (mine, blocked) = (self.mine.cpu, self.load.blocked.min(self.mine.cpu));
         let cpu = capacity(&self.profile.resources);
-        Totals {
-            cpu,
-            in_scope: if self.jobs.is_empty() { 0 } else { cpu },
-            allocated: self.allocated,
-            mine,
-            blocked,
-        }
+        Totals { cpu, allocated: self.allocated, mine, blocked }
     }
 
     pub fn standing(&self, node: NodeId) -> Option<Standing> {
         let is_ranked = !self.jobs.is_empty() && self.cpus() > 0 && self.is_usable();
-        is_ranked.then(|| Standing { fill: self.fill(), seniority: self.seniority, node })
+        is_ranked.then(|| Standing {
+            fill: self.fill(),
+            is_cold: !self.is_warm,
+            preference: self.preference,
+            node,
+        })
     }
 
     pub fn fill(&self) -> u64 {
@@ -236,7 +238,6 @@ impl Seat {
 impl Totals {
     pub fn replace(&mut self, before: Self, after: Self) {
         self.cpu = self.cpu - before.cpu + after.cpu;
-        self.in_scope = self.in_scope - before.in_scope + after.in_scope;
         self.allocated = self.allocated - before.allocated + after.allocated;
         self.mine = self.mine - before.mine + after.mine;
         self.blocked = self.blocked - before.blocked + after.blocked;

@@ -91,6 +91,7 @@ exemptions! {
     NodeSavesUp,
     NodeWithholdsOutcomes,
     NodeAtWorkerLimit,
+    NodeNotAllocated,
     NodeAvoided,
     NodeFailedToStartWorkers,
 }

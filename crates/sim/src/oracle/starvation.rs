@@ -9,8 +9,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::timing::VERDICT_AFTER;
-use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Time, UNIT};
+use tenure_core::timing::{CATCH_UP, HEAD_SILENCE, VERDICT_AFTER};
+use tenure_core::{INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, Time, UNIT};
 
 use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
@@ -211,12 +211,19 @@ impl Oracle {
             || transfers.was_slow(idle, lately, env.now());
         let is_avoided =
             self.waits.avoided_at.get(&(owner, idle)).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
+        // A new head listens before it allocates.
+        let had_no_head = [owner, idle].into_iter().any(|node| {
+            env.troubles.hindered_until(&[Site::Head, Site::Node(node)])
+                > env.ago(WAIT_LIMIT + CATCH_UP + HEAD_SILENCE)
+        });
+        let is_allocated = machines.get(owner).is_some_and(|it| it.core.may_use(JobId(call.job), idle));
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
             (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
             (Exemption::NodeSavesUp, there.clone().any(|other| !free.can_run(&other.task.needs))),
             (Exemption::NodeWithholdsOutcomes, there.any(is_withheld)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
+            (Exemption::NodeNotAllocated, had_no_head && !is_allocated),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
         ])

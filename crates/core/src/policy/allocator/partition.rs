@@ -16,10 +16,6 @@ use crate::{JobId, Map, NodeId};
 /// A share may be one part in this many above or below fair.
 const TOLERANCE: u64 = 10;
 
-/// While there is capacity to spare, each job gets one part in this many more than it asks for. It can then grow a
-/// little without asking.
-const HEADROOM: u64 = 4;
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Partition {
     hosts: Map<NodeId, Host>,
@@ -177,7 +173,8 @@ impl Partition {
         let asks: Vec<_> = claims.values().map(|claim| claim.ask).collect();
         let shares = fair_shares(self.capacity, &asks);
         let spare = self.capacity - shares.iter().sum::<u64>();
-        let headroom = |&share| Ask { demand: share / HEADROOM, weight: u64::max(share, 1) };
+        // A job reports at once only when its demand doubles. So if there is room, it gets enough to last until then.
+        let headroom = |&share| Ask { demand: share, weight: u64::max(share, 1) };
         let extras = fair_shares(spare, &shares.iter().map(headroom).collect::<Vec<_>>());
         for ((&job, claim), (share, extra)) in claims.into_iter().zip(shares.into_iter().zip(extras)) {
             let was_limited = claim.is_limited();
