@@ -14,8 +14,9 @@ import pytest
 
 import tenure
 from support import GLANCE_S, KIB
+from support.clusters import ON_MODEL
 from support.processes import is_running
-from support.tasks import digest, echo, gated, get, noise
+from support.tasks import digest, echo, finish, gated, get, lend, make, noise
 from support.trace import eventually
 from tenure.exceptions import TaskCancelledError
 
@@ -115,6 +116,55 @@ def test_force_kills_a_task_that_will_not_stop(pair, trace, asked_first):
     eventually(lambda: not is_running(worker), "the worker to die")
     assert_every_cpu_is_free(pair)
     assert {note.pid for note in trace.notes("gate")} == {worker}
+
+
+def kill_by_force(node, trace, worker: int) -> None:
+    """Cancels a task on this worker, which must be the node's only one. The task holds a result of its own."""
+
+    @tenure.remote(**node.pin)
+    def stuck():
+        _held = tenure.put(noise(9))
+        trace.stop_at("stuck")
+
+    handle = stuck.remote()
+    assert trace.wait_for("stuck").pid == worker
+    tenure.cancel(handle, force=True)
+    assert_cancelled(handle)
+    eventually(lambda: not is_running(worker), "the worker to die")
+
+
+def test_force_spares_what_earlier_tasks_of_the_worker_returned(cluster, trace):
+    [node] = cluster.start(cpus=1)
+    worker, lent = get(lend.options(**node.pin).remote(1))
+    kill_by_force(node, trace, worker)
+    assert digest(get(lent)) == digest(get(echo.remote(lent))) == digest(noise(1))
+    del lent
+    cluster.wait_until_empty()
+
+
+def test_tasks_that_a_worker_submitted_before_a_forced_cancel_finish_and_are_rebuilt(cluster, trace):
+    @tenure.remote
+    def delegate():
+        seed = gated.options(**ON_MODEL).remote(trace, "seed", 1)
+        return os.getpid(), make.options(**ON_MODEL).remote(trace, seed)
+
+    [node], model = cluster.start(cpus=1), cluster.start_model()
+    worker, made = get(delegate.options(**node.pin).remote())
+    kill_by_force(node, trace, worker)
+    trace.open("seed")
+    finish(made)
+    cluster.replace_model(model)
+    assert digest(get(made)) == digest(noise(1))
+    assert trace.count("make") == 2
+
+
+def test_what_a_stopped_worker_left_to_its_node_goes_with_the_job(cluster, trace):
+    [node] = cluster.start(cpus=1)
+    worker, _lent = get(lend.options(**node.pin).remote(1))
+    kill_by_force(node, trace, worker)
+    cluster.wait_until_stored()
+    tenure.shutdown()
+    cluster.wait_until_empty()
 
 
 def test_every_return_and_every_dependent_is_cancelled(trace):

@@ -116,7 +116,7 @@ impl<T: Copy + Eq + Hash> Counts<T> {
         self.0.keys().copied()
     }
 
-    fn into_each(self) -> impl Iterator<Item = T> {
+    pub fn into_each(self) -> impl Iterator<Item = T> {
         self.0.into_iter().flat_map(|(item, count)| std::iter::repeat_n(item, count as usize))
     }
 }

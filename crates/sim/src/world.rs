@@ -246,6 +246,7 @@ impl<'plan> World<'plan> {
             self.carry_out(node, effect, kills)?;
         }
         self.effects = effects;
+        running(&mut self.machines, node).report_closed_tables(&mut self.env, &mut self.oracle)?;
         self.check_rebuilds(node)
     }
 

@@ -203,21 +203,32 @@ impl Node {
     }
 
     pub(super) fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
-        self.dispossess(process);
+        if self.owners.of_running(process).is_some() {
+            self.dispossess(process);
+        }
         let Services { cx, borrows, processes, store, .. } = &mut self.services;
         processes.close(process, borrows, store, cx);
         self.runner.on_exited(process, exit, claimed, &mut self.services);
     }
 
     pub(super) fn kill(&mut self, process: ProcessId, doom: Doom) {
-        if self.runner.kill(process, doom, &mut self.services) {
-            self.dispossess(process);
+        let was_alive = self.runner.kill(process, doom, &mut self.services);
+        match doom {
+            Doom::Stopped if was_alive => {
+                self.reads.forget(process, &mut self.services);
+                self.owners.inherit(process);
+            }
+            Doom::Stopped => {}
+            // This ends an inherited table too. Its tasks may hold the handle that the worker was too late for.
+            Doom::Unwanted | Doom::TooLate(_) | Doom::OutOfMemory => self.dispossess(process),
         }
     }
 
+    /// Ends the workers of these jobs, and the tables that were inherited from them.
     fn kill_workers(&mut self, mut is_of: impl FnMut(NodeId) -> bool) {
         let workers: Vec<_> = self.runner.workers().filter(|(_, job)| is_of(*job)).collect();
         workers.into_iter().for_each(|(process, _)| self.kill(process, Doom::Unwanted));
+        self.owners.close_inherited(|owner| is_of(owner.job()), &mut self.services);
     }
 
     /// What a process owns ends as soon as it is as good as dead. What it can still touch waits for its exit.

@@ -92,7 +92,7 @@ impl Node {
             // What workers ask of their driver
             Message::Want(wanter, key) => self.tell_driver(Reply::Wanted(wanter, key)),
             Message::Supply(Wanter { worker, request }, blob) => {
-                if self.owners.get(worker).is_some() {
+                if self.owners.get(worker).is_some_and(|owner| !owner.is_inherited()) {
                     services.cx.reply(worker.process, Reply::Supplied { request, blob });
                 }
             }

@@ -36,8 +36,8 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::trees::Trees;
 use crate::{
-    Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes,
-    Time, ToHead, Usage,
+    Effect, Event, Extent, Incarnation, Message, NodeId, OwnerId, Peer, ProcessId, Profile, Remains,
+    ResultId, Sizes, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -231,6 +231,11 @@ impl Node {
     /// Whether this node is the result's owner's, and still counts it as held.
     pub fn is_held(&self, result: ResultId) -> bool {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
+    }
+
+    /// Whether this node still serves the table of a worker that it killed to stop one task.
+    pub fn has_inherited(&self, owner: OwnerId) -> bool {
+        self.owners.get(owner).is_some_and(|owner| owner.is_inherited())
     }
 
     /// Cross-checks every index, and panics if two disagree. It is slow.

@@ -10,8 +10,8 @@ use crate::{
 
 impl Node {
     pub(super) fn on_request(&mut self, process: ProcessId, request: Request) {
-        // A doomed worker has no table, and all that it has is taken back when it exits.
-        let Some(owner) = self.owners.of(process) else {
+        // A doomed worker is not listened to, and all that it has is taken back when it exits.
+        let Some(owner) = self.owners.of_running(process) else {
             if let Request::Done(_) = request {
                 self.runner.on_done_late(process);
             }
@@ -146,7 +146,7 @@ impl Node {
         by_name: bool,
         mut refused: Vec<(ResultId, Refusal)>,
     ) {
-        if self.owners.of(process).is_none() {
+        if self.owners.of_running(process).is_none() {
             return;
         }
         let Services { cx, borrows, processes, .. } = &mut self.services;

@@ -94,7 +94,7 @@ impl Node {
 
     fn on_created(&mut self, process: ProcessId, request: RequestId, extent: Result<Extent, StoreFull>) {
         let services = &mut self.services;
-        if self.owners.of(process).is_none() {
+        if self.owners.of_running(process).is_none() {
             return services.store.unpin_if_acquired(extent);
         }
         services.processes.account(process).drafts.extend(&extent);

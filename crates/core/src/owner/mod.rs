@@ -1,8 +1,12 @@
 //! The owners on this node. Each process's table is kept here under its name, and goes when it dies.
 //!
+//! The exception is a worker that is killed to stop one task. The node *inherits* its table, and serves it until it
+//! is empty or its job ends.
+//!
 //! | File | Subject |
 //! |---|---|
 //! | `table` | one owner, as the rest of the node sees it |
+//! | `creator` | its process, and that one's own handles |
 //! | `books` | its tables, which the other files work on |
 //! | `entry`, `results` | its results: holds, values and copies |
 //! | `copies` | what is done when a copy appears, must move, or is lost |
@@ -19,6 +23,7 @@
 
 mod books;
 mod copies;
+mod creator;
 mod ending;
 mod entry;
 mod estates;
@@ -87,7 +92,26 @@ impl Owners {
         Some(owner)
     }
 
-    /// The process has died, or is about to be killed.
+    /// The same, unless its process is gone and the table is inherited.
+    pub fn of_running(&mut self, process: ProcessId) -> Option<&mut Owner> {
+        self.of(process).filter(|owner| !owner.is_inherited())
+    }
+
+    /// Takes over the table of a worker that is about to be killed to stop one task.
+    pub fn inherit(&mut self, process: ProcessId) {
+        if let Some(owner) = self.of(process) {
+            owner.inherit();
+        }
+    }
+
+    pub fn close_inherited(&mut self, mut is_over: impl FnMut(&Owner) -> bool, services: &mut Services) {
+        let over = self.living.iter().filter(|(_, owner)| owner.is_inherited() && is_over(owner));
+        for process in over.map(|(&process, _)| process).collect::<Vec<_>>() {
+            self.close(process, services);
+        }
+    }
+
+    /// The owner has died, or is about to be killed.
     pub fn close(&mut self, process: ProcessId, services: &mut Services) {
         let Some(owner) = self.living.remove(&process) else { return };
         self.tally_of_dead += owner.tally();
@@ -138,6 +162,7 @@ impl Owners {
 
     pub fn tick(&mut self, services: &mut Services) {
         self.each().for_each(|owner| owner.tick(services));
+        self.close_inherited(Owner::is_empty, services);
         self.estates.tick(services);
     }
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use super::books::{Books, Tally};
+use super::creator::Creator;
 use super::entry::{Entry, Stage, Stored, Value};
 use super::estates::Estate;
 use super::holders::{Departure, Holders};
@@ -28,6 +29,7 @@ const LINKS_COUNTED: usize = 256;
 #[derive(Clone, Debug)]
 pub(crate) struct Owner {
     books: Books,
+    creator: Creator,
     holders: Holders,
     /// No result has a number this high.
     next_seq: Seq,
@@ -39,6 +41,7 @@ impl Owner {
     pub(super) fn new(id: OwnerId, job: NodeId, recipe_budget_bytes: u64) -> Self {
         Self {
             books: Books::new(id, job, recipe_budget_bytes),
+            creator: Creator::new(id.process),
             holders: Holders::default(),
             next_seq: Seq(0),
             lapsed_below: Seq(0),
@@ -56,8 +59,10 @@ impl Owner {
         books.sites.progress(site).submitted += 1;
         services.cx.note(books.results.owner.result(seq), Happening::Submitted { site, returns });
         books.tasks.insert(call, template, depth, &mut books.results);
-        (0..returns)
-            .for_each(|index| books.results.insert(seq.nth(index as usize), Entry::new(Some(index), site)));
+        for index in 0..returns {
+            books.results.insert(seq.nth(index as usize), Entry::new(Some(index), site));
+            self.creator.add_handle(seq.nth(index as usize));
+        }
         books.tasks.begin_run(seq, RunKind::First, &mut books.results, services);
         starting::advance(books, seq, services);
         self.next_seq = self.next_seq.max(seq.nth(returns as usize));
@@ -76,6 +81,7 @@ impl Owner {
         services.cx.note(results.owner.result(seq), Happening::Put(site));
         results.set(seq, value, &mut services.cx);
         results.contain(seq, &sealed.inner, services);
+        self.creator.add_handle(seq);
         self.next_seq = self.next_seq.max(seq.nth(1));
     }
 
@@ -84,12 +90,19 @@ impl Owner {
         let is_held = self.is_held(seq);
         if is_held {
             self.books.results.hold(seq);
+            self.creator.add_handle(seq);
         }
         is_held
     }
 
     pub fn release(&mut self, seq: Seq) {
         self.books.results.release(seq);
+        self.creator.remove_handle(seq);
+    }
+
+    /// The worker is being killed, and the table carries on as if it had dropped all its handles.
+    pub(super) fn inherit(&mut self) {
+        self.creator.stop().for_each(|seq| self.books.results.release(seq));
     }
 
     /// Cancels the task that makes this result.
@@ -366,6 +379,14 @@ impl Owner {
 
     pub fn lists_copy(&self, copy: CopyId, node: NodeId) -> bool {
         copies::is_listed(&self.books, copy, node)
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        matches!(self.creator, Creator::Stopped)
+    }
+
+    pub fn job(&self) -> NodeId {
+        self.books.results.job
     }
 
     pub fn is_empty(&self) -> bool {

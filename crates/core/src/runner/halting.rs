@@ -67,12 +67,12 @@ impl Runner {
                     services.cx.signal(Signal::CancelChildren { process, children, how });
                 }
                 if how.force {
-                    services.cx.signal(Signal::Kill(process, Doom::Unwanted));
+                    services.cx.signal(Signal::Kill(process, Doom::Stopped));
                 } else {
                     services.cx.reply(process, interrupt);
                 }
             }
-            // Killing at once would take with it whatever the worker owns for others.
+            // Killing at once would cost a warm worker, and end the threads that its earlier tasks left running.
             Some(Halt::OwnerGone | Halt::SubmitterGone) => {
                 worker.kill_at.get_or_insert(services.cx.now + ORPHAN_GRACE);
                 services.cx.reply(process, interrupt);

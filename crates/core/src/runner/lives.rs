@@ -74,7 +74,7 @@ impl Runner {
             services.cx.send(job, Message::Cooled);
         }
         let death = match worker.state {
-            State::Doomed(Doom::Unwanted) => Outcome::HandedBack,
+            State::Doomed(Doom::Unwanted | Doom::Stopped) => Outcome::HandedBack,
             State::Doomed(Doom::TooLate(handle)) => Outcome::TooLate(handle),
             // It may have died of something else before the signal came.
             State::Doomed(Doom::OutOfMemory) if matches!(exit, Exit::SIGKILL | Exit::Unknown) => {

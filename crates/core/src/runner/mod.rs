@@ -183,7 +183,7 @@ impl Runner {
     pub fn tick(&mut self, services: &mut Services) -> Vec<ProcessId> {
         let now = services.cx.now;
         for worker in self.pool.iter().filter(|worker| worker.kill_at.is_some_and(|due| due <= now)) {
-            services.cx.signal(Signal::Kill(worker.id, Doom::Unwanted));
+            services.cx.signal(Signal::Kill(worker.id, Doom::Stopped));
         }
         for id in self.dispatch.hopeless(&self.slots, &self.pool, now) {
             self.slots.end(id, Outcome::HandedBack, services);

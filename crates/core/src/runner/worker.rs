@@ -67,8 +67,10 @@ pub(super) enum State {
 /// Why a node kills one of its workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Doom {
-    /// Its job or its task is over, or its node has been declared dead.
+    /// Its job is over, or its node has been declared dead.
     Unwanted,
+    /// Its running task must end. That is no fault of its earlier tasks, so the node inherits its table.
+    Stopped,
     /// It would have found that this handle had been freed.
     TooLate(ResultId),
     OutOfMemory,

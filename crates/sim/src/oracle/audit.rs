@@ -64,7 +64,7 @@ impl Oracle {
         let is_recent = |end: Time| end + AFTERMATH > hold.since;
         let was_outlawed =
             |process: OwnerId| self.history.outlawed_until(process.node).is_some_and(is_recent);
-        if self.history.is_dead(owner) {
+        if self.history.is_dead(owner) || self.history.life(holder).is_inherited && holder == owner {
             return true;
         }
         if holder == owner {

@@ -22,6 +22,8 @@ pub struct Life {
     pub died: Option<Time>,
     /// Its node has decided to kill it.
     pub is_doomed: bool,
+    /// It was killed to stop one task. As an owner it lives on, and `died` is when its node closed its table.
+    pub is_inherited: bool,
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
     pub died_with_node: bool,
@@ -80,6 +82,7 @@ impl History {
                 job,
                 died: None,
                 is_doomed: false,
+                is_inherited: false,
                 was_retired: false,
                 died_with_node: false,
                 mourned: None,
@@ -99,7 +102,10 @@ impl History {
     }
 
     pub fn mourned(&mut self, process: OwnerId, now: Time) {
-        self.life_mut(process).mourned = Some(now);
+        let life = self.life_mut(process);
+        if !life.is_inherited {
+            life.mourned = Some(now);
+        }
     }
 
     pub fn is_dead(&self, process: OwnerId) -> bool {

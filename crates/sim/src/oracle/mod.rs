@@ -6,6 +6,7 @@ mod audit;
 mod errors;
 mod history;
 mod holds;
+mod inherited;
 mod packs;
 mod value;
 
@@ -256,8 +257,10 @@ impl Oracle {
         self.history.failed_spawns += u32::from(is_false_start);
         self.history.has_been_shaken |= !matches!(death, Death::Retired | Death::Killed);
         let life = self.history.life_mut(process);
-        (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
-        life.died_with_node = death == Death::WithNode;
+        if !life.is_inherited {
+            (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
+            life.died_with_node = death == Death::WithNode;
+        }
         self.holds.end_all(process, env.now());
         self.reads.retain(|&(reader, _), _| reader != process);
         Ok(())

@@ -40,6 +40,8 @@ pub struct Machine {
     pub inbox: Inbox<Incarnation, Event>,
     /// A worker stays until the core has been told that it exited.
     pub processes: BTreeMap<ProcessId, Process>,
+    /// The workers whose tables it serves, though it has killed them.
+    inherited: Vec<OwnerId>,
     /// Set once it is told to drain.
     pub restart_after: Option<Duration>,
     /// No two clocks agree.
@@ -82,6 +84,7 @@ impl Machine {
             memory: Memory::new(id, env.now()),
             inbox: Inbox::default(),
             processes: BTreeMap::new(),
+            inherited: Vec::new(),
             restart_after: None,
             clock_offset,
             alarm,
@@ -189,9 +192,19 @@ impl Machine {
         if let Some(worker) = self.processes.get_mut(&process) {
             worker.deafen();
             env.soon(env.pace.channel, Action::Die(id, death));
-            oracle.doomed(id, env)?;
+            if self.core.has_inherited(id) {
+                self.inherited.push(id);
+                oracle.inherited(id, env);
+            } else {
+                oracle.doomed(id, env)?;
+            }
         }
         Ok(())
+    }
+
+    pub fn report_closed_tables(&mut self, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let mut closed = self.inherited.extract_if(.., |owner| !self.core.has_inherited(*owner));
+        closed.try_for_each(|owner| oracle.closed_inherited(owner, env))
     }
 
     /// The next thing that a process said, or else the news of its death.
@@ -262,6 +275,7 @@ impl Machines {
                 .with_process(process, env, oracle, |process, scene| process.die(Death::WithNode, scene))?;
             oracle.history.mourned(OwnerId { node, process }, env.now());
         }
+        machine.inherited.iter().for_each(|&owner| oracle.lost_inherited_with_node(owner, env.now()));
         self.all[node.0 as usize - 1] = State::Stopped(machine.slot, manner);
         Ok(())
     }

@@ -9,6 +9,7 @@ mod drains;
 mod found;
 mod headless;
 mod hubs;
+mod inherited;
 mod laggards;
 mod memory;
 mod packs;

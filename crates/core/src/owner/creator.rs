@@ -1,0 +1,42 @@
+//! The process that created a table, and the handles that it has on its own results.
+//!
+//! A worker that is killed to stop one task leaves its table to its node. Its handles must then be released on its
+//! behalf, and the table's counts do not say which holds those are.
+
+use crate::processes::Counts;
+use crate::{ProcessId, Seq};
+
+#[derive(Clone, Debug)]
+pub(super) enum Creator {
+    /// Its table never outlives it, so its handles need no second count.
+    Driver,
+    Worker(Counts<Seq>),
+    /// A worker whose table the node has inherited.
+    Stopped,
+}
+
+impl Creator {
+    pub fn new(process: ProcessId) -> Self {
+        if process == ProcessId::DRIVER { Self::Driver } else { Self::Worker(Counts::default()) }
+    }
+
+    pub fn add_handle(&mut self, seq: Seq) {
+        if let Self::Worker(handles) = self {
+            handles.add(seq);
+        }
+    }
+
+    pub fn remove_handle(&mut self, seq: Seq) {
+        if let Self::Worker(handles) = self {
+            handles.remove(seq);
+        }
+    }
+
+    /// Returns the handles that the worker still had.
+    pub fn stop(&mut self) -> impl Iterator<Item = Seq> + use<> {
+        let Self::Worker(handles) = std::mem::replace(self, Self::Stopped) else {
+            unreachable!("only a running worker is stopped")
+        };
+        handles.into_each()
+    }
+}
