@@ -3,16 +3,14 @@
 //! However many ask, one question is outstanding. No `get` is given an old answer, so nobody reads a
 //! result without fresh word from its owner.
 
-use std::collections::BTreeMap;
-
-use smallvec::SmallVec;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::borrows::Borrows;
 use crate::context::{Context, Signal};
 use crate::reads::{Item, ReadId};
 use crate::{Answer, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Seq, Sizes};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Asker {
     Read(Item),
     /// A pending task, for an input that another process owns.
@@ -22,7 +20,40 @@ pub(crate) enum Asker {
     },
 }
 
-type Questions = Map<(ResultId, Need), SmallVec<[Asker; 1]>>;
+/// Who waits for one answer. Any number may ask and withdraw, but the usual single asker needs no allocation.
+#[derive(Clone, Debug, Default)]
+struct Askers {
+    first: Option<Asker>,
+    others: BTreeSet<Asker>,
+}
+
+impl Askers {
+    fn insert(&mut self, asker: Asker) {
+        if *self.first.get_or_insert(asker) != asker {
+            self.others.insert(asker);
+        }
+    }
+
+    fn remove(&mut self, asker: Asker) {
+        self.first.take_if(|first| *first == asker);
+        self.others.remove(&asker);
+    }
+
+    fn retain(&mut self, mut is_kept: impl FnMut(Asker) -> bool) {
+        self.first.take_if(|first| !is_kept(*first));
+        self.others.retain(|&asker| is_kept(asker));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.first.is_none() && self.others.is_empty()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Asker> {
+        self.first.iter().chain(&self.others).copied()
+    }
+}
+
+type Questions = Map<(ResultId, Need), Askers>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Locator {
@@ -41,9 +72,9 @@ impl Locator {
         let askers = self.by_node.entry(node).or_default().entry((result, need)).or_insert_with(|| {
             is_new = true;
             cx.send(node, Message::Locate { result, need });
-            SmallVec::new()
+            Askers::default()
         });
-        askers.push(asker);
+        askers.insert(asker);
         is_new
     }
 
@@ -51,7 +82,7 @@ impl Locator {
     pub fn withdraw(&mut self, result: ResultId, need: Need, asker: Asker) {
         let questions = self.by_node.get_mut(&result.owner.node);
         if let Some(askers) = questions.and_then(|questions| questions.get_mut(&(result, need))) {
-            askers.retain(|each| *each != asker);
+            askers.remove(asker);
         }
     }
 
@@ -81,14 +112,14 @@ impl Locator {
         if askers.is_empty() {
             return borrows.remember(result, answer);
         }
-        for asker in askers {
+        for asker in askers.iter() {
             cx.signal(Signal::Located { asker, result, answer: answer.clone() });
         }
     }
 
     pub fn on_verdict(&mut self, node: NodeId, cx: &mut Context) {
         for ((result, _), askers) in self.by_node.remove(&node).unwrap_or_default() {
-            for asker in askers {
+            for asker in askers.iter() {
                 cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
             }
         }
@@ -103,7 +134,7 @@ impl Locator {
     ) -> Vec<ReadId> {
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
-            askers.retain(|&mut asker| match asker {
+            askers.retain(|asker| match asker {
                 Asker::Read(item) if may_give_up(item.read) => {
                     cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
                     told.push(item.read);

@@ -23,14 +23,14 @@ const ROUND_TRIP: Duration = Duration::from_millis(20);
 /// This many of a long read's results are hurried at a time.
 const HURRIED: usize = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ReadId {
     pub process: ProcessId,
     pub request: RequestId,
 }
 
 /// One result of one read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Item {
     pub read: ReadId,
     index: u32,

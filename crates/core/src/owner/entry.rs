@@ -67,8 +67,17 @@ pub(super) struct Inner {
     /// Other owners'. They are held while `is_holding`.
     pub borrowed: Vec<ResultId>,
     pub is_holding: bool,
-    /// Whether it is known for good that no other owner's result can be reached from here.
-    pub is_self_contained: bool,
+    pub search: Search,
+}
+
+/// What the last search from a value for other owners' results found, so that the next need not repeat it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Search {
+    NotMade,
+    /// None can be reached from here, and that is final.
+    SelfContained,
+    /// This result can be reached from here. It was unfinished, or had another owner's handle inside.
+    StoppedAt(crate::Seq),
 }
 
 impl Stored {

@@ -334,9 +334,11 @@ fn send(
 }
 
 fn is_sole_reader(books: &Books, leader: Seq, follower: &Task) -> bool {
+    let mut inputs = SmallVec::<[_; SMALL_FAN_IN]>::from_slice(follower.inputs());
+    inputs.sort_unstable();
     let mut outputs = books.tasks.get(leader).into_iter().flat_map(|task| task.outputs(leader));
     outputs.all(|output| {
-        let is_read = follower.inputs().contains(&books.results.owner.result(output));
+        let is_read = inputs.binary_search(&books.results.owner.result(output)).is_ok();
         books.results.get(output).is_none_or(|entry| entry.holds == u32::from(is_read))
     })
 }

@@ -5,7 +5,7 @@
 
 use super::Results;
 use crate::context::Services;
-use crate::owner::entry::Inner;
+use crate::owner::entry::{Entry, Inner, Search};
 use crate::{ResultId, Seq, Set};
 
 impl Results {
@@ -22,7 +22,7 @@ impl Results {
         }
         borrowed.iter().for_each(|&handle| services.borrows.hold_arrival(handle, None, &services.cx));
         let own = own.iter().map(|handle| handle.seq).collect();
-        let inner = Inner { own, borrowed: borrowed.clone(), is_holding: true, is_self_contained: false };
+        let inner = Inner { own, borrowed: borrowed.clone(), is_holding: true, search: Search::NotMade };
         self.entry(seq).inner = Some(Box::new(inner));
         borrowed
     }
@@ -69,19 +69,31 @@ impl Results {
     /// anywhere, and a task need not wait for it to pass it on.
     pub fn is_self_contained(&mut self, handle: ResultId) -> bool {
         let Some(entry) = self.own(handle) else { return false };
-        if entry.inner.as_ref().is_none_or(|inner| inner.is_self_contained) {
+        if entry.inner.as_ref().is_none_or(|inner| inner.search == Search::SelfContained) {
             return entry.is_finished();
         }
-        let (mut found, mut frontier) = (Set::default(), vec![handle.seq]);
+        let search = self.search(handle.seq);
+        self.entry(handle.seq).inner.as_mut().expect("it has handles inside").search = search;
+        search == Search::SelfContained
+    }
+
+    fn search(&self, from: Seq) -> Search {
+        let may_lead_outside = |entry: &Entry| {
+            !entry.is_finished() || entry.inner.as_ref().is_some_and(|inner| !inner.borrowed.is_empty())
+        };
+        let (mut found, mut frontier) = (Set::default(), vec![from]);
         while let Some(seq) = frontier.pop() {
-            let entry = self.entry(seq);
-            let inner = entry.inner.as_ref().filter(|inner| !inner.is_self_contained);
-            if !entry.is_finished() || inner.is_some_and(|inner| !inner.borrowed.is_empty()) {
-                return false;
+            let entry = self.get(seq).expect("it is retained");
+            if may_lead_outside(entry) {
+                return Search::StoppedAt(seq);
             }
-            frontier.extend(inner.iter().flat_map(|inner| &inner.own).filter(|&&own| found.insert(own)));
+            let Some(inner) = &entry.inner else { continue };
+            match inner.search {
+                Search::SelfContained => {}
+                Search::StoppedAt(at) if self.get(at).is_some_and(may_lead_outside) => return inner.search,
+                _ => frontier.extend(inner.own.iter().filter(|&&own| found.insert(own))),
+            }
         }
-        self.entry(handle.seq).inner.as_mut().expect("it has handles inside").is_self_contained = true;
-        true
+        Search::SelfContained
     }
 }
