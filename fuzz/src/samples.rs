@@ -124,7 +124,7 @@ fn template() -> Arc<Template> {
 }
 
 fn failure() -> Arc<Failure> {
-    Arc::new(Failure::of(RESULT, Cause::Raised(blob())))
+    Arc::new(Failure::of(RESULT, Cause::Raised { summary: blob(), exception: Some(RESULT.exception()) }))
 }
 
 fn greetings() -> Vec<Vec<u8>> {

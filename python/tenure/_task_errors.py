@@ -1,6 +1,9 @@
 """Carries a task's exception to its readers, who get a `TaskError` that is also of the original class.
 
 Neither direction can fail. Whatever part of an exception will not travel, its traceback still does.
+
+A small report rides in the task's failure. One that is large, or has handles inside, is a value in the store,
+and the failure has an abridged one, for readers that cannot get that value.
 """
 
 import contextlib
@@ -11,15 +14,23 @@ import pickle
 import sys
 import traceback
 import types
+from collections import deque
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
-import cloudpickle
 from tblib import Traceback
 
+from tenure._native import ObjectRef, unpickle
+from tenure._pickling import ValuePickler
 from tenure.exceptions import TaskError
 
 _HEADLINE_LENGTH = 300
+
+# An owner keeps each failure in its private memory, which no store's budget limits.
+_SUMMARY_BYTES = 8192
+
+# Frames are nested, so pickling them recurses. The text of the traceback has all of them.
+_INNERMOST_FRAMES = 64
 
 # What the interpreter itself keeps in an exception. A subclass may hide either behind a property that raises.
 _ARGS, _TRACEBACK = vars(BaseException)["args"], vars(BaseException)["__traceback__"]
@@ -33,9 +44,11 @@ class _Report(NamedTuple):
     frames: dict[str, Any] | None
     pickles: list[bytes]
     """The exception, then its parts with less and less detail. The first that loads is used."""
+    handles: list[ObjectRef[Any]]
+    """Those that the pickles mention."""
 
 
-class _ErrorPickler(cloudpickle.Pickler):  # type: ignore[misc]
+class _ErrorPickler(ValuePickler):
     def reducer_override(self, obj: object) -> Any:
         # Importing Dask registers tblib's reducer for every exception, and with it some lose their fields.
         registered = copyreg.dispatch_table.get(type(obj))
@@ -44,35 +57,33 @@ class _ErrorPickler(cloudpickle.Pickler):  # type: ignore[misc]
         return super().reducer_override(obj)
 
 
-def pack(error: BaseException) -> bytes:
-    """The worker's side. The first line is plain text, for `tenure explain`."""
+def pack(error: BaseException) -> tuple[bytes, _Report | None]:
+    """The worker's side: the summary, and the whole report unless the summary has it.
+
+    The summary's first line is plain text, for `tenure explain`.
+    """
     text, trace = _format(error), _TRACEBACK.__get__(error)
     if isinstance(error, ModuleNotFoundError) and not isinstance(error, TaskError):
         text += f"\n{_missing_module(error)}"
-    frames = None
-    with contextlib.suppress(Exception):
-        frames = Traceback(trace).to_dict()
+    frames = _innermost_frames(trace)
     # Its frames may be in a cycle with it, which would keep the task's arguments held.
     traceback.clear_frames(trace)
     # An error that passes down through nested tasks keeps the class that it began with.
     if isinstance(error, TaskError) and (cause := vars(error).get("cause")) is not None:
         error = cause
-    kind = type(error)
-    pickles = []
-    forms: list[object] = [error, (kind, _ARGS.__get__(error), vars(error)), (kind, (_summary(error),), {})]
-    for form in forms:
-        with contextlib.suppress(Exception):
-            _ErrorPickler(file := io.BytesIO()).dump(form)
-            pickles.append(file.getvalue())
-    headline = " ".join(f"{kind.__name__}: {_summary(error)}".split())[:_HEADLINE_LENGTH]
-    return (
-        headline.encode(errors="replace") + b"\n" + pickle.dumps(_Report(os.getpid(), text, frames, pickles))
-    )
+    kind, message = type(error), _summary(error)[:_HEADLINE_LENGTH]
+    bare: object = (kind, (message,), {})
+    forms = [error, (kind, _ARGS.__get__(error), vars(error)), bare]
+    report = _Report(os.getpid(), text, frames, *_pickle_each(forms))
+    headline = " ".join(f"{kind.__name__}: {message}".split()).encode(errors="replace") + b"\n"
+    if not report.handles and len(whole := pickle.dumps(report)) <= _SUMMARY_BYTES:
+        return headline + whole, None
+    return headline + pickle.dumps(_abridge(report, bare)), report
 
 
-def unpack(packed: bytes, task: str, result: str, node: str) -> TaskError:
-    """The reader's side."""
-    report: _Report = pickle.loads(packed.partition(b"\n")[2])
+def unpack(packed: bytes | _Report, task: str, result: str, node: str) -> TaskError:
+    """The reader's side, from a summary or a whole report."""
+    report: _Report = pickle.loads(packed.partition(b"\n")[2]) if isinstance(packed, bytes) else packed
     cause = _load_cause(report)
     error = TaskError() if cause is None else _imitate(cause)
     message = (
@@ -85,6 +96,41 @@ def unpack(packed: bytes, task: str, result: str, node: str) -> TaskError:
     vars(error).update(function_name=task, traceback_str=report.text, cause=cause)
     vars(error).update(_origin=(packed, task, result, node), _message=message)
     return error
+
+
+def _innermost_frames(trace: types.TracebackType | None) -> dict[str, Any] | None:
+    links: deque[types.TracebackType] = deque(maxlen=_INNERMOST_FRAMES)
+    while trace is not None:
+        links.append(trace)
+        trace = trace.tb_next
+    with contextlib.suppress(Exception):
+        frames: dict[str, Any] = Traceback(links[0]).to_dict()
+        return frames
+    return None
+
+
+def _pickle_each(forms: list[object]) -> tuple[list[bytes], list[ObjectRef[Any]]]:
+    """The pickles of those that can be pickled, and the handles that they mention."""
+    pickles: list[bytes] = []
+    handles: dict[ObjectRef[Any], int] = {}
+    for form in forms:
+        with contextlib.suppress(Exception):
+            pickler = _ErrorPickler(file := io.BytesIO())
+            pickler.handles = handles
+            pickler.dump(form)
+            pickles.append(file.getvalue())
+    return pickles, list(handles)
+
+
+def _abridge(report: _Report, bare: object) -> _Report:
+    """Keeps the exception's class, the start of its message, and both ends of its traceback."""
+    text, end_length = report.text, _SUMMARY_BYTES // 4
+    if len(text) > 2 * end_length:
+        text = f"{text[:end_length]}\n...\n{text[-end_length:]}"
+    text = f"{text.rstrip()}\n\nThis is abridged: the exception's arguments and attributes are not available."
+    pickles, handles = _pickle_each([bare])
+    is_small = not handles and sum(map(len, pickles)) <= _SUMMARY_BYTES
+    return _Report(report.pid, text, None, pickles if is_small else [], [])
 
 
 def _format(error: BaseException) -> str:
@@ -114,7 +160,7 @@ def _summary(error: BaseException) -> str:
 def _load_cause(report: _Report) -> BaseException | None:
     for data in report.pickles:
         with contextlib.suppress(Exception):
-            form = pickle.loads(data)
+            form = unpickle(data, None, report.handles)
             cause = form if isinstance(form, BaseException) else _assemble(*form)
             with contextlib.suppress(Exception):
                 cause.__traceback__ = Traceback.from_dict(report.frames).as_traceback()

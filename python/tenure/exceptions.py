@@ -39,7 +39,7 @@ class TaskError(TenureError):
     """The original exception, unless it could not be carried to this process."""
 
     _message: str
-    _origin: tuple[bytes, str, str, str]
+    _origin: tuple[Any, str, str, str]
 
     def __str__(self) -> str:
         return vars(self).get("_message") or super().__str__()

@@ -118,9 +118,11 @@ impl Process {
                 vec![thread.hold(inner, Cover::Value(outer), must_wait)]
             }
             Phase::Interrupted => self.threads.remove(index).abort(Ending::Abandoned),
-            Phase::Failed(_) | Phase::Refused(_) => {
-                self.threads.remove(index).abort(Ending::Raised { exception: Blob::default(), retry: false })
-            }
+            Phase::Failed(_) | Phase::Refused(_) => self.threads.remove(index).abort(Ending::Raised {
+                summary: Blob::default(),
+                exception: None,
+                retry: false,
+            }),
             Phase::Getting(_) | Phase::Claiming(..) => unreachable!("it is waiting"),
         }
     }

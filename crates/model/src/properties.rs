@@ -129,7 +129,7 @@ fn sees_gap(world: &World, thread: &Thread) -> bool {
         Phase::Failed(failure) => match failure.cause {
             Cause::OwnerLost => home(world, failure.result.owner).is_some(),
             // It was judged in the task that raised it.
-            Cause::Raised(_) => false,
+            Cause::Raised { .. } => false,
             _ => true,
         },
         // The client reports this as the loss of the value's owner.

@@ -211,7 +211,7 @@ impl Client {
     fn collect<'py>(&self, request: u64, handle: Bound<'py, ObjectRef>) -> PyResult<Bound<'py, PyAny>> {
         let py = handle.py();
         let reply = self.session.channel.answer(py, RequestId(request), None)?;
-        Ok(reads::values(py, &self.session, &[handle], reply)?.remove(0))
+        Ok(reads::values(py, &self.session, &[handle], reply, None)?.remove(0))
     }
 
     fn completions(&self, fetch: bool) -> PyResult<Completions> {

@@ -4,6 +4,7 @@ use bytesize::ByteSize;
 use pyo3::exceptions::{PyException, PyTypeError};
 use pyo3::import_exception;
 use pyo3::prelude::*;
+use pyo3::types::PyBytes;
 use tenure_codec::Malformed;
 use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ProcessId, Refusal, ResultId, StoreFull};
 
@@ -27,7 +28,7 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
         None => format!("Result {result}"),
     };
     match cause {
-        Cause::Raised(packed) => raised(py, failure, packed).unwrap_or_else(|error| error),
+        Cause::Raised { summary, .. } => raised(failure, PyBytes::new(py, summary).as_any()),
         Cause::OwnerLost => OwnerLostError::new_err(format!(
             "{subject} is lost: its owner, the process on node {} that created the handle, has died or left. \
              To outlive a process, a result must be created by another, such as the driver.",
@@ -124,10 +125,14 @@ pub fn unpicklable(py: Python<'_>, what: &str, error: PyErr) -> PyErr {
     explained
 }
 
-fn raised(py: Python<'_>, failure: &Failure, packed: &[u8]) -> PyResult<PyErr> {
+/// `report` is the failure's summary, or the value of its exception.
+pub fn raised(failure: &Failure, report: &Bound<'_, PyAny>) -> PyErr {
     let task = failure.task.as_deref().unwrap_or("<unknown>");
-    let origin = (packed, task, failure.result.to_string(), failure.node.to_string());
-    Ok(PyErr::from_value(py.import("tenure._task_errors")?.call_method1("unpack", origin)?))
+    let origin = (report, task, failure.result.to_string(), failure.node.to_string());
+    let module = report.py().import("tenure._task_errors");
+    module
+        .and_then(|module| module.call_method1("unpack", origin))
+        .map_or_else(|error| error, PyErr::from_value)
 }
 
 fn how_often(times: u32) -> String {

@@ -1,6 +1,6 @@
 //! `get` and `wait`. However many handles they are given, each is one request.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -23,8 +23,9 @@ pub fn get<'py>(
     let (py, timeout) = (refs.py(), timeout(timeout_s)?);
     let handles = handles_in(refs, "get")?;
     let results = handles.iter().map(|handle| readable(py, handle.get())).collect::<PyResult<Vec<_>>>()?;
+    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let reply = session.channel.ask(py, timeout, |request| Request::Get { request, results })?;
-    values(py, session, &handles, reply)
+    values(py, session, &handles, reply, deadline)
 }
 
 /// Starts a `get` whose answer comes to [`Topic::Watched`](crate::channel::Topic::Watched).
@@ -47,13 +48,44 @@ pub fn values<'py>(
     session: &Session,
     handles: &[Bound<'py, ObjectRef>],
     reply: Reply,
+    deadline: Option<Instant>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let Reply::Got { got, .. } = reply else { unreachable!("{reply:?} answers a Get") };
     match got {
         Got::Values(views) => decode_all(py, session, handles, views),
-        Got::Failed(failure) => Err(errors::failed(py, &failure)),
+        Got::Failed(failure) => {
+            Err(error_of(py, session, &failure, deadline)?.unwrap_or_else(|| timed_out(session, handles)))
+        }
         Got::Expired => Err(timed_out(session, handles)),
     }
+}
+
+/// The error for a failed result that the caller holds. `None` if its exception could not be fetched in time.
+fn error_of(
+    py: Python<'_>,
+    session: &Session,
+    failure: &Failure,
+    deadline: Option<Instant>,
+) -> PyResult<Option<PyErr>> {
+    let Some(exception) = failure.exception() else { return Ok(Some(errors::failed(py, failure))) };
+    let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+    let reply =
+        session.channel.ask(py, timeout, |request| Request::Get { request, results: vec![exception] })?;
+    let Reply::Got { got, .. } = reply else { unreachable!("{reply:?} answers a Get") };
+    let source = match got {
+        Got::Values(mut views) => session.source(views.remove(0)),
+        // The task failed all the same, and the summary says how.
+        Got::Failed(_) => return Ok(Some(errors::failed(py, failure))),
+        Got::Expired => return Ok(None),
+    };
+    let (mentions, cover) = (value::mentions_in(&source)?, Cover::Value(exception));
+    // This process has no hold on a borrowed exception, which the node could prolong until it is listed.
+    let handles = if exception.owner == session.owner || mentions.is_empty() {
+        holds::take(py, &session.channel, &mentions, cover)?
+    } else {
+        Claim::new(&session.channel, mentions, cover).wait(py)?.handles
+    };
+    Ok(Some(errors::raised(failure, &value::decode(py, source, handles)?)))
 }
 
 pub fn wait<'py>(

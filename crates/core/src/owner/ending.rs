@@ -10,7 +10,7 @@ use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{failing, hedging, lineage, securing, starting};
+use super::{exceptions, failing, hedging, lineage, securing, starting};
 use crate::context::{Context, Services};
 use crate::placement::Ended;
 use crate::store::Taker;
@@ -40,20 +40,20 @@ pub(super) fn on_ended(
     }
     let mut can_be_followed = false;
     match outcome {
-        Outcome::Returned { outputs, reach, ran_us, .. } => {
+        Outcome::Returned { ref outputs, reach, ran_us, .. } => {
             let is_unwanted = ended.is_void
                 || matches!(phase, None | Some(Phase::Securing { .. }))
                 || (!is_current
-                    && hedging::is_better_made_elsewhere(books, seq, runner, &outputs, ran_us, services));
+                    && hedging::is_better_made_elsewhere(books, seq, runner, outputs, ran_us, services));
             if is_unwanted {
-                discard(books, runner, ended, &outputs, &mut services.cx);
+                discard(books, runner, ended, &outcome, &mut services.cx);
             } else {
-                accept(books, runner, ended, &outputs, reach, services);
+                accept(books, runner, ended, outputs, reach, services);
             }
-            can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, &outputs);
+            can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, outputs);
         }
-        outcome if is_current && !ended.is_void => failing::on_setback(books, seq, runner, outcome, services),
-        _ => {}
+        _ if is_current && !ended.is_void => on_no_outputs(books, runner, ended, &outcome, services),
+        _ => discard(books, runner, ended, &outcome, &mut services.cx),
     }
     if books.tasks.phase(seq) == Some(Phase::Placed(runner, ended.id)) {
         starting::restart(books, seq);
@@ -74,12 +74,37 @@ pub(super) fn on_ended(
     }
 }
 
-/// Tells a runner that an owner has no use for an attempt's outputs.
-pub(super) fn refuse_outputs(runner: NodeId, ended: Ended, outputs: &[Output], cx: &mut Context) {
-    for copy in copies(ended.task, outputs) {
+/// Fails the task if this was its last try.
+fn on_no_outputs(
+    books: &mut Books,
+    runner: NodeId,
+    ended: Ended,
+    outcome: &Outcome,
+    services: &mut Services,
+) {
+    let seq = ended.task.seq;
+    let failure = failing::on_setback(books, seq, runner, outcome.clone(), services);
+    match (failure, outcome) {
+        (Some(failure), Outcome::Raised { exception: Some(exception), .. })
+            if !books.tasks.run(seq).is_rebuild =>
+        {
+            exceptions::secure(books, runner, ended, exception, failure, services);
+        }
+        (failure, _) => {
+            discard(books, runner, ended, outcome, &mut services.cx);
+            if let Some(failure) = failure {
+                failing::fail(books, seq, failure, services);
+            }
+        }
+    }
+}
+
+/// Tells a runner that an owner has no use for what an attempt made.
+pub(super) fn refuse_outputs(runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
+    for copy in copies(ended.task, outcome) {
         cx.send(runner, Message::Free(copy));
     }
-    settle(runner, ended.id, outputs, cx);
+    settle(runner, ended.id, outcome.values(ended.task).map(|(_, value)| value), cx);
 }
 
 fn accept(
@@ -121,7 +146,7 @@ fn accept(
     if pending > 0 {
         books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
     } else {
-        settle(runner, attempt, outputs, &mut services.cx);
+        settle(runner, attempt, outputs.iter(), &mut services.cx);
         commit(books, seq, must_keep, services);
     }
 }
@@ -215,12 +240,12 @@ pub(super) fn end_run(books: &mut Books, seq: Seq, end: RunEnd, services: &mut S
 }
 
 /// Outputs that are not needed may still be copies of the values that stand.
-fn discard(books: &mut Books, runner: NodeId, ended: Ended, outputs: &[Output], cx: &mut Context) {
-    for copy in copies(ended.task, outputs) {
+fn discard(books: &mut Books, runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
+    for copy in copies(ended.task, outcome) {
         books.results.add_copy(copy, runner, cx);
         books.waiters.wake(copy.result.seq);
     }
-    settle(runner, ended.id, outputs, cx);
+    settle(runner, ended.id, outcome.values(ended.task).map(|(_, value)| value), cx);
 }
 
 /// Whether these outputs are the values that stand. If so, a follower has now seen them.
@@ -234,22 +259,25 @@ fn vouch_for(books: &mut Books, seq: Seq, outputs: &[Output]) -> bool {
     })
 }
 
-fn settle(runner: NodeId, attempt: AttemptId, outputs: &[Output], cx: &mut Context) {
-    if outputs.iter().any(|output| !output.inner.is_empty()) {
+fn settle<'a>(
+    runner: NodeId,
+    attempt: AttemptId,
+    mut outputs: impl Iterator<Item = &'a Output>,
+    cx: &mut Context,
+) {
+    if outputs.any(|output| !output.inner.is_empty()) {
         cx.send(runner, Message::Settled(attempt));
     }
 }
 
-fn copies(task: ResultId, outputs: &[Output]) -> impl Iterator<Item = CopyId> {
-    outputs.iter().enumerate().filter_map(move |(index, output)| match output.body {
-        Body::Stored { checksum, .. } => {
-            Some(CopyId { result: task.owner.result(task.seq.nth(index)), checksum })
-        }
+fn copies(task: ResultId, outcome: &Outcome) -> impl Iterator<Item = CopyId> {
+    outcome.values(task).filter_map(|(result, output)| match output.body {
+        Body::Stored { checksum, .. } => Some(CopyId { result, checksum }),
         Body::Inline(_) => None,
     })
 }
 
-fn value(output: &Output, runner: NodeId) -> Value {
+pub(super) fn value(output: &Output, runner: NodeId) -> Value {
     match output.body {
         Body::Inline(ref bytes) => Value::Inline(bytes.clone()),
         Body::Stored { checksum, size } => Value::Stored(Stored::on(runner, checksum, size)),

@@ -9,7 +9,7 @@ use super::books::Books;
 use super::ending::RunEnd;
 use super::entry::{Stage, Value};
 use super::tasks::Phase;
-use super::{ending, securing, starting};
+use super::{ending, exceptions, securing, starting};
 use crate::context::Services;
 use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
@@ -29,19 +29,19 @@ const NO_WORKER_RETRIES: u32 = 3;
 /// A handle that is refused this often was not lost in a gap: it is gone.
 const TOO_LATE_LIMIT: u8 = 3;
 
-/// Fails the task if this was its last chance. Otherwise it is left to run again.
+/// Counts the setback, and returns the task's failure if this was its last chance.
 pub(super) fn on_setback(
     books: &mut Books,
     seq: Seq,
     runner: NodeId,
     outcome: Outcome,
     services: &mut Services,
-) {
+) -> Option<Arc<Failure>> {
     let template = &books.tasks.task(seq).template;
     if let Outcome::NoWorker(exit) = outcome
         && services.placement.can_do_better(template, runner, exit, &mut services.cx)
     {
-        return;
+        return None;
     }
     let max_retries = template.max_retries;
     let run = books.tasks.run(seq);
@@ -49,11 +49,11 @@ pub(super) fn on_setback(
     let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
     let times = run.failures + 1;
     let (cause, count, limit) = match outcome {
-        Outcome::Raised { exception, retry: true } => {
-            (Cause::Raised(exception), &mut run.failures, max_retries)
+        Outcome::Raised { summary, retry: true, .. } => {
+            (Cause::Raised { summary, exception: None }, &mut run.failures, max_retries)
         }
-        Outcome::Raised { exception, retry: false } => {
-            (Cause::Raised(exception), &mut run.times_raised, least)
+        Outcome::Raised { summary, retry: false, .. } => {
+            (Cause::Raised { summary, exception: None }, &mut run.times_raised, least)
         }
         Outcome::WorkerDied(exit) => (Cause::WorkerDied { times, exit }, &mut run.failures, max_retries),
         Outcome::NoWorker(exit) => (Cause::NoWorker(exit), &mut run.times_no_worker, NO_WORKER_RETRIES),
@@ -66,14 +66,14 @@ pub(super) fn on_setback(
             }
             (Cause::StoreFull(full), &mut run.times_no_room, limit)
         }
-        Outcome::TooLate(handle) => return on_too_late(books, seq, handle, services),
-        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return,
+        Outcome::TooLate(handle) => {
+            on_too_late(books, seq, handle, services);
+            return None;
+        }
+        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return None,
     };
     *count += 1;
-    if *count > limit {
-        let failure = failure(books, seq, runner, cause);
-        fail(books, seq, failure, services);
-    }
+    (*count > limit).then(|| failure(books, seq, runner, cause))
 }
 
 pub(super) fn on_too_late(books: &mut Books, seq: Seq, handle: ResultId, services: &mut Services) {
@@ -125,6 +125,7 @@ fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services:
             Some(entry) if entry.stage == Stage::Pending => {
                 (entry.stage, entry.value, entry.output) =
                     (Stage::Finished(None), Value::Failed(failure.clone()), None);
+                exceptions::attach(books, result, &failure, services);
                 books.tasks.lose_dependent(seq, &mut books.results);
                 books.waiters.wake(result);
             }
@@ -134,6 +135,7 @@ fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services:
             _ => {}
         }
     }
+    exceptions::cover(books, seq, &failure, services);
     services.cx.note(books.results.owner.result(seq), Happening::Failed);
     ending::end_run(books, seq, RunEnd::Failed(how), services);
 }

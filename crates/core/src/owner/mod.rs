@@ -16,6 +16,7 @@
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
+//! | `exceptions` | the exceptions that are kept as values |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 //! | `estates` | what outlasts a dead owner |
 //! | `views` | what inquirers are told |
@@ -27,6 +28,7 @@ mod creator;
 mod ending;
 mod entry;
 mod estates;
+mod exceptions;
 mod failing;
 mod hedging;
 mod holders;
@@ -123,9 +125,7 @@ impl Owners {
         if let Some(owner) = self.of(process) {
             return owner.on_ended(runner, ended, outcome, services);
         }
-        if let Outcome::Returned { outputs, .. } = outcome {
-            ending::refuse_outputs(runner, ended, &outputs, &mut services.cx);
-        }
+        ending::refuse_outputs(runner, ended, &outcome, &mut services.cx);
         self.estates.on_attempt_ended(process);
     }
 

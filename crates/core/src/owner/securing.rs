@@ -8,7 +8,7 @@ use super::books::Books;
 use super::entry::{Entry, Stage, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{ending, failing, starting};
+use super::{ending, exceptions, failing, starting};
 use crate::borrows::Gate;
 use crate::context::Services;
 use crate::placement::Ended;
@@ -108,18 +108,22 @@ pub(super) fn on_secured(
     let Err(why) = step else {
         if pending > 1 {
             books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending: pending - 1 };
+        } else if books.tasks.run(seq).raised.is_some() {
+            exceptions::commit(books, seq, services);
         } else {
             services.cx.send(runner, Message::Settled(attempt));
             ending::commit(books, seq, true, services);
         }
         return;
     };
+    let raised = books.tasks.run(seq).raised.clone();
     undo(books, seq, services);
     starting::restart(books, seq);
     match why {
         Insecure::Unavailable(Unavailable::NoSource) => {}
         Insecure::Unavailable(Unavailable::NoRoom(full)) => {
-            let failure = failing::failure(books, seq, services.cx.me.node, Cause::StoreFull(full));
+            let me = services.cx.me.node;
+            let failure = raised.unwrap_or_else(|| failing::failure(books, seq, me, Cause::StoreFull(full)));
             failing::fail(books, seq, failure, services);
         }
         Insecure::Freed(handle) => failing::on_too_late(books, seq, handle, services),
@@ -130,10 +134,12 @@ pub(super) fn on_secured(
 pub(super) fn undo(books: &mut Books, seq: Seq, services: &mut Services) {
     let Some(Phase::Securing { runner, attempt, .. }) = books.tasks.phase(seq) else { return };
     let is_rebuild = books.tasks.run(seq).is_rebuild;
-    for result in books.tasks.task(seq).outputs(seq) {
+    let exception = books.tasks.run(seq).raised.take().map(|failure| failure.result.exception().seq);
+    for result in books.tasks.task(seq).outputs(seq).chain(exception) {
         let Some(entry) = books.results.get_mut(result) else { continue };
         let Stage::Securing(digest) = entry.stage else { continue };
-        entry.stage = if is_rebuild { Stage::Finished(Some(digest)) } else { Stage::Pending };
+        let is_pending = !is_rebuild && entry.output.is_some();
+        entry.stage = if is_pending { Stage::Pending } else { Stage::Finished(Some(digest)) };
         books.results.drop_inner(result, services);
         books.results.set(result, Value::Absent, &mut services.cx);
         books.results.release(result);

@@ -14,7 +14,9 @@ use super::results::Results;
 use super::seq_map::SeqMap;
 use crate::context::Services;
 use crate::timing::SLACK;
-use crate::{Answer, AttemptId, Blob, Call, Map, NodeId, Rank, ResultId, Seq, SiteId, Template, Time};
+use crate::{
+    Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Template, Time,
+};
 
 /// A chain that never ends must not stay ahead of everything else for ever.
 const HEAD_START_LIMIT: u64 = 1 << 22;
@@ -65,6 +67,8 @@ pub(super) struct Run {
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
+    /// The failure that it will end with, if what it is securing is an exception.
+    pub raised: Option<Arc<Failure>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -242,6 +246,7 @@ impl Tasks {
             times_too_late: 0,
             attempts: SmallVec::new(),
             borrowed: Map::default(),
+            raised: None,
         };
         assert!(self.task(seq).run.replace(Box::new(run)).is_none(), "task {seq:?} has two runs");
         self.cover(seq, results, services);

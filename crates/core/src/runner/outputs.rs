@@ -4,11 +4,18 @@ use smallvec::SmallVec;
 
 use super::slot::Slot;
 use crate::context::Services;
-use crate::{Body, CopyId, Ending, Extent, INLINE_BYTES, Outcome, Output, Payload, ProcessId, Reach, Sealed};
+use crate::{
+    Body, CopyId, Ending, Extent, INLINE_BYTES, NodeId, Outcome, Output, Payload, ProcessId, Reach, ResultId,
+    Sealed, StoreFull,
+};
 
 /// Throws the outputs away, leaving the store as it was.
 pub(super) fn discard(process: ProcessId, ending: Ending, services: &mut Services) {
-    let Ending::Returned { outputs, .. } = ending else { return };
+    let outputs = match ending {
+        Ending::Returned { outputs, .. } => outputs,
+        Ending::Raised { exception, .. } => exception.into_iter().collect(),
+        Ending::NoRoom(_) | Ending::Abandoned => return,
+    };
     for output in outputs {
         if let Payload::Written(extent) = output.payload {
             take_draft(process, extent, services);
@@ -17,7 +24,6 @@ pub(super) fn discard(process: ProcessId, ending: Ending, services: &mut Service
     }
 }
 
-/// Stores all the outputs, or none.
 pub(super) fn store(
     process: ProcessId,
     slot: &Slot,
@@ -25,13 +31,36 @@ pub(super) fn store(
     took_us: u32,
     services: &mut Services,
 ) -> Outcome {
-    let (sealed, loaded_names, ran_us) = match ending {
-        Ending::Returned { outputs, loaded_names, ran_us } => (outputs, loaded_names, ran_us),
-        Ending::Raised { exception, retry } => return Outcome::Raised { exception, retry },
-        Ending::NoRoom(full) => return Outcome::NoRoom(full),
-        Ending::Abandoned => return Outcome::HandedBack,
-    };
     let (task, job) = (slot.attempt.task, slot.template.job.driver);
+    match ending {
+        Ending::Returned { outputs, loaded_names, ran_us } => {
+            store_all(process, task, job, outputs, services).map_or_else(Outcome::NoRoom, |outputs| {
+                Outcome::Returned {
+                    outputs,
+                    reach: if loaded_names { Reach::Names } else { slot.reach },
+                    ran_us: ran_us.max(1),
+                    took_us: slot.delay_us.map(|delay_us| delay_us.saturating_add(took_us)),
+                }
+            })
+        }
+        Ending::Raised { summary, exception, retry } => {
+            // With no room for the exception, its summary is more use to the reader than word of a full store.
+            let stored = store_all(process, task.exception(), job, exception.into_iter().collect(), services);
+            Outcome::Raised { summary, exception: stored.unwrap_or_default().pop().map(Box::new), retry }
+        }
+        Ending::NoRoom(full) => Outcome::NoRoom(full),
+        Ending::Abandoned => Outcome::HandedBack,
+    }
+}
+
+/// Stores all the values, or none. They are those of `first` and the results that follow it.
+fn store_all(
+    process: ProcessId,
+    first: ResultId,
+    job: NodeId,
+    sealed: Vec<Sealed>,
+    services: &mut Services,
+) -> Result<SmallVec<[Output; 1]>, StoreFull> {
     let (mut outputs, mut copies, mut refusal) = (SmallVec::new(), SmallVec::<[_; 1]>::new(), None);
     for (index, Sealed { payload, checksum, digest, inner }) in sealed.into_iter().enumerate() {
         let extent = match payload {
@@ -44,7 +73,7 @@ pub(super) fn store(
         };
         match extent {
             Ok(extent) => {
-                copies.push((CopyId { result: task.owner.result(task.seq.nth(index)), checksum }, extent));
+                copies.push((CopyId { result: first.owner.result(first.seq.nth(index)), checksum }, extent));
                 outputs.push(Output { body: Body::Stored { checksum, size: extent.len }, digest, inner });
             }
             Err(full) => refusal = Some(full),
@@ -52,15 +81,10 @@ pub(super) fn store(
     }
     if let Some(full) = refusal {
         copies.into_iter().for_each(|(_, extent)| services.store.unpin(extent));
-        return Outcome::NoRoom(full);
+        return Err(full);
     }
     copies.into_iter().for_each(|(copy, extent)| services.store.insert(copy, extent, job));
-    Outcome::Returned {
-        outputs,
-        reach: if loaded_names { Reach::Names } else { slot.reach },
-        ran_us: ran_us.max(1),
-        took_us: slot.delay_us.map(|delay_us| delay_us.saturating_add(took_us)),
-    }
+    Ok(outputs)
 }
 
 /// The draft's pin passes to the caller.

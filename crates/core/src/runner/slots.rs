@@ -235,7 +235,8 @@ impl Slots {
             Outcome::Returned { outputs, reach, .. } => (Some(outputs), *reach == Reach::Names),
             _ => (None, false),
         };
-        let inner: Vec<_> = outputs.into_iter().flatten().flat_map(|output| &output.inner).copied().collect();
+        let inner: Vec<_> =
+            outcome.values(slot.attempt.task).flat_map(|(_, value)| &value.inner).copied().collect();
         let has_handles_inside = !inner.is_empty();
         slot.covered.extend(&inner);
         self.unsettled.hold(id, inner, services);

@@ -2,7 +2,8 @@
 //!
 //! Every live handle object in a process is one hold. The first holds on a result come with `Submit`
 //! or `Put`, all others with `Hold`, and each ends with one `Release`. A request names only results
-//! that the process holds, and it keeps holding them until the reply, if there is one.
+//! that the process holds, and it keeps holding them until the reply, if there is one. A `Get` may also name
+//! the exception of a failed result that the process holds.
 
 use std::sync::Arc;
 
@@ -141,8 +142,8 @@ impl Cover {
 pub enum Ending {
     /// One output for each of `template.returns`. `ran_us` leaves out the loading of its function.
     Returned { outputs: Vec<Sealed>, loaded_names: bool, ran_us: u32 },
-    /// `retry` is whether `retry_exceptions` asks for another try.
-    Raised { exception: Blob, retry: bool },
+    /// `exception` is `None` if the summary says it all. `retry` is whether `retry_exceptions` asks for another try.
+    Raised { summary: Blob, exception: Option<Sealed>, retry: bool },
     /// `Create` was refused for an output.
     NoRoom(StoreFull),
     /// It was interrupted, or it needed an [`Argument::Previous`] that does not exist.

@@ -17,8 +17,13 @@ pub struct Failure {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Cause {
-    /// The task raised this exception. Only Python reads it.
-    Raised(Blob),
+    /// The task raised an exception.
+    Raised {
+        /// All of a small exception that has no handles inside, and an abridged form of any other. Only Python reads it.
+        summary: Blob,
+        /// The result whose value is the whole exception. Every result that has this failure holds it.
+        exception: Option<ResultId>,
+    },
     OwnerLost,
     Freed,
     Nondeterministic,
@@ -72,5 +77,9 @@ impl Failure {
     /// A failure that the result's own node is the place of, and no task the cause.
     pub fn of(result: ResultId, cause: Cause) -> Self {
         Self { result, task: None, node: result.owner.node, cause }
+    }
+
+    pub fn exception(&self) -> Option<ResultId> {
+        if let Cause::Raised { exception, .. } = self.cause { exception } else { None }
     }
 }

@@ -91,6 +91,13 @@ impl Seq {
     }
 }
 
+impl ResultId {
+    /// The name of the exception that this task raises. No process chooses so high a number.
+    pub fn exception(self) -> Self {
+        self.owner.result(Seq(self.seq.0 | 1 << 62))
+    }
+}
+
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:016x}", self.0)

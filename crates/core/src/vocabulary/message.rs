@@ -223,7 +223,9 @@ pub enum Outcome {
         took_us: Option<u32>,
     },
     Raised {
-        exception: Blob,
+        summary: Blob,
+        /// The value of [`ResultId::exception`], unless the summary says it all or there was no room for it.
+        exception: Option<Box<Output>>,
         retry: bool,
     },
     WorkerDied(Exit),
@@ -236,6 +238,18 @@ pub enum Outcome {
     InputMissing,
     /// Its worker was killed so that it would not see that a handle had been freed.
     TooLate(ResultId),
+}
+
+impl Outcome {
+    /// The values that the attempt made, each with the result that it is for.
+    pub(crate) fn values(&self, task: ResultId) -> impl Iterator<Item = (ResultId, &Output)> {
+        let (first, values) = match self {
+            Self::Returned { outputs, .. } => (task, &outputs[..]),
+            Self::Raised { exception: Some(it), .. } => (task.exception(), std::slice::from_ref(&**it)),
+            _ => (task, &[][..]),
+        };
+        values.iter().enumerate().map(move |(index, value)| (first.owner.result(first.seq.nth(index)), value))
+    }
 }
 
 /// What a task could have read, which decides what it takes to run it again.

@@ -107,8 +107,8 @@ fn failed(evidence: &Evidence, Failure { result, task, node, cause }: &Failure) 
     };
     let node = evidence.node(*node);
     let what = match cause {
-        Cause::Raised(packed) => {
-            let headline = packed.split(|&byte| byte == b'\n').next().unwrap_or_default();
+        Cause::Raised { summary, .. } => {
+            let headline = summary.split(|&byte| byte == b'\n').next().unwrap_or_default();
             format!("raised {} on {node}", String::from_utf8_lossy(headline))
         }
         Cause::OwnerLost => "was lost with its owner".into(),

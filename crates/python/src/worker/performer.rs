@@ -9,7 +9,7 @@ use pyo3::exceptions::PySystemExit;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use smallvec::SmallVec;
-use tenure_core::{Argument, Assignment, CARRIED_BYTES, Ending, Payload, Request, StoreFull, View};
+use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Payload, Request, StoreFull, View};
 
 use super::function::Function;
 use crate::arguments::{self, Decoded};
@@ -66,26 +66,28 @@ impl<'a> Performer<'a> {
         for printed in activity.unfinished_lines(task, &function.template.name) {
             session.channel.post(Request::Print(printed));
         }
+        let send = |unsent: Unsent| {
+            let (sealed, handles) = unsent.send();
+            inner.extend(handles);
+            sealed
+        };
         let ending = match outcome {
-            Ok(Ok(unsent)) => {
-                let send = |unsent: Unsent| {
-                    let (sealed, handles) = unsent.send();
-                    inner.extend(handles);
-                    sealed
-                };
-                Ending::Returned {
-                    outputs: unsent.into_iter().map(send).collect(),
-                    loaded_names: ran.loaded_names,
-                    ran_us,
-                }
-            }
+            Ok(Ok(unsent)) => Ending::Returned {
+                outputs: unsent.into_iter().map(send).collect(),
+                loaded_names: ran.loaded_names,
+                ran_us,
+            },
             Ok(Err(full)) => Ending::NoRoom(full),
             Err(interrupt) if ran.was_interrupted => {
                 drop(interrupt);
                 Ending::Abandoned
             }
             Err(error) if error.is_instance_of::<PySystemExit>(py) => return Err(error),
-            Err(error) => raised(py, function, error)?,
+            Err(error) => {
+                let retry = function.retries(py, &error);
+                let (summary, exception) = pack(py, session, error)?;
+                Ending::Raised { summary, exception: exception.map(send), retry }
+            }
         };
         drop(litter);
         self.remember(turn, &ending);
@@ -149,8 +151,11 @@ fn execute<'py>(
     Ok(Ok(sealed))
 }
 
-fn raised(py: Python<'_>, function: &Function, error: PyErr) -> PyResult<Ending> {
-    let retry = function.retries(py, &error);
+/// An exception's summary, and its value unless the summary says it all or there is no room for it.
+fn pack(py: Python<'_>, session: &Session, error: PyErr) -> PyResult<(Blob, Option<Unsent>)> {
     let packed = py.import("tenure._task_errors")?.call_method1("pack", (error.into_value(py),))?;
-    Ok(Ending::Raised { exception: packed.cast::<PyBytes>()?.as_bytes().into(), retry })
+    let (summary, report): (Bound<'_, PyBytes>, Option<Bound<'_, PyAny>>) = packed.extract()?;
+    let seal =
+        |report| session.seal(py, Encoded::new(&report).ok()?, CARRIED_BYTES, Digesting::Bytes).ok()?.ok();
+    Ok((summary.as_bytes().into(), report.and_then(seal)))
 }

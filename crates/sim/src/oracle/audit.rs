@@ -196,6 +196,7 @@ impl Oracle {
         while let Some(result) = found.pop() {
             if counts(result) && all.insert(result) {
                 found.extend(self.results[&result].values.iter().flat_map(|value| &value.inner));
+                found.extend(self.exceptions_behind(result));
             }
         }
         all

@@ -69,7 +69,7 @@ impl Oracle {
             Cause::Freed => {
                 return Err(violation!(NeverFreedWhileHeld, origin, "it is held, and reads as freed"));
             }
-            Cause::Raised(_) => {
+            Cause::Raised { .. } => {
                 let was_lent = fate.missed.is_some_and(|given| given.owner != origin.owner);
                 let had_returned = self.results[&origin].handed_out.is_some();
                 ensure!(
@@ -197,7 +197,7 @@ impl Oracle {
     }
 
     /// The result, and all whose values it is made from.
-    fn lineage(&self, result: ResultId) -> Vec<ResultId> {
+    pub(super) fn lineage(&self, result: ResultId) -> Vec<ResultId> {
         let (mut lineage, mut seen, mut next) = (vec![result], FxHashSet::default(), 0);
         while let Some(&result) = lineage.get(next) {
             lineage.extend(
@@ -248,7 +248,7 @@ impl Oracle {
 
 fn name(cause: &Cause) -> &'static str {
     match cause {
-        Cause::Raised(_) => "error: raised",
+        Cause::Raised { .. } => "error: raised",
         Cause::OwnerLost => "error: owner lost",
         Cause::Freed => "error: freed",
         Cause::Nondeterministic => "error: nondeterministic",

@@ -4,6 +4,7 @@
 
 mod audit;
 mod errors;
+mod exceptions;
 mod history;
 mod holds;
 mod inherited;

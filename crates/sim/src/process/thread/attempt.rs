@@ -7,7 +7,7 @@ use tenure_core::{Blob, CARRIED_BYTES, Ending, Extent, ResultId, StoreFull, Time
 
 use super::row::Row;
 use crate::oracle::{Call, Value};
-use crate::plan::Task;
+use crate::plan::{Nature, Task};
 use crate::process::Scene;
 use crate::process::client::Client;
 
@@ -29,12 +29,23 @@ pub struct Attempt {
     task: Arc<Task>,
     inputs: Vec<Rc<Value>>,
     outputs: Vec<(Rc<Value>, Option<Extent>)>,
+    exception: Option<Rc<Value>>,
 }
 
 impl Attempt {
     pub fn new(id: ResultId, call: &Call, inputs: Vec<Rc<Value>>, began: Time) -> Self {
         let (earlier_runs, task) = (call.runs.get() - 1, call.task.clone());
-        Self { id, earlier_runs, loaded_names: false, abort: None, began, task, inputs, outputs: Vec::new() }
+        Self {
+            id,
+            earlier_runs,
+            loaded_names: false,
+            abort: None,
+            began,
+            task,
+            inputs,
+            outputs: Vec::new(),
+            exception: None,
+        }
     }
 
     /// Makes outputs until one needs room in the store, and gives that one's size.
@@ -52,6 +63,9 @@ impl Attempt {
                 return Some(size);
             }
         }
+        if let Some(Abort::Raised) = self.abort {
+            self.make_exception(row, scene);
+        }
         None
     }
 
@@ -60,7 +74,19 @@ impl Attempt {
     }
 
     pub fn returns(&self, result: ResultId) -> bool {
-        self.abort.is_none() && self.outputs.iter().any(|(value, _)| value.inner.contains(&result))
+        match self.abort {
+            None => self.outputs.iter().any(|(value, _)| value.inner.contains(&result)),
+            Some(_) => self.exception.as_ref().is_some_and(|value| value.inner.contains(&result)),
+        }
+    }
+
+    /// Half of all exceptions are values, with the handles that the first output would have had.
+    fn make_exception(&mut self, row: &Row, scene: &mut Scene) {
+        let Some(contents) = self.task.outputs.first().filter(|_| scene.env.rng.bool()) else { return };
+        let (size, inner) = (contents.size.min(CARRIED_BYTES), row.results(&contents.inner));
+        let value =
+            Value::new(self.id.exception(), size, inner, Vec::new(), Nature::Random, &mut scene.env.rng);
+        self.exception = Some(scene.oracle.made(value));
     }
 
     pub fn end(&self, client: &mut Client, scene: &mut Scene) -> Ending {
@@ -71,7 +97,11 @@ impl Attempt {
         };
         self.outputs.iter().filter_map(|output| output.1).for_each(|extent| client.discard(extent, scene));
         match abort {
-            Abort::Raised => Ending::Raised { exception: Blob::default(), retry: self.task.retry_exceptions },
+            Abort::Raised => Ending::Raised {
+                summary: Blob::default(),
+                exception: self.exception.as_ref().map(|value| client.seal(value, None, scene.store)),
+                retry: self.task.retry_exceptions,
+            },
             Abort::NoRoom(full) => Ending::NoRoom(full),
             Abort::Interrupted => Ending::Abandoned,
         }

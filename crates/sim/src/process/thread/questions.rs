@@ -27,6 +27,8 @@ pub enum Keep {
 #[derive(Debug)]
 pub enum Question {
     Get(Vec<Handle>, Keep),
+    /// The exception of one of these handles, which failed.
+    Exception(ResultId, Vec<Handle>),
     Wait {
         results: Vec<ResultId>,
         enough: usize,
@@ -135,11 +137,19 @@ impl Thread {
                             .into_iter()
                             .for_each(|(task, it)| scene.oracle.missed(task, it.result));
                         self.abort(Abort::Raised);
+                        if let Some(exception) = failure.exception() {
+                            let get = |request| Request::Get { request, results: vec![exception] };
+                            let question = Question::Exception(exception, handles);
+                            self.questions.push((client.ask(get, scene.env), question));
+                        }
                     }
                     Got::Expired => {
                         ensure!(may_expire, ShellContract, asked, "a read expired unasked");
                     }
                 }
+            }
+            (Question::Exception(exception, _), Reply::Got { got, .. }) => {
+                self.got_exception(exception, got, client, scene)?
             }
             (Question::Wait { results, enough }, Reply::Waited { ready, .. }) => {
                 let is_sound = ready.is_sorted_by(|a, b| a < b) && (may_expire || ready.len() >= enough);
@@ -192,6 +202,26 @@ impl Thread {
         match keep {
             Keep::All => self.views.extend(pinned),
             Keep::Nothing => client.unpin(pinned, scene),
+        }
+        Ok(())
+    }
+
+    fn got_exception(
+        &mut self,
+        exception: ResultId,
+        got: Got,
+        client: &mut Client,
+        scene: &mut Scene,
+    ) -> Checked {
+        let Got::Values(views) = got else {
+            return scene.oracle.missed_exception(client.id, exception, &got);
+        };
+        scene.env.coverage.count("get: exception");
+        let mut pinned = Vec::new();
+        let value = client.read(exception, &views[0], &mut pinned, scene)?;
+        client.unpin(pinned, scene);
+        if !value.inner.is_empty() {
+            self.hold(value.inner.clone(), Cover::Value(exception), Keep::Nothing, client, scene.env);
         }
         Ok(())
     }

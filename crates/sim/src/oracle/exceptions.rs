@@ -1,0 +1,34 @@
+//! Exceptions that are values. One must be readable, and may be kept, while a result that failed with it is held.
+
+use tenure_core::{Cause, Got, OwnerId, ResultId};
+
+use super::Oracle;
+use crate::violation::{Checked, ensure};
+
+impl Oracle {
+    /// The exceptions that a result may have failed with: its own task's, and its ancestors'.
+    pub(super) fn exceptions_behind(&self, result: ResultId) -> impl Iterator<Item = ResultId> {
+        let calls = self.lineage(result).into_iter().filter_map(|result| self.call(result));
+        calls.map(|call| call.id.exception()).filter(|exception| self.results.contains_key(exception))
+    }
+
+    /// The reader of a failed result could not get its exception, and has only the summary.
+    pub fn missed_exception(&self, reader: OwnerId, exception: ResultId, got: &Got) -> Checked {
+        let Got::Failed(failure) = got else { return Ok(()) };
+        let is_allowed = match failure.cause {
+            Cause::Corrupt => self.results[&exception].rotten_on.contains(&exception.owner.node),
+            Cause::StoreFull(ref full) => return self.no_room(Some(exception), failure.node, full),
+            // With no head a reader may give up on a silent owner, which is judged for other reads.
+            Cause::OwnerLost => exception.owner != reader,
+            // The owner of the failed result, or of one that the failure came through, has stopped holding it.
+            _ => {
+                self.results.keys().any(|&result| {
+                    self.history.has_looked_dead(result.owner)
+                        && self.exceptions_behind(result).any(|it| it == exception)
+                }) || self.history.has_looked_dead(reader)
+            }
+        };
+        ensure!(is_allowed, NeverFreedWhileHeld, exception, "{reader:?} asks for it, and gets {failure:?}");
+        Ok(())
+    }
+}
