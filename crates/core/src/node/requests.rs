@@ -21,6 +21,7 @@ impl Node {
         let account = services.processes.account(process);
         match request {
             Request::Define(template) => {
+                owner.on_defined(&template);
                 account.templates.insert(template.id, template);
             }
             Request::Undefine(template) => {

@@ -203,7 +203,7 @@ fn is_news(
 
 /// Makes the accepted outputs ready, and ends the run.
 pub(super) fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut Services) {
-    let lineage_bytes = lineage::weigh(books, seq);
+    let weight = lineage::weigh(books, seq);
     for result in books.tasks.task(seq).outputs(seq) {
         books.waiters.wake(result);
         let Some(entry) = books.results.get_mut(result) else { continue };
@@ -211,9 +211,12 @@ pub(super) fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut
         entry.stage = Stage::Finished(Some(digest));
         if are_kept || matches!(entry.value, Value::Inline(_)) {
             (entry.output, entry.lineage_bytes) = (None, 0);
+            if entry.inner.is_none() {
+                entry.kept_bytes = 0;
+            }
             books.tasks.lose_dependent(seq, &mut books.results);
         } else {
-            entry.lineage_bytes = lineage_bytes;
+            (entry.lineage_bytes, entry.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes);
             lineage::on_ready(books, result, services);
         }
         books.results.release(result);

@@ -24,6 +24,8 @@ pub(super) struct Entry {
     pub inner: Option<Box<Inner>>,
     /// About how many bytes of recipe would go if it were kept.
     pub lineage_bytes: u32,
+    /// About how many bytes of kept values, such as arguments, its recipe and its inner handles lead to.
+    pub kept_bytes: u32,
     pub site: SiteId,
 }
 
@@ -104,6 +106,7 @@ impl Entry {
             is_seen: false,
             inner: None,
             lineage_bytes: 0,
+            kept_bytes: 0,
             site,
         }
     }

@@ -3,8 +3,12 @@
 //! A value that the owner's node keeps needs no recipe. So lineage is *cut* by fetching a result to that
 //! node's disk, after which the recipes that only it descended from go by themselves. If the value is
 //! larger than those recipes, they are *packed* onto that disk instead, and the value stays where it is.
+//!
+//! Recipes also retain kept values, such as their arguments. Those have a budget of their own, above which a result
+//! is cut if that frees far more of them than it costs.
 
 use super::books::Books;
+use super::entry::Entry;
 use super::packs::{self, Packed};
 use super::securing;
 use crate::context::Services;
@@ -33,42 +37,75 @@ impl Lineage {
     }
 }
 
-/// The bytes of recipe that a task's results will keep alive. An ancestor's are split among its retainers.
-pub(super) fn weigh(books: &Books, seq: Seq) -> u32 {
+/// What each of a task's results will keep alive. An ancestor's weight is split among its retainers.
+pub(super) struct Weight {
+    pub recipe_bytes: u32,
+    pub kept_bytes: u32,
+}
+
+pub(super) fn weigh(books: &Books, seq: Seq) -> Weight {
     let task = books.tasks.get(seq).expect("it has a run");
-    let ancestors = task.handles().iter().filter_map(|&handle| books.results.own(handle));
-    let inherited: u64 = ancestors.map(|entry| u64::from(entry.lineage_bytes / entry.retains)).sum();
-    ((task.bytes() + inherited) / u64::from(task.template.returns)).try_into().unwrap_or(u32::MAX)
+    let ancestors =
+        task.handles().iter().filter_map(|&handle| Some((handle.seq, books.results.own(handle)?)));
+    let inherited: u64 = ancestors.clone().map(|(_, it)| u64::from(it.lineage_bytes / it.retains)).sum();
+    let kept = books.results.kept_share(ancestors.map(|(seq, _)| seq));
+    let for_each_result =
+        |bytes: u64| (bytes / u64::from(task.template.returns)).try_into().unwrap_or(u32::MAX);
+    Weight { recipe_bytes: for_each_result(task.bytes() + inherited), kept_bytes: for_each_result(kept) }
 }
 
 /// Cuts a new result that has a long history. A running total is never held long enough for the scan to
 /// find it, and this also bounds how much one rebuild can replay.
 pub(super) fn on_ready(books: &mut Books, seq: Seq, services: &mut Services) {
     let long = books.lineage.budget_bytes / if excess(books) > 0 { 1024 } else { 4 };
+    let retains_too_much = retains_too_much(books, services);
     let entry = books.results.entry(seq);
     let lineage_bytes = u64::from(entry.lineage_bytes);
-    if lineage_bytes >= long && entry.stored().is_some_and(|stored| stored.size <= lineage_bytes) {
+    let is_long = lineage_bytes >= long && entry.stored().is_some_and(|stored| stored.size <= lineage_bytes);
+    if (retains_too_much && frees_kept_values(entry))
+        || (is_long && !services.store.is_disk_full(&services.cx))
+    {
         cut(books, seq, services);
     }
 }
 
-/// While the budget is exceeded, goes round the held results, and cuts or packs their histories.
+/// While a budget is exceeded, goes round the held results, and cuts or packs their histories.
 pub(super) fn scan(books: &mut Books, end: Seq, services: &mut Services) {
-    let excess = excess(books);
+    let (excess, retains_too_much) = (excess(books), retains_too_much(books, services));
+    // Moving recipes to a full disk would gain nothing. Freeing kept values is what makes room there.
+    let must_relieve = |services: &Services| excess > 0 && !services.store.is_disk_full(&services.cx);
     let mut work = 0;
-    while excess > 0 && work < SCAN_PER_TICK && !services.store.is_disk_full(&services.cx) {
+    while work < SCAN_PER_TICK && (retains_too_much || must_relieve(services)) {
         let Some(seq) = books.results.next_from(books.lineage.hand).filter(|seq| *seq < end) else {
             books.lineage.hand = Seq(0);
             return;
         };
-        let Some(packed) = relieve(books, seq, excess, services) else { return };
-        work += 1 + packed;
+        let entry = books.results.entry(seq);
+        let done = if retains_too_much && entry.holds > 0 && frees_kept_values(entry) {
+            cut(books, seq, services).then_some(0)
+        } else if must_relieve(services) {
+            relieve(books, seq, excess, services)
+        } else {
+            Some(0)
+        };
+        let Some(done) = done else { return };
+        work += 1 + done;
         books.lineage.hand = seq.nth(1);
     }
 }
 
-/// Frees a result's history in the cheapest way, if any is cheap enough. Returns how many recipes it
-/// packed, or `None` if it must wait for other cuts.
+/// The budget is well within the store's, so that the values fit there if the disk is small.
+fn retains_too_much(books: &Books, services: &Services) -> bool {
+    books.results.retained_bytes() > (books.lineage.budget_bytes / 4).min(services.store.budget_bytes() / 8)
+}
+
+/// Whether a cut would free at least twice what it keeps. At any less, one cut in a chain would justify the next.
+fn frees_kept_values(entry: &Entry) -> bool {
+    entry.output.is_some() && entry.stored().is_some_and(|stored| 2 * stored.size <= entry.kept_bytes.into())
+}
+
+/// Frees a result's history in the cheapest way, if any is cheap enough. Returns how many recipes and handles
+/// it went through, or `None` if it must wait for other cuts.
 fn relieve(books: &mut Books, seq: Seq, excess: u64, services: &mut Services) -> Option<usize> {
     let entry = books.results.entry(seq);
     let (lineage_bytes, size) = (u64::from(entry.lineage_bytes), entry.stored().map(|stored| stored.size));
@@ -79,15 +116,16 @@ fn relieve(books: &mut Books, seq: Seq, excess: u64, services: &mut Services) ->
     if size.is_some_and(|size| size <= lineage_bytes) {
         return cut(books, seq, services).then_some(0);
     }
+    let handles = books.tasks.task(task).handles().len();
     let Packed { recipes, shared_bytes } = packs::pack(books, task, services);
     if recipes > 0 {
         books.results.entry(seq).lineage_bytes = shared_bytes.try_into().unwrap_or(u32::MAX);
-        return Some(recipes);
+        return Some(recipes + handles);
     }
     // Only a cut can free a shared history. The further over budget, the larger a value it takes.
     let limit = shared_bytes.saturating_mul(1 << (2 * (excess - 1)).min(24));
     let is_cheap = shared_bytes >= least && size.is_some_and(|size| size <= limit);
-    (!is_cheap || cut(books, seq, services)).then_some(0)
+    (!is_cheap || cut(books, seq, services)).then_some(handles)
 }
 
 /// The copy has arrived, or never will.
@@ -115,8 +153,7 @@ fn excess(books: &Books) -> u64 {
 /// Returns false if no more can be cut for now.
 fn cut(books: &mut Books, seq: Seq, services: &mut Services) -> bool {
     let Lineage { cuts, cutting_bytes, .. } = books.lineage;
-    if cuts >= CUTS_IN_FLIGHT || cutting_bytes >= BYTES_IN_FLIGHT || services.store.is_disk_full(&services.cx)
-    {
+    if cuts >= CUTS_IN_FLIGHT || cutting_bytes >= BYTES_IN_FLIGHT {
         return false;
     }
     let entry = books.results.entry(seq);
@@ -126,7 +163,7 @@ fn cut(books: &mut Books, seq: Seq, services: &mut Services) -> bool {
         return true;
     };
     // Its descendants are weighed as if this had already worked. If it fails, a later one is cut instead.
-    entry.lineage_bytes = 0;
+    (entry.lineage_bytes, entry.kept_bytes) = (0, 0);
     books.results.hold(seq);
     books.lineage.cuts += 1;
     books.lineage.cutting_bytes += size;

@@ -54,6 +54,10 @@ impl Owner {
         self.books.sites.add(site);
     }
 
+    pub fn on_defined(&mut self, template: &Template) {
+        self.books.tasks.on_defined(template);
+    }
+
     pub fn submit(&mut self, call: Call, template: Arc<Template>, depth: u16, services: &mut Services) {
         let (seq, site, returns, books) = (call.seq, call.site, template.returns, &mut self.books);
         books.sites.progress(site).submitted += 1;

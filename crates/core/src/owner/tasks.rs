@@ -28,6 +28,8 @@ const OVERHEAD_BYTES: u64 = 280;
 pub(super) struct Tasks {
     all: SeqMap<Task>,
     bytes: u64,
+    /// The code of a template that has been defined since the last call.
+    new_code_bytes: u32,
     /// How many of them are covering.
     covering: usize,
     /// The covers of attempts that died with their node, and when each ends.
@@ -38,6 +40,8 @@ pub(super) struct Tasks {
 pub(super) struct Task {
     pub template: Arc<Template>,
     pub args: Blob,
+    /// Its template's code, if it is the first call. A program may make a new closure for each.
+    code_bytes: u32,
     /// The inputs, and then the carried handles. A borrowed input with a stand-in counts as carried.
     handles: Box<[ResultId]>,
     inputs: u32,
@@ -110,7 +114,7 @@ impl Task {
     }
 
     pub fn bytes(&self) -> u64 {
-        OVERHEAD_BYTES + (self.args.len() + size_of_val(self.inputs())) as u64
+        OVERHEAD_BYTES + u64::from(self.code_bytes) + (self.args.len() + size_of_val(self.inputs())) as u64
     }
 
     pub fn phase(&self) -> Option<Phase> {
@@ -146,6 +150,10 @@ impl Task {
 }
 
 impl Tasks {
+    pub fn on_defined(&mut self, template: &Template) {
+        self.new_code_bytes = template.code.len().try_into().unwrap_or(u32::MAX);
+    }
+
     pub fn insert(&mut self, call: Call, template: Arc<Template>, depth: u16, results: &mut Results) {
         let inputs = call.inputs.len() as u32;
         let head_start = self.head_start(&call, results);
@@ -162,6 +170,7 @@ impl Tasks {
             Task {
                 template,
                 args: call.args,
+                code_bytes: std::mem::take(&mut self.new_code_bytes),
                 handles,
                 inputs,
                 covers: 0,

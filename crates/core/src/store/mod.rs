@@ -363,6 +363,10 @@ impl Store {
         self.shelf.is_disk_full(cx.now)
     }
 
+    pub fn budget_bytes(&self) -> u64 {
+        self.room.budget
+    }
+
     pub fn copies(&self) -> usize {
         self.shelf.copies.len()
     }

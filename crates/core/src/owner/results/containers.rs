@@ -21,7 +21,8 @@ impl Results {
             self.retain(handle.seq);
         }
         borrowed.iter().for_each(|&handle| services.borrows.hold_arrival(handle, None, &services.cx));
-        let own = own.iter().map(|handle| handle.seq).collect();
+        let own: Vec<_> = own.iter().map(|handle| handle.seq).collect();
+        self.entry(seq).kept_bytes = self.kept_share(own.iter().copied()).try_into().unwrap_or(u32::MAX);
         let inner = Inner { own, borrowed: borrowed.clone(), is_holding: true, search: Search::NotMade };
         self.entry(seq).inner = Some(Box::new(inner));
         borrowed

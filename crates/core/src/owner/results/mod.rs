@@ -4,6 +4,7 @@
 //! rebuilt, and the entry goes when nothing retains it either.
 
 mod containers;
+mod retained;
 mod values;
 
 use smallvec::SmallVec;
@@ -14,6 +15,7 @@ use super::timers::Timers;
 use crate::context::Services;
 use crate::timing::PARK_AFTER;
 use crate::{NodeId, OwnerId, ResultId, Seq};
+use retained::Retained;
 use values::CopyIndex;
 
 #[derive(Clone, Debug)]
@@ -30,6 +32,7 @@ pub(super) struct Results {
     revived: Vec<ResultId>,
     /// Kept values that nothing holds, and when to move them to disk.
     parking: Timers<Seq>,
+    retained: Retained,
     /// Spreads readers over the copies of a popular result.
     rotation: usize,
 }
@@ -54,6 +57,7 @@ impl Results {
             loose: Vec::new(),
             revived: Vec::new(),
             parking: Timers::default(),
+            retained: Retained::default(),
             rotation: 0,
         }
     }
@@ -105,7 +109,10 @@ impl Results {
                 revived.extend_from_slice(&inner.own);
                 self.revived.extend_from_slice(&inner.borrowed);
             }
-            self.unheld -= usize::from(is_revived);
+            if is_revived {
+                self.unheld -= 1;
+                self.retained.remove(seq);
+            }
         }
     }
 
@@ -160,13 +167,15 @@ impl Results {
             self.free_copies(seq, |_| true, &mut services.cx);
             self.entries.remove(seq);
             self.unheld -= 1;
+            self.retained.remove(seq);
             return Some(Swept { seq, task, is_gone: true });
         }
         let me = self.owner.node;
         let stored = self.entry(seq).stored();
         if task.is_some() {
             self.free_copies(seq, |_| true, &mut services.cx);
-        } else if stored.is_some_and(|stored| stored.copies.contains(&me)) {
+        } else if let Some(size) = stored.filter(|stored| stored.copies.contains(&me)).map(|it| it.size) {
+            self.retained.insert(seq, size);
             self.free_copies(seq, |node| node != me, &mut services.cx);
             self.parking.push(services.cx.now + PARK_AFTER, seq);
         }
@@ -201,6 +210,7 @@ impl Results {
 
     pub fn validate(&self) {
         assert_eq!(self.entries.iter().filter(|(_, entry)| entry.holds == 0).count(), self.unheld);
+        self.validate_retained();
         let mut copies = 0;
         for (seq, entry) in self.entries.iter() {
             let result = self.owner.result(seq);
