@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::Serialize;
-use tenure_codec::{Arguments, Digesting, Form, Header, Layout, Mention, Plain, Program, Rest, Slot};
+use tenure_codec::{Arguments, Digesting, Form, FunctionPickle, Header, Layout, Mention, Plain, Program, Rest, Slot};
 use tenure_core::*;
 use tenure_link::greeting::{self, Purpose, Rebuff};
 use tenure_link::{PythonVersion, Versions, bulk, control};
@@ -242,7 +242,7 @@ fn calls() -> Vec<Vec<u8>> {
     vec![
         encode(&Program {
             mentions: mentions.clone(),
-            function: b"N.",
+            function: FunctionPickle::Inline(b"N."),
             retry_on: Some(b")."),
             num_returns: 1,
         }),

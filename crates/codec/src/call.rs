@@ -11,13 +11,22 @@ use crate::{Malformed, Mention, Plain};
 pub struct Program<'a> {
     /// The handles that the function closes over.
     pub mentions: Vec<Mention>,
-    #[serde(with = "serde_bytes")]
-    pub function: &'a [u8],
+    #[serde(borrow)]
+    pub function: FunctionPickle<'a>,
     /// The pickled tuple of the exception classes to retry, if there are any.
     #[serde(borrow, with = "serde_bytes")]
     pub retry_on: Option<&'a [u8]>,
     /// Unlike the template's `returns`, it may be 0.
     pub num_returns: u32,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum FunctionPickle<'a> {
+    Inline(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// It is large, so it is a value in the store, which each call has as an extra input after all the others.
+    LastInput {
+        hash: u128,
+    },
 }
 
 impl<'a> Program<'a> {

@@ -8,16 +8,24 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 use rustc_hash::FxHashMap;
-use tenure_codec::Program;
-use tenure_core::{Call, Request, ResultId, TemplateId};
+use tenure_codec::{FunctionPickle, Program};
+use tenure_core::{Call, Cover, Request, ResultId, TemplateId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::channel::Channel;
-use crate::handle::{self, ObjectRef};
+use crate::handle::{self, Mention, ObjectRef};
+use crate::holds::Claim;
 use crate::session::Session;
-use crate::value::Pickled;
+use crate::value::{Encoded, Pickled};
 use crate::worker::Activity;
 use crate::{arguments, errors, holds, resources};
+
+/// A larger function goes through the store, which has one copy for each node and a budget. A template is copied
+/// for each worker, in memory that nothing limits.
+const MAX_INLINE_BYTES: usize = 256 * 1024;
+
+/// Forgetting where a function is stored only costs a second copy.
+const STORED_FUNCTIONS_REMEMBERED: usize = 1024;
 
 /// A pickled function. It holds the handles that the function closes over.
 #[pyclass(frozen, module = "tenure._native")]
@@ -61,6 +69,8 @@ pub struct Template {
     name: String,
     num_returns: u32,
     carried: Vec<ResultId>,
+    /// The function's pickle, if it is in the store.
+    stored: Option<Py<ObjectRef>>,
     registry: Arc<Registry>,
     /// Keeps `carried` held.
     _code: Py<Code>,
@@ -77,9 +87,16 @@ impl Template {
         let Options { num_returns, retry_exceptions, .. } = &options;
         let retry_on =
             (!retry_exceptions.is_empty()).then(|| Pickled::function(retry_exceptions)).transpose()?;
+        let (function, stored) = match code.get().pickle.as_bytes(py) {
+            pickle if pickle.len() <= MAX_INLINE_BYTES => (FunctionPickle::Inline(pickle), None),
+            pickle => {
+                let hash = xxh3_128(pickle);
+                (FunctionPickle::LastInput { hash }, Some(store(session, &code, hash, &name)?))
+            }
+        };
         let program = Program {
             mentions: handle::mentions(&code.get().handles)?,
-            function: code.get().pickle.as_bytes(py),
+            function,
             retry_on: retry_on.as_ref().map(|classes| classes.pickle.as_bytes(py)),
             num_returns: *num_returns,
         };
@@ -98,7 +115,15 @@ impl Template {
         template.id = id;
         session.templates.define(template);
         let (carried, registry) = (handle::live(&program.mentions).collect(), Arc::clone(&session.templates));
-        Ok(Self { id, name, num_returns: program.num_returns, carried, registry, _code: code.unbind() })
+        Ok(Self {
+            id,
+            name,
+            num_returns: program.num_returns,
+            carried,
+            stored,
+            registry,
+            _code: code.unbind(),
+        })
     }
 
     pub fn is_defined_in(&self, session: &Session) -> bool {
@@ -114,8 +139,9 @@ impl Template {
         kwargs: &Bound<'py, PyDict>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
-        let arguments::Encoded { args, inputs, mut carried, handles } =
+        let arguments::Encoded { args, mut inputs, mut carried, handles } =
             arguments::encode(session, &self.name, args, kwargs)?;
+        inputs.extend(self.stored.as_ref().map(|pickle| pickle.get().id));
         if !self.carried.is_empty() {
             carried.extend(&self.carried);
             carried.sort_unstable();
@@ -140,6 +166,28 @@ impl Template {
     }
 }
 
+/// Puts a function's pickle in the store, unless it is there already: a loop may call `remote(f)` each time round.
+///
+/// The stored value has no handles inside, because recipes keep it, and a recipe must hold nothing.
+fn store(session: &Session, code: &Bound<'_, Code>, hash: u128, name: &str) -> PyResult<Py<ObjectRef>> {
+    let (py, known) = (code.py(), session.templates.stored.lock().get(&hash).copied());
+    if let Some(id) = known {
+        let mut granted = Claim::new(&session.channel, vec![Mention::Live(id)], Cover::Name).wait(py)?;
+        if !granted.any_refused {
+            return Ok(granted.handles.remove(0));
+        }
+    }
+    let value = Encoded::from_pickled(py, Pickled::bare(code.get().pickle.clone_ref(py)))?;
+    let handle = session.put(py, value, &format!("the function {name}, with all that it uses"))?;
+    let mut stored = session.templates.stored.lock();
+    if stored.len() >= STORED_FUNCTIONS_REMEMBERED {
+        stored.clear();
+    }
+    stored.insert(hash, handle.id);
+    drop(stored);
+    handle.into_python(py)
+}
+
 impl Drop for Template {
     fn drop(&mut self) {
         self.registry.release(self.id);
@@ -150,11 +198,13 @@ impl Drop for Template {
 pub struct Registry {
     channel: Arc<Channel>,
     users: Mutex<FxHashMap<TemplateId, usize>>,
+    /// The results that large functions were last stored as, by the hashes of their pickles. It does not hold them.
+    stored: Mutex<FxHashMap<u128, ResultId>>,
 }
 
 impl Registry {
     pub fn new(channel: Arc<Channel>) -> Arc<Self> {
-        Arc::new(Self { channel, users: Mutex::default() })
+        Arc::new(Self { channel, users: Mutex::default(), stored: Mutex::default() })
     }
 
     fn define(&self, template: tenure_core::Template) {

@@ -32,6 +32,11 @@ impl Pickled {
         )
     }
 
+    /// A pickle with no buffers, whose handles travel apart from it.
+    pub fn bare(pickle: Py<PyBytes>) -> Self {
+        Self { pickle, handles: Vec::new(), buffers: Vec::new() }
+    }
+
     fn from_parts(parts: Bound<'_, PyAny>) -> PyResult<Self> {
         let (pickle, buffers, handles): (_, Vec<Bound<'_, PyAny>>, _) = parts.extract()?;
         let buffers = buffers.iter().map(PyUntypedBuffer::get).collect::<PyResult<_>>()?;

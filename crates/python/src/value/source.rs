@@ -36,7 +36,7 @@ impl Source {
         Self(Bytes::Pinned { extent, arena: arena.clone(), _pin: Pin::new(extent, channel) })
     }
 
-    pub(super) fn bytes(&self) -> &[u8] {
+    pub fn bytes(&self) -> &[u8] {
         match &self.0 {
             Bytes::Inline(blob) => blob,
             Bytes::Aligned(storage, range) => &storage[range.clone()],

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
+use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
-use tenure_codec::Program;
+use tenure_codec::{FunctionPickle, Malformed, Program};
 use tenure_core::{Cover, Template};
 
+use crate::handle::ObjectRef;
 use crate::session::Session;
-use crate::{holds, value};
+use crate::value::Source;
+use crate::{errors, holds, value};
 
 pub struct Function {
     pub template: Arc<Template>,
@@ -23,13 +26,26 @@ impl Function {
         Self { num_returns: program(&template).num_returns as usize, template, cached: None }
     }
 
-    pub fn load<'py>(&mut self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
+    /// Takes the function's pickle from the inputs, if it is one of them.
+    pub fn load<'py>(
+        &mut self,
+        py: Python<'py>,
+        session: &Session,
+        inputs: &mut Vec<Source>,
+        large: &mut LargeFunctions,
+    ) -> PyResult<Bound<'py, PyAny>> {
         if let Some(cached) = &self.cached {
             return Ok(cached.bind(py).clone());
         }
         let Program { mentions, function, .. } = program(&self.template);
         let handles = holds::take(py, &session.channel, &mentions, Cover::Attempt)?;
-        let function = value::unpickle(&PyBytes::new(py, function), None, handles)?;
+        let function = match function {
+            FunctionPickle::Inline(pickle) => value::unpickle(&PyBytes::new(py, pickle), None, handles)?,
+            FunctionPickle::LastInput { hash } => {
+                let pickle = inputs.pop().ok_or_else(|| errors::malformed(Malformed::Miscounted))?;
+                return large.load(py, hash, pickle, handles);
+            }
+        };
         // Otherwise the cache would hold the function's handles after its last task.
         if mentions.is_empty() {
             self.cached = Some(function.clone().unbind());
@@ -61,6 +77,41 @@ impl Function {
         let Some(classes) = program(&self.template).retry_on else { return false };
         value::unpickle(&PyBytes::new(py, classes), None, Vec::new())
             .is_ok_and(|classes| error.is_instance(py, &classes))
+    }
+}
+
+/// The functions that came through the store, by the hashes of their pickles. Their templates are small, so the
+/// node's limit on a worker's templates does not bound them.
+#[derive(Default)]
+pub struct LargeFunctions {
+    cached: FxHashMap<u128, Py<PyAny>>,
+    pickled_bytes: usize,
+}
+
+impl LargeFunctions {
+    /// Above this, the cache starts again before it takes another function.
+    const LIMIT_BYTES: usize = 32 << 20;
+
+    fn load<'py>(
+        &mut self,
+        py: Python<'py>,
+        hash: u128,
+        pickle: Source,
+        handles: Vec<Py<ObjectRef>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        if !handles.is_empty() {
+            return value::decode(py, pickle, handles);
+        }
+        if let Some(cached) = self.cached.get(&hash) {
+            return Ok(cached.bind(py).clone());
+        }
+        if self.pickled_bytes > Self::LIMIT_BYTES {
+            *self = Self::default();
+        }
+        self.pickled_bytes += pickle.bytes().len();
+        let function = value::decode(py, pickle, handles)?;
+        self.cached.insert(hash, function.clone().unbind());
+        Ok(function)
     }
 }
 

@@ -11,7 +11,7 @@ use pyo3::types::PyBytes;
 use smallvec::SmallVec;
 use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Payload, Request, StoreFull, View};
 
-use super::function::Function;
+use super::function::{Function, LargeFunctions};
 use crate::arguments::{self, Decoded};
 use crate::client::Client;
 use crate::errors;
@@ -22,6 +22,7 @@ use crate::value::{Digesting, Encoded, Source};
 pub struct Performer<'a> {
     client: &'a Client,
     previous: Option<Previous>,
+    large_functions: LargeFunctions,
 }
 
 /// The outputs that the next assignment may read as [`Argument::Previous`].
@@ -37,20 +38,20 @@ type Outputs = Result<SmallVec<[Unsent; 1]>, StoreFull>;
 
 impl<'a> Performer<'a> {
     pub fn new(client: &'a Client) -> Self {
-        Self { client, previous: None }
+        Self { client, previous: None, large_functions: LargeFunctions::default() }
     }
 
     /// Leaves the channel corked. An error is the task's call to exit, which ends the worker.
     pub fn run(&mut self, py: Python<'_>, function: &mut Function, assignment: Assignment) -> PyResult<()> {
         let Client { session, activity, .. } = self.client;
         let Assignment { turn, task, args, inputs, .. } = assignment;
-        let Some(inputs) = self.sources(turn, inputs) else {
+        let Some(mut inputs) = self.sources(turn, inputs) else {
             session.channel.post(Request::Done(Ending::Abandoned));
             return Ok(());
         };
         let mut litter = Litter::new();
         activity.begin(turn, task, function.template.clone());
-        let loaded = function.load(py, session);
+        let loaded = function.load(py, session, &mut inputs, &mut self.large_functions);
         let began = Instant::now();
         let outcome =
             loaded.and_then(|callable| execute(session, function, callable, &args, inputs, &mut litter));
