@@ -27,6 +27,12 @@ def started_by_this_test() -> list[psutil.Process]:
     return found
 
 
+def memory_mib(pid: int, field: str) -> int:
+    """A field of `/proc/PID/status`, such as `RssAnon` (private memory now) or `VmHWM` (the peak of all)."""
+    with open(f"/proc/{pid}/status") as status:
+        return next(int(line.split()[1]) // 1024 for line in status if line.startswith(field))
+
+
 def is_running(pid: int) -> bool:
     try:
         return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE

@@ -27,8 +27,8 @@ pub enum Keep {
 #[derive(Debug)]
 pub enum Question {
     Get(Vec<Handle>, Keep),
-    /// The exception of one of these handles, which failed.
-    Exception(ResultId, Vec<Handle>),
+    /// The exception of a failed result that the thread still holds.
+    Exception(ResultId),
     Wait {
         results: Vec<ResultId>,
         enough: usize,
@@ -139,8 +139,7 @@ impl Thread {
                         self.abort(Abort::Raised);
                         if let Some(exception) = failure.exception() {
                             let get = |request| Request::Get { request, results: vec![exception] };
-                            let question = Question::Exception(exception, handles);
-                            self.questions.push((client.ask(get, scene.env), question));
+                            self.questions.push((client.ask(get, scene.env), Question::Exception(exception)));
                         }
                     }
                     Got::Expired => {
@@ -148,7 +147,7 @@ impl Thread {
                     }
                 }
             }
-            (Question::Exception(exception, _), Reply::Got { got, .. }) => {
+            (Question::Exception(exception), Reply::Got { got, .. }) => {
                 self.got_exception(exception, got, client, scene)?
             }
             (Question::Wait { results, enough }, Reply::Waited { ready, .. }) => {
