@@ -48,7 +48,7 @@ pub(super) fn on_setback(
         && services.placement.has_store_for(template, size)
     {
         books.tasks.run(seq).store_bytes = size;
-        return;
+        return None;
     }
     let max_retries = template.max_retries;
     let run = books.tasks.run(seq);
