@@ -6,6 +6,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [holding](holding.md) | Register on a tick, ask the owner on every read, and keep outputs that contain handles. |
 | [borrowed-inputs](borrowed-inputs.md) | Keep a task's outputs until they have cost as much as its borrowed input, and then the input. |
+| [inherited-tables](inherited-tables.md) | A node goes on serving the results of a worker that it killed to stop one task. |
 | [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
 | [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
 | [giving-up](giving-up.md) | With no head a worker's read fails in time too, and what it makes of that waits for the verdict. |
@@ -15,6 +16,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | Memory | |
 |---|---|
 | [lineage](lineage.md) | Cut a history when the value is smaller than it, and otherwise pack it to disk. |
+| [retained-values](retained-values.md) | Arguments and dropped `put`s are lineage too, with an exact total and estimated shares. |
+| [large-calls](large-calls.md) | Large functions and exceptions are values in the store, and wide calls cost linear time. |
 | [small-results](small-results.md) | Results of 1 KiB and more stay where they were made. |
 | [spilling](spilling.md) | Read a spilled value where it lies, and never restore it. |
 | [blocked-tasks](blocked-tasks.md) | Bound processes by ranking what blocked tasks wait for, not by killing them. |

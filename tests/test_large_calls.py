@@ -38,12 +38,25 @@ def test_function_with_a_large_global_is_not_copied_in_the_node_for_each_worker(
     assert memory_mib(node.process.pid, "VmHWM") < 450
 
 
+def test_get_of_a_small_value_repeated_many_times_does_not_fill_its_nodes_memory(site):
+    (node,) = site.add_nodes()
+    driver = site.start("""
+        def careless():
+            values = tenure.get([tenure.put(bytes(900)), tenure.put([])] * 500_000)
+            return len(values), values[-2:] == [bytes(900), []], values[1] is values[3]
+        report(run(careless, timeout=60))
+        """)
+    assert driver.read() == [1_000_000, True, False], driver.output()
+    assert memory_mib(node.process.pid, "VmHWM") < 200
+
+
 def test_a_task_that_takes_all_of_anothers_many_results_does_not_get_its_node_declared_dead(site):
     site.add_nodes(cpus=2)
     driver = site.start("""
         (bystander,) = run(lambda: [tenure.put("kept")])
         def wide():
-            parts = tenure.remote(num_returns=300_000)(lambda: (time.sleep(3), range(300_000))[1]).remote()
+            delay = tenure.remote(num_cpus=0)(time.sleep).remote(3)  # until nothing else holds the parts
+            parts = tenure.remote(num_returns=300_000)(lambda _: range(300_000)).remote(delay)
             count = tenure.remote(lambda *parts: len(parts)).remote(*parts)
             del parts
             return tenure.get(count)

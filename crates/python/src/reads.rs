@@ -1,4 +1,4 @@
-//! `get` and `wait`. However many handles they are given, each is one request.
+//! `get` and `wait`. However many distinct handles they are given, each is one request.
 
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,10 @@ use crate::value::{self, Source};
 
 pub type Handles<'py> = Vec<Bound<'py, ObjectRef>>;
 
+/// A list of repeats costs its program almost nothing to make, at any length. A node takes a request in one step,
+/// and sends a copy of a small value for each repeat, so a longer list of that kind is asked for in parts.
+const MOST_WITH_REPEATS: usize = 32 << 10;
+
 pub fn get<'py>(
     session: &Session,
     refs: &Bound<'py, PyAny>,
@@ -22,10 +26,30 @@ pub fn get<'py>(
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let (py, timeout) = (refs.py(), timeout(timeout_s)?);
     let handles = handles_in(refs, "get")?;
+    if handles.len() <= MOST_WITH_REPEATS || !has_repeats(&handles) {
+        return get_at_once(py, session, &handles, timeout);
+    }
+    // The first request does the waiting, and its values keep the bytes at hand for the rest.
+    let mut seen = FxHashSet::default();
+    let distinct: Vec<_> = handles.iter().filter(|handle| seen.insert(handle.get().id)).cloned().collect();
+    let _at_hand = get_at_once(py, session, &distinct, timeout)?;
+    let mut values = Vec::with_capacity(handles.len());
+    for part in handles.chunks(MOST_WITH_REPEATS) {
+        values.extend(get_at_once(py, session, part, timeout)?);
+    }
+    Ok(values)
+}
+
+fn get_at_once<'py>(
+    py: Python<'py>,
+    session: &Session,
+    handles: &[Bound<'py, ObjectRef>],
+    timeout: Option<Duration>,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let results = handles.iter().map(|handle| readable(py, handle.get())).collect::<PyResult<Vec<_>>>()?;
     let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let reply = session.channel.ask(py, timeout, |request| Request::Get { request, results })?;
-    values(py, session, &handles, reply, deadline)
+    values(py, session, handles, reply, deadline)
 }
 
 /// Starts a `get` whose answer comes to [`Topic::Watched`](crate::channel::Topic::Watched).

@@ -216,7 +216,7 @@ fn follow(books: &mut Books, leader: Seq, seq: Seq, services: &mut Services) -> 
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
         && task.store_bytes() == 0
-        && ahead.handles().iter().all(|handle| handle.owner == books.results.owner)
+        && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
     if can_follow {

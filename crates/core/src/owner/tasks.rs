@@ -61,6 +61,8 @@ pub(super) struct Task {
 pub(super) struct Run {
     pub phase: Phase,
     pub is_rebuild: bool,
+    /// Whether the task had any handle of another owner's when the run began.
+    pub has_borrowed_handles: bool,
     /// The highest rank that blocked tasks which wait for it have passed on.
     pub inherited: Rank,
     /// The size of an input or output that has proved too large for some node's store, or zero.
@@ -258,6 +260,7 @@ impl Tasks {
         let run = Run {
             phase: Phase::Waiting { input: 0 },
             is_rebuild: kind == RunKind::Rebuild,
+            has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
             inherited: Rank::default(),
             store_bytes: 0,
             failures: 0,

@@ -224,6 +224,7 @@ impl Oracle {
         let entry = &self.results[&result];
         let is_lost = if result.owner == task.owner && !is_driver(task.owner) {
             self.history.is_lost(task.owner)
+                || self.history.life(task.owner).is_inherited && entry.announced.is_none()
         } else {
             self.may_be_lost_to(task, result.owner)
         };

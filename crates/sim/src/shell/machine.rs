@@ -217,6 +217,8 @@ impl Machine {
                 self.processes.remove(&id.process);
                 oracle.history.mourned(id, env.now());
             }
+            // A node does not listen to a worker that it is killing, though it may go on serving its table.
+            Event::Request(..) if self.core.has_inherited(id) => {}
             Event::Request(_, request) => oracle.heard(id, request, env.now()),
             _ => {}
         }
