@@ -4,7 +4,7 @@ A store has a budget, and a node's private memory has none. Two things of any si
 
 ## Functions
 
-A template was copied into each worker's outbox, so a function with a global of 100 MB took its node to about 900 MB. A
+A template was copied into each worker's outbox, so a function with a global of 100 MB cost its node that for each worker. A
 function over 256 KiB is now an unnamed `put`, and the last input of each call. It gets one copy for each node, tree
 distribution, spilling and lineage with no change to the core. Sharing one buffer among the outboxes would have been less
 work, but would have left each large function in the private memory of its owner and of every node.
@@ -25,6 +25,9 @@ while the failed result's owner lived. The failure keeps an abridged report for 
 
 Deep recursion crashed the worker because a traceback was pickled as nested dictionaries, one for each frame. Only the
 innermost 64 are now kept as frames. The text has all of them.
+
+The tests of this found an older leak. A rebuilt traceback referred to its reader's stack, which referred to the exception,
+so every handle on that stack was held until Python's collector ran. The traceback is now made inside a generator.
 
 ## Quadratic work
 

@@ -11,7 +11,7 @@ The existing cut frees them: keep the small result, and all that only it descend
 - **Whether to cut** depends on an exact total of the kept values that nothing holds (`owner/results/retained.rs`). Its
   budget is 32 MiB, or an eighth of the store if that is less, so that a small disk is never needed for it.
 - **What to cut** depends on an estimate for each result, of its share of the kept values behind it. A result is cut if
-  that is at least twice its own size. At once its size, a value that was cut would justify cutting its successor.
+  that is at least twice its own size. If equal size were enough, a value that was cut would justify cutting its successor.
 - A closure's code counts as part of the recipe of its first call, and so falls under the old budget.
 
 Two simpler rules were rejected without being built. Adding arguments to the recipes' weight would cut the first results

@@ -119,7 +119,7 @@ def test_force_kills_a_task_that_will_not_stop(pair, trace, asked_first):
 
 
 def kill_by_force(node, trace, worker: int) -> None:
-    """Cancels a task on this worker, which must be the node's only one. The task holds a result of its own."""
+    """Cancels a task on this worker, the node's only one. The task holds a result of its own."""
 
     @tenure.remote(**node.pin)
     def stuck():
@@ -138,6 +138,7 @@ def test_force_spares_what_earlier_tasks_of_the_worker_returned(cluster, trace):
     worker, lent = get(lend.options(**node.pin).remote(1))
     kill_by_force(node, trace, worker)
     assert digest(get(lent)) == digest(get(echo.remote(lent))) == digest(noise(1))
+    cluster.wait_until_stored()
     del lent
     cluster.wait_until_empty()
 

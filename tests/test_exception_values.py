@@ -1,5 +1,6 @@
-"""An exception is a value like any other: it holds the handles inside it, and a large one lives in the store."""
+"""An exception is a value like any other: it holds the handles inside, and a large one is in the store."""
 
+import gc
 import os
 import pickle
 
@@ -28,13 +29,20 @@ def reject_with_handle(seed: int):
     raise Rejected("bad trades", tenure.put(noise(seed)))
 
 
+@pytest.fixture(autouse=True)
+def no_collector():
+    """An idle driver never runs it, so reading an error must leave no cycle that holds a handle."""
+    gc.disable()
+    yield
+    gc.enable()
+
+
 def payload_of(handle):
-    with pytest.raises(Rejected, match="bad trades") as caught:
+    try:
         get(handle)
-    payload = caught.value.args[1]
-    caught.value.__traceback__ = None
-    del caught, handle
-    return payload
+    except Rejected as error:
+        return error.args[1]
+    pytest.fail("it did not raise")
 
 
 def test_handle_inside_a_raised_exception_keeps_its_result(site):
@@ -98,6 +106,7 @@ def test_a_large_exception_outlives_the_node_that_raised_it_and_goes_with_its_ha
     finish(failed)
     model.kill()
     assert digest(payload_of(failed)) == digest(noise(1, size))
+    cluster.wait_until_stored(1)
     del failed
     cluster.wait_until_empty()
 
@@ -110,6 +119,7 @@ def test_dependents_and_sibling_results_keep_the_exception_after_its_own_handle_
     assert digest(get(payload_of(second))) == digest(noise(1))
     del second
     assert get(digest_of.remote(payload_of(dependent))) == digest(noise(1))
+    cluster.wait_until_stored(1)
     del dependent
     cluster.wait_until_empty()
 
@@ -136,13 +146,14 @@ def test_a_handle_inside_an_exception_passes_up_through_nested_gets_and_futures(
 def test_the_exceptions_of_tries_that_were_repeated_are_freed(pair, cluster):
     failed = reject_with_handle.options(max_retries=3, retry_exceptions=True).remote(1)
     assert digest(get(payload_of(failed))) == digest(noise(1))
+    cluster.wait_until_stored(1)
     del failed
     cluster.wait_until_empty()
 
 
 def test_an_exception_that_no_store_fits_is_abridged(cluster):
     cluster.start(store_bytes=16 * MIB)
-    with pytest.raises(Rejected, match="(?s)bad trades.*abridged") as caught:
+    with pytest.raises(Rejected, match=r"(?s)bad trades.*abridged") as caught:
         get(reject.remote(1, 32 * MIB))
     assert isinstance(caught.value, TaskError)
 
@@ -153,5 +164,5 @@ def test_a_dependent_has_the_abridged_exception_once_the_exceptions_owner_has_di
     finish(dependent)
     os.kill(worker, 9)
     eventually(lambda: isinstance(failed.future().exception(PATIENCE_S), OwnerLostError), "the owner's death")
-    with pytest.raises(Rejected, match="(?s)bad trades.*abridged"):
+    with pytest.raises(Rejected, match=r"(?s)bad trades.*abridged"):
         get(dependent)

@@ -1,4 +1,4 @@
-"""However large or wide a call is, it costs its node no more than linear time, and memory that a budget limits."""
+"""However large or wide a call is, it costs its node linear time, and memory that a budget limits."""
 
 import numpy as np
 import pytest

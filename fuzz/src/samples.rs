@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde::Serialize;
-use tenure_codec::{Arguments, Digesting, Form, FunctionPickle, Header, Layout, Mention, Plain, Program, Rest, Slot};
+use tenure_codec::{
+    Arguments, Digesting, Form, FunctionPickle, Header, Layout, Mention, Plain, Program, Rest, Slot,
+};
 use tenure_core::*;
 use tenure_link::greeting::{self, Purpose, Rebuff};
 use tenure_link::{PythonVersion, Versions, bulk, control};

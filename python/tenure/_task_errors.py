@@ -15,6 +15,7 @@ import sys
 import traceback
 import types
 from collections import deque
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -163,9 +164,18 @@ def _load_cause(report: _Report) -> BaseException | None:
             form = unpickle(data, None, report.handles)
             cause = form if isinstance(form, BaseException) else _assemble(*form)
             with contextlib.suppress(Exception):
-                cause.__traceback__ = Traceback.from_dict(report.frames).as_traceback()
+                cause.__traceback__ = next(_detached_traceback(report.frames))
             return cause
     return None
+
+
+def _detached_traceback(frames: dict[str, Any] | None) -> Iterator[types.TracebackType | None]:
+    """Rebuilds a traceback, whose frames refer to the stack that they were made on.
+
+    A suspended generator has no caller. Otherwise the exception would be in a cycle with its reader's stack,
+    and every handle there would be held until the collector ran, which in an idle process is never.
+    """
+    yield Traceback.from_dict(frames).as_traceback()
 
 
 def _assemble(kind: type[BaseException], args: tuple[Any, ...], attributes: dict[str, Any]) -> BaseException:
