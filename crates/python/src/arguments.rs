@@ -54,9 +54,9 @@ pub fn encode(
             Slot::NextOfRest
         });
     }
-    // The other arguments may become one more input.
-    if inputs.len() >= INPUTS_LIMIT {
-        let (count, most) = (inputs.len(), INPUTS_LIMIT - 1);
+    // The other arguments and the function may each become one more input.
+    let (count, most) = (inputs.len(), INPUTS_LIMIT - 2);
+    if count > most {
         return Err(PyValueError::new_err(format!(
             "{task} was given {count} handles as arguments, and the limit is {most}. Pass them in a list."
         )));
