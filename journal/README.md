@@ -8,6 +8,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [borrowed-inputs](borrowed-inputs.md) | Keep a task's outputs until they have cost as much as its borrowed input, and then the input. |
 | [inherited-tables](inherited-tables.md) | A node goes on serving the results of a worker that it killed to stop one task. |
 | [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
+| [canonical-forms](canonical-forms.md) | Hash the graph of a pickle's objects, and hash arrays and tables without their layout. |
 | [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
 | [giving-up](giving-up.md) | With no head a worker's read fails in time too, and what it makes of that waits for the verdict. |
 | [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
@@ -16,6 +17,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 | Memory | |
 |---|---|
+| [writes-through-views](writes-through-views.md) | Make the mapping copy-on-write at the first stray write, rather than map each read. |
 | [lineage](lineage.md) | Cut a history when the value is smaller than it, and otherwise pack it to disk. |
 | [retained-values](retained-values.md) | Arguments and dropped `put`s are lineage too, with an exact total and estimated shares. |
 | [large-calls](large-calls.md) | Large functions and exceptions are values in the store, and wide calls cost linear time. |
@@ -43,11 +45,16 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | For users | |
 |---|---|
 | [shipping-code](shipping-code.md) | Local modules travel by content hash, outside the store. |
+| [verifying-code](verifying-code.md) | Verify a node's copy of the code in each worker, and let the kernel say when to look again. |
 | [observing](observing.md) | Ask the owners when somebody wants to know, and send the head nothing. |
+| [bounded-answers](bounded-answers.md) | Merge the nodes' answers as they arrive, and ask each only for what could still be kept. |
+| [unread-output](unread-output.md) | Nothing waits for a log, and the owner reports a failure that nobody read. |
+| [process-pools](process-pools.md) | What an initializer sets lasts in its worker, and the rest follows the caller. |
 
 | The evidence | |
 |---|---|
 | [simulator](simulator.md) | What it checks, what it excuses, the bugs that it found, and those planted for it. |
+| [exemptions](exemptions.md) | Check reclaiming, waiting and kills while jobs run, and name and count every exception. |
 | [model-check](model-check.md) | The holding protocol in every interleaving. |
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |

@@ -26,6 +26,11 @@ from tenure._pickling import ValuePickler
 from tenure.exceptions import TaskError
 
 _HEADLINE_LENGTH = 300
+_FILE_NOT_SENT = (
+    "That path is in the node's copy of the job's code, and the driver did not send such a file. Only files "
+    "inside a package travel with it, unless git ignores them or they are too large. Send it with "
+    "runtime_env['working_dir'], or give its content to the task."
+)
 
 # An owner keeps each failure in its private memory, which no store's budget limits.
 _SUMMARY_BYTES = 8192
@@ -66,6 +71,8 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
     text, trace = _format(error), _TRACEBACK.__get__(error)
     if isinstance(error, ModuleNotFoundError) and not isinstance(error, TaskError):
         text += f"\n{_missing_module(error)}"
+    if isinstance(error, FileNotFoundError) and not isinstance(error, TaskError) and _is_in_sent_code(error):
+        text += f"\n{_FILE_NOT_SENT}"
     frames = _innermost_frames(trace)
     # Its frames may be in a cycle with it, which would keep the task's arguments held.
     traceback.clear_frames(trace)
@@ -97,6 +104,19 @@ def unpack(packed: bytes | _Report, task: str, result: str, node: str) -> TaskEr
     vars(error).update(function_name=task, traceback_str=report.text, cause=cause)
     vars(error).update(_origin=(packed, task, result, node), _message=message)
     return error
+
+
+class RemoteTraceback(Exception):
+    """Shows where in a worker an exception was raised."""
+
+
+def as_raised(error: BaseException) -> BaseException:
+    """The task's own exception, as a process pool gives it: with the remote traceback for its cause."""
+    cause: BaseException | None = vars(error).get("cause") if isinstance(error, TaskError) else None
+    if cause is None:
+        return error
+    vars(BaseException)["__cause__"].__set__(cause, RemoteTraceback(str(error)))
+    return cause
 
 
 def _innermost_frames(trace: types.TracebackType | None) -> dict[str, Any] | None:
@@ -140,6 +160,11 @@ def _format(error: BaseException) -> str:
     except Exception:  # It looks for notes and causes, in attributes that may raise.
         frames = "".join(traceback.format_tb(_TRACEBACK.__get__(error)))
         return f"Traceback (most recent call last):\n{frames}{type(error).__name__}: {_summary(error)}\n"
+
+
+def _is_in_sent_code(error: FileNotFoundError) -> bool:
+    folder, path = os.environ.get("TENURE_CODE_FOLDER"), vars(OSError)["filename"].__get__(error)
+    return folder is not None and isinstance(path, str) and path.startswith(folder)
 
 
 def _missing_module(error: ModuleNotFoundError) -> str:

@@ -25,6 +25,8 @@ mod roster;
 mod session;
 mod sites;
 mod template;
+mod text;
+mod unread;
 mod value;
 mod worker;
 
@@ -40,13 +42,19 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<completions::Completions>()?;
     module.add_class::<handle::ObjectRef>()?;
     module.add_class::<template::Code>()?;
+    module.add_class::<worker::FolderWatch>()?;
     module.add_class::<template::Template>()?;
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
+    module.add_function(wrap_pyfunction!(files::checksum, module)?)?;
+    module.add_function(wrap_pyfunction!(files::file_checksum, module)?)?;
     module.add_function(wrap_pyfunction!(files::list_files, module)?)?;
     module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest, module)?)?;
+    module.add_function(wrap_pyfunction!(value::digest_array, module)?)?;
+    module.add_function(wrap_pyfunction!(value::digest_pickle, module)?)?;
     module.add_function(wrap_pyfunction!(value::handle_at, module)?)?;
+    module.add_function(wrap_pyfunction!(value::hash_pieces, module)?)?;
     module.add_function(wrap_pyfunction!(value::unpickle, module)?)?;
     module.add_function(wrap_pyfunction!(worker::fork_workers, module)?)?;
     module.add_function(wrap_pyfunction!(run_command, module)?)

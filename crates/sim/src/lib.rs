@@ -28,11 +28,12 @@ mod violation;
 mod world;
 
 pub use coverage::Coverage;
+pub use oracle::Exemption;
 pub use plan::Plan;
 pub use recording::{NodeInput, Recording, Recordings};
 pub use run::{Report, record, replay, run};
 pub use story::Story;
-pub use sweep::{Sweep, sweep};
+pub use sweep::{Sweep, Uses, sweep};
 use tenure_core::{NodeId, OwnerId, ProcessId};
 pub use violation::{Rule, Violation};
 

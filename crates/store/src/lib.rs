@@ -11,11 +11,13 @@ mod heap;
 mod mapping;
 mod tier;
 mod turnstile;
+mod views;
 
 pub use arena::Arena;
 pub use filler::Filler;
 pub use heap::trim_heap;
 pub use turnstile::Turnstile;
+pub use views::UserView;
 
 use tenure_core::Checksum;
 

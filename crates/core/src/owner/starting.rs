@@ -87,7 +87,7 @@ pub(super) fn restart(books: &mut Books, seq: Seq) {
 pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     match readiness(books, seq, from as usize, None, services) {
-        Readiness::Failed(failure) => failing::fail(books, seq, failure, services),
+        Readiness::Failed(failure) => failing::inherit(books, seq, failure, services),
         Readiness::Ready => enqueue(books, seq, services),
         Readiness::Missing { input } => {
             books.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
@@ -161,7 +161,7 @@ pub(super) fn on_located(
     books.tasks.run(seq).borrowed.insert(input, Some(answer));
     let Phase::Waiting { input: awaited } = phase else { return };
     if let Some(failure) = failure {
-        failing::fail(books, seq, failure, services);
+        failing::inherit(books, seq, failure, services);
     } else if books.tasks.task(seq).inputs()[awaited as usize] == input {
         books.stirred.push_back(seq);
     }
@@ -239,7 +239,7 @@ fn readiness(books: &Books, seq: Seq, from: usize, leader: Option<Seq>, services
             Some(_) => return Readiness::Missing { input: index },
             None => match task.run.as_ref().and_then(|run| run.borrowed.get(&input)?.as_ref()) {
                 // The answer may be old, and the handles inside a dead owner's value may have been freed.
-                Some(_) if services.cx.roster.is_dead(input.owner.node) => {
+                Some(_) if services.borrows.is_owner_lost(input) => {
                     Some(Refusal::OwnerLost.into_failure(input))
                 }
                 Some(answer) => failure_of(answer, input),

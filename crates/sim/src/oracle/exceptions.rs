@@ -1,8 +1,9 @@
 //! Exceptions that are values. One must be readable, and may be kept, while a result that failed with it is held.
 
-use tenure_core::{Cause, Got, OwnerId, ResultId};
+use tenure_core::{Cause, Got, OwnerId, ResultId, Time};
 
 use super::Oracle;
+use crate::env::Env;
 use crate::violation::{Checked, ensure};
 
 impl Oracle {
@@ -13,11 +14,13 @@ impl Oracle {
     }
 
     /// The reader of a failed result could not get its exception, and has only the summary.
-    pub fn missed_exception(&self, reader: OwnerId, exception: ResultId, got: &Got) -> Checked {
+    pub fn missed_exception(&self, reader: OwnerId, exception: ResultId, got: &Got, env: &Env) -> Checked {
         let Got::Failed(failure) = got else { return Ok(()) };
         let is_allowed = match failure.cause {
             Cause::Corrupt => self.results[&exception].rotten_on.contains(&exception.owner.node),
-            Cause::StoreFull(ref full) => return self.no_room(Some(exception), failure.node, full),
+            Cause::StoreFull(ref full) => {
+                return self.no_room(Some(exception), failure.node, full, Time::default(), env);
+            }
             // With no head a reader may give up on a silent owner, which is judged for other reads.
             Cause::OwnerLost => exception.owner != reader,
             // The owner of the failed result, or of one that the failure came through, has stopped holding it.

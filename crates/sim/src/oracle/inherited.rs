@@ -9,7 +9,7 @@ use crate::violation::Checked;
 
 impl Oracle {
     /// A worker is being killed, and its node keeps its table. Its own handles no longer count.
-    pub fn inherited(&mut self, worker: OwnerId, env: &mut Env) {
+    pub(super) fn inherited(&mut self, worker: OwnerId, env: &mut Env) {
         env.coverage.count("table: inherited");
         self.history.life_mut(worker).is_inherited = true;
     }

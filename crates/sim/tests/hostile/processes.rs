@@ -152,6 +152,7 @@ fn ending(returns: u32, rng: &mut Rng) -> Ending {
         payload: Payload::Bytes(vec![0; if rng.bool() { 1 } else { 2000 }].into()),
         checksum: Checksum(rng.u64(..2)),
         digest: Digest(rng.u64(..2)),
+        opaque_type: None,
         inner: Vec::new(),
     };
     if is_raised {
