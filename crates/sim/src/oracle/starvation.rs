@@ -161,7 +161,10 @@ impl Oracle {
         let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();
         let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
         let mut needed = lenders.into_iter().chain(made_on);
-        let is_its_value = |result| call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result);
+        let is_its_value = |result| {
+            result == call.id.exception()
+                || call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result)
+        };
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
         let follows_second_attempt =
