@@ -52,12 +52,21 @@ class _Resolver:
             ref, future = self._pending.pop(request)
         with contextlib.suppress(InvalidStateError):
             try:
-                value = self.client.collect(request, ref)
+                values = self.client.collect(request, ref)
             except BaseException as error:
                 # The traceback would tie the error to this frame's handle.
                 future.set_exception(error.with_traceback(None))
             else:
-                future.set_result(value)
+                if values:
+                    future.set_result(values[0])
+                else:
+                    self._keep_waiting(request, ref, future)
+
+    def _keep_waiting(self, request: int, ref: ObjectRef[T], future: Future[T]) -> None:
+        with self._lock:
+            self._pending[request] = ref, future
+        if future.cancelled():  # Its `expire` may have come between the two reads.
+            self.client.expire(request)
 
 
 # Only its thread keeps a resolver alive, so that none keeps an ended session's store mapped.

@@ -12,8 +12,8 @@ use crate::locator::Asker;
 use crate::store::{Taker, Unavailable};
 use crate::timing::CONFIRM_OWNERS_EVERY;
 use crate::{
-    Answer, Cause, Extent, Failure, Got, Map, Need, OwnerId, ProcessId, Refusal, Reply, RequestId, ResultId,
-    Sizes, Time, View,
+    Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Map, Need, OwnerId, ProcessId, Refusal, Reply,
+    RequestId, ResultId, Sizes, Time, View,
 };
 
 /// A read that has just put a question to another node outlasts its timeout by this much. Otherwise
@@ -64,7 +64,7 @@ struct Read {
 #[derive(Clone, Debug)]
 enum Progress {
     Locating,
-    Fetching,
+    Fetching(Checksum),
     /// A `wait` keeps no view.
     Ready(Option<View>),
 }
@@ -229,7 +229,7 @@ impl Read {
             Answer::Failed(failure) => Err(failure),
             Answer::Refused(refusal) => Err(refusal.into_failure(*result)),
             Answer::Stored(location) => {
-                *progress = Progress::Fetching;
+                *progress = Progress::Fetching(location.copy.checksum);
                 let extent = services.store.acquire(&location, Taker::Read(item), &mut services.cx);
                 if extent.is_none() {
                     self.note_witness(item);
@@ -247,8 +247,13 @@ impl Read {
         services: &mut Services,
     ) -> Result<(), Arc<Failure>> {
         let (result, progress) = &mut self.items[item.index as usize];
+        let &mut Progress::Fetching(checksum) = progress else {
+            unreachable!("{result:?} was not being fetched")
+        };
         let outcome = match extent {
-            Ok(extent) if self.mode == Mode::Get => Ok(Some(View::Mapped(extent))),
+            Ok(extent) if self.mode == Mode::Get => {
+                Ok(Some(View::of(CopyId { result: *result, checksum }, extent)))
+            }
             Ok(extent) => {
                 services.store.unpin(extent);
                 Ok(None)
@@ -312,7 +317,7 @@ impl Read {
         let pins = &mut services.processes.account(process).pins;
         let views = self.items.into_iter().map(|(result, progress)| {
             let Progress::Ready(Some(view)) = progress else { unreachable!("{result:?} is not ready") };
-            if let View::Mapped(extent) = view {
+            if let Some(extent) = view.extent() {
                 pins.add(extent);
             }
             view
@@ -331,8 +336,8 @@ impl Read {
                         Asker::Read(Item { read: id, index }),
                     );
                 }
-                Progress::Ready(Some(View::Mapped(extent))) => services.store.unpin(extent),
-                Progress::Fetching | Progress::Ready(_) => {}
+                Progress::Ready(Some(view)) => services.store.unpin_view(&view),
+                Progress::Fetching(_) | Progress::Ready(None) => {}
             }
         }
     }

@@ -61,8 +61,11 @@ pub const DORMANCY: Duration = millis(3_600_000);
 /// A failed rebuild is reported for this long. After that, a read tries again.
 pub const REBUILD_FAILURE_LASTS: Duration = millis(10_000);
 
-/// After a write has failed, the disk is taken to be full for this long.
+/// After a write has failed, the disk is taken to be full for this long. A failed read is tried again this often.
 pub const DISK_REST: Duration = millis(1_000);
+
+/// A value with no recipe is lost once its disk has refused to read it for this long.
+pub const DISK_OUTAGE_LIMIT: Duration = millis(300_000);
 
 /// A node that has left may be back within this long, even if its machine is rebooting. Until then, no task that
 /// it fits fails because the other nodes cannot start workers.

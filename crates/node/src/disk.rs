@@ -46,8 +46,8 @@ fn work(arena: &Arena, queued: &mpsc::Receiver<DiskOp>, finished: &UnboundedSend
             tracing::warn!(%error, ?op, "the disk failed");
         }
         if !matches!(op, DiskOp::Trim(_)) {
-            last_failure = outcome.err().map(|error| error.kind());
-            let _ = finished.send(Event::DiskDone { ok: last_failure.is_none() });
+            last_failure = outcome.as_ref().err().map(io::Error::kind);
+            let _ = finished.send(Event::DiskDone(outcome.map_err(|error| tenure_store::classify(&error))));
         }
     }
 }

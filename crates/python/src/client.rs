@@ -192,7 +192,9 @@ impl Client {
 
     /// Starts a `get` for `next_watched` and `collect` to finish. Keep the handle until then.
     fn watch(&self, handle: &ObjectRef) -> PyResult<u64> {
-        reads::watch(self.open_session()?, handle).map(|request| request.0)
+        let session = self.open_session()?;
+        let request = session.channel.new_request();
+        reads::watch(session, handle, request).map(|()| request.0)
     }
 
     fn expire(&self, request: u64) {
@@ -208,10 +210,15 @@ impl Client {
         Some(request.0)
     }
 
-    fn collect<'py>(&self, request: u64, handle: Bound<'py, ObjectRef>) -> PyResult<Bound<'py, PyAny>> {
-        let py = handle.py();
-        let reply = self.session.channel.answer(py, RequestId(request), None)?;
-        Ok(reads::values(py, &self.session, &[handle], reply)?.remove(0))
+    /// A list of the one value. It is empty if the value was unreadable on disk, and the request is watched again.
+    fn collect<'py>(&self, request: u64, handle: Bound<'py, ObjectRef>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let (py, request, handles) = (handle.py(), RequestId(request), [handle]);
+        let reply = self.session.channel.answer(py, request, None)?;
+        let values = reads::values(py, &self.session, &handles, reply)?;
+        if values.is_none() {
+            reads::watch(&self.session, handles[0].get(), request)?;
+        }
+        Ok(values.unwrap_or_default())
     }
 
     fn completions(&self, fetch: bool) -> PyResult<Completions> {

@@ -1,11 +1,11 @@
 //! `get` and `wait`. However many handles they are given, each is one request.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Cover, Failure, Got, Reply, Request, RequestId, ResultId, View};
+use tenure_core::{Cause, Cover, Failure, Got, Reply, Request, RequestId, ResultId};
 
 use crate::errors::{self, GetTimeoutError};
 use crate::handle::{self, Mention, ObjectRef};
@@ -22,14 +22,22 @@ pub fn get<'py>(
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let (py, timeout) = (refs.py(), timeout(timeout_s)?);
     let handles = handles_in(refs, "get")?;
-    let results = handles.iter().map(|handle| readable(py, handle.get())).collect::<PyResult<Vec<_>>>()?;
-    let reply = session.channel.ask(py, timeout, |request| Request::Get { request, results })?;
-    values(py, session, &handles, reply)
+    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    loop {
+        let results =
+            handles.iter().map(|handle| readable(py, handle.get())).collect::<PyResult<Vec<_>>>()?;
+        let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+        let reply = session.channel.ask(py, remaining, |request| Request::Get { request, results })?;
+        if let Some(values) = values(py, session, &handles, reply)? {
+            return Ok(values);
+        }
+        py.check_signals()?;
+    }
 }
 
 /// Starts a `get` whose answer comes to [`Topic::Watched`](crate::channel::Topic::Watched).
-pub fn watch(session: &Session, handle: &ObjectRef) -> PyResult<RequestId> {
-    let (mention, request) = (handle.mention()?, session.channel.new_request());
+pub fn watch(session: &Session, handle: &ObjectRef, request: RequestId) -> PyResult<()> {
+    let mention = handle.mention()?;
     session.channel.mailbox().watch(request);
     match mention {
         Mention::Live(id) => drop(session.channel.post(Request::Get { request, results: vec![id] })),
@@ -38,19 +46,22 @@ pub fn watch(session: &Session, handle: &ObjectRef) -> PyResult<RequestId> {
             session.channel.mailbox().file([Reply::Got { request, got }]);
         }
     }
-    Ok(request)
+    Ok(())
 }
 
-/// What the node's answer to a `Get` of these handles comes to.
+/// What the node's answer to a `Get` of these handles comes to. `None` if a value on disk was unreadable, and
+/// the node must be asked again.
 pub fn values<'py>(
     py: Python<'py>,
     session: &Session,
     handles: &[Bound<'py, ObjectRef>],
     reply: Reply,
-) -> PyResult<Vec<Bound<'py, PyAny>>> {
+) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
     let Reply::Got { got, .. } = reply else { unreachable!("{reply:?} answers a Get") };
     match got {
-        Got::Values(views) => decode_all(py, session, handles, views),
+        Got::Values(views) => {
+            session.sources(py, views)?.map(|sources| decode_all(py, session, handles, sources)).transpose()
+        }
         Got::Failed(failure) => Err(errors::failed(py, &failure)),
         Got::Expired => Err(timed_out(session, handles)),
     }
@@ -106,14 +117,13 @@ enum Inner {
     Claimed(Claim),
 }
 
-/// In three passes: every pin has an owner before anything can fail, and all claims travel together.
+/// In two passes, so that all claims travel together.
 fn decode_all<'py>(
     py: Python<'py>,
     session: &Session,
     handles: &[Bound<'py, ObjectRef>],
-    views: Vec<View>,
+    sources: Vec<Source>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let sources: Vec<_> = views.into_iter().map(|view| session.source(view)).collect();
     let outers = || handles.iter().map(|handle| handle.get().id);
     let inners = outers().zip(&sources).map(|(outer, source)| hold_inner(py, session, outer, source));
     let inners = inners.collect::<PyResult<Vec<_>>>()?;

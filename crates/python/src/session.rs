@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 
 use pyo3::prelude::*;
+use tenure_codec::Layout;
+use tenure_core::timing::DISK_REST;
 use tenure_core::{
-    Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, Reply, Request, ResultId, Sealed, Seq, StoreFull,
-    View,
+    Checksum, CopyId, Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, Reply, Request, ResultId, Sealed,
+    Seq, StoreFull, View,
 };
 use tenure_store::Arena;
 
@@ -16,6 +19,9 @@ use crate::handle::ObjectRef;
 use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Digesting, Encoded, Source};
+
+/// A value that has room only on disk is written this many times before its writer is told that the disk fails.
+const WRITE_TRIES: u32 = 30;
 
 pub struct Session {
     pub channel: Arc<Channel>,
@@ -86,11 +92,60 @@ impl Session {
         ObjectRef::holding(self.owner.result(seq), &self.channel)
     }
 
-    /// Takes charge of a view's pin.
-    pub fn source(&self, view: View) -> Source {
-        match view {
-            View::Inline(blob) => Source::inline(blob),
-            View::Mapped(extent) => Source::pinned(extent, &self.arena, &self.channel),
+    /// Takes charge of the views' pins, and loads the values that are on disk. Gives `None` if any of those was
+    /// unreadable. The node has then been told of each, and will check it before it gives it out again.
+    pub fn sources(&self, py: Python<'_>, views: Vec<View>) -> PyResult<Option<Vec<Source>>> {
+        let (wanted, mut views) = (views.len(), views.into_iter());
+        let mut sources = Vec::with_capacity(wanted);
+        while let Some(view) = views.next() {
+            match view {
+                View::Inline(blob) => sources.push(Source::inline(blob)),
+                View::Mapped(extent) => sources.push(Source::pinned(extent, &self.arena, &self.channel)),
+                View::Spilled(spilled) => match self.load(py, spilled.0, spilled.1) {
+                    Ok(source) => sources.extend(source),
+                    Err(error) => {
+                        self.channel.post(Request::Unpin(views.filter_map(|view| view.extent()).collect()));
+                        return Err(error);
+                    }
+                },
+            }
+        }
+        Ok((sources.len() == wanted).then_some(sources))
+    }
+
+    /// Ends the pin, since nothing refers to the disk afterwards.
+    fn load(&self, py: Python<'_>, copy: CopyId, extent: Extent) -> PyResult<Option<Source>> {
+        let loaded = py.detach(|| self.arena.load(extent, copy.checksum));
+        if matches!(loaded, Ok(None)) {
+            self.channel.post(Request::Unreadable(copy));
+        }
+        self.channel.post(Request::Unpin(vec![extent]));
+        Ok(loaded?.map(Source::loaded))
+    }
+
+    /// Fills an extent, and gives the value's checksum and digest. A disk that refuses is given time to recover.
+    fn write(
+        &self,
+        py: Python<'_>,
+        layout: &Layout<'_>,
+        extent: Extent,
+        digesting: Digesting,
+    ) -> PyResult<(Checksum, Option<Digest>)> {
+        let mut tries = 1;
+        loop {
+            let mut filler = self.arena.fill(extent);
+            match py.detach(|| layout.write(digesting, |bytes| filler.append(bytes))) {
+                Ok(meaning) => return Ok((filler.finish(), meaning)),
+                Err(_) if tries < WRITE_TRIES => tries += 1,
+                Err(error) => {
+                    let node = self.owner.node;
+                    return Err(ObjectStoreFullError::new_err(format!(
+                        "The store of node {node} is full, and writing to its disk failed: {error}. Make room there."
+                    )));
+                }
+            }
+            py.detach(|| thread::sleep(DISK_REST));
+            py.check_signals()?;
         }
     }
 
@@ -127,14 +182,8 @@ impl Session {
                 Err(full) => return Ok(Err(full)),
             };
             let room = Room { channel: Arc::clone(&self.channel), extent: Some(extent) };
-            let mut filler = self.arena.fill(extent);
-            let meaning = py.detach(|| layout.write(digesting, |bytes| filler.append(bytes))).map_err(|error| {
-                let node = self.owner.node;
-                ObjectStoreFullError::new_err(format!(
-                    "The store of node {node} is full, and writing to its disk failed: {error}. Make room there."
-                ))
-            })?;
-            (Payload::Written(extent), filler.finish(), meaning, Some(room))
+            let (checksum, meaning) = self.write(py, &layout, extent, digesting)?;
+            (Payload::Written(extent), checksum, meaning, Some(room))
         };
         drop(layout);
         let inner: Vec<ResultId> = value.live_handles().collect();

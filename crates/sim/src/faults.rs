@@ -46,6 +46,14 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             .machines
             .running_in(slot)
             .map(|node| begin(Trouble::DiskFull(node), "fault: full disk", span, world)),
+        Fault::FailDisk(slot, span) => world
+            .machines
+            .running_in(slot)
+            .map(|node| begin(Trouble::DiskFailing(node), "fault: failing disk", span, world)),
+        Fault::DamageDisk(slot) => strike(slot, "fault: damaged disk", world)
+            .map(|node| world.machines.get_mut(node).expect("it was struck").store.damage(&mut world.env)),
+        Fault::Misread(slot) => strike(slot, "fault: misread", world)
+            .map(|node| world.machines.get_mut(node).expect("it was struck").store.will_misread = true),
         Fault::MemoryLow(slot) => strike(slot, "fault: low memory", world).map(|node| run_low(node, world)),
         Fault::Leak { slot, bytes_per_second } => {
             strike(slot, "fault: leak", world).map(|node| leak(node, bytes_per_second, world))

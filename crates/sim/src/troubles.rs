@@ -35,6 +35,7 @@ pub enum Trouble {
     Behind(Site, Duration),
     HeadDown,
     DiskFull(NodeId),
+    DiskFailing(NodeId),
 }
 
 impl Trouble {
@@ -44,7 +45,7 @@ impl Trouble {
             Self::Cut { from: source, to: sink } => {
                 from != to && source.is_none_or(|site| site == from) && sink.is_none_or(|site| site == to)
             }
-            Self::Behind(..) | Self::HeadDown | Self::DiskFull(_) => false,
+            Self::Behind(..) | Self::HeadDown | Self::DiskFull(_) | Self::DiskFailing(_) => false,
         }
     }
 

@@ -309,12 +309,16 @@ impl<'plan> World<'plan> {
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 
             Effect::Write(extent, blob) => machine.store.fill(extent, Bytes::Value(oracle.written(blob)?))?,
-            Effect::Read(copy, extent) => machine.read(copy, extent, env, oracle),
+            Effect::Read(copy, extent) => machine.read(copy, extent, env, oracle)?,
             Effect::Trim(extent) => machine.store.trim(extent)?,
             Effect::Disk(op) => machine.start_disk(op, env)?,
 
             Effect::Download(download) => self.transfers.download(machine, download, env)?,
             Effect::Abort(transfer) => self.transfers.ask_to_abort(node, transfer, env),
+            Effect::Upload(transfer, Some(extent)) if machine.store.is_failing(extent, env) => {
+                self.transfers.upload(transfer, None, env)?;
+                env.soon(env.pace.channel, Action::Tell(node, Event::Uploaded(transfer)));
+            }
             Effect::Upload(transfer, extent) => {
                 let sent = extent.map(|extent| machine.store.lock(extent).map(|bytes| (extent, bytes)));
                 self.transfers.upload(transfer, sent.transpose()?, env)?;

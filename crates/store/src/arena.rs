@@ -1,6 +1,7 @@
 //! Shared memory and the spill file, as the one address space that extents refer to.
 //!
-//! The memory has no name, so the system takes it back when its last user dies, however that happens.
+//! The memory has no name, so the system takes it back when its last user dies, however that happens. The spill
+//! file is never mapped: a mapping would show whatever the disk returns at the moment of each access.
 
 use std::fs::File;
 use std::io;
@@ -10,10 +11,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
-use tenure_core::{DISK_BASE, DISK_BYTES, Extent};
+use tenure_core::{DISK_BASE, Extent};
 
 use crate::Filler;
-use crate::tier::{Tier, Writable};
+use crate::tier::{Tier, Writable, punch_hole};
 
 /// One process's mappings of a store. Clones share them, and they last until the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -23,7 +24,7 @@ pub struct Arena(Arc<Tiers>);
 struct Tiers {
     memory: Tier,
     writable_memory: Writable,
-    disk: Tier,
+    disk: File,
 }
 
 impl Arena {
@@ -37,27 +38,26 @@ impl Arena {
     /// Maps the store whose [`descriptors`](Self::descriptors) another process has sent.
     pub fn from_descriptors([memory, spill]: [OwnedFd; 2]) -> io::Result<Self> {
         let memory = Tier::map(memory.into(), DISK_BASE)?;
-        let disk = Tier::map(spill.into(), DISK_BYTES)?;
+        let disk = spill.into();
         Ok(Self(Arc::new(Tiers { writable_memory: Writable::map(&memory)?, memory, disk })))
     }
 
     pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
-        [self.0.memory.file.as_fd(), self.0.disk.file.as_fd()]
+        [self.0.memory.file.as_fd(), self.0.disk.as_fd()]
     }
 
-    /// Filled bytes in place, mapped read-only. The caller must keep their extent pinned while it looks.
+    /// Filled bytes of shared memory in place, mapped read-only. The caller must keep their extent pinned while it
+    /// looks.
     pub fn view(&self, extent: Extent) -> &[u8] {
-        let (tier, offset) = self.locate(extent);
-        tier.bytes(offset, extent.len as usize)
+        self.0.memory.bytes(extent.offset, extent.len as usize)
     }
 
     /// Copies out the part of a sealed extent that starts `at` bytes into it.
-    ///
-    /// A damaged spill file is an error here, where touching a [`view`](Self::view) would be a `SIGBUS`.
+    /// The bytes are not checked.
     pub fn read(&self, extent: Extent, at: u64, into: &mut [u8]) -> io::Result<()> {
         assert!(at + into.len() as u64 <= extent.len, "a read runs past the end of {extent:?}");
-        let (tier, offset) = self.locate(extent);
-        tier.file.read_exact_at(into, offset + at)
+        let (file, offset) = self.locate(extent);
+        file.read_exact_at(into, offset + at)
     }
 
     /// Starts to fill an extent that is the caller's to write.
@@ -68,10 +68,9 @@ impl Arena {
     /// Fills an extent whose checksum is already known. Only the disk tier can fail.
     pub fn write(&self, extent: Extent, bytes: &[u8]) -> io::Result<()> {
         assert!(bytes.len() as u64 <= extent.len, "a write runs past the end of {extent:?}");
-        let (tier, offset) = self.locate(extent);
+        let (file, offset) = self.locate(extent);
         if extent.is_on_disk() {
-            // Through a mapping, a full or failing disk would be a `SIGBUS`.
-            return tier.file.write_all_at(bytes, offset);
+            return file.write_all_at(bytes, offset);
         }
         self.0.writable_memory.copy_in(offset, bytes);
         Ok(())
@@ -79,8 +78,8 @@ impl Arena {
 
     /// Gives an unused extent's pages or blocks back to the system.
     pub fn trim(&self, extent: Extent) -> io::Result<()> {
-        let (tier, offset) = self.locate(extent);
-        match tier.punch_hole(offset, extent.len) {
+        let (file, offset) = self.locate(extent);
+        match punch_hole(file, offset, extent.len) {
             // Such a file system keeps the blocks, and later extents use them again.
             Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
             outcome => outcome,
@@ -89,7 +88,7 @@ impl Arena {
 
     /// Gives back all that lies outside these extents.
     pub fn trim_all_but(&self, mut kept: Vec<Extent>) -> io::Result<()> {
-        let end_of_disk = DISK_BASE + self.0.disk.file.metadata()?.len();
+        let end_of_disk = DISK_BASE + self.0.disk.metadata()?.len();
         // No gap may run from one tier into the other, or past the last.
         kept.extend([DISK_BASE, end_of_disk].map(|offset| Extent { offset, len: 0 }));
         kept.sort_unstable_by_key(|extent| extent.offset);
@@ -101,11 +100,11 @@ impl Arena {
         Ok(())
     }
 
-    /// The extent's tier, and its offset there.
-    pub(crate) fn locate(&self, extent: Extent) -> (&Tier, u64) {
+    /// The file behind the extent's tier, and its offset there.
+    pub(crate) fn locate(&self, extent: Extent) -> (&File, u64) {
         match extent.offset.checked_sub(DISK_BASE) {
             Some(offset) => (&self.0.disk, offset),
-            None => (&self.0.memory, extent.offset),
+            None => (&self.0.memory.file, extent.offset),
         }
     }
 }

@@ -2,16 +2,37 @@
 //! is full, failing or tampered with gives an error and never a signal.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use memmap2::{Advice, Mmap, MmapMut};
+use rustix::fs::{FallocateFlags, fadvise, fallocate};
 use rustix::io::{Errno, retry_on_intr};
-use tenure_core::{Checksum, DiskOp, Extent};
+use tenure_core::{BLOCK_BYTES, Checksum, DiskError, DiskOp, Extent};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::Arena;
 
+/// Small enough that bytes that were just read are still in the cache for the checksum.
 const CHUNK_BYTES: u64 = 256 * 1024;
+
+/// A spilled value in this process's own memory, read-only, and checked there.
+#[derive(Debug)]
+pub struct Loaded(Mmap);
+
+impl Loaded {
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// What the failure of a [`DiskOp`] says about the bytes.
+pub fn classify(error: &io::Error) -> DiskError {
+    match error.kind() {
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => DiskError::Mismatch,
+        _ => DiskError::Io,
+    }
+}
 
 impl Arena {
     /// Blocks for as long as the disk takes.
@@ -19,30 +40,62 @@ impl Arena {
         match op {
             DiskOp::Spill { from, to } => self.write(to, self.view(from)),
             DiskOp::Reserve(extent) => self.reserve(extent),
-            DiskOp::Verify(extent, expected) => self.verify(extent, expected),
+            DiskOp::Verify(extent, expected) => self.scan(extent, expected, |_, _| Ok(())),
+            DiskOp::Restore { from, to, checksum } => self.scan(from, checksum, |at, bytes| {
+                self.write(Extent { offset: to.offset + at, len: to.len - at }, bytes)
+            }),
             DiskOp::Trim(extent) => self.trim(extent),
         }
     }
 
+    /// Copies a pinned extent into private memory, and checks the copy. Gives `None` if the disk fails, or returns
+    /// other bytes. An error is this process's own lack of memory.
+    pub fn load(&self, extent: Extent, expected: Checksum) -> io::Result<Option<Loaded>> {
+        let mut memory = MmapMut::map_anon(extent.len as usize)?;
+        // Without huge pages it only takes longer.
+        let _ = memory.advise(Advice::HugePage);
+        let mut hasher = Xxh3Default::new();
+        for (at, len) in chunks(extent) {
+            let chunk = &mut memory[at as usize..][..len];
+            if self.read(extent, at, chunk).is_err() {
+                return Ok(None);
+            }
+            hasher.update(chunk);
+        }
+        (Checksum(hasher.digest()) == expected).then(|| memory.make_read_only().map(Loaded)).transpose()
+    }
+
     fn reserve(&self, extent: Extent) -> io::Result<()> {
-        let (tier, offset) = self.locate(extent);
-        match retry_on_intr(|| fallocate(&tier.file, FallocateFlags::empty(), offset, extent.len)) {
+        let (file, offset) = self.locate(extent);
+        match retry_on_intr(|| fallocate(file, FallocateFlags::empty(), offset, extent.len)) {
             Err(Errno::OPNOTSUPP | Errno::NOSYS) => {
                 let zeros = vec![0; CHUNK_BYTES as usize];
-                chunks(extent).try_for_each(|(at, len)| tier.file.write_all_at(&zeros[..len], offset + at))
+                chunks(extent).try_for_each(|(at, len)| file.write_all_at(&zeros[..len], offset + at))
             }
             outcome => Ok(outcome?),
         }
     }
 
-    fn verify(&self, extent: Extent, expected: Checksum) -> io::Result<()> {
+    /// Reads an extent once, shows `take` each chunk and its place, and checks the bytes that it showed.
+    fn scan(
+        &self,
+        extent: Extent,
+        expected: Checksum,
+        mut take: impl FnMut(u64, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut buffer = vec![0; extent.len.min(CHUNK_BYTES) as usize];
         let mut hasher = Xxh3Default::new();
         for (at, len) in chunks(extent) {
             self.read(extent, at, &mut buffer[..len])?;
             hasher.update(&buffer[..len]);
+            take(at, &buffer[..len])?;
         }
         if Checksum(hasher.digest()) != expected {
+            // The page cache would otherwise give the next check the same bad read.
+            let (file, offset) = self.locate(extent);
+            let start = offset - offset % BLOCK_BYTES;
+            let len = (offset + extent.len).next_multiple_of(BLOCK_BYTES) - start;
+            let _ = fadvise(file, start, NonZeroU64::new(len), rustix::fs::Advice::DontNeed);
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the bytes do not match their checksum"));
         }
         Ok(())

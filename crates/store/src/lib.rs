@@ -13,6 +13,7 @@ mod tier;
 mod turnstile;
 
 pub use arena::Arena;
+pub use disk::{Loaded, classify};
 pub use filler::Filler;
 pub use heap::trim_heap;
 pub use turnstile::Turnstile;

@@ -8,6 +8,7 @@ use std::io;
 use std::{ptr, slice};
 
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::retry_on_intr;
 use rustix::mm::ProtFlags;
 use tenure_core::BLOCK_BYTES;
 
@@ -34,13 +35,15 @@ impl Tier {
         // write to bytes while they are being read.
         unsafe { slice::from_raw_parts(self.mapping.at(offset, len), len) }
     }
+}
 
-    pub(crate) fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
-        if len > 0 {
-            fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len)?;
-        }
-        Ok(())
+pub(crate) fn punch_hole(file: &File, offset: u64, len: u64) -> io::Result<()> {
+    if len > 0 {
+        retry_on_intr(|| {
+            fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len)
+        })?;
     }
+    Ok(())
 }
 
 /// A second, writable mapping of a tier whose file is as long as the mapping.

@@ -5,8 +5,8 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use tempfile::TempDir;
-use tenure_core::{DISK_BASE, DiskOp, Extent};
-use tenure_store::{Arena, checksum};
+use tenure_core::{DISK_BASE, DiskError, DiskOp, Extent};
+use tenure_store::{Arena, checksum, classify};
 
 const LEN: u64 = 1_000_003;
 const IN_MEMORY: Extent = Extent { offset: 4160, len: LEN };
@@ -31,7 +31,7 @@ fn what_is_filled_in_pieces_is_seen_through_another_mapping() {
         let mut filler = arena.fill(extent);
         value().chunks(300_001).for_each(|piece| filler.append(piece).unwrap());
         assert_eq!(filler.finish(), checksum(&value()));
-        assert!(other.view(extent) == value());
+        assert!(other.load(extent, checksum(&value())).unwrap().unwrap().bytes() == value());
     }
 }
 
@@ -45,7 +45,8 @@ fn a_spilled_value_outlives_the_trim_of_its_memory() {
     arena.trim(Extent { offset: 0, len: 2 << 20 }).unwrap();
     assert_eq!(memory.metadata().unwrap().blocks(), 0);
     arena.perform(DiskOp::Verify(ON_DISK, checksum(&value()))).unwrap();
-    assert!(arena.view(ON_DISK) == value());
+    arena.perform(DiskOp::Restore { from: ON_DISK, to: IN_MEMORY, checksum: checksum(&value()) }).unwrap();
+    assert!(arena.view(IN_MEMORY) == value());
 }
 
 #[test]
@@ -58,6 +59,24 @@ fn a_damaged_or_truncated_spill_file_fails_verification() {
     assert!(arena.perform(verify).is_err());
     file.set_len(0).unwrap();
     assert!(arena.perform(verify).is_err());
+}
+
+#[test]
+fn damage_reaches_neither_a_loaded_value_nor_a_new_reader() {
+    let (arena, spill, _dir) = store();
+    let checksum = checksum(&value());
+    arena.write(ON_DISK, &value()).unwrap();
+    let loaded = arena.load(ON_DISK, checksum).unwrap().unwrap();
+    let file = File::options().write(true).open(spill).unwrap();
+    let damages: [&dyn Fn(); 2] =
+        [&|| file.write_all_at(&[255], 500_000).unwrap(), &|| file.set_len(0).unwrap()];
+    for damage in damages {
+        damage();
+        assert!(loaded.bytes() == value());
+        assert!(arena.load(ON_DISK, checksum).unwrap().is_none());
+        let restore = arena.perform(DiskOp::Restore { from: ON_DISK, to: IN_MEMORY, checksum });
+        assert_eq!(classify(&restore.unwrap_err()), DiskError::Mismatch);
+    }
 }
 
 #[test]

@@ -134,7 +134,7 @@ impl Node {
                 store.unpin(extent);
                 self.on_pack_read(copy, bytes);
             }
-            Event::DiskDone { ok } => store.on_disk_done(ok, cx),
+            Event::DiskDone(result) => store.on_disk_done(result, cx),
         }
         self.route_signals();
     }

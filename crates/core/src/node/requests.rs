@@ -63,6 +63,7 @@ impl Node {
                     services.processes.unpin(process, extent, &mut services.store);
                 }
             }
+            Request::Unreadable(copy) => services.store.doubt(copy, &mut services.cx),
             Request::Get { request, results } => {
                 self.on_read(ReadId { process, request }, Mode::Get, results.len(), results);
             }

@@ -113,7 +113,7 @@ fn write(
     packs.all.insert(seq, Pack { task, templates: templates.into_values().cloned().collect() });
 
     let copy = results.copy(seq, checksum);
-    services.store.insert(copy, extent, results.job);
+    services.store.insert_kept(copy, extent, results.job);
     services.store.park(copy, &mut services.cx);
     results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None, tasks.task(task).site) });
     let stored = Stored::kept_on(results.owner.node, checksum, size);
@@ -157,7 +157,8 @@ pub(super) fn fetch(books: &mut Books, seq: Seq, services: &mut Services) {
     }
 }
 
-/// A pack has been read, or could not be. If it is damaged, its task fails as for any input that is.
+/// A pack has been read, or could not be. One bad read proves nothing, so the store checks the pack, and it is
+/// fetched again. If the store drops it, its task fails as for any input that is lost.
 pub(super) fn on_read(books: &mut Books, copy: CopyId, bytes: Option<Blob>, services: &mut Services) {
     let seq = copy.result.seq;
     let is_awaited = |pack: &&Pack| {
@@ -167,10 +168,7 @@ pub(super) fn on_read(books: &mut Books, copy: CopyId, bytes: Option<Blob>, serv
     let intact = bytes.filter(|bytes| Checksum(xxh3_64(bytes)) == copy.checksum);
     match intact.map(|bytes| postcard::from_bytes(&bytes).expect("this node wrote it")) {
         Some(history) => unpack(books, &pack, history),
-        None if books.results.stored_as(copy).is_some() => {
-            books.results.set(seq, Value::Absent, &mut services.cx)
-        }
-        None => {}
+        None => services.store.doubt(copy, &mut services.cx),
     }
     books.waiters.wake(seq);
 }

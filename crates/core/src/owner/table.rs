@@ -68,7 +68,7 @@ impl Owner {
         let value = match sealed.payload {
             Payload::Bytes(bytes) => Value::Inline(bytes),
             Payload::Written(extent) => {
-                services.store.insert(results.copy(seq, sealed.checksum), extent, results.job);
+                services.store.insert_kept(results.copy(seq, sealed.checksum), extent, results.job);
                 Value::Stored(Stored::kept_on(results.owner.node, sealed.checksum, extent.len))
             }
         };

@@ -105,9 +105,7 @@ impl Slot {
         {
             *view = match input {
                 Input::Inline(bytes) => Some(View::Inline(bytes.clone())),
-                Input::Stored(location) => {
-                    services.store.try_acquire(location.copy, &services.cx).map(View::Mapped)
-                }
+                Input::Stored(location) => services.store.try_view(location.copy, &services.cx),
                 Input::Followed(_) => continue,
             };
             is_complete &= view.is_some();
@@ -140,11 +138,11 @@ impl Slot {
                 Body::Stored { checksum, .. } => {
                     let copy =
                         CopyId { result: leader.owner.result(leader.seq.nth(index as usize)), checksum };
-                    View::Mapped(match self.stage {
+                    match self.stage {
                         // Its worker goes straight on with the bytes that it has just written, wherever they are.
-                        Stage::Assigned(_) => services.store.acquire_unchecked(copy)?,
-                        _ => services.store.try_acquire(copy, &services.cx)?,
-                    })
+                        Stage::Assigned(_) => services.store.view_in_place(copy)?,
+                        _ => services.store.try_view(copy, &services.cx)?,
+                    }
                 }
             });
         }

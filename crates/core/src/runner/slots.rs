@@ -96,7 +96,7 @@ impl Slots {
                 let extent =
                     services.store.acquire(location, Taker::Input { slot: id, index }, &mut services.cx);
                 missing += usize::from(extent.is_none());
-                *view = extent.map(View::Mapped);
+                *view = extent.map(|extent| View::of(location.copy, extent));
             }
         }
         self.await_inputs(id, missing, services.cx.now, services);
@@ -114,7 +114,11 @@ impl Slots {
         };
         match extent {
             Ok(extent) => {
-                self.slot(id).views[index as usize] = Some(View::Mapped(extent));
+                let slot = self.slot(id);
+                let Input::Stored(location) = &slot.attempt.inputs[index as usize] else {
+                    unreachable!("only a stored input is fetched")
+                };
+                slot.views[index as usize] = Some(View::of(location.copy, extent));
                 self.await_inputs(id, missing - 1, since, services);
             }
             Err(Unavailable::NoSource) => self.end(id, Outcome::InputMissing, services),
@@ -226,11 +230,7 @@ impl Slots {
         self.dequeue(id);
         self.set_activity(id, Activity::None);
         let mut slot = self.all.remove(&id).expect("it has not ended");
-        for view in slot.views.drain(..) {
-            if let Some(View::Mapped(extent)) = view {
-                services.store.unpin(extent);
-            }
-        }
+        slot.views.drain(..).flatten().for_each(|view| services.store.unpin_view(&view));
         let (outputs, loaded_names) = match &outcome {
             Outcome::Returned { outputs, reach, .. } => (Some(outputs), *reach == Reach::Names),
             _ => (None, false),

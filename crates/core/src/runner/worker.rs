@@ -13,7 +13,7 @@ use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::{
     Argument, Assignment, Defined, Definition, Effect, Extent, Input, Job, NodeId, Payload, ProcessId, Reply,
-    RequestId, ResultId, Sealed, Seq, Template, Time, View,
+    RequestId, ResultId, Sealed, Seq, Template, Time,
 };
 
 /// A new worker's tasks are taken to be this long, and no longer task counts for more than ten times it.
@@ -141,7 +141,7 @@ impl Worker {
             Turn { number: self.next_turn, slot: id, previous: SmallVec::new(), pins: SmallVec::new() };
         let inputs = slot.attempt.inputs.iter().zip(&slot.views).map(|pair| match pair {
             (_, Some(view)) => {
-                if let &View::Mapped(extent) = view {
+                if let Some(extent) = view.extent() {
                     turn.pin(self.id, extent, services);
                 }
                 Argument::View(view.clone())

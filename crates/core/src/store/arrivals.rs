@@ -1,23 +1,24 @@
-//! Copies that somebody is waiting for: being downloaded, or being checked after a time on disk.
+//! Copies that somebody is waiting for: being downloaded, checked, or restored from disk.
 //!
 //! However many want a copy, it crosses to this node once. A download tries each source that the owner
 //! named, passing over suspects, and each goes on from where the last stopped. So bytes that have arrived
 //! are never written again, and can be forwarded. If no source serves, the takers must ask the owner again.
 //! The owner is told of a source that crawls, and may name a better.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::copies::Kind;
+use super::copies::{Copy, Kind};
 use super::meters::Meters;
 use super::room::{Applicant, Purpose, Room};
-use super::shelf::{Lookup, Shelf};
+use super::shelf::{Access, Lookup, Shelf};
 use super::sources::Sources;
 use super::{Taker, Unavailable};
 use crate::context::{Context, Signal};
-use crate::timing::{HICCUP, PING_AFTER, TICK};
+use crate::timing::{DISK_REST, HICCUP, PING_AFTER, TICK};
 use crate::trees::WORTH_A_TREE_BYTES;
 use crate::{
     CopyId, Crawl, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Set, Sizes, Time,
@@ -44,6 +45,8 @@ pub(super) struct Arrivals {
     next_transfer: u64,
     /// These are told at the next tick, so that asking again does not spin.
     disappointed: Vec<Taker>,
+    /// Copies that the disk would not read, and when to try each again.
+    unreadable: VecDeque<(Time, CopyId)>,
 }
 
 #[derive(Clone, Debug)]
@@ -113,9 +116,11 @@ impl Arrivals {
         self.advance(location.copy, shelf, room, cx);
     }
 
-    /// Checks a copy that nobody is waiting for.
+    /// Withholds a copy from readers until it has been checked.
     pub fn verify(&mut self, copy: CopyId, shelf: &mut Shelf, cx: &mut Context) {
-        if let (Some(found), Entry::Vacant(vacant)) = (shelf.copies.get(copy), self.pending.entry(copy)) {
+        let Some(found) = shelf.copies.get_mut(copy) else { return };
+        found.health.suspect(cx.now);
+        if let Entry::Vacant(vacant) = self.pending.entry(copy) {
             vacant.insert(Arrival::new(found.extent.len, found.job));
             shelf.verify(copy, cx);
         }
@@ -124,9 +129,13 @@ impl Arrivals {
     /// Takes the next step toward a copy, if anybody is waiting for it.
     pub fn advance(&mut self, copy: CopyId, shelf: &mut Shelf, room: &mut Room, cx: &mut Context) {
         let Some(arrival) = self.pending.get_mut(&copy) else { return };
-        match shelf.look_up(copy, cx.now) {
+        let access = arrival.takers.iter().map(Taker::access).max().unwrap_or(Access::Upload);
+        match shelf.look_up(copy, access, cx.now) {
             Lookup::Here(extent) => self.deliver(copy, extent, shelf, cx),
             Lookup::Unverified => shelf.verify(copy, cx),
+            Lookup::Popular => {
+                room.apply(Applicant { size: arrival.size, purpose: Purpose::Restore(copy), since: cx.now })
+            }
             Lookup::Absent => {
                 if arrival.sources.contains(&cx.me.node) {
                     // The owner believes that it is here.
@@ -139,6 +148,37 @@ impl Arrivals {
                 room.apply(Applicant { size: arrival.size, purpose: Purpose::Download(copy), since: cx.now });
             }
         }
+    }
+
+    pub fn retry_later(&mut self, copy: CopyId, now: Time) {
+        self.unreadable.push_back((now + DISK_REST, copy));
+    }
+
+    pub fn retry_due(&mut self, shelf: &mut Shelf, room: &mut Room, cx: &mut Context) {
+        while let Some(&(due, copy)) = self.unreadable.front()
+            && due <= cx.now
+        {
+            self.unreadable.pop_front();
+            self.advance(copy, shelf, room, cx);
+        }
+    }
+
+    /// A popular copy has been given room in shared memory. If it has not, its readers load it for themselves.
+    pub fn restore(
+        &mut self,
+        copy: CopyId,
+        into: Option<Extent>,
+        shelf: &mut Shelf,
+        room: &mut Room,
+        cx: &mut Context,
+    ) {
+        match (shelf.copies.get_mut(copy).filter(|found| found.extent.is_on_disk()), into) {
+            (Some(&mut Copy { extent, .. }), Some(into)) => return shelf.restore(copy, extent, into, cx),
+            (Some(found), None) => found.is_hot = false,
+            // It was freed or made again while it waited.
+            (None, into) => into.into_iter().for_each(|into| shelf.extents.unpin(into)),
+        }
+        self.advance(copy, shelf, room, cx);
     }
 
     pub fn on_room(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
@@ -241,12 +281,13 @@ impl Arrivals {
             // Otherwise every source would be pinged, over a link opened only for that.
             cx.suspicion.reassure(from);
         }
+        // A source whose disk fails during an upload says that the copy is missing.
+        if result == Err(DownloadError::Corrupt) || result == Err(DownloadError::Missing) && hops == 0 {
+            cx.send(from, Message::Doubt(copy));
+        }
         match result {
             Ok(()) => self.on_arrived(copy, into, shelf, cx),
-            Err(DownloadError::Corrupt) => {
-                cx.send(from, Message::Doubt(copy));
-                self.start_over(copy, into, shelf, room, cx);
-            }
+            Err(DownloadError::Corrupt) => self.start_over(copy, into, shelf, room, cx),
             // It has been rebuilt here meanwhile.
             Err(_) if shelf.copies.get(copy).is_some() => self.start_over(copy, into, shelf, room, cx),
             Err(DownloadError::Missing | DownloadError::Broken) => self.download(copy, into, shelf, cx),

@@ -6,7 +6,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use super::extents::Extents;
-use crate::{Checksum, CopyId, Extent, Map, NodeId, OwnerId, ResultId, Round, Seq, Set, Time};
+use super::health::Health;
+use crate::{Checksum, CopyId, Extent, Map, NodeId, OwnerId, ResultId, Round, Seq, Set};
 
 /// How many pinned copies one search for a victim passes over before it gives up.
 const SEARCH_LIMIT: usize = 4096;
@@ -25,12 +26,13 @@ pub(super) struct Copy {
     pub extent: Extent,
     pub kind: Kind,
     pub job: NodeId,
-    /// Whether it has been read since it was last passed over as a victim.
+    /// Whether a local owner keeps it because no task could make it again.
+    pub is_kept: bool,
+    /// Whether it has been read since it was last passed over as a victim, or since it moved to disk.
     pub is_hot: bool,
     /// The first round of the audit that can have asked about it, and not about an earlier copy of the same bytes.
     pub since: Round,
-    /// For a copy on disk, when its bytes were last known to be right.
-    pub verified: Option<Time>,
+    pub health: Health,
 }
 
 #[derive(Clone, Debug, Default)]

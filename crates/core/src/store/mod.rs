@@ -1,12 +1,14 @@
 //! A node's store: which copies it has, where they are, and who may have room.
 //!
-//! Shared memory and the spill file are one address space, so a spilled copy is read where it lies and
-//! never needs room to come back. This module decides, and the `tenure-store` crate moves the bytes.
+//! Shared memory and the spill file are one address space. **A reader never sees the disk's bytes in place**: they
+//! are copied into memory and checked there, by the reader itself or, for a popular copy, by this node. So a read
+//! never has to wait for room. This module decides, and the `tenure-store` crate moves the bytes.
 //!
 //! | File | Subject |
 //! |---|---|
 //! | `space`, `extents` | ranges of addresses, and the pins that keep them |
 //! | `copies`, `shelf` | what is in those ranges, and the disk work that moves or checks it |
+//! | `health`, `restored` | when a copy that fails to read is given up, and the cache of popular spilled copies |
 //! | `room` | who gets shared memory, and at whose expense |
 //! | `arrivals`, `sources`, `forwarding` | downloads, and uploads of what is still arriving |
 //! | `meters` | which sources are slow |
@@ -19,7 +21,9 @@ mod copies;
 mod extents;
 mod forwarding;
 mod handover;
+mod health;
 mod meters;
+mod restored;
 mod room;
 mod shelf;
 mod sources;
@@ -31,16 +35,16 @@ use copies::Kind;
 use forwarding::{Forward, Prospect};
 use handover::Handover;
 use room::{Applicant, Purpose, Room};
-use shelf::{Finished, Lookup, Shelf};
+use shelf::{Access, Finished, Lookup, Shelf};
 use smallvec::smallvec;
 
 use crate::context::{Context, Signal};
 use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::{
-    AttemptId, Blob, CopyId, DownloadError, Effect, Extent, Location, Map, Message, NodeId, OwnerId,
-    ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, Time, TransferId, Upstream, Usage,
-    Wanted,
+    AttemptId, Blob, CopyId, DiskError, DownloadError, Effect, Extent, Location, Map, Message, NodeId,
+    OwnerId, ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, Time, TransferId,
+    Upstream, Usage, View, Wanted,
 };
 
 /// Who wants a copy pinned on this node.
@@ -71,6 +75,20 @@ pub(crate) enum Taker {
     /// It is only wanted at hand for later.
     Nobody,
     Upload(TransferId),
+}
+
+impl Taker {
+    fn access(&self) -> Access {
+        match self {
+            Self::Upload(_) => Access::Upload,
+            Self::Read(_) | Self::Input { .. } => Access::View,
+            Self::Owner { .. }
+            | Self::Heir { .. }
+            | Self::StandIn { .. }
+            | Self::Unpacker(_)
+            | Self::Nobody => Access::Keep,
+        }
+    }
 }
 
 /// Why an owner is to keep a value.
@@ -139,8 +157,20 @@ impl Store {
         self.shelf.insert(copy, extent, Kind::Primary, job);
     }
 
-    /// Makes sure that the copy in this pinned extent is not dropped for lack of room.
+    /// As [`insert`](Self::insert), for a local owner's value that no task could make again.
+    pub fn insert_kept(&mut self, copy: CopyId, extent: Extent, job: NodeId) {
+        self.insert(copy, extent, job);
+        self.keep(copy, extent, job);
+    }
+
+    /// Keeps the copy in this pinned extent for a local owner, which has no recipe for it.
     pub fn keep(&mut self, copy: CopyId, extent: Extent, job: NodeId) {
+        self.make_primary(copy, extent, job);
+        self.shelf.copies.get_mut(copy).expect("it is here").is_kept = true;
+    }
+
+    /// Makes sure that the copy in this pinned extent is not dropped for lack of room.
+    fn make_primary(&mut self, copy: CopyId, extent: Extent, job: NodeId) {
         if self.shelf.copies.get(copy).is_none_or(|found| found.kind == Kind::Cached) {
             self.pin(extent);
             self.insert(copy, extent, job);
@@ -164,24 +194,28 @@ impl Store {
 
     // Using them
 
-    /// Pins a copy that is at hand.
-    pub fn try_acquire(&mut self, copy: CopyId, cx: &Context) -> Option<Extent> {
-        match self.shelf.look_up(copy, cx.now) {
-            Lookup::Here(extent) => Some(extent),
-            Lookup::Unverified | Lookup::Absent => None,
-        }
+    /// Pins a copy for a process, if it is at hand.
+    pub fn try_view(&mut self, copy: CopyId, cx: &Context) -> Option<View> {
+        self.try_acquire(copy, Access::View, cx).map(|extent| View::of(copy, extent))
     }
 
-    /// Pins a copy that has only just been written, and so needs no check even if it is on disk.
-    pub fn acquire_unchecked(&mut self, copy: CopyId) -> Option<Extent> {
+    /// Pins a copy where it is, for the process that has just written it there.
+    pub fn view_in_place(&mut self, copy: CopyId) -> Option<View> {
         let extent = self.shelf.copies.get(copy)?.extent;
         self.pin(extent);
-        Some(extent)
+        Some(View::of(copy, extent))
+    }
+
+    fn try_acquire(&mut self, copy: CopyId, access: Access, cx: &Context) -> Option<Extent> {
+        match self.shelf.look_up(copy, access, cx.now) {
+            Lookup::Here(extent) => Some(extent),
+            Lookup::Unverified | Lookup::Popular | Lookup::Absent => None,
+        }
     }
 
     /// Pins a copy. If it is not at hand, [`Signal::Acquired`] follows.
     pub fn acquire(&mut self, location: &Location, taker: Taker, cx: &mut Context) -> Option<Extent> {
-        let extent = self.try_acquire(location.copy, cx);
+        let extent = self.try_acquire(location.copy, taker.access(), cx);
         if extent.is_none() {
             self.arrivals.want(location, taker, &mut self.shelf, &mut self.room, cx);
             self.admit(cx);
@@ -204,6 +238,10 @@ impl Store {
         self.shelf.extents.unpin(extent);
     }
 
+    pub fn unpin_view(&mut self, view: &View) {
+        view.extent().into_iter().for_each(|extent| self.unpin(extent));
+    }
+
     // Ending them
 
     pub fn free(&mut self, copy: CopyId) {
@@ -214,7 +252,7 @@ impl Store {
         self.shelf.copies.remove_owners(is_gone, &mut self.shelf.extents);
     }
 
-    /// A peer says that what it was sent was damaged. If the damage is here, the copy is dropped.
+    /// A process or a peer could not read the copy, or found it damaged. If the damage is here, it is dropped.
     pub fn doubt(&mut self, copy: CopyId, cx: &mut Context) {
         self.arrivals.verify(copy, &mut self.shelf, cx);
     }
@@ -245,7 +283,7 @@ impl Store {
     /// Ends the caller's pin.
     pub fn on_inherited(&mut self, copy: CopyId, job: NodeId, extent: Extent, cx: &mut Context) {
         if !cx.roster.is_dead(copy.result.owner.node) {
-            self.keep(copy, extent, job);
+            self.make_primary(copy, extent, job);
             cx.send(copy.result.owner.node, Message::Adopted(copy));
         }
         self.unpin(extent);
@@ -321,12 +359,13 @@ impl Store {
         self.arrivals.abort_from(is_lost, cx);
     }
 
-    pub fn on_disk_done(&mut self, ok: bool, cx: &mut Context) {
-        match self.shelf.on_disk_done(ok, cx) {
+    pub fn on_disk_done(&mut self, result: Result<(), DiskError>, cx: &mut Context) {
+        match self.shelf.on_disk_done(result, cx) {
             Finished::Spill => {}
             Finished::Reserve(applicant, Some(extent)) => self.decide(applicant.purpose, Ok(extent), cx),
             Finished::Reserve(applicant, None) => self.room.apply(applicant),
-            Finished::Verify(copy) => self.arrivals.advance(copy, &mut self.shelf, &mut self.room, cx),
+            Finished::Read(copy) => self.arrivals.advance(copy, &mut self.shelf, &mut self.room, cx),
+            Finished::Unreadable(copy) => self.arrivals.retry_later(copy, cx.now),
         }
     }
 
@@ -344,6 +383,8 @@ impl Store {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.arrivals.tick(&self.shelf, cx);
+        self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);
+        self.shelf.restored.expire(&mut self.shelf.extents, cx.now);
         self.shelf.extents.trim(self.room.budget, cx);
     }
 
@@ -354,6 +395,9 @@ impl Store {
             }
             (Purpose::Download(copy), Ok(into)) => self.arrivals.on_room(copy, into, &mut self.shelf, cx),
             (Purpose::Download(copy), Err(full)) => self.arrivals.refuse(copy, Unavailable::NoRoom(full), cx),
+            (Purpose::Restore(copy), into) => {
+                self.arrivals.restore(copy, into.ok(), &mut self.shelf, &mut self.room, cx)
+            }
         }
     }
 
@@ -427,6 +471,7 @@ impl Store {
         sizes.extend([
             ("copies", self.shelf.copies.len()),
             ("extents", self.shelf.extents.count()),
+            ("restored copies", self.shelf.restored.len()),
             ("disk jobs", self.shelf.jobs()),
             ("applicants", self.room.waiting()),
             ("uploads", self.uploads.len()),
@@ -513,17 +558,18 @@ mod tests {
         let sources = [other.node].into_iter().collect();
         store.acquire(&Location { copy, size, job, sources, hops: 0 }, Taker::Nobody, cx);
 
-        // On disk it must be checked before it is read, and so it is not at hand.
+        // A suspect copy must be checked before it is read, and so it is not at hand.
         let extent = store.write(vec![0; size as usize].into(), cx).unwrap();
         store.insert(copy, extent, job);
         store.park(copy, cx);
-        store.on_disk_done(true, cx);
+        store.on_disk_done(Ok(()), cx);
+        store.doubt(copy, cx);
         store.on_upload_wanted(TransferId(7), Wanted { copy, end: size, hops: 0, upstream: None }, cx);
 
         store.tick(cx);
         assert!(cx.effects.iter().any(|effect| matches!(effect, Effect::Abort(TransferId(0)))));
         store.on_downloaded(TransferId(0), Err(DownloadError::Broken), cx);
-        store.on_disk_done(true, cx);
+        store.on_disk_done(Ok(()), cx);
         let served = |signal: &Signal| {
             matches!(signal, Signal::Acquired { taker: Taker::Upload(TransferId(7)), extent: Ok(_) })
         };

@@ -1,8 +1,9 @@
 //! Admission to shared memory, first come, first served.
 //!
-//! When room is short, cached copies are dropped, then the applicant is held back for a moment in case
+//! When room is short, restored and cached copies are dropped, then the applicant is held back for a moment in case
 //! owners free something, then copies are spilled. If all that remains is in use, the applicant gets an
-//! extent on disk. So it never waits for another task, and only a full disk turns it away.
+//! extent on disk. So it never waits for another task, and only a full disk turns it away. A restore is
+//! refused instead, since its copy is on disk already.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub(super) struct Applicant {
 pub(super) enum Purpose {
     Create(ProcessId, RequestId),
     Download(CopyId),
+    Restore(CopyId),
 }
 
 #[derive(Clone, Debug)]
@@ -70,6 +72,11 @@ impl Room {
                 Err(self.full(size, shelf))
             } else if can_fit && self.evict_for(size, shelf, cx) {
                 Ok(shelf.extents.allocate_memory(size))
+            } else if let Purpose::Restore(_) = purpose {
+                if can_fit && self.spill_for(size, shelf, cx) {
+                    return None;
+                }
+                Err(StoreFull { size, capacity: self.budget, largest: Vec::new() })
             } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, shelf, cx)) {
                 return None;
             } else if !shelf.is_disk_full(cx.now) {
@@ -109,9 +116,12 @@ impl Room {
         self.line.len()
     }
 
-    /// Drops cached copies until `size` fits, and returns whether it does.
+    /// Drops restored and cached copies until `size` fits, and returns whether it does.
     fn evict_for(&self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
         while shelf.extents.memory_bytes() + padded(size) > self.budget {
+            if shelf.restored.evict_one(&mut shelf.extents, cx.now) {
+                continue;
+            }
             let Some(victim) = shelf.copies.next_victim(Kind::Cached, &shelf.extents) else { return false };
             shelf.drop_and_report(victim, cx);
         }

@@ -3,22 +3,21 @@
 //! Every copy that appears or disappears without its owner's asking is reported to that owner.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use super::copies::{Copies, Copy, Kind};
 use super::extents::Extents;
+use super::health::{Health, Remedy};
+use super::restored::Restored;
 use super::room::Applicant;
 use crate::context::Context;
 use crate::timing::DISK_REST;
-use crate::{CopyId, DiskOp, Effect, Extent, Message, NodeId, Round, Time};
-
-/// A copy on disk that has lain unused for this long is checked before it is read again.
-const TRUST_DISK_FOR: Duration = Duration::from_secs(1);
+use crate::{CopyId, DiskError, DiskOp, Effect, Extent, Message, NodeId, Round, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Shelf {
     pub copies: Copies,
     pub extents: Extents,
+    pub restored: Restored,
     /// One for each `DiskDone` to come. Each has a pin on the extents that it names.
     jobs: VecDeque<Job>,
     pub spilling_bytes: u64,
@@ -32,19 +31,36 @@ enum Job {
     Spill { copy: CopyId, from: Extent, to: Extent, for_room: bool },
     Reserve(Extent, Applicant),
     Verify(CopyId, Extent),
+    Restore { copy: CopyId, from: Extent, to: Extent },
 }
 
 /// What the end of a disk job means for the rest of the store.
 pub(super) enum Finished {
     Spill,
     Reserve(Applicant, Option<Extent>),
-    Verify(CopyId),
+    /// A check or a restore, after which those who wait for the copy can go on.
+    Read(CopyId),
+    /// The disk would not read the copy, and needs a rest before the next try.
+    Unreadable(CopyId),
+}
+
+/// What a copy is wanted for, from the use that asks least of a copy on disk to the one that asks most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Access {
+    /// A peer downloads it, and checks what arrives.
+    Upload,
+    /// A local process reads it: from shared memory, or else by loading and checking it for itself.
+    View,
+    /// This node will rely on having it, so a damaged copy should be found while there may be another.
+    Keep,
 }
 
 pub(super) enum Lookup {
     /// It has been pinned.
     Here(Extent),
     Unverified,
+    /// It is on disk and has been read before, so it is worth a place in shared memory.
+    Popular,
     Absent,
 }
 
@@ -53,6 +69,7 @@ impl Shelf {
         Self {
             copies: Copies::default(),
             extents: Extents::new(),
+            restored: Restored::default(),
             jobs: VecDeque::new(),
             spilling_bytes: 0,
             spilled_bytes_total: 0,
@@ -63,10 +80,10 @@ impl Shelf {
 
     /// The copy takes over the caller's pin.
     pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind, job: NodeId) {
-        if let Some(replaced) = self
-            .copies
-            .insert(id, Copy { extent, kind, job, is_hot: false, since: self.next_round, verified: None })
-        {
+        let (since, health) = (self.next_round, Health::Unchecked);
+        let copy = Copy { extent, kind, job, is_kept: false, is_hot: false, since, health };
+        if let Some(replaced) = self.copies.insert(id, copy) {
+            self.copies.get_mut(id).expect("it has just been inserted").is_kept = replaced.is_kept;
             self.extents.unpin(replaced.extent);
         }
     }
@@ -82,14 +99,22 @@ impl Shelf {
         cx.send(id.result.owner.node, Message::Dropped(id));
     }
 
-    pub fn look_up(&mut self, id: CopyId, now: Time) -> Lookup {
+    pub fn look_up(&mut self, id: CopyId, access: Access, now: Time) -> Lookup {
         let Some(copy) = self.copies.get_mut(id) else { return Lookup::Absent };
-        if copy.extent.is_on_disk() && copy.verified.is_none_or(|verified| now - verified >= TRUST_DISK_FOR) {
-            return Lookup::Unverified;
-        }
-        copy.is_hot = true;
-        self.extents.pin(copy.extent);
-        Lookup::Here(copy.extent)
+        let is_on_disk = copy.extent.is_on_disk();
+        let restored = if is_on_disk && access != Access::Keep { self.restored.get(id) } else { None };
+        let extent = match (restored, access) {
+            (Some(restored), _) => restored,
+            _ if copy.health.is_suspect() => return Lookup::Unverified,
+            (_, Access::Keep) if is_on_disk && !copy.health.was_verified_recently(now) => {
+                return Lookup::Unverified;
+            }
+            (_, Access::View) if is_on_disk && copy.is_hot => return Lookup::Popular,
+            _ => copy.extent,
+        };
+        copy.is_hot |= !is_on_disk || access == Access::View;
+        self.extents.pin(extent);
+        Lookup::Here(extent)
     }
 
     pub fn verify(&mut self, id: CopyId, cx: &mut Context) {
@@ -97,6 +122,13 @@ impl Shelf {
         self.extents.pin(copy.extent);
         self.jobs.push_back(Job::Verify(id, copy.extent));
         cx.effects.push(Effect::Disk(DiskOp::Verify(copy.extent, id.checksum)));
+    }
+
+    /// Copies from disk into an extent of shared memory, whose pin passes to the job.
+    pub fn restore(&mut self, id: CopyId, from: Extent, to: Extent, cx: &mut Context) {
+        self.extents.pin(from);
+        self.jobs.push_back(Job::Restore { copy: id, from, to });
+        cx.effects.push(Effect::Disk(DiskOp::Restore { from, to, checksum: id.checksum }));
     }
 
     pub fn is_disk_full(&self, now: Time) -> bool {
@@ -125,7 +157,8 @@ impl Shelf {
         Ok(())
     }
 
-    pub fn on_disk_done(&mut self, ok: bool, cx: &mut Context) -> Finished {
+    pub fn on_disk_done(&mut self, result: Result<(), DiskError>, cx: &mut Context) -> Finished {
+        let ok = result.is_ok();
         match self.jobs.pop_front().expect("the disk ends only what it was asked to do") {
             Job::Spill { copy, from, to, for_room } => {
                 self.spilling_bytes -= from.len;
@@ -151,20 +184,41 @@ impl Shelf {
                 self.on_disk_full(None, cx);
                 Finished::Reserve(applicant, None)
             }
-            Job::Verify(id, extent) => {
-                match self.copies.get_mut(id).filter(|copy| copy.extent == extent) {
-                    Some(copy) if ok => copy.verified = Some(cx.now),
-                    Some(_) => self.drop_and_report(id, cx),
-                    None => {}
+            Job::Verify(id, extent) => self.on_checked(id, extent, result, cx),
+            Job::Restore { copy, from, to } => {
+                if ok {
+                    self.restored.insert(copy, to, cx.now);
+                } else {
+                    self.extents.unpin(to);
                 }
-                self.extents.unpin(extent);
-                Finished::Verify(id)
+                self.on_checked(copy, from, result, cx)
             }
         }
     }
 
     pub fn jobs(&self) -> usize {
         self.jobs.len()
+    }
+
+    /// Ends the job's pin on the extent that it read.
+    fn on_checked(
+        &mut self,
+        id: CopyId,
+        extent: Extent,
+        result: Result<(), DiskError>,
+        cx: &mut Context,
+    ) -> Finished {
+        self.extents.unpin(extent);
+        let Some(copy) = self.copies.get_mut(id).filter(|copy| copy.extent == extent) else {
+            return Finished::Read(id);
+        };
+        match result.map_err(|error| copy.health.on_failed_check(error, copy.is_kept, cx.now)) {
+            Ok(()) => copy.health = Health::Verified(cx.now),
+            Err(Remedy::CheckNow) => {}
+            Err(Remedy::CheckLater) => return Finished::Unreadable(id),
+            Err(Remedy::Drop) => self.drop_and_report(id, cx),
+        }
+        Finished::Read(id)
     }
 
     fn on_disk_full(&mut self, unspilled: Option<CopyId>, cx: &Context) {

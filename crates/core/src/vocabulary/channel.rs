@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Cancellation, Extent, Failure, Job, NodeId, OwnerId, ProcessId, Refusal, RequestId, ResultId,
-    Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View, Warning,
+    Blob, Cancellation, CopyId, Extent, Failure, Job, NodeId, OwnerId, ProcessId, Refusal, RequestId,
+    ResultId, Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View, Warning,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -74,6 +74,9 @@ pub enum Request {
     },
     /// The driver's answer to `Wanted`.
     Supply(Wanter, Blob),
+    /// A [`View::Spilled`] could not be read, or did not match its checksum. The process then repeats its `Get`, or
+    /// abandons its task.
+    Unreadable(CopyId),
 }
 
 /// Which worker wants a blob, and for which of its requests.
@@ -145,7 +148,7 @@ pub enum Ending {
     Raised { exception: Blob, retry: bool },
     /// `Create` was refused for an output.
     NoRoom(StoreFull),
-    /// It was interrupted, or it needed an [`Argument::Previous`] that does not exist.
+    /// It was interrupted, or it needed an [`Argument::Previous`] that does not exist, or an input was unreadable.
     Abandoned,
 }
 

@@ -55,9 +55,15 @@ pub enum Event {
     /// Ends every `Read`. `None` if the bytes could not be read.
     Read(CopyId, Extent, Option<Blob>),
     /// Ends every `Disk` effect but `Trim`. They end in the order that they were asked for.
-    DiskDone {
-        ok: bool,
-    },
+    DiskDone(Result<(), DiskError>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DiskError {
+    /// A system call failed, which says nothing about the bytes.
+    Io,
+    /// The bytes that were read do not match their checksum, or the file ends before they do.
+    Mismatch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -129,7 +135,7 @@ pub enum Effect {
 
     /// Fill an extent of shared memory, before starting the next effect.
     Write(Extent, Blob),
-    /// Copy out a small extent of either tier, which has lately been written or verified.
+    /// Copy out a small extent of either tier. The core checks the bytes.
     Read(CopyId, Extent),
     /// Give these pages of shared memory back to the system, before starting the next effect.
     Trim(Extent),
@@ -147,10 +153,12 @@ pub enum Effect {
 pub enum DiskOp {
     /// Copy from shared memory to the spill file. It fails if the disk is full.
     Spill { from: Extent, to: Extent },
-    /// Allocate blocks, so that writing through a mapping cannot fail.
+    /// Allocate blocks, so that a later write does not find the disk full.
     Reserve(Extent),
     /// Read an extent of either tier. It fails if the bytes are missing or differ.
     Verify(Extent, Checksum),
+    /// Copy from the spill file to shared memory. It fails if the bytes that it wrote there differ.
+    Restore { from: Extent, to: Extent, checksum: Checksum },
     /// Give these blocks of the spill file back.
     Trim(Extent),
 }

@@ -24,7 +24,7 @@ pub const ALIGNMENT_BYTES: u64 = 64;
 pub const BLOCK_BYTES: u64 = 2 << 20;
 
 /// A node's store is one address space of two tiers. Shared memory is `0..DISK_BASE`, and the spill
-/// file is the `DISK_BYTES` that follow. Both are sparse, and every process maps both.
+/// file is the `DISK_BYTES` that follow. Both are sparse. Processes map only shared memory.
 pub const DISK_BASE: u64 = 1 << 41;
 pub const DISK_BYTES: u64 = 1 << 41;
 
@@ -109,12 +109,41 @@ pub enum Payload {
     Written(Extent),
 }
 
+impl Sealed {
+    /// How the process that made this result reads it back, as [`Argument::Previous`](crate::Argument::Previous).
+    pub fn view(&self, result: ResultId) -> View {
+        match self.payload {
+            Payload::Bytes(ref blob) => View::Inline(blob.clone()),
+            Payload::Written(extent) => View::of(CopyId { result, checksum: self.checksum }, extent),
+        }
+    }
+}
+
 /// A value on its way from a node to a process.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum View {
     Inline(Blob),
-    /// Pinned until the process sends [`Request::Unpin`](crate::Request::Unpin), or dies.
+    /// In shared memory. Pinned until the process sends [`Request::Unpin`](crate::Request::Unpin), or dies.
     Mapped(Extent),
+    /// In the spill file, and pinned likewise. The process must copy the bytes into its own memory, and use them
+    /// only if they match the checksum there. If not, it sends [`Request::Unreadable`](crate::Request::Unreadable).
+    Spilled(Box<(CopyId, Extent)>),
+}
+
+impl View {
+    /// The view of a stored copy, in whichever tier it is.
+    pub fn of(copy: CopyId, extent: Extent) -> Self {
+        if extent.is_on_disk() { Self::Spilled(Box::new((copy, extent))) } else { Self::Mapped(extent) }
+    }
+
+    /// The extent that it pins.
+    pub fn extent(&self) -> Option<Extent> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Mapped(extent) => Some(*extent),
+            Self::Spilled(spilled) => Some(spilled.1),
+        }
+    }
 }
 
 /// Immutable bytes that are cheap to clone.

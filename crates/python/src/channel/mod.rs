@@ -188,11 +188,7 @@ impl Channel {
                 self.post(Request::Discard(extent));
             }
             Some(Reply::Got { got: Got::Values(views), .. }) => {
-                let pinned = views.iter().filter_map(|view| match view {
-                    View::Mapped(extent) => Some(*extent),
-                    View::Inline(_) => None,
-                });
-                self.post(Request::Unpin(pinned.collect()));
+                self.post(Request::Unpin(views.iter().filter_map(View::extent).collect()));
             }
             _ => {}
         }

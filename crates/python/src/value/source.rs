@@ -10,7 +10,7 @@ use std::sync::Arc;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use tenure_core::{ALIGNMENT_BYTES, Blob, Extent};
-use tenure_store::Arena;
+use tenure_store::{Arena, Loaded};
 
 use crate::channel::{Channel, Pin};
 
@@ -25,6 +25,7 @@ enum Bytes {
         arena: Arena,
         _pin: Pin,
     },
+    Loaded(Loaded),
 }
 
 impl Source {
@@ -36,11 +37,16 @@ impl Source {
         Self(Bytes::Pinned { extent, arena: arena.clone(), _pin: Pin::new(extent, channel) })
     }
 
+    pub fn loaded(loaded: Loaded) -> Self {
+        Self(Bytes::Loaded(loaded))
+    }
+
     pub(super) fn bytes(&self) -> &[u8] {
         match &self.0 {
             Bytes::Inline(blob) => blob,
             Bytes::Aligned(storage, range) => &storage[range.clone()],
             Bytes::Pinned { extent, arena, .. } => arena.view(*extent),
+            Bytes::Loaded(loaded) => loaded.bytes(),
         }
     }
 

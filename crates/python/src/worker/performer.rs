@@ -9,7 +9,7 @@ use pyo3::exceptions::PySystemExit;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use smallvec::SmallVec;
-use tenure_core::{Argument, Assignment, CARRIED_BYTES, Ending, Payload, Request, StoreFull, View};
+use tenure_core::{Argument, Assignment, CARRIED_BYTES, Ending, Request, ResultId, StoreFull, View};
 
 use super::function::Function;
 use crate::arguments::{self, Decoded};
@@ -27,7 +27,7 @@ pub struct Performer<'a> {
 /// The outputs that the next assignment may read as [`Argument::Previous`].
 struct Previous {
     turn: u64,
-    payloads: SmallVec<[Payload; 1]>,
+    views: SmallVec<[View; 1]>,
 }
 
 /// What a task was given and returned, kept so that dropping it can wait until the channel is corked.
@@ -44,7 +44,7 @@ impl<'a> Performer<'a> {
     pub fn run(&mut self, py: Python<'_>, function: &mut Function, assignment: Assignment) -> PyResult<()> {
         let Client { session, activity, .. } = self.client;
         let Assignment { turn, task, args, inputs, .. } = assignment;
-        let Some(inputs) = self.sources(turn, inputs) else {
+        let Some(inputs) = self.sources(py, turn, inputs).transpose() else {
             session.channel.post(Request::Done(Ending::Abandoned));
             return Ok(());
         };
@@ -53,7 +53,7 @@ impl<'a> Performer<'a> {
         let loaded = function.load(py, session);
         let began = Instant::now();
         let outcome =
-            loaded.and_then(|callable| execute(session, function, callable, &args, inputs, &mut litter));
+            loaded.and_then(|callable| execute(session, function, callable, &args, inputs?, &mut litter));
         let ran_us = began.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
         let ran = activity.end();
         if !session.channel.is_open() {
@@ -88,32 +88,29 @@ impl<'a> Performer<'a> {
             Err(error) => raised(py, function, error)?,
         };
         drop(litter);
-        self.remember(turn, &ending);
+        self.remember(turn, task, &ending);
         session.channel.post(Request::Done(ending));
         drop(inner);
         Ok(())
     }
 
-    /// `None` if one is an output that the last turn did not make. The pins of the others are then ended.
-    fn sources(&mut self, turn: u64, inputs: Vec<Argument>) -> Option<Vec<Source>> {
+    /// `None` if one is unreadable, or is an output that the last turn did not make. Every pin is then ended.
+    fn sources(&mut self, py: Python<'_>, turn: u64, inputs: Vec<Argument>) -> PyResult<Option<Vec<Source>>> {
         let previous = self.previous.take().filter(|previous| previous.turn + 1 == turn);
         let view = |input| match input {
             Argument::View(view) => Some(view),
-            Argument::Previous(index) => Some(match &previous.as_ref()?.payloads[index as usize] {
-                Payload::Bytes(blob) => View::Inline(blob.clone()),
-                Payload::Written(extent) => View::Mapped(*extent),
-            }),
+            Argument::Previous(index) => Some(previous.as_ref()?.views[index as usize].clone()),
         };
         let wanted = inputs.len();
-        let sources: Vec<_> =
-            inputs.into_iter().filter_map(view).map(|view| self.client.session.source(view)).collect();
-        (sources.len() == wanted).then_some(sources)
+        let sources = self.client.session.sources(py, inputs.into_iter().filter_map(view).collect())?;
+        Ok(sources.filter(|sources| sources.len() == wanted))
     }
 
-    fn remember(&mut self, turn: u64, ending: &Ending) {
+    fn remember(&mut self, turn: u64, task: ResultId, ending: &Ending) {
         if let Some(outputs) = ending.followable() {
-            let payloads = outputs.iter().map(|output| output.payload.clone()).collect();
-            self.previous = Some(Previous { turn, payloads });
+            let results = (0..).map(|index| task.owner.result(task.seq.nth(index)));
+            let views = outputs.iter().zip(results).map(|(output, result)| output.view(result)).collect();
+            self.previous = Some(Previous { turn, views });
         }
     }
 }

@@ -133,6 +133,12 @@ pub enum Fault {
     /// Every connection of the node is reset, and is made again.
     Reconnect(Slot),
     FillDisk(Slot, Duration),
+    /// The disk damages about half of the values that are on it now, in use or not.
+    DamageDisk(Slot),
+    /// Every read and write of the disk fails for this long.
+    FailDisk(Slot, Duration),
+    /// The next read of the disk returns wrong bytes, though the right ones are there.
+    Misread(Slot),
     /// A shortage that passes, in which any worker may seem the largest.
     MemoryLow(Slot),
     /// One of the node's workers takes more and more memory, until it dies.
@@ -183,10 +189,14 @@ impl Fault {
             | Self::Swamp { span, .. }
             | Self::Cut { span, .. }
             | Self::FillDisk(_, span)
+            | Self::FailDisk(_, span)
             | Self::Slow { span, .. } => span,
-            Self::CrashWorker(_) | Self::Reconnect(_) | Self::MemoryLow(_) | Self::Leak { .. } => {
-                Duration::ZERO
-            }
+            Self::CrashWorker(_)
+            | Self::DamageDisk(_)
+            | Self::Misread(_)
+            | Self::Reconnect(_)
+            | Self::MemoryLow(_)
+            | Self::Leak { .. } => Duration::ZERO,
         }
     }
 }

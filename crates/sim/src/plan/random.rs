@@ -53,7 +53,22 @@ impl Plan {
         if rng.u8(..10) == 0 {
             plan.add_outage(&mut rng, &workload, drivers, span);
         }
+        if rng.u8(..5) == 0 {
+            plan.add_disk_faults(&mut rng, drivers, span);
+        }
         plan
+    }
+
+    /// Only one read is wrong, since two wrong reads of a copy in a row are rightly taken for damage.
+    fn add_disk_faults(&mut self, rng: &mut Rng, drivers: usize, span: Duration) {
+        let mut storm = Storm { rng, drivers, nodes: self.nodes.len() };
+        self.faults.push((up_to(storm.rng, span), Fault::Misread(storm.rng.usize(..storm.nodes))));
+        for _ in 0..storm.rng.usize(..=8) {
+            let slot = storm.rng.usize(..storm.nodes);
+            let fault =
+                if storm.rng.bool() { Fault::DamageDisk(slot) } else { Fault::FailDisk(slot, storm.span()) };
+            self.faults.push((up_to(storm.rng, span * 5 / 4), fault));
+        }
     }
 
     /// Takes the head away for long, and meanwhile silences nodes for long enough that readers give up on them.

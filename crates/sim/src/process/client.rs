@@ -162,7 +162,25 @@ impl Client {
         }
     }
 
-    /// Reads a value, and adds its extent to `views` if it is mapped.
+    /// Loads the values that are on disk, and says whether all were readable. If not, it ends every pin.
+    pub fn load(&mut self, views: &[View], scene: &mut Scene) -> Checked<bool> {
+        let mut are_readable = true;
+        for view in views {
+            let View::Spilled(spilled) = view else { continue };
+            let (copy, extent) = **spilled;
+            if scene.store.read(extent, copy.checksum, scene.env)?.is_err() {
+                scene.env.coverage.count("process: found a value unreadable");
+                self.send(Request::Unreadable(copy), scene.env);
+                are_readable = false;
+            }
+        }
+        if !are_readable {
+            self.send(Request::Unpin(views.iter().filter_map(View::extent).collect()), scene.env);
+        }
+        Ok(are_readable)
+    }
+
+    /// Reads a value that is in memory or has been [loaded](Self::load), and adds its extent to `views` if it is mapped.
     pub fn read(
         &mut self,
         result: ResultId,
@@ -172,6 +190,10 @@ impl Client {
     ) -> Checked<Rc<Value>> {
         let checksum = match *view {
             View::Inline(ref blob) => Value::checksum_in(blob),
+            View::Spilled(ref spilled) => {
+                self.send(Request::Unpin(vec![spilled.1]), scene.env);
+                spilled.0.checksum
+            }
             View::Mapped(extent) => {
                 let bytes = scene.store.lock(extent).map_err(|broken| broken.about(result))?;
                 self.locked.push(extent);

@@ -237,7 +237,7 @@ impl Process {
                 Progress::Ended => drop(self.threads.remove(&id)),
                 Progress::Done(outputs) => {
                     self.threads.remove(&id);
-                    self.worker.done(outputs);
+                    self.worker.done(&outputs);
                     self.work(scene)?;
                 }
             }

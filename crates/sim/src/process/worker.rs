@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashSet;
-use tenure_core::{Argument, Assignment, Cover, Ending, Payload, Reply, Request, ResultId, TemplateId, View};
+use tenure_core::{Argument, Assignment, Cover, Ending, Reply, Request, ResultId, Sealed, TemplateId, View};
 
 use super::client::{Client, args};
 use super::thread::Thread;
@@ -24,7 +24,7 @@ pub struct Worker {
     templates: FxHashSet<TemplateId>,
     running: Option<Run>,
     /// The last turn that ran, and those of its outputs that the next may use.
-    previous: (u64, Vec<Payload>),
+    previous: (u64, Vec<View>),
 }
 
 impl Worker {
@@ -36,8 +36,11 @@ impl Worker {
         self.queue.push_back(reply);
     }
 
-    pub fn done(&mut self, outputs: Vec<Payload>) {
-        self.previous = (self.running.take().expect("a task was running").turn, outputs);
+    pub fn done(&mut self, outputs: &[Sealed]) {
+        let Run { turn, task, .. } = self.running.take().expect("a task was running");
+        let results = (0..).map(|index| task.owner.result(task.seq.nth(index)));
+        self.previous =
+            (turn, outputs.iter().zip(results).map(|(output, result)| output.view(result)).collect());
     }
 
     /// The thread for the next assignment, if the worker is idle and can claim one.
@@ -54,7 +57,7 @@ impl Worker {
                 Reply::Define(template) => drop(self.templates.insert(template.id)),
                 Reply::Run(assignment) if assignment.turn == self.turnstile => {
                     self.turnstile += 1;
-                    if let Some(views) = self.views(&assignment, client, scene) {
+                    if let Some(views) = self.views(&assignment, client, scene)? {
                         self.running = Some(Run { turn: assignment.turn, task: assignment.task, thread });
                         return self.begin(&assignment, &views, client, scene).map(Some);
                     }
@@ -66,28 +69,30 @@ impl Worker {
         Ok(None)
     }
 
-    /// The assignment's inputs. If one is a previous output that does not exist, abandons it.
-    fn views(&self, assignment: &Assignment, client: &mut Client, scene: &mut Scene) -> Option<Vec<View>> {
+    /// The assignment's inputs. If one is unreadable, or is a previous output that does not exist, abandons it.
+    fn views(
+        &self,
+        assignment: &Assignment,
+        client: &mut Client,
+        scene: &mut Scene,
+    ) -> Checked<Option<Vec<View>>> {
         let (turn, outputs) = &self.previous;
         let view = |argument: &Argument| match *argument {
             Argument::View(ref view) => Some(view.clone()),
             Argument::Previous(_) if turn + 1 != assignment.turn => None,
-            Argument::Previous(index) => outputs.get(index as usize).map(|payload| match *payload {
-                Payload::Bytes(ref blob) => View::Inline(blob.clone()),
-                Payload::Written(extent) => View::Mapped(extent),
-            }),
+            Argument::Previous(index) => outputs.get(index as usize).cloned(),
         };
         let views: Vec<_> = assignment.inputs.iter().filter_map(view).collect();
-        if views.len() == assignment.inputs.len() {
+        if views.len() < assignment.inputs.len() {
+            scene.env.coverage.count("worker: had no previous output");
+            client.send(Request::Unpin(views.iter().filter_map(View::extent).collect()), scene.env);
+        } else if client.load(&views, scene)? {
             let ran_ahead = assignment.inputs.iter().any(|input| matches!(input, Argument::Previous(_)));
             scene.env.coverage.add("worker: ran ahead", ran_ahead.into());
-            return Some(views);
+            return Ok(Some(views));
         }
-        scene.env.coverage.count("worker: had no previous output");
-        let pinned = |view| if let View::Mapped(extent) = view { Some(extent) } else { None };
-        client.send(Request::Unpin(views.into_iter().filter_map(pinned).collect()), scene.env);
         client.send(Request::Done(Ending::Abandoned), scene.env);
-        None
+        Ok(None)
     }
 
     fn begin(

@@ -1,8 +1,8 @@
-//! A node's disk, which does one thing at a time and in order, and may be slow, full or rotten.
+//! A node's disk, which does one thing at a time and in order, and may be slow, full, failing or rotten.
 
 use std::collections::VecDeque;
 
-use tenure_core::{DiskOp, Event, Extent, NodeId};
+use tenure_core::{Checksum, DiskError, DiskOp, Event, Extent, NodeId};
 
 use super::store::{Bytes, Store};
 use crate::agenda::Action;
@@ -24,8 +24,11 @@ impl Disk {
     }
 
     pub fn start(&mut self, op: DiskOp, store: &mut Store, env: &mut Env) -> Checked {
-        if let DiskOp::Spill { from, .. } | DiskOp::Verify(from, _) = op {
+        if let DiskOp::Spill { from, .. } | DiskOp::Verify(from, _) | DiskOp::Restore { from, .. } = op {
             store.lock(from)?;
+        }
+        if let DiskOp::Restore { to, .. } = op {
+            store.begin_write(to)?;
         }
         if self.queue.is_empty() {
             self.begin_next(env);
@@ -48,13 +51,13 @@ impl Disk {
         let (to, bytes) = match op {
             DiskOp::Trim(extent) => return store.trim(extent).map(|()| None),
             DiskOp::Verify(extent, checksum) => {
-                store.unlock(extent);
-                let ok = store.peek(extent) == Some(Bytes::Value(checksum));
-                if store.peek(extent) == Some(Bytes::Rotten(checksum)) {
-                    oracle.found_rotten(self.node, checksum);
-                }
-                env.coverage.count(if ok { "disk: verified" } else { "disk: found corrupt" });
-                return Ok(Some(Event::DiskDone { ok }));
+                return Ok(Some(Event::DiskDone(self.check(extent, checksum, store, env, oracle)?)));
+            }
+            DiskOp::Restore { from, to, checksum } => {
+                let outcome = self.check(from, checksum, store, env, oracle)?;
+                store.end_write(to, if outcome.is_ok() { Bytes::Value(checksum) } else { Bytes::Garbage });
+                env.coverage.add("disk: restored", outcome.is_ok().into());
+                return Ok(Some(Event::DiskDone(outcome)));
             }
             DiskOp::Reserve(extent) => (extent, Bytes::Reserved),
             DiskOp::Spill { from, to } => {
@@ -72,7 +75,23 @@ impl Disk {
             // What cannot be rebuilt must stay in memory for as long as the disk will not take it.
             oracle.active_at = env.now();
         }
-        Ok(Some(Event::DiskDone { ok }))
+        Ok(Some(Event::DiskDone(if ok { Ok(()) } else { Err(DiskError::Io) })))
+    }
+
+    /// Ends the lock that `start` took.
+    fn check(
+        &self,
+        extent: Extent,
+        checksum: Checksum,
+        store: &mut Store,
+        env: &mut Env,
+        oracle: &mut Oracle,
+    ) -> Checked<Result<(), DiskError>> {
+        store.unlock(extent);
+        if store.peek(extent) == Some(Bytes::Rotten(checksum)) {
+            oracle.found_rotten(self.node, checksum);
+        }
+        store.read(extent, checksum, env)
     }
 
     fn begin_next(&self, env: &mut Env) {
@@ -82,6 +101,7 @@ impl Disk {
 
     fn has_room(&self, extent: Extent, store: &Store, env: &Env) -> bool {
         env.troubles.end_of(|trouble| trouble == Trouble::DiskFull(self.node)) <= env.now()
+            && !store.is_failing(extent, env)
             && (self.capacity == u64::MAX || store.disk_bytes() + extent.len <= self.capacity)
     }
 }

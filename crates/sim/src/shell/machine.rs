@@ -13,7 +13,7 @@ use tenure_core::{
 use super::disk::Disk;
 use super::inbox::Inbox;
 use super::memory::Memory;
-use super::store::{Bytes, Store};
+use super::store::Store;
 use crate::agenda::{Action, Alarm};
 use crate::env::Env;
 use crate::oracle::Oracle;
@@ -159,8 +159,8 @@ impl Machine {
         }
     }
 
-    pub fn read(&mut self, copy: CopyId, extent: Extent, env: &mut Env, oracle: &mut Oracle) {
-        let is_intact = self.store.peek(extent) == Some(Bytes::Value(copy.checksum));
+    pub fn read(&mut self, copy: CopyId, extent: Extent, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let is_intact = self.store.read(extent, copy.checksum, env)?.is_ok();
         self.answers.push_back(Event::Read(
             copy,
             extent,
@@ -168,6 +168,7 @@ impl Machine {
         ));
         env.soon(env.pace.poll, Action::Answers(self.id));
         env.coverage.count("pack: read");
+        Ok(())
     }
 
     pub fn report_answers(&mut self, env: &mut Env) {

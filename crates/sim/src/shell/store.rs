@@ -5,13 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use tenure_core::{ALIGNMENT_BYTES, Checksum, DISK_BASE, Extent, NodeId};
+use tenure_core::{ALIGNMENT_BYTES, Checksum, DISK_BASE, DiskError, Extent, NodeId};
 
+use crate::env::Env;
+use crate::troubles::Trouble;
 use crate::violation::{Checked, ensure, violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bytes {
-    /// Blocks of the spill file that may be written through a mapping.
+    /// Blocks of the spill file that have been allocated for a writer.
     Reserved,
     /// Half written, or never written.
     Garbage,
@@ -35,14 +37,16 @@ struct Region {
 pub struct Store {
     node: NodeId,
     regions: BTreeMap<u64, Region>,
+    /// The next read of the disk returns wrong bytes.
+    pub will_misread: bool,
 }
 
 impl Store {
     pub fn new(node: NodeId) -> Self {
-        Self { node, regions: BTreeMap::new() }
+        Self { node, regions: BTreeMap::new(), will_misread: false }
     }
 
-    /// Starts to write through a mapping, and locks the extent.
+    /// Starts to write, and locks the extent.
     pub fn begin_write(&mut self, extent: Extent) -> Checked {
         let has_blocks = !extent.is_on_disk() || self.peek(extent).is_some();
         ensure!(has_blocks, MemorySafety, None, "{:?} writes to {extent:?} with no blocks", self.node);
@@ -103,6 +107,50 @@ impl Store {
 
     pub fn unlock(&mut self, extent: Extent) {
         self.regions.get_mut(&extent.offset).expect("a locked region stays").locks -= 1;
+    }
+
+    /// Copies a value out of either tier, and compares the copy with its checksum.
+    pub fn read(
+        &mut self,
+        extent: Extent,
+        checksum: Checksum,
+        env: &mut Env,
+    ) -> Checked<Result<(), DiskError>> {
+        let bytes = self.lock(extent)?;
+        self.unlock(extent);
+        let (outcome, name) = if self.is_failing(extent, env) {
+            (Err(DiskError::Io), "disk: read failed")
+        } else if extent.is_on_disk() && std::mem::take(&mut self.will_misread) {
+            (Err(DiskError::Mismatch), "disk: misread")
+        } else if bytes == Bytes::Rotten(checksum) {
+            (Err(DiskError::Mismatch), "disk: found corrupt")
+        } else {
+            let node = self.node;
+            ensure!(
+                bytes == Bytes::Value(checksum),
+                MemorySafety,
+                None,
+                "{node:?} reads {bytes:?} in {extent:?}"
+            );
+            (Ok(()), "disk: verified")
+        };
+        env.coverage.count(name);
+        Ok(outcome)
+    }
+
+    pub fn is_failing(&self, extent: Extent, env: &Env) -> bool {
+        extent.is_on_disk()
+            && env.troubles.end_of(|trouble| trouble == Trouble::DiskFailing(self.node)) > env.now()
+    }
+
+    pub fn damage(&mut self, env: &mut Env) {
+        for (_, region) in self.regions.range_mut(DISK_BASE..) {
+            if let Bytes::Value(checksum) = region.bytes
+                && env.rng.bool()
+            {
+                region.bytes = Bytes::Rotten(checksum);
+            }
+        }
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -5,6 +5,7 @@ mod arrears;
 mod background;
 mod broken;
 mod covers;
+mod disks;
 mod drains;
 mod found;
 mod headless;

@@ -8,7 +8,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_core::{Cancellation, Cover, Extent, Payload, Request, RequestId, ResultId, Time};
+use tenure_core::{Cancellation, Cover, Extent, Request, RequestId, ResultId, Sealed, Time};
 
 use self::attempt::{Abort, Attempt};
 use self::questions::{Keep, Question};
@@ -27,7 +27,7 @@ pub enum Progress {
     Crashed,
     Ended,
     /// The task has ended. These are the outputs that the next turn may use.
-    Done(Vec<Payload>),
+    Done(Vec<Sealed>),
 }
 
 enum Role {
@@ -248,7 +248,7 @@ impl Thread {
         client.unpin(std::mem::take(&mut self.views), scene);
         let ending = attempt.end(client, scene);
         scene.oracle.ended(attempt.id, client.id, &ending, scene.env);
-        let reusable = ending.followable().unwrap_or_default().iter().map(|it| it.payload.clone()).collect();
+        let reusable = ending.followable().unwrap_or_default().to_vec();
         client.send(Request::Done(ending), scene.env);
         client.release(returned, scene);
         Progress::Done(reusable)

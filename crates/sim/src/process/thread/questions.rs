@@ -127,6 +127,10 @@ impl Thread {
             (Question::Get(handles, keep), Reply::Got { got, .. }) => {
                 let asked = scene.oracle.answered(client.id, request, &got, scene.env)?;
                 match got {
+                    Got::Values(views) if !client.load(&views, scene)? => {
+                        let timeout = (keep == Keep::Nothing).then_some(Duration::ZERO);
+                        self.get(handles, timeout, client, scene)
+                    }
                     Got::Values(views) => self.got(&handles, &views, keep, client, scene)?,
                     Got::Failed(failure) => {
                         let given = handles.iter().find(|it| it.was_given && it.result == failure.result);

@@ -1,0 +1,69 @@
+//! Disks that damage values, fail for a time, or return wrong bytes once.
+
+use std::time::Duration;
+
+use tenure_sim::plan::{Fault, Step};
+
+use crate::script::*;
+
+/// The driver has room for two large values and puts four, so the first is on its disk from about 0.3 s.
+fn with_spilled_put(then: impl Into<Vec<Step>>) -> Script {
+    let puts = (0..4).map(|_| put(LARGE, &[]));
+    let mut script = Script::new(1, puts.chain([sleep(2.0)]).chain(then.into()).collect::<Vec<_>>());
+    script.0.nodes[0].store_bytes = 5 * LARGE / 2;
+    script
+}
+
+/// Each fault damages a value with a chance of one half.
+fn damage_all(script: Script, slot: usize, seconds: f32) -> Script {
+    (0..30).fold(script, |script, _| script.at(seconds, Fault::DamageDisk(slot)))
+}
+
+#[test]
+fn a_value_that_is_damaged_just_after_a_read_is_not_shown_to_the_next() {
+    let script = with_spilled_put([get(0), sleep(0.8), get(0)]);
+    damage_all(script, 0, 2.6).check(|report| {
+        saw(report, "get: values", 1..=1);
+        saw(report, "error: corrupt", 1..=1);
+    });
+}
+
+#[test]
+fn a_task_whose_input_is_damaged_on_its_own_node_runs_on_a_rebuilt_one() {
+    let made = (0..4).flat_map(|place| [submit(leaf(1), &[], &[]), finish(place)]);
+    let steps = made.chain([sleep(4.0), submit(leaf(1), &[0], &[]), get(4)]);
+    let mut script = Script::new(1, steps.collect::<Vec<_>>());
+    script.0.nodes[1].store_bytes = 5 * LARGE / 2;
+    damage_all(script, 1, 3.0).check(|report| {
+        saw(report, "process: found a value unreadable", 1..=1);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn a_put_outlasts_an_outage_of_its_disk() {
+    for read in [vec![get(0)], vec![submit(leaf(1), &[0], &[]), get(4)]] {
+        with_spilled_put(read).at(1.5, Fault::FailDisk(0, Duration::from_secs(40))).check(|report| {
+            saw(report, "disk: read failed", 30..60);
+            saw(report, "error", ..1);
+        });
+    }
+}
+
+#[test]
+fn a_put_outlasts_one_wrong_read_by_its_reader_or_by_its_node() {
+    for seconds in [1.5, 3.0] {
+        with_spilled_put([get(0), sleep(2.0), get(0)]).at(seconds, Fault::Misread(0)).check(|report| {
+            saw(report, "disk: misread", 1..=1);
+            saw(report, "error", ..1);
+        });
+    }
+}
+
+#[test]
+fn a_spilled_value_that_is_read_again_and_again_leaves_the_disk_only_twice() {
+    with_spilled_put(vec![get(0); 20]).check(|report| {
+        saw(report, "disk: restored", 1..=1);
+        saw(report, "disk: verified", 2..=2);
+    });
+}
