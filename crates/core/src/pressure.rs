@@ -56,7 +56,7 @@ impl Pressure {
         headroom_bytes == 0
     }
 
-    /// `usage` has the bytes that each worker has to itself, or `None` for one that is dying. That one's
+    /// `usage` has the bytes of each worker and its subprocesses, or `None` for one that is dying. That one's
     /// memory is on its way back, and an alarm would cost another worker. One that the kernel has just
     /// killed may only seem small, so the readings must have been taken after the workers were measured.
     pub fn alarm(usage: &[(ProcessId, Option<u64>)], readings: &[MemoryReading]) -> Option<Event> {

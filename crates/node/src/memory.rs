@@ -94,6 +94,11 @@ pub fn private_bytes(pid: u32) -> Option<u64> {
     Some(field(&fs::read_to_string(format!("/proc/{pid}/status")).ok()?, "RssAnon:")? * 1024)
 }
 
+/// As [`private_bytes`], with each page that forked processes share divided among them. It visits every page.
+pub fn proportional_bytes(pid: u32) -> Option<u64> {
+    Some(field(&fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?, "Pss_Anon:")? * 1024)
+}
+
 fn machine() -> Option<MemoryReading> {
     let info = fs::read_to_string("/proc/meminfo").ok()?;
     let bytes = |name| Some(field(&info, name)? * 1024);

@@ -40,7 +40,7 @@ pub enum Event {
         process: ProcessId,
         claimed: u64,
     },
-    /// The machine is nearly out of memory. These are the bytes that each worker has to itself.
+    /// The machine is nearly out of memory. These are the bytes of each worker, with its subprocesses.
     MemoryLow(Vec<(ProcessId, u64)>),
 
     /// This many of a download's first bytes have arrived, and will not be written again.

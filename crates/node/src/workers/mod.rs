@@ -9,6 +9,7 @@ mod nursery;
 mod pressure;
 #[cfg(test)]
 mod tests;
+mod usage;
 mod worker;
 
 use std::task::Context;
@@ -58,6 +59,7 @@ impl Workers {
     pub fn kill(&mut self, process: ProcessId, events: &mut Vec<Event>) {
         if let Some(worker) = self.live.get_mut(&process) {
             worker.kill();
+            self.pressure.kill_subprocesses(worker);
         } else if self.nursery.cancel(process) {
             events.push(never_ran(process, Exit::Unknown));
         }
@@ -96,7 +98,7 @@ impl Workers {
             }
         }
         if !self.live.is_empty() {
-            events.extend(self.pressure.poll(now, &self.live));
+            events.extend(self.pressure.poll(now, &self.live, cx));
         }
     }
 

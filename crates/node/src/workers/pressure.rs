@@ -1,22 +1,41 @@
 //! Takes the readings that the core's [`Pressure`] asks for.
 
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use tenure_core::{Event, Exit, Pressure, ProcessId, Time};
+use tokio::task::{JoinHandle, spawn_blocking};
 
+use super::usage::{self, Process, Usage};
 use super::worker::Worker;
-use crate::memory::{self, Memory};
+use crate::memory::Memory;
+
+type Live = FxHashMap<ProcessId, Worker>;
 
 pub struct PressureWatch {
     core: Pressure,
     memory: Memory,
     started: Instant,
+    /// On another thread, so that it delays no heartbeat.
+    measuring: Option<JoinHandle<FxHashMap<u32, Usage>>>,
+    /// By pid, what the latest alarm was based on.
+    usage: FxHashMap<u32, Usage>,
+    /// Subprocesses that have been killed. Their memory is on its way back, and an alarm would cost another task.
+    dying: Vec<Process>,
 }
 
 impl PressureWatch {
     pub fn new(memory: Memory) -> Self {
-        Self { core: Pressure::new(memory.kernel_kills(), Time::default()), memory, started: Instant::now() }
+        Self {
+            core: Pressure::new(memory.kernel_kills(), Time::default()),
+            memory,
+            started: Instant::now(),
+            measuring: None,
+            usage: FxHashMap::default(),
+            dying: Vec::new(),
+        }
     }
 
     pub fn explain(&mut self, exit: Exit) -> Exit {
@@ -27,14 +46,33 @@ impl PressureWatch {
         self.started + (self.core.read_at() - Time::default())
     }
 
-    /// Takes readings if they are due.
-    pub fn poll(&mut self, now: Instant, workers: &FxHashMap<ProcessId, Worker>) -> Option<Event> {
+    /// Takes readings if they are due. If memory is low, the alarm comes once the workers have been measured.
+    pub fn poll(&mut self, now: Instant, workers: &Live, cx: &mut Context) -> Option<Event> {
         let now = Time::default() + (now - self.started);
-        if !self.core.is_due(now) || !self.core.on_readings(now, &self.memory.readings()) {
-            return None;
+        if self.core.is_due(now) {
+            self.usage.clear();
+            self.dying.retain(Process::is_alive);
+            let is_low = self.core.on_readings(now, &self.memory.readings());
+            if is_low && self.measuring.is_none() && self.dying.is_empty() {
+                let pids: Vec<_> = workers.values().map(Worker::pid).collect();
+                self.measuring = Some(spawn_blocking(move || usage::measure(&pids)));
+            }
         }
-        let measure = |worker: &Worker| memory::private_bytes(worker.pid()).filter(|_| !worker.is_dying());
-        let usage: Vec<_> = workers.iter().map(|(&process, worker)| (process, measure(worker))).collect();
+        let Poll::Ready(measured) = Pin::new(self.measuring.as_mut()?).poll(cx) else { return None };
+        self.measuring = None;
+        self.usage = measured.expect("measuring does not panic");
+        // A worker that was born meanwhile has next to nothing.
+        let bytes = |worker: &Worker| {
+            self.usage.get(&worker.pid()).map_or(Some(0), |usage| usage.bytes).filter(|_| !worker.is_dying())
+        };
+        let usage: Vec<_> = workers.iter().map(|(&process, worker)| (process, bytes(worker))).collect();
         Pressure::alarm(&usage, &self.memory.readings())
+    }
+
+    /// Kills the subprocesses that were counted against a worker, since some may have left its process group.
+    pub fn kill_subprocesses(&mut self, worker: &Worker) {
+        if let Some(usage) = self.usage.remove(&worker.pid()) {
+            self.dying.extend(usage.subprocesses.into_iter().filter(Process::kill));
+        }
     }
 }

@@ -1,0 +1,83 @@
+//! How much memory each worker has, with the processes that its tasks started.
+//!
+//! A worker's subprocesses are the members of its process group, and all that descend from one. Only a process
+//! that has both left the group and lost its parent is missed.
+
+use std::fs;
+
+use rustc_hash::FxHashMap;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+use crate::memory;
+
+#[derive(Debug)]
+pub struct Usage {
+    /// `None` if the worker has died.
+    pub bytes: Option<u64>,
+    pub subprocesses: Vec<Process>,
+}
+
+/// A process as `/proc` showed it.
+#[derive(Clone, Copy, Debug)]
+pub struct Process {
+    pid: u32,
+    parent: u32,
+    group: u32,
+    /// Tells it from a later process with the same pid.
+    start_ticks: u64,
+}
+
+/// The usage of each of these workers, by its pid. It may block for long.
+pub fn measure(workers: &[u32]) -> FxHashMap<u32, Usage> {
+    let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let all = pids.filter_map(|entry| Process::read(entry.file_name().to_str()?.parse().ok()?));
+    let all: FxHashMap<_, _> = all.map(|process| (process.pid, process)).collect();
+    let mut found: FxHashMap<_, _> = workers.iter().map(|&pid| (pid, Vec::new())).collect();
+    for process in all.values() {
+        // The table was not read at one instant, so with reused pids it could have a cycle.
+        let mut ancestry = std::iter::successors(Some(process), |it| all.get(&it.parent)).take(all.len());
+        let worker = ancestry.find_map(|it| [it.pid, it.group].into_iter().find(|id| found.contains_key(id)));
+        if let Some(worker) = worker.filter(|&worker| worker != process.pid) {
+            found.entry(worker).or_default().push(*process);
+        }
+    }
+    let usage =
+        |worker, subprocesses: Vec<_>| Usage { bytes: total_bytes(worker, &subprocesses), subprocesses };
+    found.into_iter().map(|(worker, subprocesses)| (worker, usage(worker, subprocesses))).collect()
+}
+
+/// Forked processes share pages, which must count once. That is slow to work out, so a lone worker is spared it.
+fn total_bytes(worker: u32, subprocesses: &[Process]) -> Option<u64> {
+    if subprocesses.is_empty() {
+        return memory::private_bytes(worker);
+    }
+    let share = |pid| memory::proportional_bytes(pid).or_else(|| memory::private_bytes(pid));
+    Some(share(worker)? + subprocesses.iter().filter_map(|process| share(process.pid)).sum::<u64>())
+}
+
+impl Process {
+    /// `None` once it has exited. The fields are as in `proc_pid_stat(5)`.
+    fn read(pid: u32) -> Option<Self> {
+        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+        let stat = String::from_utf8_lossy(&stat);
+        let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let field = |number: usize| fields.get(number - 3).copied();
+        // A process whose first thread has ended is shown as a zombie, while its other threads keep its memory.
+        if field(3)? == "Z" && field(20)? == "1" {
+            return None;
+        }
+        let (parent, group) = (field(4)?.parse().ok()?, field(5)?.parse().ok()?);
+        Some(Self { pid, parent, group, start_ticks: field(22)?.parse().ok()? })
+    }
+
+    pub fn is_alive(&self) -> bool {
+        Self::read(self.pid).is_some_and(|now| now.start_ticks == self.start_ticks)
+    }
+
+    /// Returns whether it was alive, and this node may kill it.
+    pub fn kill(&self) -> bool {
+        let pidfd =
+            Pid::from_raw(self.pid.cast_signed()).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
+        pidfd.is_some_and(|pidfd| self.is_alive() && pidfd_send_signal(pidfd, Signal::KILL).is_ok())
+    }
+}

@@ -1,0 +1,83 @@
+"""When memory runs out, a node kills the task that has the most, counting the processes that the task started."""
+
+import contextlib
+import os
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from support.privileges import with_mount
+
+pytestmark = pytest.mark.privileged
+
+# `hog` fills 300 MB, and memory is short from then until it has died.
+HOG = """
+    import os, sys, time
+    data = b"x" * 300_000_000
+    os.symlink(f"/proc/{os.getpid()}/exe", sys.argv[1])
+    time.sleep(120)
+    """
+
+
+@contextlib.contextmanager
+def serving_meminfo(path: Path, is_short):
+    """Answers each read of a named pipe as `/proc/meminfo` would, so that the real machine is in no danger."""
+
+    def serve():
+        while not done.is_set():
+            with contextlib.suppress(OSError):  # Nobody is reading.
+                with open(os.open(path, os.O_WRONLY | os.O_NONBLOCK), "w") as pipe:
+                    pipe.write(f"MemTotal: 2000000 kB\nMemAvailable: {1000 if is_short() else 1500000} kB\n")
+            time.sleep(0.005)
+
+    os.mkfifo(path)
+    done, server = threading.Event(), threading.Thread(target=serve)
+    server.start()
+    try:
+        yield
+    finally:
+        done.set()
+        server.join()
+
+
+STARTS = {
+    "child": "subprocess.run(command)",
+    "grandchild": "subprocess.run(['sh', '-c', '\"$@\"; true', 'sh', *command])",
+    "orphan": "subprocess.run(['sh', '-c', '\"$@\" &', 'sh', *command])",
+    "own session": "subprocess.run(command, start_new_session=True)",
+}
+
+
+@pytest.mark.parametrize("start", STARTS)
+def test_the_task_whose_subprocess_takes_the_memory_is_killed_and_no_other(site, start):
+    """The bystander has 100 MB, which it shares with five forked children."""
+    meminfo, hog_lives = site.root / "meminfo", site.root / "hog"
+    with serving_meminfo(meminfo, hog_lives.exists):
+        site.cluster.add_node(2, prefix=with_mount("--bind", meminfo, "/proc/meminfo"))
+        bystander = site.start("""
+            def work():
+                data = b"x" * 100_000_000
+                for _ in range(5):
+                    if os.fork() == 0:
+                        time.sleep(120)
+                        os._exit(0)
+                with open(reports, "a") as file:
+                    print(0, file=file)
+                while not os.path.exists(go):
+                    time.sleep(0.05)
+                return len(data)
+            reports, go = sys.argv[1] + "/reports", sys.argv[1] + "/go"
+            report(run(work, max_retries=0, timeout=90))
+            """)
+        assert bystander.read() == 0
+        culprit = site.start(f"""
+            import subprocess
+            command = [sys.executable, "{site.write("hog.py", HOG)}", "{hog_lives}"]
+            report(run(lambda: [{STARTS[start]}, time.sleep(120)], max_retries=0))
+            """)
+        assert culprit.read() == "error" and "OutOfMemoryError" in culprit.output(), culprit.output()
+        assert site.watch(lambda: not hog_lives.exists(), 10), "the subprocess outlived its task"
+        bystander.go_on()
+        assert bystander.read() == 100_000_000, bystander.output()
