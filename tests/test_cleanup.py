@@ -63,7 +63,7 @@ def test_a_driver_that_is_killed_before_its_first_task_leaves_nothing_and_says_n
         import os, signal, warnings, tenure
         warnings.filterwarnings("ignore", "This process .* is multi-threaded")  # from Python 3.12 on
         tenure.init(num_cpus=1)
-        if {has_child} and os.fork() == 0:  # it keeps the driver's sockets open
+        if {has_child} and os.fork() == 0:
             signal.pause()
         os.kill(os.getpid(), signal.SIGKILL)
     """)

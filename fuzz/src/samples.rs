@@ -70,7 +70,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("requests", vec![channel(&requests())]),
         ("replies", vec![channel(&replies())]),
         ("packets", vec![encode(&Fork(ProcessId(1))), encode(&ended)]),
-        ("logs", vec![encode(&logged()).repeat(2)]),
+        ("logs", vec![tenure_node::encode_record(&logged()).repeat(2)]),
         ("roster", vec![roster_record(&line).repeat(2), line]),
         ("etcd", vec![ETCD_ANSWER.to_vec()]),
         ("up_record", vec![UP_LINE.to_vec(), b"127.0.0.1:7411,[::1]:1,name:2".to_vec()]),

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use tenure_core::Peer;
-use tokio::net::TcpStream;
+use tenure_store::ForkGuard;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -79,8 +80,15 @@ impl From<io::Error> for DialError {
     }
 }
 
+fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let guard = ForkGuard::for_new_socket();
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    guard.close_on_fork(&socket);
+    Ok(socket)
+}
+
 pub(crate) async fn connect(address: SocketAddr) -> Result<TcpStream, DialError> {
-    let socket = match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+    let socket = match timeout(CONNECT_TIMEOUT, async { new_socket(address)?.connect(address).await }).await {
         Ok(Ok(socket)) => socket,
         Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => return Err(DialError::Refused),
         Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => {

@@ -4,13 +4,15 @@
 //! waited longest is put out, so silent connections cannot keep a member from getting in.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
+use tenure_store::ForkGuard;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -55,7 +57,7 @@ pub fn raise_descriptor_limit() -> u64 {
 }
 
 pub struct Listener {
-    socket: TcpListener,
+    socket: Arc<TcpListener>,
     address: SocketAddr,
 }
 
@@ -64,18 +66,35 @@ impl Listener {
     pub fn bind(host: IpAddr, port: u16) -> Result<Self, BindError> {
         let address = SocketAddr::new(host, port);
         let listen = || {
+            let guard = ForkGuard::for_new_socket();
             let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+            guard.close_on_fork(&socket);
             socket.set_reuse_address(true)?;
             socket.bind(&address.into())?;
             socket.listen(BACKLOG)?;
             let socket = TcpListener::from_std(socket.into())?;
-            Ok(Self { address: socket.local_addr()?, socket })
+            Ok(Self { address: socket.local_addr()?, socket: Arc::new(socket) })
         };
         listen().map_err(|error| BindError::Listen { address, error })
     }
 
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    pub(crate) fn port_guard(&self) -> PortGuard {
+        PortGuard(Arc::clone(&self.socket))
+    }
+
+    async fn accept(&self) -> io::Result<(TcpStream, SocketAddr)> {
+        poll_fn(|cx| {
+            let guard = ForkGuard::for_new_socket();
+            self.socket.poll_accept(cx).map_ok(|(socket, from)| {
+                guard.close_on_fork(&socket);
+                (socket, from)
+            })
+        })
+        .await
     }
 
     /// For ever, gives each proven call a task of its own. A caller that does not speak TLS is for `browse`,
@@ -92,8 +111,10 @@ impl Listener {
     {
         let mut porch = VecDeque::<JoinHandle<()>>::new();
         loop {
-            let (socket, from) = match self.socket.accept().await {
+            let (socket, from) = match self.accept().await {
                 Ok(caller) => caller,
+                // Its `PortGuard` has been dropped.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
                 Err(error) => {
                     warn!("cannot take a connection: {error}; {}", remedy(&error));
                     porch.drain(..porch.len().div_ceil(2)).for_each(|caller| caller.abort());
@@ -123,6 +144,15 @@ impl Listener {
                 }
             }));
         }
+    }
+}
+
+/// Dropping it frees a listener's port at once, though another thread or a new child has yet to close the socket.
+pub(crate) struct PortGuard(Arc<TcpListener>);
+
+impl Drop for PortGuard {
+    fn drop(&mut self) {
+        let _ = SockRef::from(&*self.0).shutdown(Shutdown::Both);
     }
 }
 

@@ -25,7 +25,7 @@ use crate::control::Links;
 use crate::departed::Departed;
 use crate::greeting::{Purpose, Rebuff};
 use crate::inbox::{self, Inbound, Inbox, Post};
-use crate::listener::Call;
+use crate::listener::{Call, PortGuard};
 use crate::route::Router;
 use crate::{BindError, Credentials, HeadError, Heads, Inquirer, Listener, head, inquiry, tunnel};
 
@@ -65,6 +65,7 @@ pub struct Network {
     uploads: FxHashMap<TransferId, Grants>,
     head: HeadLine,
     _background: Background,
+    _port: PortGuard,
 }
 
 /// It has a thread and an inbox of its own, so that no arrears on the links make either end seem silent.
@@ -96,6 +97,7 @@ impl Network {
             Listener::bind(host.unwrap_or(advertised), port)?
         };
         let address = SocketAddr::new(advertised, listener.address().port());
+        let _port = listener.port_guard();
 
         let (post, inbox) = inbox::channel();
         let (uploader, calls) = (Uploader::new(arena.clone(), post.clone()), post.clone());
@@ -115,6 +117,7 @@ impl Network {
             head,
             router,
             _background: background,
+            _port,
         })
     }
 

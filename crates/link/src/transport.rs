@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
+use tenure_store::ForkGuard;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -46,7 +47,9 @@ impl Transport {
         match self {
             Self::Direct(direct) => {
                 assert!(direct.is_empty(), "a transport is settled once");
+                let guard = ForkGuard::for_new_socket();
                 let moved = TcpStream::from_std(direct.socket.as_fd().try_clone_to_owned()?.into())?;
+                guard.close_on_fork(&moved);
                 *direct = ReadAhead::new(moved, read_ahead_bytes);
                 Ok(())
             }

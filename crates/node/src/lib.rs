@@ -28,6 +28,6 @@ mod workers;
 pub use driver::{Backlog, Driver, Requests};
 pub use error::{StartError, Stopped};
 pub use folder::private_root;
-pub use logs::decode_log;
+pub use logs::{decode_log, encode_record};
 pub use options::{NodeOptions, default_store_bytes};
 pub use running::{RunningNode, start};

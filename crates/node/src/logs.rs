@@ -15,6 +15,7 @@ use std::{io, mem, thread};
 
 use tenure_core::{LogQuery, Logged, Logs, Moment, NodeId, Printed, Report};
 use tenure_link::Inquirer;
+use tenure_store::{checksum, reserve_standard_streams};
 
 const FILE_BYTES: u64 = 4 << 20;
 /// The job that has been quiet for longest makes way for a new one.
@@ -139,10 +140,11 @@ impl Shelf {
 
 impl JobLog {
     fn append(&mut self, logged: &Logged, folder: &Path) -> io::Result<()> {
-        let record = postcard::to_stdvec(logged).expect("a Vec takes any record");
+        let record = encode_record(logged);
         if self.files.back().is_none_or(|newer| newer.len + record.len() as u64 > FILE_BYTES) {
             let older = self.files.drain(..self.files.len().saturating_sub(1));
             self.lost_bytes += older.map(|file| file.text_bytes).sum::<u64>();
+            reserve_standard_streams();
             self.files.push_back(LogFile { file: tempfile::tempfile_in(folder)?, len: 0, text_bytes: 0 });
         }
         let newer = self.files.back_mut().expect("it has just been made sure of");
@@ -164,11 +166,19 @@ impl LogFile {
     }
 }
 
+/// A record of a log file, followed by its checksum.
+pub fn encode_record(logged: &Logged) -> Vec<u8> {
+    let body = postcard::to_stdvec(logged).expect("a Vec takes any record");
+    postcard::to_extend(&checksum(&body), body).expect("a Vec takes any checksum")
+}
+
 /// A log file's records, up to the first that is damaged.
 pub fn decode_log(bytes: Vec<u8>) -> impl Iterator<Item = Logged> {
     let mut start = 0;
     std::iter::from_fn(move || {
         let (record, rest) = postcard::take_from_bytes(&bytes[start..]).ok()?;
+        let body = &bytes[start..bytes.len() - rest.len()];
+        let (_, rest) = postcard::take_from_bytes(rest).ok().filter(|(it, _)| checksum(body) == *it)?;
         start = bytes.len() - rest.len();
         Some(record)
     })
@@ -212,6 +222,15 @@ mod tests {
         assert_eq!(flood.lines.last().unwrap().printed.text.trim(), "399");
         assert_eq!(flood.lost_bytes + 50_000 * flood.lines.len() as u64, 400 * 50_000);
         assert_eq!(search(&shelf, 1).lines.len(), 2);
+    }
+
+    #[test]
+    fn a_line_that_the_disk_has_damaged_is_not_shown() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut shelf = Shelf { folder: folder.path().to_owned(), jobs: Vec::new() };
+        (0..2).for_each(|_| print(&mut shelf, 1, "6".repeat(1000)));
+        shelf.jobs[0].files[0].file.write_all_at(b"7", 1500).unwrap();
+        assert_eq!(search(&shelf, 1).lines.len(), 1);
     }
 
     #[test]

@@ -50,6 +50,7 @@ pub struct Embedded {
 }
 
 pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedded)> {
+    tenure_store::reserve_standard_streams();
     let credentials = credentials(py)?;
     let (heads, head, cpus) = match options.address {
         Some(address) => (parse_heads(address)?, None, Some(0.0)),

@@ -25,5 +25,6 @@ fn survey<T: Send>(
     cluster: &Cluster,
     ask: impl FnOnce(&mut Survey) -> T + Send,
 ) -> PyResult<T> {
+    tenure_store::reserve_standard_streams();
     py.detach(|| cluster.survey().map(|mut survey| ask(&mut survey))).map_err(driver::could_not_connect)
 }

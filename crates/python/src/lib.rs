@@ -55,6 +55,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
 /// Runs the `tenure` command, and returns its exit code.
 #[pyfunction]
 fn run_command(py: Python<'_>, argv: Vec<OsString>) -> PyResult<i32> {
+    tenure_store::reserve_standard_streams();
     let (interpreter, version) = (driver::interpreter(py)?, driver::python_version(py)?);
     Ok(py.detach(|| tenure_cli::run(argv, interpreter, version)))
 }

@@ -1,10 +1,11 @@
 //! The memory that a node shares with its processes: the [`Arena`] of values, and each worker's
-//! [`Turnstile`].
+//! [`Turnstile`]. The few other things that need `unsafe` calls to the C library are here too.
 //!
 //! Nothing here allocates. The core hands out extents, and its rule is what makes sharing them sound:
 //! **no byte has a reader until its one writer is done with it, or is reused while its extent is pinned.**
 
 mod arena;
+mod descriptors;
 mod disk;
 mod filler;
 mod heap;
@@ -13,6 +14,7 @@ mod tier;
 mod turnstile;
 
 pub use arena::Arena;
+pub use descriptors::{ForkGuard, reserve_standard_streams};
 pub use disk::{Loaded, classify};
 pub use filler::Filler;
 pub use heap::trim_heap;

@@ -16,7 +16,7 @@ use rustix::process::{
     pidfd_open, set_parent_process_death_signal, setpgid, setsid, waitpid,
 };
 use tenure_core::{Exit, ProcessId};
-use tenure_store::{Arena, Turnstile};
+use tenure_store::{Arena, Turnstile, reserve_standard_streams};
 
 use super::packets::{self, Fork, Report};
 
@@ -81,7 +81,7 @@ pub fn serve_forks(
 
 struct ForkServer {
     socket: OwnedFd,
-    /// The socket alone would not tell of the node's death, since a driver's forked child keeps it open.
+    /// The socket alone would not tell of the node's death, since a child that is being forked has it too.
     node: OwnedFd,
     children: Vec<Child>,
 }
@@ -103,6 +103,7 @@ enum Wakeup {
 impl ForkServer {
     /// `None` if the node has died already.
     fn attach() -> io::Result<Option<Self>> {
+        reserve_standard_streams();
         let socket = io::stdin().as_fd().try_clone_to_owned()?;
         rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
         // A fork server that was paused along with its node must wake up to see it die.

@@ -12,6 +12,7 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tenure_core::{Exit, ProcessId};
+use tenure_store::reserve_standard_streams;
 
 const PACKET_BYTES: usize = 32;
 const ATTACHMENT_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
@@ -29,6 +30,7 @@ pub enum Report {
 }
 
 pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
+    reserve_standard_streams();
     Ok(socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
 }
 
@@ -47,6 +49,7 @@ pub fn receive<T: DeserializeOwned>(socket: impl AsFd) -> io::Result<(T, Vec<Own
     let mut bytes = [0; PACKET_BYTES];
     let mut space = [MaybeUninit::uninit(); ATTACHMENT_BYTES];
     let mut attachments = RecvAncillaryBuffer::new(&mut space);
+    reserve_standard_streams();
     let received = retry_on_intr(|| {
         recvmsg(&socket, &mut [IoSliceMut::new(&mut bytes)], &mut attachments, RecvFlags::CMSG_CLOEXEC)
     })?;

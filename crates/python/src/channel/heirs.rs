@@ -69,6 +69,7 @@ impl Channel {
         if !self.is_open() || self.heirs.pins.load(Ordering::Relaxed) == 0 {
             return Ok(None);
         }
+        tenure_store::reserve_standard_streams();
         let (mut reader, writer) = io::pipe()?;
         let (fork, channel) = (self.heirs.forks.fetch_add(1, Ordering::Relaxed), Arc::clone(self));
         self.heirs.living().insert(fork, Vec::new());

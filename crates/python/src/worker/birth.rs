@@ -13,7 +13,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
 use tenure_core::{Job, OwnerId, Reply};
 use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
-use tenure_store::{Arena, Turnstile};
+use tenure_store::{Arena, ForkGuard, Turnstile};
 
 use super::{Worker, lifeline, process};
 use crate::channel::Channel;
@@ -81,6 +81,7 @@ impl Newborn {
 
     fn start(&mut self, py: Python<'_>) -> PyResult<Worker> {
         let WorkerKit { channel, arena, turnstile, pass } = self.kit.take().expect("it starts once");
+        ForkGuard::for_new_socket().close_on_fork(&channel);
         process::keep_freed_memory();
         let session = Session::new(Channel::over_socket(channel), self.owner, self.job.clone(), arena);
         Ok(Worker {
