@@ -175,12 +175,20 @@ STRIKE = """
 """
 
 
+def build_faulty_disk(site):
+    """The library to preload, and the folder in which to name its faults."""
+    library, faults = site.root / "faulty.so", site.root / "faults"
+    subprocess.run(
+        ["gcc", "-shared", "-fPIC", site.write("faulty.c", FAULTY_DISK), "-o", library], check=True
+    )
+    faults.mkdir()
+    return library, faults
+
+
 @pytest.fixture
 def faulty_driver(site, monkeypatch):
     """Starts a driver whose disk has the faults that it asks for with `strike`. The node's disk is sound."""
-    library, faults = site.root / "faulty.so", site.root / "faults"
-    subprocess.run(["gcc", "-shared", "-fPIC", site.write("faulty.c", FAULTY_DISK), "-o", library], check=True)
-    faults.mkdir()
+    library, faults = build_faulty_disk(site)
     site.add_nodes()
     monkeypatch.setenv("LD_PRELOAD", str(library))
     monkeypatch.setenv("FAULTS", str(faults))
@@ -197,7 +205,9 @@ READERS = {
 
 @needs_gcc
 @pytest.mark.parametrize("reader", READERS)
-@pytest.mark.parametrize("fault", ["read-error", "wrong-bytes-once", "early-end-once", "interrupted-once", "short"])
+@pytest.mark.parametrize(
+    "fault", ["read-error", "wrong-bytes-once", "early-end-once", "interrupted-once", "short"]
+)
 def test_spilled_put_is_read_right_through_a_passing_fault(faulty_driver, fault, reader):
     driver = faulty_driver(f"""
         tenure.init(object_store_memory=20_000_000)
@@ -219,3 +229,32 @@ def test_put_that_has_room_only_on_disk_outlasts_a_passing_fault(faulty_driver, 
         report(outcome(lambda: tenure.get(tenure.put(b"x" * 4_000_000)) == b"x" * 4_000_000))
         """)
     assert driver.read() is True, driver.output()[:500]
+
+
+@needs_gcc
+@pytest.mark.parametrize("fault", ["read-error", "wrong-bytes-once"])
+def test_input_of_a_task_with_no_retries_is_made_again_when_its_disk_fails(site, fault):
+    library, faults = build_faulty_disk(site)
+    prefix = ["env", f"LD_PRELOAD={library}", f"FAULTS={faults}"]
+    site.cluster.add_node(store_bytes=20 * MIB, prefix=prefix)
+    driver = site.start(f"""
+        make = tenure.remote(lambda n: bytes([n]) * 4_000_000)
+        inputs = [tenure.wait([make.remote(n)], fetch_local=False)[0][0] for n in range(20)]
+        open("{faults / fault}", "w").close()
+        report([run(lambda data: list(set(data)), ref, max_retries=0) for ref in inputs])
+        """)
+    assert driver.read() == [[n] for n in range(20)], driver.output()[:500]
+    assert not list(faults.glob("*-once")), "the fault never struck"
+
+
+def test_small_values_from_disk_do_not_each_take_a_memory_mapping(site):
+    """A process may have only 65,530, by default."""
+    driver = site.start("""
+        import numpy as np
+        tenure.init(object_store_memory=2 << 20)
+        views = tenure.get([tenure.put(np.zeros(2000, np.uint8)) for _ in range(20_000)])
+        del views[::2]
+        report([len(open("/proc/self/maps").readlines()), {view.ctypes.data % 64 for view in views} == {0}])
+        """)
+    mappings, are_aligned = driver.read()
+    assert mappings < 2000 and are_aligned

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use memmap2::{Advice, Mmap, MmapMut};
 use rustix::fs::{FallocateFlags, fadvise, fallocate};
 use rustix::io::{Errno, retry_on_intr};
-use tenure_core::{BLOCK_BYTES, Checksum, DiskError, DiskOp, Extent};
+use tenure_core::{ALIGNMENT_BYTES, BLOCK_BYTES, Checksum, DiskError, DiskOp, Extent};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::Arena;
@@ -16,13 +16,26 @@ use crate::Arena;
 /// Small enough that bytes that were just read are still in the cache for the checksum.
 const CHUNK_BYTES: u64 = 256 * 1024;
 
-/// A spilled value in this process's own memory, read-only, and checked there.
+/// A spilled value in this process's own memory, and checked there. It is aligned as in the store.
 #[derive(Debug)]
-pub struct Loaded(Mmap);
+pub struct Loaded(Memory);
+
+#[derive(Debug)]
+enum Memory {
+    /// Under a block, since a process may have only so many mappings. The value is all that follows `start`.
+    Heap {
+        storage: Vec<u8>,
+        start: usize,
+    },
+    Mapped(Mmap),
+}
 
 impl Loaded {
     pub fn bytes(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Memory::Heap { storage, start } => &storage[*start..],
+            Memory::Mapped(mapping) => mapping,
+        }
     }
 }
 
@@ -51,18 +64,32 @@ impl Arena {
     /// Copies a pinned extent into private memory, and checks the copy. Gives `None` if the disk fails, or returns
     /// other bytes. An error is this process's own lack of memory.
     pub fn load(&self, extent: Extent, expected: Checksum) -> io::Result<Option<Loaded>> {
-        let mut memory = MmapMut::map_anon(extent.len as usize)?;
-        // Without huge pages it only takes longer.
-        let _ = memory.advise(Advice::HugePage);
-        let mut hasher = Xxh3Default::new();
-        for (at, len) in chunks(extent) {
-            let chunk = &mut memory[at as usize..][..len];
-            if self.read(extent, at, chunk).is_err() {
-                return Ok(None);
-            }
-            hasher.update(chunk);
+        let len = extent.len as usize;
+        if extent.len < BLOCK_BYTES {
+            let mut storage = Vec::<u8>::new();
+            storage.try_reserve_exact(len + ALIGNMENT_BYTES as usize)?;
+            let start = storage.as_ptr().align_offset(ALIGNMENT_BYTES as usize);
+            storage.resize(start + len, 0);
+            let is_intact = self.read_checked(extent, expected, &mut storage[start..]);
+            return Ok(is_intact.then_some(Loaded(Memory::Heap { storage, start })));
         }
-        (Checksum(hasher.digest()) == expected).then(|| memory.make_read_only().map(Loaded)).transpose()
+        let mut mapping = MmapMut::map_anon(len)?;
+        // Without huge pages it only takes longer.
+        let _ = mapping.advise(Advice::HugePage);
+        if !self.read_checked(extent, expected, &mut mapping) {
+            return Ok(None);
+        }
+        Ok(Some(Loaded(Memory::Mapped(mapping.make_read_only()?))))
+    }
+
+    /// Returns whether `into` now has the expected bytes.
+    fn read_checked(&self, extent: Extent, expected: Checksum, into: &mut [u8]) -> bool {
+        let mut hasher = Xxh3Default::new();
+        let read = chunks(extent).try_for_each(|(at, len)| {
+            let chunk = &mut into[at as usize..][..len];
+            self.read(extent, at, chunk).map(|()| hasher.update(chunk))
+        });
+        read.is_ok() && Checksum(hasher.digest()) == expected
     }
 
     fn reserve(&self, extent: Extent) -> io::Result<()> {
