@@ -16,7 +16,9 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [lineage](lineage.md) | Cut a history when the value is smaller than it, and otherwise pack it to disk. |
 | [small-results](small-results.md) | Results of 1 KiB and more stay where they were made. |
-| [spilling](spilling.md) | Read a spilled value where it lies, and never restore it. |
+| [spilling](spilling.md) | One address space for memory and disk, so that no read waits for room. |
+| [disk-faults](disk-faults.md) | Check the copy that the reader sees, and give no value up for one failed read. |
+| [memory-killer](memory-killer.md) | Charge a task for its subprocesses, and count shared pages once. |
 | [blocked-tasks](blocked-tasks.md) | Bound processes by ranking what blocked tasks wait for, not by killing them. |
 | [memory-bounds](memory-bounds.md) | The figures for what must stay bounded, misses included. |
 
@@ -38,6 +40,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | For users | |
 |---|---|
 | [shipping-code](shipping-code.md) | Local modules travel by content hash, outside the store. |
+| [descriptors](descriptors.md) | Share a process with code that closes streams, dies of `SIGPIPE` and forks. |
 | [observing](observing.md) | Ask the owners when somebody wants to know, and send the head nothing. |
 
 | The evidence | |

@@ -1,5 +1,7 @@
 # Spilling: one address space, and no restore
 
+*The spill file is no longer mapped, and the first two costs below are gone: see [disk-faults](disk-faults.md).*
+
 **The problem.** A spilled value normally has to be restored into shared memory before it is read, and
 restoring needs room. That is the root of a known family of hangs: the fetch that would free memory waits
 for memory. The starting design answers it with a disk-backed mapping for tasks that others are blocked on,
