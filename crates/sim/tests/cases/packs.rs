@@ -1,7 +1,9 @@
 //! Histories that have gone to their owner's disk, because its budget for recipes is tiny.
 
+use std::time::Duration;
+
 use tenure_sim::plan::Manner::Plain;
-use tenure_sim::plan::{Nature, Step, Task};
+use tenure_sim::plan::{Fault, Nature, Step, Task};
 
 use crate::script::*;
 
@@ -55,4 +57,15 @@ fn a_damaged_pack_is_an_error_and_no_wrong_answer() {
         saw(report, "task: run again", ..1);
         saw(report, "error: corrupt", 1..);
     });
+}
+
+#[test]
+fn a_pack_outlasts_an_outage_of_its_disk_and_a_wrong_read() {
+    let outage = (Fault::FailDisk(0, Duration::from_secs(30)), "disk: read failed");
+    for (fault, effect) in [outage, (Fault::Misread(0), "disk: misread")] {
+        lose_and_read(&[links(1, &leaf(1))]).at(45.0, fault).check(|report| {
+            saw(report, effect, 1..);
+            saw(report, "error", ..1);
+        });
+    }
 }
