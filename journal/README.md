@@ -20,6 +20,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [disk-faults](disk-faults.md) | Check the copy that the reader sees, and give no value up for one failed read. |
 | [memory-killer](memory-killer.md) | Charge a task for its subprocesses, and count shared pages once. |
 | [blocked-tasks](blocked-tasks.md) | Bound processes by ranking what blocked tasks wait for, not by killing them. |
+| [starving-tasks](starving-tasks.md) | Queue by job, divide the workers, and let a rebuild inherit what its blocked reader holds. |
 | [memory-bounds](memory-bounds.md) | The figures for what must stay bounded, misses included. |
 
 | Speed | |
