@@ -9,7 +9,9 @@ use crate::script::*;
 /// The driver has room for two large values and puts four, so the first is on its disk from about 0.3 s.
 fn with_spilled_put(then: impl Into<Vec<Step>>) -> Script {
     let puts = (0..4).map(|_| put(LARGE, &[]));
-    let mut script = Script::new(1, puts.chain([sleep(2.0)]).chain(then.into()).collect::<Vec<_>>());
+    // A driver ends by reading all that it still holds, which would add to the counts.
+    let steps = puts.chain([sleep(2.0)]).chain(then.into()).chain((0..4).map(release));
+    let mut script = Script::new(1, steps.collect::<Vec<_>>());
     script.0.nodes[0].store_bytes = 5 * LARGE / 2;
     script
 }
