@@ -62,8 +62,8 @@ def test_a_node_opens_nothing_in_the_place_of_a_closed_standard_stream(site):
 
 
 def test_driver_that_does_not_ignore_sigpipe_outlasts_crashes_of_nodes(site):
-    """A write to a dead node's connection must not raise SIGPIPE. That is a race. The driver is held for a moment at
-    each crash to make it likely, and there are up to 30."""
+    """A write to a dead node's connection must not raise SIGPIPE. That is a race. The driver is held for
+    a moment at each crash to make it likely, and there are up to 30."""
     nodes = site.add_nodes(6)
     driver = site.start("""
         import signal

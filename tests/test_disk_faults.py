@@ -1,4 +1,4 @@
-"""A disk may damage a value or fail at any moment. No reader sees wrong bytes, and a passing fault loses nothing."""
+"""Whatever a disk does, no reader sees wrong bytes, and a passing fault loses nothing."""
 
 import shutil
 import subprocess

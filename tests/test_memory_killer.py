@@ -1,4 +1,4 @@
-"""When memory runs out, a node kills the task that has the most, counting the processes that the task started."""
+"""When memory runs out, a node kills the task that has the most, counting the task's subprocesses."""
 
 import contextlib
 import os
@@ -23,13 +23,15 @@ HOG = """
 
 @contextlib.contextmanager
 def serving_meminfo(path: Path, is_short):
-    """Answers each read of a named pipe as `/proc/meminfo` would, so that the real machine is in no danger."""
+    """Answers each read of a named pipe as `/proc/meminfo` would, so the real machine is in no danger."""
+
+    def unless_unread(name, flags):
+        return os.open(name, flags | os.O_NONBLOCK)
 
     def serve():
         while not done.is_set():
-            with contextlib.suppress(OSError):  # Nobody is reading.
-                with open(os.open(path, os.O_WRONLY | os.O_NONBLOCK), "w") as pipe:
-                    pipe.write(f"MemTotal: 2000000 kB\nMemAvailable: {1000 if is_short() else 1500000} kB\n")
+            with contextlib.suppress(OSError), open(path, "w", opener=unless_unread) as pipe:
+                pipe.write(f"MemTotal: 2000000 kB\nMemAvailable: {1000 if is_short() else 1500000} kB\n")
             time.sleep(0.005)
 
     os.mkfifo(path)
