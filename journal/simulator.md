@@ -196,7 +196,10 @@ for arrears missed their bugs at first, and were sharpened.
 | An output is not kept though its task could reach a borrowed handle | 946 | ReadsRight |
 | A lost node uses up a retry | 3 | ErrorsHaveCause |
 | A store does not report a download | 2 | NoLeftovers |
-| A spilled copy is read without being checked | 135 | ReadsRight |
+| A spilled copy is read where it lies | 135 | ReadsRight |
+| A restore that failed its check is given to readers | 191 | ReadsRight |
+| One wrong read costs a copy | 254 | ErrorsHaveCause |
+| A value with no recipe is dropped while its disk is failing | 254 | ErrorsHaveCause |
 | An upload does not pin its extent | 3 | MemorySafety |
 | A head counts its own pause as the nodes' silence | 2 | NoFalseDeath |
 | A driver with no head waits for ever for a dead owner | 2 | OwnerLossIsReported |

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
-use tenure_core::{CopyId, DISK_BASE, DISK_BYTES, DownloadError, Effect, Event, Extent, TransferId};
+use tenure_core::{
+    CopyId, DISK_BASE, DISK_BYTES, DiskError, DownloadError, Effect, Event, Extent, TransferId,
+};
 
 #[derive(Clone, Default)]
 pub struct Shell {
@@ -48,7 +50,7 @@ impl Shell {
                 .position(|it| *it == (copy, extent))
                 .map(|at| self.reads.remove(at))
                 .is_some(),
-            Event::DiskDone { .. } => take_one(&mut self.disk_jobs),
+            Event::DiskDone(_) => take_one(&mut self.disk_jobs),
             _ => true,
         }
     }
@@ -60,7 +62,11 @@ impl Shell {
         answers.extend(self.downloads.keys().map(|&it| Event::Downloaded(it, rng.choice(endings).unwrap())));
         answers.extend(self.uploads.iter().copied().map(Event::Uploaded));
         answers.extend(self.reads.iter().map(|&(copy, extent)| Event::Read(copy, extent, None)));
-        answers.extend((0..self.disk_jobs).map(|_| Event::DiskDone { ok: rng.u8(..8) > 0 }));
+        answers.extend((0..self.disk_jobs).map(|_| match rng.u8(..16) {
+            0 => Event::DiskDone(Err(DiskError::Io)),
+            1 => Event::DiskDone(Err(DiskError::Mismatch)),
+            _ => Event::DiskDone(Ok(())),
+        }));
         answers
     }
 }
