@@ -1,24 +1,25 @@
 //! A process as the owner of results: it numbers them, and writes their values into the store.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use pyo3::prelude::*;
-use tenure_codec::Layout;
+use tenure_codec::{Digesting, Layout, Sink};
 use tenure_core::timing::DISK_REST;
 use tenure_core::{
     Checksum, CopyId, Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, Reply, Request, ResultId, Sealed,
     Seq, StoreFull, View,
 };
-use tenure_store::Arena;
+use tenure_store::{Arena, Filler};
 
 use crate::channel::Channel;
 use crate::errors::{self, ObjectStoreFullError};
 use crate::handle::ObjectRef;
 use crate::sites::Sites;
 use crate::template::Registry;
-use crate::value::{Digesting, Encoded, Source};
+use crate::value::{Encoded, Source};
 
 /// A value that has room only on disk is written this many times before its writer is told that the disk fails.
 const WRITE_TRIES: u32 = 30;
@@ -133,9 +134,9 @@ impl Session {
     ) -> PyResult<(Checksum, Option<Digest>)> {
         let mut tries = 1;
         loop {
-            let mut filler = self.arena.fill(extent);
-            match py.detach(|| layout.write(digesting, |bytes| filler.append(bytes))) {
-                Ok(meaning) => return Ok((filler.finish(), meaning)),
+            let mut sink = StoreSink(self.arena.fill(extent));
+            match py.detach(|| layout.write(digesting, &mut sink)) {
+                Ok(meaning) => return Ok((sink.0.finish(), meaning)),
                 Err(_) if tries < WRITE_TRIES => tries += 1,
                 Err(error) => {
                     let node = self.owner.node;
@@ -152,8 +153,7 @@ impl Session {
     /// `what` names the value in an error.
     pub fn put(&self, py: Python<'_>, value: Encoded, what: &str) -> PyResult<ObjectRef> {
         let site = self.sites.current(py, None, &self.channel)?;
-        // It is never rebuilt, so there is nothing to compare a digest with.
-        let unsent = self.seal(py, value, INLINE_BYTES - 1, Digesting::Bytes)?.map_err(|full| {
+        let unsent = self.seal(py, value, INLINE_BYTES - 1)?.map_err(|full| {
             errors::store_full(&format!("Could not store {what} on node {}", self.owner.node), &full)
         })?;
         let (value, _inner) = unsent.send();
@@ -166,12 +166,11 @@ impl Session {
     pub fn seal(
         &self,
         py: Python<'_>,
-        value: Encoded,
+        mut value: Encoded,
         carried_bytes: u64,
-        digesting: Digesting,
     ) -> PyResult<Result<Unsent, StoreFull>> {
         let layout = value.layout(py);
-        let size = layout.size();
+        let (size, digesting) = (layout.size(), value.digesting());
         let (payload, checksum, meaning, room) = if size <= carried_bytes {
             let (blob, meaning) = layout.to_blob(digesting);
             let checksum = tenure_store::checksum(&blob);
@@ -187,7 +186,8 @@ impl Session {
         };
         drop(layout);
         let inner: Vec<ResultId> = value.live_handles().collect();
-        let sealed = Sealed { payload, checksum, digest: meaning.unwrap_or(Digest(checksum.0)), inner };
+        let digest = value.digest(py, checksum, meaning)?;
+        let sealed = Sealed { payload, checksum, digest, opaque_type: value.take_opaque_type(), inner };
         Ok(Ok(Unsent { sealed, room, handles: value.into_handles() }))
     }
 
@@ -196,6 +196,16 @@ impl Session {
             Reply::Created { extent: Some(extent), .. } => Ok(extent),
             reply => unreachable!("{reply:?} answers a Create that did not expire"),
         }
+    }
+}
+
+struct StoreSink(Filler);
+
+impl Sink for StoreSink {
+    type Error = io::Error;
+
+    fn append(&mut self, bytes: &[u8], inspect: impl FnMut(&[u8])) -> io::Result<()> {
+        self.0.append_and_inspect(bytes, inspect)
     }
 }
 

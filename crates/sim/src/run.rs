@@ -3,13 +3,15 @@
 //! The faults strike while the drivers work. Then everything heals, and the work must finish. Each driver
 //! reads every handle that it still holds and drops them all, and then every table and store must empty.
 
+use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
-use tenure_core::{Resources, Time};
+use tenure_core::{NodeId, Resources, Time};
 
 use crate::coverage::Coverage;
 use crate::driver_of;
+use crate::oracle::Exemption;
 use crate::plan::{Pace, Plan};
 use crate::process::Process;
 use crate::recording::Recordings;
@@ -32,6 +34,8 @@ const MOST_ACTIONS: u32 = 2_000_000;
 pub struct Report {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
+    /// How many cases needed each exemption.
+    pub exemptions: BTreeMap<Exemption, u64>,
     /// How long the drivers took to come to the end of their programs.
     pub took: Duration,
     /// The most workers that any node had at once.
@@ -74,12 +78,14 @@ fn conduct(mut world: World) -> Report {
     });
     let violation = violation.err();
     let explanation = violation.as_ref().map(|violation| explain(violation, &world)).unwrap_or_default();
-    let mut coverage = world.env.coverage;
+    let (mut coverage, mut exemptions) = (world.env.coverage, BTreeMap::new());
+    world.env.exemptions.into_granted().for_each(|exemption| *exemptions.entry(exemption).or_default() += 1);
     coverage.add("task: rebuilt", rebuilt_by_the_living(&world.machines));
     coverage.add("virtual seconds", world.env.agenda.now().micros / 1_000_000);
     Report {
         violation,
         coverage,
+        exemptions,
         took: world.oracle.history.finished_at - Time::default(),
         most_workers: world.oracle.history.most_workers,
         widest_fan_out: world.transfers.widest_fan_out(),
@@ -108,7 +114,7 @@ fn phases(world: &mut World) -> Checked {
     }
     finish_work(world)?;
     tidy_up(world)?;
-    world.oracle.check_all_ran()
+    world.oracle.check_all_ran(&world.env)
 }
 
 fn rebuilt_by_the_living(machines: &Machines) -> u64 {
@@ -128,7 +134,7 @@ fn pass(span: Duration, world: &mut World) -> Checked {
     if !has_room_for_every_task(world) {
         world.oracle.active_at = end;
     }
-    world.oracle.audit(&world.machines, &world.transfers, &mut world.env)
+    world.oracle.audit(world.plan, &world.machines, &world.transfers, &mut world.env)
 }
 
 /// If not, tasks may be pending with nothing to show for it.
@@ -181,35 +187,37 @@ fn finish_work(world: &mut World) -> Checked {
 fn tidy_up(world: &mut World) -> Checked {
     let began = world.env.now();
     loop {
-        let Some(mess) = leftovers(world).next() else { break };
+        if leftovers(world).next().is_none() {
+            break;
+        }
         let idle = world.env.now() - world.oracle.progress_at.max(began);
-        let loans = if world.oracle.history.a_driver_fell_silent { LOAN_LIMIT } else { Duration::ZERO };
-        ensure!(
-            idle < TIDY_LIMIT + loans && world.env.now() - began < WORK_LIMIT,
-            NoLeftovers,
-            None,
-            "{mess}"
-        );
+        for (node, mess) in leftovers(world).filter(|_| idle >= TIDY_LIMIT) {
+            let may_be_loans = idle < TIDY_LIMIT + LOAN_LIMIT && world.oracle.may_keep_loans(node);
+            let exemption = may_be_loans.then_some(Exemption::LoansOfSilentDriver);
+            ensure!(world.env.exemptions.grant(exemption, node), NoLeftovers, None, "{mess}");
+        }
+        ensure!(world.env.now() - began < WORK_LIMIT, NoLeftovers, None, "the cluster never comes to rest");
         pass(if idle < TIDY_LIMIT { Duration::from_secs(1) } else { Duration::from_secs(60) }, world)?;
     }
     world.machines.running().for_each(|machine| machine.core.validate());
     Ok(())
 }
 
-fn leftovers<'a>(world: &'a World) -> impl Iterator<Item = String> + use<'a> {
+fn leftovers<'a>(world: &'a World) -> impl Iterator<Item = (NodeId, String)> + use<'a> {
     world.machines.running().filter_map(|machine| {
         let (tables, usage) = (machine.core.leftovers(), machine.core.usage());
         let bytes = [usage.store_bytes, usage.disk_bytes, machine.store.disk_bytes()];
         let is_empty =
             tables.is_empty() && bytes == [0; 3] && !machine.processes.values().any(Process::is_busy);
         (!is_empty).then(|| {
-            format!("{:?} has {tables:?}, and bytes in memory, on disk and untrimmed {bytes:?}", machine.id)
+            let node = machine.id;
+            (node, format!("{node:?} has {tables:?}, and bytes in memory, on disk and untrimmed {bytes:?}"))
         })
     })
 }
 
 fn explain(violation: &Violation, world: &World) -> Vec<String> {
-    let mut lines: Vec<_> = leftovers(world).collect();
+    let mut lines: Vec<_> = leftovers(world).map(|(_, mess)| mess).collect();
     for machine in world.machines.running() {
         let known = violation.result.iter().flat_map(|&result| machine.core.explain(result));
         lines.extend(known.map(|line| format!("{:?}: {line}", machine.id)));

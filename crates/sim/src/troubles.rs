@@ -91,6 +91,33 @@ impl Troubles {
         self.end_of(|trouble| trouble.parts(one, other))
     }
 
+    /// When any two of the sites could last not talk, or one of them was last behind with its messages.
+    pub fn hindered_until(&self, sites: &[Site]) -> Time {
+        self.end_of(|trouble| {
+            let is_behind = matches!(trouble, Trouble::Behind(site, _) if sites.contains(&site));
+            is_behind || sites.iter().any(|&one| sites.iter().any(|&other| trouble.parts(one, other)))
+        })
+    }
+
+    /// When the node was last paused, behind, short of disk or cut off from anybody.
+    pub fn troubled_until(&self, node: NodeId) -> Time {
+        self.end_of(|trouble| match trouble {
+            Trouble::Paused(site) | Trouble::Behind(site, _) => site == Site::Node(node),
+            Trouble::Cut { from, to } => {
+                [from, to].iter().any(|end| end.is_none_or(|it| it == Site::Node(node)))
+            }
+            Trouble::DiskFull(full) | Trouble::DiskFailing(full) => full == node,
+            Trouble::HeadDown => false,
+        })
+    }
+
+    /// For how long, between two times, news may have been held up on its way along this path.
+    pub fn worst_delay(&self, path: &[Site], since: Time, until: Time) -> Duration {
+        let parts_any =
+            |trouble: Trouble| path.iter().any(|&one| path.iter().any(|&to| trouble.parts(one, to)));
+        self.total(since, until, parts_any) + path.iter().map(|&site| self.worst_arrears(site, since)).sum()
+    }
+
     /// The furthest behind that it has been since then.
     pub fn worst_arrears(&self, site: Site, since: Time) -> Duration {
         let arrears = self.all.iter().filter_map(|&(trouble, _, end)| match trouble {

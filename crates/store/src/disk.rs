@@ -5,7 +5,7 @@ use std::io;
 use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 
-use memmap2::{Advice, Mmap, MmapMut};
+use memmap2::{Advice, MmapMut};
 use rustix::fs::{FallocateFlags, fadvise, fallocate};
 use rustix::io::{Errno, retry_on_intr};
 use tenure_core::{ALIGNMENT_BYTES, BLOCK_BYTES, Checksum, DiskError, DiskOp, Extent};
@@ -23,11 +23,9 @@ pub struct Loaded(Memory);
 #[derive(Debug)]
 enum Memory {
     /// Under a block, since a process may have only so many mappings. The value is all that follows `start`.
-    Heap {
-        storage: Vec<u8>,
-        start: usize,
-    },
-    Mapped(Mmap),
+    Heap { storage: Vec<u8>, start: usize },
+    /// Writable, so that a library that ignores a read-only flag changes only this copy, and does not crash.
+    Mapped(MmapMut),
 }
 
 impl Loaded {
@@ -79,7 +77,7 @@ impl Arena {
         if !self.read_checked(extent, expected, &mut mapping) {
             return Ok(None);
         }
-        Ok(Some(Loaded(Memory::Mapped(mapping.make_read_only()?))))
+        Ok(Some(Loaded(Memory::Mapped(mapping))))
     }
 
     /// Returns whether `into` now has the expected bytes.

@@ -12,6 +12,7 @@ mod heap;
 mod mapping;
 mod tier;
 mod turnstile;
+mod views;
 
 pub use arena::Arena;
 pub use descriptors::{ForkGuard, reserve_standard_streams};
@@ -19,6 +20,7 @@ pub use disk::{Loaded, classify};
 pub use filler::Filler;
 pub use heap::trim_heap;
 pub use turnstile::Turnstile;
+pub use views::UserView;
 
 use tenure_core::Checksum;
 

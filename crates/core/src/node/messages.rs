@@ -69,6 +69,13 @@ impl Node {
                     owner.cancel(result.seq, how, services);
                 }
             }
+            Message::Acknowledge(results) => {
+                for result in results {
+                    if let Some(owner) = self.owners.get_mut(result.owner) {
+                        owner.acknowledge(result.seq);
+                    }
+                }
+            }
             Message::Hurry { result, rank } => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.hurry(result.seq, rank, services);
@@ -105,6 +112,7 @@ impl Node {
             Message::Denied(round, copies) => services.store.on_denied(round, copies),
             Message::OwnerGone(gone) => {
                 services.store.free_owners(|owner| owner == gone);
+                services.borrows.on_owner_gone(gone, &mut services.cx);
                 self.runner.on_owner_gone(gone, services);
             }
 
@@ -131,7 +139,7 @@ impl Node {
             Message::Pong => self.on_pong(from),
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
             Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
-            Message::PrintsReceived { bytes } => self.prints.on_confirmed(from, bytes),
+            Message::PrintsReceived { bytes } => services.prints.on_confirmed(from, bytes, &mut services.cx),
             Message::Warn(warning) => self.tell_driver(Reply::Warn(warning)),
         }
     }

@@ -116,9 +116,6 @@ impl Placement {
 
     /// Call it before each round of choosing.
     pub fn advance(&mut self, now: Time) {
-        if self.outstanding.is_empty() {
-            self.footprint.on_idle();
-        }
         self.footprint.advance(now, self.fleet.warm_cpus());
     }
 
@@ -259,8 +256,11 @@ impl Placement {
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
         }
-        if !matches!(outcome, Outcome::HandedBack) {
-            self.footprint.on_progress(now);
+        match outcome {
+            // A recalled task is still waiting. If that were forgotten, it would be sent straight back.
+            Outcome::HandedBack => {}
+            _ if self.outstanding.is_empty() => self.footprint.on_idle(),
+            _ => self.footprint.on_progress(now),
         }
         if ran_us > 0 {
             self.stalls.on_returned(turn, ran_us.into(), now);
@@ -389,7 +389,9 @@ impl Placement {
 
     /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
     pub fn has_store_for(&self, template: &Template, size: u64) -> bool {
-        let mut profiles = self.fleet.profiles().chain(self.absentees.profiles());
+        // Nobody restarts a driver.
+        let restarting = self.absentees.profiles().filter(|profile| !profile.has_driver);
+        let mut profiles = self.fleet.profiles().chain(restarting);
         profiles.any(|profile| profile.store_bytes >= size && profile.resources.can_run(&template.needs))
     }
 
@@ -446,6 +448,10 @@ impl Placement {
         self.fleet.seat(node).is_some_and(Seat::is_well)
     }
 
+    pub fn is_avoiding(&self, node: NodeId) -> bool {
+        self.is_shunned(node) || self.fleet.seat(node).is_some_and(|seat| seat.is_slow)
+    }
+
     pub fn is_shunned(&self, node: NodeId) -> bool {
         self.fleet.shunned().contains_key(&node)
     }
@@ -484,13 +490,12 @@ impl Placement {
         self.outstanding.iter().filter(move |(_, lanes)| has_attempts(lanes)).map(|(&node, _)| node)
     }
 
-    /// It looks at every attempt, so it is for rare occasions.
-    pub fn attempts_of(&self, task: ResultId) -> Vec<(NodeId, AttemptId)> {
-        let all = self
-            .outstanding
-            .iter()
-            .flat_map(|(&node, lanes)| lanes.attempts().into_iter().map(move |each| (node, each)));
-        all.filter(|(_, (_, of))| *of == task).map(|(node, (attempt, _))| (node, attempt)).collect()
+    /// Every outstanding attempt, with its runner and its task. There may be many, so it is for rare
+    /// occasions.
+    pub fn attempts(&self) -> impl Iterator<Item = (NodeId, AttemptId, ResultId)> {
+        self.outstanding.iter().flat_map(|(&node, lanes)| {
+            lanes.attempts().into_iter().map(move |(attempt, task)| (node, attempt, task))
+        })
     }
 
     /// The nodes that should be heard from. Hundreds of jobs may be queueing on one that is shared, so

@@ -93,7 +93,8 @@ pub enum Message {
     /// The sender has these copies. Those that are not listed come back in `Denied`.
     Audit(Round, Vec<CopyId>),
     Denied(Round, Vec<CopyId>),
-    /// The owner's process has died, and its node has not.
+    /// The owner's process has died, and its node has not. It goes to the nodes with its copies, attempts or
+    /// loans.
     OwnerGone(OwnerId),
 
     // A worker's node and its job's driver
@@ -127,6 +128,8 @@ pub enum Message {
         bytes: u64,
     },
     Warn(Warning),
+    /// To these results' owner: somebody has been given an error for them, so their failures need no report.
+    Acknowledge(Vec<ResultId>),
 }
 
 /// A download whose source is far slower than its reader's other sources.
@@ -269,6 +272,8 @@ pub enum Reach {
 pub struct Output {
     pub body: Body,
     pub digest: Digest,
+    /// As in [`Sealed`](crate::Sealed).
+    pub opaque_type: Option<Box<str>>,
     /// The runner holds these until `Settled`.
     pub inner: Vec<ResultId>,
 }

@@ -10,8 +10,10 @@ mod inquiry;
 mod limits;
 mod membership;
 mod message;
+mod site_table;
 mod task;
 mod value;
+mod window;
 
 pub use channel::*;
 pub use dossier::*;
@@ -22,5 +24,7 @@ pub use inquiry::*;
 pub use limits::*;
 pub use membership::*;
 pub use message::*;
+pub use site_table::*;
 pub use task::*;
 pub use value::*;
+pub use window::*;

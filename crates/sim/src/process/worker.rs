@@ -91,7 +91,7 @@ impl Worker {
             scene.env.coverage.add("worker: ran ahead", ran_ahead.into());
             return Ok(Some(views));
         }
-        client.send(Request::Done(Ending::Abandoned), scene.env);
+        client.done(Ending::Abandoned, scene);
         Ok(None)
     }
 

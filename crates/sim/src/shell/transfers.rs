@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tenure_core::timing::HICCUP;
-use tenure_core::{CopyId, Download, DownloadError, Event, Extent, NodeId, Time, TransferId, Wanted};
+use tenure_core::{
+    CopyId, Download, DownloadError, Event, Extent, NodeId, ResultId, Time, TransferId, Wanted,
+};
 
 use super::{Bytes, Machine, Machines};
 use crate::agenda::Action;
@@ -42,6 +44,7 @@ struct Transfer {
     began: Time,
     ended: Option<Time>,
     gives_up: Time,
+    has_failed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,12 +88,34 @@ impl Transfers {
             began,
             ended: None,
             gives_up,
+            has_failed: false,
         });
     }
 
     /// Whether a running node is still downloading anything.
     pub fn is_any_under_way(&self, machines: &Machines) -> bool {
         self.0.iter().rev().any(|transfer| transfer.sink == Sink::Writing && machines.is_running(transfer.to))
+    }
+
+    /// Whether a running node has been downloading such a result at any time since then.
+    pub fn has_moved(&self, is_wanted: impl Fn(ResultId) -> bool, since: Time, machines: &Machines) -> bool {
+        self.since(since).any(|it| is_wanted(it.download.copy.result) && machines.is_running(it.to))
+    }
+
+    /// Whether this node has been downloading anything at any time since then.
+    pub fn has_downloaded(&self, node: NodeId, since: Time) -> bool {
+        self.since(since).any(|it| it.to == node)
+    }
+
+    /// Whether a download from this node has taken more than a hiccup since then.
+    pub fn was_slow(&self, source: NodeId, since: Time, now: Time) -> bool {
+        self.since(since).any(|it| it.from == source && it.ended.unwrap_or(now) - it.began >= HICCUP)
+    }
+
+    /// The last part of each download that had not ended by then.
+    fn since(&self, time: Time) -> impl Iterator<Item = &Transfer> {
+        let latest = self.0.iter().filter(|transfer| !matches!(transfer.sink, Sink::Continued(_)));
+        latest.filter(move |transfer| transfer.ended.is_none_or(|ended| ended > time))
     }
 
     /// The most nodes that any one node was asked for bytes by.
@@ -107,13 +132,14 @@ impl Transfers {
         self.0.iter().map(|transfer| (transfer.to, transfer.from)).collect::<BTreeSet<_>>().len()
     }
 
-    /// Whether a download of a value that is owned on this node is taking more than a hiccup, or has just done so.
-    pub fn has_kept_a_reader_waiting(&self, owner: NodeId, now: Time) -> bool {
-        let latest = self.0.iter().filter(|transfer| !matches!(transfer.sink, Sink::Continued(_)));
-        latest.filter(|transfer| transfer.download.copy.result.owner.node == owner).any(|transfer| {
-            let until = transfer.ended.unwrap_or(now);
-            until - transfer.began >= HICCUP && now - until < HICCUP
-        })
+    /// The nodes that have begun to download such a result.
+    pub fn readers_of(&self, is_it: impl Fn(ResultId) -> bool) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter(move |it| is_it(it.download.copy.result)).map(|it| it.to)
+    }
+
+    /// Whether a download of such a result has broken off, or brought damaged bytes.
+    pub fn has_failed(&self, is_it: impl Fn(ResultId) -> bool) -> bool {
+        self.0.iter().any(|it| it.has_failed && is_it(it.download.copy.result))
     }
 
     pub fn upload(&mut self, upload: TransferId, sent: Option<(Extent, Bytes)>, env: &mut Env) -> Checked {
@@ -229,6 +255,7 @@ impl Transfer {
             return;
         }
         (self.sink, self.ended) = (Sink::Ended, Some(env.now()));
+        self.has_failed = matches!(outcome, Err(DownloadError::Broken | DownloadError::Corrupt));
         let Download { transfer: download, copy, into, .. } = self.download;
         let Some(machine) = machines.get_mut(self.to) else { return };
         match outcome {

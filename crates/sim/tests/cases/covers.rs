@@ -119,20 +119,64 @@ fn waits_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
     Script::new(3, steps).at(2.0, death)
 }
 
-#[test]
-fn a_task_is_not_sent_with_an_input_whose_owner_is_known_to_be_dead() {
-    waits_past_the_death_of_an_inputs_owner(crash(1, Plain)).check(|report| {
+fn fails_and_costs_no_worker(script: Script) {
+    script.check(|report| {
         saw(report, "error: owner lost", 1..=1);
         saw(report, "process: killed", ..1);
     });
 }
 
 #[test]
+fn a_task_is_not_sent_with_an_input_whose_owner_is_known_to_be_dead() {
+    for death in [crash(1, Plain), Fault::CrashWorker(1)] {
+        fails_and_costs_no_worker(waits_past_the_death_of_an_inputs_owner(death));
+    }
+}
+
+/// The same, but the task has been sent, and waits on its runner to follow the attempt that makes its other
+/// input.
+fn follows_past_the_death_of_an_inputs_owner(death: Fault) -> Script {
+    let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[0]);
+    let slow = submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
+    let late = submit(task_on(2, [get(0)], value(SMALL, &[])), &[2, 3], &[]);
+    let steps = [put(LARGE, &[]), wrap, get(1), slow, late];
+    Script::new(2, [&steps[..], &[0, 1, 2].map(release), &[get(4), release(4)]].concat()).at(2.0, death)
+}
+
+/// Like the first, but a worker in slot 2 owns the handle inside. If the task runs there too, that is its own
+/// worker.
+fn would_unpack_a_workers_freed_handle(runner: usize) -> Script {
+    let lend = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
+    let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[1]);
+    let slow = submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
+    let late = submit(task_on(runner, [get(0)], value(SMALL, &[])), &[3, 4], &[]);
+    let steps = [lend, get(0), wrap, get(2), slow, late];
+    let steps = [&steps[..], &[0, 1, 2, 3].map(release), &[get(5), release(5)]].concat();
+    Script::new(3, steps).at(2.0, Fault::CrashWorker(1))
+}
+
+#[test]
+fn a_worker_is_not_given_a_long_dead_owners_value_with_its_own_freed_handle_inside() {
+    fails_and_costs_no_worker(would_unpack_a_workers_freed_handle(2));
+}
+
+#[test]
+fn an_attempt_that_waits_on_its_runner_is_taken_back_when_an_inputs_owner_dies() {
+    for death in [crash(1, Plain), Fault::CrashWorker(1)] {
+        fails_and_costs_no_worker(follows_past_the_death_of_an_inputs_owner(death));
+    }
+}
+
+#[test]
 fn a_worker_that_is_given_a_long_dead_owners_value_never_sees_the_gap_inside_it() {
-    waits_past_the_death_of_an_inputs_owner(Fault::CrashWorker(1)).check(|report| {
-        saw(report, "message: holder killed as too late", 1..=1);
-        saw(report, "error: owner lost", 1..=1);
-    });
+    let (from, to) = (Some(Place::Node(1)), Some(Place::Node(0)));
+    let delay_the_news = Fault::Cut { from, to, span: Duration::from_secs(40) };
+    for runner in [2, 3] {
+        would_unpack_a_workers_freed_handle(runner).at(1.9, delay_the_news).check(|report| {
+            saw(report, "message: holder killed as too late", 1..=1);
+            saw(report, "error: owner lost", 1..=1);
+        });
+    }
 }
 
 #[test]
