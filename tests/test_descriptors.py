@@ -57,8 +57,13 @@ def test_a_node_opens_nothing_in_the_place_of_a_closed_standard_stream(site):
         """)
     total, fork_server = driver.read()
     assert total == 0
-    for pid in (node.process.pid, fork_server):
-        assert [os.readlink(f"/proc/{pid}/fd/{number}") for number in range(3)] == [os.devnull] * 3
+
+    def streams(pid):
+        return [os.readlink(f"/proc/{pid}/fd/{number}").partition(":")[0] for number in range(3)]
+
+    assert streams(node.process.pid) == [os.devnull] * 3
+    # The node gives its fork server a pipe for output, and logs what comes through it.
+    assert streams(fork_server) == [os.devnull, "pipe", "pipe"]
 
 
 def test_driver_that_does_not_ignore_sigpipe_outlasts_crashes_of_nodes(site):

@@ -234,7 +234,7 @@ mod tests {
         let mut shelf = Shelf { folder: folder.path().to_owned(), jobs: Vec::new() };
         (0..2).for_each(|_| print(&mut shelf, 1, "6".repeat(1000)));
         shelf.jobs[0].files[0].file.write_all_at(b"7", 1500).unwrap();
-        assert_eq!(search(&shelf, 1).lines.iter().count(), 1);
+        assert_eq!(search(&shelf, 1).lines.items.len(), 1);
     }
 
     #[test]
