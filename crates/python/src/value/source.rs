@@ -10,7 +10,7 @@ use std::sync::Arc;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use tenure_core::{ALIGNMENT_BYTES, Blob, Extent};
-use tenure_store::{Arena, UserView};
+use tenure_store::{Arena, Loaded, UserView};
 
 use crate::channel::{Channel, Pin};
 
@@ -24,6 +24,7 @@ enum Bytes {
         view: UserView,
         _pin: Pin,
     },
+    Loaded(Loaded),
 }
 
 impl Source {
@@ -39,11 +40,16 @@ impl Source {
         })
     }
 
+    pub fn loaded(loaded: Loaded) -> Self {
+        Self(Bytes::Loaded(loaded))
+    }
+
     pub fn bytes(&self) -> &[u8] {
         match &self.0 {
             Bytes::Inline(blob) => blob,
             Bytes::Aligned(storage, range) => &storage[range.clone()],
             Bytes::Pinned { view, .. } => view,
+            Bytes::Loaded(loaded) => loaded.bytes(),
         }
     }
 

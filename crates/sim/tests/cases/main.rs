@@ -6,6 +6,7 @@ mod background;
 mod broken;
 mod busy;
 mod covers;
+mod disks;
 mod drains;
 mod found;
 mod headless;

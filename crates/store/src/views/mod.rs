@@ -35,11 +35,12 @@ enum Memory {
 impl UserView {
     /// Fails if the process has too many mappings.
     pub fn new(arena: &Arena, extent: Extent) -> io::Result<Self> {
-        let (tier, offset) = arena.locate(extent);
-        let shared = if extent.is_on_disk() { None } else { arena.views().shared_mapping(&tier.file) };
+        let (file, offset) = arena.locate(extent);
+        assert!(!extent.is_on_disk(), "{extent:?} must be loaded and checked");
+        let shared = arena.views().shared_mapping(file);
         let memory = match shared {
             Some(mapping) => Memory::Shared(mapping, extent),
-            None => Memory::Private(PrivateMapping::new(&tier.file, offset, extent.len as usize)?),
+            None => Memory::Private(PrivateMapping::new(file, offset, extent.len as usize)?),
         };
         Ok(Self { memory, _arena: arena.clone() })
     }
