@@ -6,6 +6,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [holding](holding.md) | Register on a tick, ask the owner on every read, and keep outputs that contain handles. |
 | [borrowed-inputs](borrowed-inputs.md) | Keep a task's outputs until they have cost as much as its borrowed input, and then the input. |
+| [inherited-tables](inherited-tables.md) | A node goes on serving the results of a worker that it killed to stop one task. |
 | [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
 | [canonical-forms](canonical-forms.md) | Hash the graph of a pickle's objects, and hash arrays and tables without their layout. |
 | [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
@@ -18,8 +19,12 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [writes-through-views](writes-through-views.md) | Make the mapping copy-on-write at the first stray write, rather than map each read. |
 | [lineage](lineage.md) | Cut a history when the value is smaller than it, and otherwise pack it to disk. |
+| [retained-values](retained-values.md) | Arguments and dropped `put`s are lineage too, with an exact total and estimated shares. |
+| [large-calls](large-calls.md) | Large functions and exceptions are values in the store, and wide calls cost linear time. |
 | [small-results](small-results.md) | Results of 1 KiB and more stay where they were made. |
-| [spilling](spilling.md) | Read a spilled value where it lies, and never restore it. |
+| [spilling](spilling.md) | One address space for memory and disk, so that no read waits for room. |
+| [disk-faults](disk-faults.md) | Check the copy that the reader sees, and give no value up for one failed read. |
+| [memory-killer](memory-killer.md) | Charge a task for its subprocesses, and count shared pages once. |
 | [blocked-tasks](blocked-tasks.md) | Bound processes by ranking what blocked tasks wait for, not by killing them. |
 | [starving-tasks](starving-tasks.md) | Queue by job, divide the workers, and let a rebuild inherit what its blocked reader holds. |
 | [memory-bounds](memory-bounds.md) | The figures for what must stay bounded, misses included. |
@@ -42,6 +47,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | For users | |
 |---|---|
 | [shipping-code](shipping-code.md) | Local modules travel by content hash, outside the store. |
+| [descriptors](descriptors.md) | Share a process with code that closes streams, dies of `SIGPIPE` and forks. |
 | [verifying-code](verifying-code.md) | Verify a node's copy of the code in each worker, and let the kernel say when to look again. |
 | [observing](observing.md) | Ask the owners when somebody wants to know, and send the head nothing. |
 | [bounded-answers](bounded-answers.md) | Merge the nodes' answers as they arrive, and ask each only for what could still be kept. |

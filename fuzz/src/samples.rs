@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde::Serialize;
-use tenure_codec::{Arguments, Digesting, Form, Header, Layout, Mention, Plain, Program, Rest, Slot};
+use tenure_codec::{
+    Arguments, Digesting, Form, FunctionPickle, Header, Layout, Mention, Plain, Program, Rest, Slot,
+};
 use tenure_core::*;
 use tenure_link::greeting::{self, Purpose, Rebuff};
 use tenure_link::{PythonVersion, Versions, bulk, control};
@@ -70,7 +72,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("requests", vec![channel(&requests())]),
         ("replies", vec![channel(&replies())]),
         ("packets", vec![encode(&Fork(ProcessId(1))), encode(&ended)]),
-        ("logs", vec![encode(&logged()).repeat(2)]),
+        ("logs", vec![tenure_node::encode_record(&logged()).repeat(2)]),
         ("roster", vec![roster_record(&line).repeat(2), line]),
         ("etcd", vec![ETCD_ANSWER.to_vec()]),
         ("up_record", vec![UP_LINE.to_vec(), b"127.0.0.1:7411,[::1]:1,name:2".to_vec()]),
@@ -124,7 +126,7 @@ fn template() -> Arc<Template> {
 }
 
 fn failure() -> Arc<Failure> {
-    Arc::new(Failure::of(RESULT, Cause::Raised(blob())))
+    Arc::new(Failure::of(RESULT, Cause::Raised { summary: blob(), exception: Some(RESULT.exception()) }))
 }
 
 fn greetings() -> Vec<Vec<u8>> {
@@ -244,7 +246,7 @@ fn calls() -> Vec<Vec<u8>> {
     vec![
         encode(&Program {
             mentions: mentions.clone(),
-            function: b"N.",
+            function: FunctionPickle::Inline(b"N."),
             retry_on: Some(b")."),
             num_returns: 1,
         }),

@@ -13,8 +13,8 @@ use crate::owner::send_acknowledgements;
 use crate::store::{Taker, Unavailable};
 use crate::timing::CONFIRM_OWNERS_EVERY;
 use crate::{
-    Answer, Cause, Extent, Failure, Got, Map, Need, OwnerId, ProcessId, Refusal, Reply, RequestId, ResultId,
-    Sizes, Time, View,
+    Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Map, Need, OwnerId, ProcessId, Refusal, Reply,
+    RequestId, ResultId, Sizes, Time, View,
 };
 
 /// A read that has just put a question to another node outlasts its timeout by this much. Otherwise
@@ -24,14 +24,14 @@ const ROUND_TRIP: Duration = Duration::from_millis(20);
 /// This many of a long read's results are hurried at a time.
 const HURRIED: usize = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ReadId {
     pub process: ProcessId,
     pub request: RequestId,
 }
 
 /// One result of one read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Item {
     pub read: ReadId,
     index: u32,
@@ -65,7 +65,7 @@ struct Read {
 #[derive(Clone, Debug)]
 enum Progress {
     Locating,
-    Fetching,
+    Fetching(Checksum),
     /// A `wait` keeps no view.
     Ready(Option<View>),
 }
@@ -233,7 +233,7 @@ impl Read {
             Answer::Failed(failure) => Err(failure),
             Answer::Refused(refusal) => Err(refusal.into_failure(*result)),
             Answer::Stored(location) => {
-                *progress = Progress::Fetching;
+                *progress = Progress::Fetching(location.copy.checksum);
                 let extent = services.store.acquire(&location, Taker::Read(item), &mut services.cx);
                 if extent.is_none() {
                     self.note_witness(item);
@@ -251,8 +251,13 @@ impl Read {
         services: &mut Services,
     ) -> Result<(), Arc<Failure>> {
         let (result, progress) = &mut self.items[item.index as usize];
+        let &mut Progress::Fetching(checksum) = progress else {
+            unreachable!("{result:?} was not being fetched")
+        };
         let outcome = match extent {
-            Ok(extent) if self.mode == Mode::Get => Ok(Some(View::Mapped(extent))),
+            Ok(extent) if self.mode == Mode::Get => {
+                Ok(Some(View::of(CopyId { result: *result, checksum }, extent)))
+            }
             Ok(extent) => {
                 services.store.unpin(extent);
                 Ok(None)
@@ -319,7 +324,7 @@ impl Read {
         let pins = &mut services.processes.account(process).pins;
         let views = self.items.into_iter().map(|(result, progress)| {
             let Progress::Ready(Some(view)) = progress else { unreachable!("{result:?} is not ready") };
-            if let View::Mapped(extent) = view {
+            if let Some(extent) = view.extent() {
                 pins.add(extent);
             }
             view
@@ -338,8 +343,8 @@ impl Read {
                         Asker::Read(Item { read: id, index }),
                     );
                 }
-                Progress::Ready(Some(View::Mapped(extent))) => services.store.unpin(extent),
-                Progress::Fetching | Progress::Ready(_) => {}
+                Progress::Ready(Some(view)) => services.store.unpin_view(&view),
+                Progress::Fetching(_) | Progress::Ready(None) => {}
             }
         }
     }

@@ -1,11 +1,11 @@
-//! `get` and `wait`. However many handles they are given, each is one request.
+//! `get` and `wait`. However many distinct handles they are given, each is one request.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Cover, Failure, Got, Reply, Request, RequestId, ResultId, View};
+use tenure_core::{Cause, Cover, Failure, Got, Reply, Request, RequestId, ResultId};
 
 use crate::errors::{self, GetTimeoutError};
 use crate::handle::{self, Mention, ObjectRef};
@@ -15,6 +15,10 @@ use crate::value::{self, Source};
 
 pub type Handles<'py> = Vec<Bound<'py, ObjectRef>>;
 
+/// A list of repeats costs its program almost nothing to make, at any length. A node takes a request in one step,
+/// and sends a copy of a small value for each repeat, so a longer list of that kind is asked for in parts.
+const MOST_WITH_REPEATS: usize = 32 << 10;
+
 pub fn get<'py>(
     session: &Session,
     refs: &Bound<'py, PyAny>,
@@ -22,14 +26,42 @@ pub fn get<'py>(
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let (py, timeout) = (refs.py(), timeout(timeout_s)?);
     let handles = handles_in(refs, "get")?;
-    let results = handles.iter().map(|handle| readable(py, handle.get())).collect::<PyResult<Vec<_>>>()?;
-    let reply = session.channel.ask(py, timeout, |request| Request::Get { request, results })?;
-    values(py, session, &handles, reply)
+    if handles.len() <= MOST_WITH_REPEATS || !has_repeats(&handles) {
+        return get_at_once(py, session, &handles, timeout);
+    }
+    // The first request does the waiting, and its values keep the bytes at hand for the rest.
+    let mut seen = FxHashSet::default();
+    let distinct: Vec<_> = handles.iter().filter(|handle| seen.insert(handle.get().id)).cloned().collect();
+    let _at_hand = get_at_once(py, session, &distinct, timeout)?;
+    let mut values = Vec::with_capacity(handles.len());
+    for part in handles.chunks(MOST_WITH_REPEATS) {
+        values.extend(get_at_once(py, session, part, timeout)?);
+    }
+    Ok(values)
+}
+
+fn get_at_once<'py>(
+    py: Python<'py>,
+    session: &Session,
+    handles: &[Bound<'py, ObjectRef>],
+    timeout: Option<Duration>,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    loop {
+        let results =
+            handles.iter().map(|handle| readable(py, handle.get())).collect::<PyResult<Vec<_>>>()?;
+        let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+        let reply = session.channel.ask(py, remaining, |request| Request::Get { request, results })?;
+        if let Some(values) = values(py, session, handles, reply, deadline)? {
+            return Ok(values);
+        }
+        py.check_signals()?;
+    }
 }
 
 /// Starts a `get` whose answer comes to [`Topic::Watched`](crate::channel::Topic::Watched).
-pub fn watch(session: &Session, handle: &ObjectRef) -> PyResult<RequestId> {
-    let (mention, request) = (handle.mention()?, session.channel.new_request());
+pub fn watch(session: &Session, handle: &ObjectRef, request: RequestId) -> PyResult<()> {
+    let mention = handle.mention()?;
     session.channel.mailbox().watch(request);
     match mention {
         Mention::Live(id) => drop(session.channel.post(Request::Get { request, results: vec![id] })),
@@ -38,22 +70,58 @@ pub fn watch(session: &Session, handle: &ObjectRef) -> PyResult<RequestId> {
             session.channel.mailbox().file([Reply::Got { request, got }]);
         }
     }
-    Ok(request)
+    Ok(())
 }
 
-/// What the node's answer to a `Get` of these handles comes to.
+/// What the node's answer to a `Get` of these handles comes to. `None` if a value on disk was unreadable, and
+/// the node must be asked again.
 pub fn values<'py>(
     py: Python<'py>,
     session: &Session,
     handles: &[Bound<'py, ObjectRef>],
     reply: Reply,
-) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    deadline: Option<Instant>,
+) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
     let Reply::Got { got, .. } = reply else { unreachable!("{reply:?} answers a Get") };
     match got {
-        Got::Values(views) => decode_all(py, session, handles, views),
-        Got::Failed(failure) => Err(errors::failed(py, &failure)),
+        Got::Values(views) => {
+            session.sources(py, views)?.map(|sources| decode_all(py, session, handles, sources)).transpose()
+        }
+        Got::Failed(failure) => error_of(py, session, handles, &failure, deadline)?.map(Err).transpose(),
         Got::Expired => Err(timed_out(session, handles)),
     }
+}
+
+/// The error for a failed result that the caller holds. `None` if its exception was unreadable on disk.
+fn error_of(
+    py: Python<'_>,
+    session: &Session,
+    handles: &[Bound<'_, ObjectRef>],
+    failure: &Failure,
+    deadline: Option<Instant>,
+) -> PyResult<Option<PyErr>> {
+    let Some(exception) = failure.exception() else { return Ok(Some(errors::failed(py, failure))) };
+    let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+    let reply =
+        session.channel.ask(py, timeout, |request| Request::Get { request, results: vec![exception] })?;
+    let Reply::Got { got, .. } = reply else { unreachable!("{reply:?} answers a Get") };
+    let source = match got {
+        Got::Values(views) => match session.sources(py, views)? {
+            Some(mut sources) => sources.remove(0),
+            None => return Ok(None),
+        },
+        // The task failed all the same, and the summary says how.
+        Got::Failed(_) => return Ok(Some(errors::failed(py, failure))),
+        Got::Expired => return Ok(Some(timed_out(session, handles))),
+    };
+    let (mentions, cover) = (value::mentions_in(&source)?, Cover::Value(exception));
+    // This process has no hold on a borrowed exception, which the node could prolong until it is listed.
+    let handles = if exception.owner == session.owner || mentions.is_empty() {
+        holds::take(py, &session.channel, &mentions, cover)?
+    } else {
+        Claim::new(&session.channel, mentions, cover).wait(py)?.handles
+    };
+    Ok(Some(errors::raised(failure, &value::decode(py, source, handles)?)))
 }
 
 pub fn wait<'py>(
@@ -106,14 +174,13 @@ enum Inner {
     Claimed(Claim),
 }
 
-/// In three passes: every pin has an owner before anything can fail, and all claims travel together.
+/// In two passes, so that all claims travel together.
 fn decode_all<'py>(
     py: Python<'py>,
     session: &Session,
     handles: &[Bound<'py, ObjectRef>],
-    views: Vec<View>,
+    sources: Vec<Source>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let sources: Vec<_> = views.into_iter().map(|view| session.source(view)).collect();
     let outers = || handles.iter().map(|handle| handle.get().id);
     let inners = outers().zip(&sources).map(|(outer, source)| hold_inner(py, session, outer, source));
     let inners = inners.collect::<PyResult<Vec<_>>>()?;

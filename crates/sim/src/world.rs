@@ -257,6 +257,7 @@ impl<'plan> World<'plan> {
             self.carry_out(node, effect, kills)?;
         }
         self.effects = effects;
+        running(&mut self.machines, node).report_closed_tables(&mut self.env, &mut self.oracle)?;
         self.oracle.polled(node, &self.machines, &self.env)?;
         self.oracle.check_rebuilds(node, &self.machines, &self.transfers, &self.env)
     }
@@ -302,12 +303,16 @@ impl<'plan> World<'plan> {
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 
             Effect::Write(extent, blob) => machine.store.fill(extent, Bytes::Value(oracle.written(blob)?))?,
-            Effect::Read(copy, extent) => machine.read(copy, extent, env, oracle),
+            Effect::Read(copy, extent) => machine.read(copy, extent, env, oracle)?,
             Effect::Trim(extent) => machine.store.trim(extent)?,
             Effect::Disk(op) => machine.start_disk(op, env)?,
 
             Effect::Download(download) => self.transfers.download(machine, download, env)?,
             Effect::Abort(transfer) => self.transfers.ask_to_abort(node, transfer, env),
+            Effect::Upload(transfer, Some(extent)) if machine.store.is_failing(extent, env) => {
+                self.transfers.upload(transfer, None, env)?;
+                env.soon(env.pace.channel, Action::Tell(node, Event::Uploaded(transfer)));
+            }
             Effect::Upload(transfer, extent) => {
                 let sent = extent.map(|extent| machine.store.lock(extent).map(|bytes| (extent, bytes)));
                 self.transfers.upload(transfer, sent.transpose()?, env)?;

@@ -38,8 +38,8 @@ use crate::runner::Runner;
 use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::{
-    CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, Peer, ProcessId, Profile, Remains,
-    ResultId, Sizes, Time, ToHead, Usage,
+    CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
+    Remains, ResultId, Sizes, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -142,7 +142,7 @@ impl Node {
                 store.unpin(extent);
                 self.on_pack_read(copy, bytes);
             }
-            Event::DiskDone { ok } => store.on_disk_done(ok, cx),
+            Event::DiskDone(result) => store.on_disk_done(result, cx),
         }
         self.route_signals();
     }
@@ -244,6 +244,11 @@ impl Node {
     /// Whether this node is the result's owner's, and still counts it as held.
     pub fn is_held(&self, result: ResultId) -> bool {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
+    }
+
+    /// Whether this node still serves the table of a worker that it killed to stop one task.
+    pub fn has_inherited(&self, owner: OwnerId) -> bool {
+        self.owners.get(owner).is_some_and(|owner| owner.is_inherited())
     }
 
     /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.

@@ -10,8 +10,8 @@ use crate::{
 
 impl Node {
     pub(super) fn on_request(&mut self, process: ProcessId, request: Request) {
-        // A doomed worker has no table, and all that it has is taken back when it exits.
-        let Some(owner) = self.owners.of(process) else {
+        // A doomed worker is not listened to, and all that it has is taken back when it exits.
+        let Some(owner) = self.owners.of_running(process) else {
             if let Request::Done(_) = request {
                 self.runner.on_done_late(process);
             }
@@ -21,6 +21,7 @@ impl Node {
         let account = services.processes.account(process);
         match request {
             Request::Define(template) => {
+                owner.on_defined(&template);
                 account.templates.insert(template.id, template);
             }
             Request::Undefine(template) => {
@@ -63,6 +64,7 @@ impl Node {
                     services.processes.unpin(process, extent, &mut services.store);
                 }
             }
+            Request::Unreadable(copy) => services.store.doubt(copy, &mut services.cx),
             Request::Get { request, results } => {
                 self.on_read(ReadId { process, request }, Mode::Get, results.len(), results);
             }
@@ -146,7 +148,7 @@ impl Node {
         by_name: bool,
         mut refused: Vec<(ResultId, Refusal)>,
     ) {
-        if self.owners.of(process).is_none() {
+        if self.owners.of_running(process).is_none() {
             return;
         }
         let Services { cx, borrows, processes, .. } = &mut self.services;

@@ -216,7 +216,7 @@ fn follow(books: &mut Books, leader: Seq, seq: Seq, services: &mut Services) -> 
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
         && task.store_bytes() == 0
-        && ahead.handles().iter().all(|handle| handle.owner == books.results.owner)
+        && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
     if can_follow {
@@ -345,9 +345,11 @@ fn send(
 }
 
 fn is_sole_reader(books: &Books, leader: Seq, follower: &Task) -> bool {
+    let mut inputs = SmallVec::<[_; SMALL_FAN_IN]>::from_slice(follower.inputs());
+    inputs.sort_unstable();
     let mut outputs = books.tasks.get(leader).into_iter().flat_map(|task| task.outputs(leader));
     outputs.all(|output| {
-        let is_read = follower.inputs().contains(&books.results.owner.result(output));
+        let is_read = inputs.binary_search(&books.results.owner.result(output)).is_ok();
         books.results.get(output).is_none_or(|entry| entry.holds == u32::from(is_read))
     })
 }

@@ -14,7 +14,9 @@ use super::results::Results;
 use super::seq_map::SeqMap;
 use crate::context::Services;
 use crate::timing::SLACK;
-use crate::{Answer, AttemptId, Blob, Call, Map, NodeId, Rank, ResultId, Seq, SiteId, Template, Time};
+use crate::{
+    Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Template, Time,
+};
 
 /// A chain that never ends must not stay ahead of everything else for ever.
 const HEAD_START_LIMIT: u64 = 1 << 22;
@@ -26,6 +28,8 @@ const OVERHEAD_BYTES: u64 = 280;
 pub(super) struct Tasks {
     all: SeqMap<Task>,
     bytes: u64,
+    /// The code of a template that has been defined since the last call.
+    new_code_bytes: u32,
     /// How many of them are covering.
     covering: usize,
     /// The covers of attempts that died with their node, and when each ends.
@@ -36,6 +40,8 @@ pub(super) struct Tasks {
 pub(super) struct Task {
     pub template: Arc<Template>,
     pub args: Blob,
+    /// Its template's code, if it is the first call. A program may make a new closure for each.
+    code_bytes: u32,
     /// The inputs, and then the carried handles. A borrowed input with a stand-in counts as carried.
     handles: Box<[ResultId]>,
     inputs: u32,
@@ -55,6 +61,8 @@ pub(super) struct Task {
 pub(super) struct Run {
     pub phase: Phase,
     pub is_rebuild: bool,
+    /// Whether the task had any handle of another owner's when the run began.
+    pub has_borrowed_handles: bool,
     /// The highest rank that blocked tasks which wait for it have passed on.
     pub inherited: Rank,
     /// The size of an input or output that has proved too large for some node's store, or zero.
@@ -71,6 +79,8 @@ pub(super) struct Run {
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
+    /// The failure that it will end with, if what it is securing is an exception.
+    pub raised: Option<Arc<Failure>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,7 +122,7 @@ impl Task {
     }
 
     pub fn bytes(&self) -> u64 {
-        OVERHEAD_BYTES + (self.args.len() + size_of_val(self.inputs())) as u64
+        OVERHEAD_BYTES + u64::from(self.code_bytes) + (self.args.len() + size_of_val(self.inputs())) as u64
     }
 
     pub fn phase(&self) -> Option<Phase> {
@@ -154,6 +164,10 @@ impl Task {
 }
 
 impl Tasks {
+    pub fn on_defined(&mut self, template: &Template) {
+        self.new_code_bytes = template.code.len().try_into().unwrap_or(u32::MAX);
+    }
+
     pub fn insert(&mut self, call: Call, template: Arc<Template>, depth: u16, results: &mut Results) {
         let inputs = call.inputs.len() as u32;
         let head_start = self.head_start(&call, results);
@@ -170,6 +184,7 @@ impl Tasks {
             Task {
                 template,
                 args: call.args,
+                code_bytes: std::mem::take(&mut self.new_code_bytes),
                 handles,
                 inputs,
                 covers: 0,
@@ -247,6 +262,7 @@ impl Tasks {
         let run = Run {
             phase: Phase::Waiting { input: 0 },
             is_rebuild: kind == RunKind::Rebuild,
+            has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
             inherited: Rank::default(),
             store_bytes: 0,
             failures: 0,
@@ -257,6 +273,7 @@ impl Tasks {
             is_acknowledged: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),
+            raised: None,
         };
         assert!(self.task(seq).run.replace(Box::new(run)).is_none(), "task {seq:?} has two runs");
         self.cover(seq, results, services);

@@ -69,7 +69,7 @@ impl Runner {
     pub fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64, services: &mut Services) {
         let worker = self.pool.remove(process, &mut self.slots.queue, services.cx.now);
         let death = match worker.state {
-            State::Doomed(Doom::Unwanted) => Outcome::HandedBack,
+            State::Doomed(Doom::Unwanted | Doom::Stopped) => Outcome::HandedBack,
             State::Doomed(Doom::TooLate(handle)) => Outcome::TooLate(handle),
             // It may have died of something else before the signal came.
             State::Doomed(Doom::OutOfMemory) if matches!(exit, Exit::SIGKILL | Exit::Unknown) => {

@@ -19,8 +19,13 @@ pub struct Failure {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Cause {
-    /// The task raised this exception. Only Python reads it.
-    Raised(Blob),
+    /// The task raised an exception.
+    Raised {
+        /// All of a small exception that has no handles inside, and an abridged form of any other. Only Python reads it.
+        summary: Blob,
+        /// The result whose value is the whole exception. Every result that has this failure holds it.
+        exception: Option<ResultId>,
+    },
     OwnerLost,
     Freed,
     /// A rebuild's digest differed. If the value has this type in it, the two may have been equal even so.
@@ -83,7 +88,7 @@ impl Warning {
         match self {
             Self::Unplaceable { task, .. } | Self::NoWorkers { task, .. } => task.len(),
             Self::UnreadFailure(failure) => match &failure.cause {
-                Cause::Raised(exception) => size_of::<Failure>() + exception.len(),
+                Cause::Raised { summary, .. } => size_of::<Failure>() + summary.len(),
                 _ => size_of::<Failure>(),
             },
             Self::OutputDropped { .. } => 0,
@@ -95,5 +100,9 @@ impl Failure {
     /// A failure that the result's own node is the place of, and no task the cause.
     pub fn of(result: ResultId, cause: Cause) -> Self {
         Self { result, task: None, node: result.owner.node, cause }
+    }
+
+    pub fn exception(&self) -> Option<ResultId> {
+        if let Cause::Raised { exception, .. } = self.cause { exception } else { None }
     }
 }

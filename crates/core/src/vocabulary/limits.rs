@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::{
     Advice, Answer, Attempt, Body, DISK_BYTES, FromHead, Horizon, Input, JobDemand, Load, Location, Member,
-    Message, Need, Outcome, Resources, Template, UNIT,
+    Message, Need, Outcome, Output, Resources, Template, UNIT,
 };
 
 /// The most CPUs that a node may offer. They are multiplied by weights and by times.
@@ -47,11 +47,15 @@ impl Message {
             Self::Define(template) => template.check_limits(),
             Self::Run(attempt) => attempt.check_limits(),
             Self::Ended { outcome: Outcome::Returned { outputs, .. }, .. } => {
-                outputs.iter().try_for_each(|output| match output.body {
-                    Body::Inline(_) => Ok(()),
-                    Body::Stored { size, .. } => check_size(size),
-                })
+                outputs.iter().try_for_each(Output::check_limits)
             }
+            Self::Ended { outcome: Outcome::Raised { exception: Some(exception), .. }, .. } => {
+                exception.check_limits()
+            }
+            Self::Located { answer: Answer::Failed(failure), .. } => require(
+                failure.exception().is_none_or(|exception| exception == failure.result.exception()),
+                "the exception of another task",
+            ),
             Self::Located { result, answer: Answer::Stored(location), .. } => {
                 require(location.copy.result == *result, "the location of another result")?;
                 location.check_limits()
@@ -140,6 +144,15 @@ impl Attempt {
             Input::Stored(location) => location.check_limits(),
             Input::Followed(_) => require(self.follows.is_some(), "an input from a leader that is not named"),
         })
+    }
+}
+
+impl Output {
+    fn check_limits(&self) -> Result<(), Violation> {
+        match self.body {
+            Body::Inline(_) => Ok(()),
+            Body::Stored { size, .. } => check_size(size),
+        }
     }
 }
 

@@ -9,10 +9,10 @@ use pyo3::exceptions::PySystemExit;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use smallvec::SmallVec;
-use tenure_core::{Argument, Assignment, CARRIED_BYTES, Ending, Payload, Request, StoreFull, View};
+use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Request, ResultId, StoreFull, View};
 
 use super::FolderWatch;
-use super::function::Function;
+use super::function::{Function, LargeFunctions};
 use crate::arguments::{self, Decoded};
 use crate::client::Client;
 use crate::errors;
@@ -24,12 +24,13 @@ pub struct Performer<'a> {
     client: &'a Client,
     files: &'a FolderWatch,
     previous: Option<Previous>,
+    large_functions: LargeFunctions,
 }
 
 /// The outputs that the next assignment may read as [`Argument::Previous`].
 struct Previous {
     turn: u64,
-    payloads: SmallVec<[Payload; 1]>,
+    views: SmallVec<[View; 1]>,
 }
 
 /// What a task was given and returned, kept so that dropping it can wait until the channel is corked.
@@ -39,24 +40,26 @@ type Outputs = Result<SmallVec<[Unsent; 1]>, StoreFull>;
 
 impl<'a> Performer<'a> {
     pub fn new(client: &'a Client, files: &'a FolderWatch) -> Self {
-        Self { client, files, previous: None }
+        Self { client, files, previous: None, large_functions: LargeFunctions::default() }
     }
 
     /// Leaves the channel corked. An error ends the worker: the task called exit, or its files went wrong.
     pub fn run(&mut self, py: Python<'_>, function: &mut Function, assignment: Assignment) -> PyResult<()> {
         let Client { session, activity, .. } = self.client;
         let Assignment { turn, task, args, inputs, .. } = assignment;
-        let Some(inputs) = self.sources(turn, inputs) else {
+        let Some(inputs) = self.sources(py, turn, inputs).transpose() else {
             session.channel.post(Request::Done(Ending::Abandoned));
             return Ok(());
         };
         let mut litter = Litter::new();
         self.files.check_before_task(py)?;
         activity.begin(turn, task, function.template.clone());
-        let loaded = function.load(py, session);
+        let loaded = inputs.and_then(|mut inputs| {
+            Ok((function.load(py, session, &mut inputs, &mut self.large_functions)?, inputs))
+        });
         let began = Instant::now();
-        let outcome =
-            loaded.and_then(|callable| execute(session, function, callable, &args, inputs, &mut litter));
+        let outcome = loaded
+            .and_then(|(callable, inputs)| execute(session, function, callable, &args, inputs, &mut litter));
         let ran_us = began.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
         if session.channel.is_open() {
             self.files.check_after_task(py)?;
@@ -72,54 +75,53 @@ impl<'a> Performer<'a> {
         for printed in activity.unfinished_lines(task, &function.template.name) {
             session.channel.post(Request::Print(printed));
         }
+        let send = |unsent: Unsent| {
+            let (sealed, handles) = unsent.send();
+            inner.extend(handles);
+            sealed
+        };
         let ending = match outcome {
-            Ok(Ok(unsent)) => {
-                let send = |unsent: Unsent| {
-                    let (sealed, handles) = unsent.send();
-                    inner.extend(handles);
-                    sealed
-                };
-                Ending::Returned {
-                    outputs: unsent.into_iter().map(send).collect(),
-                    loaded_names: ran.loaded_names,
-                    ran_us,
-                }
-            }
+            Ok(Ok(unsent)) => Ending::Returned {
+                outputs: unsent.into_iter().map(send).collect(),
+                loaded_names: ran.loaded_names,
+                ran_us,
+            },
             Ok(Err(full)) => Ending::NoRoom(full),
             Err(interrupt) if ran.was_interrupted => {
                 drop(interrupt);
                 Ending::Abandoned
             }
             Err(error) if error.is_instance_of::<PySystemExit>(py) => return Err(error),
-            Err(error) => raised(py, function, error)?,
+            Err(error) => {
+                let retry = function.retries(py, &error);
+                let (summary, exception) = pack(py, session, error)?;
+                Ending::Raised { summary, exception: exception.map(send), retry }
+            }
         };
         drop(litter);
-        self.remember(turn, &ending);
+        self.remember(turn, task, &ending);
         session.channel.post(Request::Done(ending));
         drop(inner);
         Ok(())
     }
 
-    /// `None` if one is an output that the last turn did not make. The pins of the others are then ended.
-    fn sources(&mut self, turn: u64, inputs: Vec<Argument>) -> Option<Vec<Source>> {
+    /// `None` if one is unreadable, or is an output that the last turn did not make. Every pin is then ended.
+    fn sources(&mut self, py: Python<'_>, turn: u64, inputs: Vec<Argument>) -> PyResult<Option<Vec<Source>>> {
         let previous = self.previous.take().filter(|previous| previous.turn + 1 == turn);
         let view = |input| match input {
             Argument::View(view) => Some(view),
-            Argument::Previous(index) => Some(match &previous.as_ref()?.payloads[index as usize] {
-                Payload::Bytes(blob) => View::Inline(blob.clone()),
-                Payload::Written(extent) => View::Mapped(*extent),
-            }),
+            Argument::Previous(index) => Some(previous.as_ref()?.views[index as usize].clone()),
         };
         let wanted = inputs.len();
-        let sources: Vec<_> =
-            inputs.into_iter().filter_map(view).map(|view| self.client.session.source(view)).collect();
-        (sources.len() == wanted).then_some(sources)
+        let sources = self.client.session.sources(py, inputs.into_iter().filter_map(view).collect())?;
+        Ok(sources.filter(|sources| sources.len() == wanted))
     }
 
-    fn remember(&mut self, turn: u64, ending: &Ending) {
+    fn remember(&mut self, turn: u64, task: ResultId, ending: &Ending) {
         if let Some(outputs) = ending.followable() {
-            let payloads = outputs.iter().map(|output| output.payload.clone()).collect();
-            self.previous = Some(Previous { turn, payloads });
+            let results = (0..).map(|index| task.owner.result(task.seq.nth(index)));
+            let views = outputs.iter().zip(results).map(|(output, result)| output.view(result)).collect();
+            self.previous = Some(Previous { turn, views });
         }
     }
 }
@@ -155,8 +157,10 @@ fn execute<'py>(
     Ok(Ok(sealed))
 }
 
-fn raised(py: Python<'_>, function: &Function, error: PyErr) -> PyResult<Ending> {
-    let retry = function.retries(py, &error);
+/// An exception's summary, and its value unless the summary says it all or there is no room for it.
+fn pack(py: Python<'_>, session: &Session, error: PyErr) -> PyResult<(Blob, Option<Unsent>)> {
     let packed = py.import("tenure._task_errors")?.call_method1("pack", (error.into_value(py),))?;
-    Ok(Ending::Raised { exception: packed.cast::<PyBytes>()?.as_bytes().into(), retry })
+    let (summary, report): (Bound<'_, PyBytes>, Option<Bound<'_, PyAny>>) = packed.extract()?;
+    let seal = |report| session.seal(py, Encoded::new(&report).ok()?, CARRIED_BYTES).ok()?.ok();
+    Ok((summary.as_bytes().into(), report.and_then(seal)))
 }

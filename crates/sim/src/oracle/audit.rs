@@ -80,6 +80,9 @@ impl Oracle {
     /// gap.
     pub(super) fn excuse_hold(&self, result: ResultId, hold: Hold, env: &Env) -> bool {
         let died = self.history.is_dead(result.owner).then_some(Exemption::OwnerDied);
+        // The handles of a worker that is being killed no longer count, though its table is still served.
+        let is_stopped = hold.process == result.owner && self.history.life(hold.process).is_inherited;
+        let died = died.or(is_stopped.then_some(Exemption::OwnerDied));
         env.exemptions.grant(died.or_else(|| self.why_unlisted(result, hold, env)), (result, hold.process))
     }
 
@@ -233,6 +236,7 @@ impl Oracle {
             if counts(result) && all.insert(result) {
                 let values = self.results.get(&result).into_iter().flat_map(|entry| &entry.values);
                 found.extend(values.flat_map(|value| &value.inner));
+                found.extend(self.exceptions_behind(result));
             }
         }
         all

@@ -75,7 +75,7 @@ impl Oracle {
             Cause::Freed => {
                 return Err(violation!(NeverFreedWhileHeld, origin, "it is held, and reads as freed"));
             }
-            Cause::Raised(_) => {
+            Cause::Raised { .. } => {
                 let was_lent = fate.missed.is_some_and(|given| given.owner != origin.owner);
                 let had_returned = self.results[&origin].handed_out.is_some();
                 ensure!(
@@ -112,7 +112,7 @@ impl Oracle {
             }
         };
         ensure!(is_allowed, ErrorsHaveCause, origin, "nothing that happened allows the error: {fate:?}");
-        let has_run_badly = matches!(failure.cause, Cause::Raised(_) | Cause::WorkerDied { .. });
+        let has_run_badly = matches!(failure.cause, Cause::Raised { .. } | Cause::WorkerDied { .. });
         grant(Exemption::RebuildKeepsFailing, has_run_badly && self.results[&origin].handed_out.is_some());
         Ok(())
     }
@@ -243,7 +243,7 @@ impl Oracle {
     }
 
     /// The result, and all whose values it is made from.
-    fn lineage(&self, result: ResultId) -> Vec<ResultId> {
+    pub(super) fn lineage(&self, result: ResultId) -> Vec<ResultId> {
         let (mut lineage, mut seen, mut next) = (vec![result], FxHashSet::default(), 0);
         while let Some(&result) = lineage.get(next) {
             lineage.extend(
@@ -268,7 +268,7 @@ impl Oracle {
     fn why_never_ran(&self, task: &Call, result: ResultId) -> Option<Exemption> {
         let (entry, owner) = (&self.results[&result], task.id.owner);
         let is_lost = if result.owner == owner && !is_driver(owner) {
-            self.history.is_lost(owner)
+            self.history.is_lost(owner) || self.history.life(owner).is_inherited && entry.announced.is_none()
         } else {
             self.may_be_lost_to(task.id, result)
         };
@@ -306,7 +306,7 @@ impl Oracle {
 
 fn name(cause: &Cause) -> &'static str {
     match cause {
-        Cause::Raised(_) => "error: raised",
+        Cause::Raised { .. } => "error: raised",
         Cause::OwnerLost => "error: owner lost",
         Cause::Freed => "error: freed",
         Cause::Nondeterministic { .. } => "error: nondeterministic",

@@ -17,7 +17,7 @@ const LOCAL_REFUSAL: Duration = Duration::from_secs(1);
 impl Oracle {
     /// Its node has decided to kill a worker. The reason must concern this worker, whatever else has gone
     /// wrong.
-    pub fn killed(&mut self, worker: OwnerId, death: Death, machines: &Machines, env: &Env) -> Checked {
+    pub fn killed(&mut self, worker: OwnerId, death: Death, machines: &Machines, env: &mut Env) -> Checked {
         if !self.history.is_dead(worker) {
             let is_allowed = env.exemptions.grant(self.why_killed(worker, death, machines, env), worker);
             let last_task = self.history.life(worker).ran.last().copied();
@@ -28,7 +28,11 @@ impl Oracle {
                 "{worker:?}, which ran this last, is killed for no reason"
             );
         }
-        self.history.life_mut(worker).is_doomed = true;
+        if machines.get(worker.node).is_some_and(|machine| machine.core.has_inherited(worker)) {
+            self.inherited(worker, env);
+        } else {
+            self.history.life_mut(worker).is_doomed = true;
+        }
         Ok(())
     }
 

@@ -6,9 +6,11 @@
 
 mod audit;
 mod errors;
+mod exceptions;
 mod exemptions;
 mod history;
 mod holds;
+mod inherited;
 mod kills;
 mod packs;
 mod rebuilds;
@@ -301,9 +303,11 @@ impl Oracle {
         let life = self.history.life(process);
         let is_false_start = life.ran.is_empty() && !matches!(death, Death::Killed | Death::WithNode);
         let life = self.history.life_mut(process);
-        (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
         life.was_false_start = is_false_start;
-        life.died_with_node = death == Death::WithNode;
+        if !life.is_inherited {
+            (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
+            life.died_with_node = death == Death::WithNode;
+        }
         self.holds.end_all(process, env.now());
         self.reads.retain(|&(reader, _), _| reader != process);
         Ok(())

@@ -123,8 +123,9 @@ impl Oracle {
     /// The nodes that owned, held or were sent the result, or a value that contains it.
     pub(super) fn nodes_that_had(&self, result: ResultId) -> FxHashSet<NodeId> {
         let contains = |&outer: &ResultId| self.with_all_inside([outer], |_| true).contains(&result);
-        let containers =
-            self.results.iter().filter(|(_, it)| it.values.iter().any(|it| !it.inner.is_empty()));
+        let containers = self.results.iter().filter(|&(&outer, it)| {
+            it.values.iter().any(|it| !it.inner.is_empty()) || self.exceptions_behind(outer).next().is_some()
+        });
         let outers: FxHashSet<_> =
             containers.map(|(&outer, _)| outer).filter(contains).chain([result]).collect();
         let mut nodes: FxHashSet<_> = outers.iter().map(|outer| outer.owner.node).collect();

@@ -56,6 +56,9 @@ impl Plan {
         if rng.u8(..4) == 0 {
             plan.add_long_jobs(&mut rng, &workload);
         }
+        if rng.u8(..5) == 0 {
+            plan.add_disk_faults(&mut rng, drivers, span);
+        }
         plan
     }
 
@@ -63,6 +66,18 @@ impl Plan {
     fn add_long_jobs(&mut self, rng: &mut Rng, workload: &Workload) {
         for program in self.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
             *program = [&[workload.long_job(rng)], &program[..]].concat().into();
+        }
+    }
+
+    /// Only one read is wrong, since two wrong reads of a copy in a row are rightly taken for damage.
+    fn add_disk_faults(&mut self, rng: &mut Rng, drivers: usize, span: Duration) {
+        let mut storm = Storm { rng, drivers, nodes: self.nodes.len() };
+        self.faults.push((up_to(storm.rng, span), Fault::Misread(storm.rng.usize(..storm.nodes))));
+        for _ in 0..storm.rng.usize(..=8) {
+            let slot = storm.rng.usize(..storm.nodes);
+            let fault =
+                if storm.rng.bool() { Fault::DamageDisk(slot) } else { Fault::FailDisk(slot, storm.span()) };
+            self.faults.push((up_to(storm.rng, span * 5 / 4), fault));
         }
     }
 

@@ -13,7 +13,7 @@ use tenure_core::{
 use super::disk::Disk;
 use super::inbox::Inbox;
 use super::memory::Memory;
-use super::store::{Bytes, Store};
+use super::store::Store;
 use crate::agenda::{Action, Alarm};
 use crate::env::Env;
 use crate::oracle::Oracle;
@@ -41,6 +41,8 @@ pub struct Machine {
     pub inbox: Inbox<Incarnation, Event>,
     /// A worker stays until the core has been told that it exited.
     pub processes: BTreeMap<ProcessId, Process>,
+    /// The workers whose tables it serves, though it has killed them.
+    inherited: Vec<OwnerId>,
     /// Set once it is told to drain.
     pub restart_after: Option<Duration>,
     /// No two clocks agree.
@@ -83,6 +85,7 @@ impl Machine {
             memory: Memory::new(id, env.now()),
             inbox: Inbox::default(),
             processes: BTreeMap::new(),
+            inherited: Vec::new(),
             restart_after: None,
             clock_offset,
             alarm,
@@ -176,8 +179,8 @@ impl Machine {
         }
     }
 
-    pub fn read(&mut self, copy: CopyId, extent: Extent, env: &mut Env, oracle: &mut Oracle) {
-        let is_intact = self.store.peek(extent) == Some(Bytes::Value(copy.checksum));
+    pub fn read(&mut self, copy: CopyId, extent: Extent, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let is_intact = self.store.read(extent, copy.checksum, env)?.is_ok();
         self.answers.push_back(Event::Read(
             copy,
             extent,
@@ -185,6 +188,7 @@ impl Machine {
         ));
         env.soon(env.pace.poll, Action::Answers(self.id));
         env.coverage.count("pack: read");
+        Ok(())
     }
 
     pub fn report_answers(&mut self, env: &mut Env) {
@@ -206,7 +210,15 @@ impl Machine {
         if let Some(worker) = self.processes.get_mut(&process) {
             worker.deafen();
             env.soon(env.pace.channel, Action::Die(id, death));
+            if self.core.has_inherited(id) {
+                self.inherited.push(id);
+            }
         }
+    }
+
+    pub fn report_closed_tables(&mut self, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let mut closed = self.inherited.extract_if(.., |owner| !self.core.has_inherited(*owner));
+        closed.try_for_each(|owner| oracle.closed_inherited(owner, env))
     }
 
     /// The next thing that a process said, or else the news of its death.
@@ -219,6 +231,8 @@ impl Machine {
                 self.processes.remove(&id.process);
                 oracle.history.mourned(id, env.now());
             }
+            // A node does not listen to a worker that it is killing, though it may go on serving its table.
+            Event::Request(..) if self.core.has_inherited(id) => {}
             Event::Request(_, request) => oracle.heard(id, request, env.now()),
             _ => {}
         }
@@ -277,6 +291,7 @@ impl Machines {
                 .with_process(process, env, oracle, |process, scene| process.die(Death::WithNode, scene))?;
             oracle.history.mourned(OwnerId { node, process }, env.now());
         }
+        machine.inherited.iter().for_each(|&owner| oracle.lost_inherited_with_node(owner, env.now()));
         self.all[node.0 as usize - 1] = State::Stopped(machine.slot, manner);
         Ok(())
     }

@@ -27,6 +27,8 @@ pub enum Keep {
 #[derive(Debug)]
 pub enum Question {
     Get(Vec<Handle>, Keep),
+    /// The exception of a failed result that the thread still holds.
+    Exception(ResultId),
     Wait {
         results: Vec<ResultId>,
         enough: usize,
@@ -128,6 +130,10 @@ impl Thread {
             (Question::Get(handles, keep), Reply::Got { got, .. }) => {
                 let asked = scene.oracle.answered(client.id, request, &got, scene.env)?;
                 match got {
+                    Got::Values(views) if !client.load(&views, scene)? => {
+                        let timeout = (keep == Keep::Nothing).then_some(Duration::ZERO);
+                        self.get(handles, timeout, client, scene)
+                    }
                     Got::Values(views) => self.got(&handles, &views, keep, client, scene)?,
                     Got::Failed(failure) => {
                         let given = handles.iter().find(|it| it.was_given && it.result == failure.result);
@@ -136,11 +142,18 @@ impl Thread {
                             .into_iter()
                             .for_each(|(task, it)| scene.oracle.missed(task, it.result));
                         self.abort(Abort::Raised);
+                        if let Some(exception) = failure.exception() {
+                            let get = |request| Request::Get { request, results: vec![exception] };
+                            self.questions.push((client.ask(get, scene.env), Question::Exception(exception)));
+                        }
                     }
                     Got::Expired => {
                         ensure!(may_expire, ShellContract, asked, "a read expired unasked");
                     }
                 }
+            }
+            (Question::Exception(exception), Reply::Got { got, .. }) => {
+                self.got_exception(exception, got, client, scene)?
             }
             (Question::Wait { results, enough }, Reply::Waited { ready, .. }) => {
                 let is_sound = ready.is_sorted_by(|a, b| a < b) && (may_expire || ready.len() >= enough);
@@ -193,6 +206,26 @@ impl Thread {
         match keep {
             Keep::All => self.views.extend(pinned),
             Keep::Nothing => client.unpin(pinned, scene),
+        }
+        Ok(())
+    }
+
+    fn got_exception(
+        &mut self,
+        exception: ResultId,
+        got: Got,
+        client: &mut Client,
+        scene: &mut Scene,
+    ) -> Checked {
+        let Got::Values(views) = got else {
+            return scene.oracle.missed_exception(client.id, exception, &got, scene.env);
+        };
+        scene.env.coverage.count("get: exception");
+        let mut pinned = Vec::new();
+        let value = client.read(exception, &views[0], &mut pinned, scene)?;
+        client.unpin(pinned, scene);
+        if !value.inner.is_empty() {
+            self.hold(value.inner.clone(), Cover::Value(exception), Keep::Nothing, client, scene.env);
         }
         Ok(())
     }
