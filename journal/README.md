@@ -9,6 +9,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
 | [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
 | [giving-up](giving-up.md) | With no head a worker's read fails in time too, and what it makes of that waits for the verdict. |
+| [verdicts](verdicts.md) | What a head needs before it declares a member dead, and what members do meanwhile. |
 | [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
 | [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
 

@@ -390,5 +390,5 @@ door. 592, 595, 598 and 601 had standbys, and 593, 596, 599 and 602 the crowd. T
 
 | What | Verdict |
 |---|---|
-| Seed 594: a worker got `OwnerLostError` for a live driver, on which there was no verdict. | **Open.** The head had been paused for 5.8 s, and does not vouch until 6 s after it wakes. The read gave up 5 s into those, with the head in touch. The owner had been cut off from the worker's node for 7 s, until 3 s before, while that node was throttled and two possible relays restarted. That it went unproven for 8 s is inferred: the logs do not show pings. The task's handle had already been read, rightly, so the error counted for nothing. The core means to do this, and the guarantees now say so, but the judge does not allow it and was left as it is. The cure would be for a head to say whom it has heard from since it woke. 6dfd28f has no part in it. |
+| Seed 594: a worker got `OwnerLostError` for a live driver, on which there was no verdict. | **Fixed since** ([verdicts.md](verdicts.md)). The head had been paused for 5.8 s, and did not vouch until 6 s after it wakes. The read gave up 5 s into those, with the head in touch. The owner had been cut off from the worker's node for 7 s, until 3 s before, while that node was throttled and two possible relays restarted. That it went unproven for 8 s is inferred: the logs do not show pings. The task's handle had already been read, rightly, so the error counted for nothing. The core means to do this, and the guarantees now say so, but the judge does not allow it and was left as it is. The cure would be for a head to say whom it has heard from since it woke. 6dfd28f has no part in it. |
 | 6dfd28f: can the early `Freed` reach a read that holds the result? | No, by reading. A borrower believes only a refusal to list it, and otherwise asks again. The owner's own process gets the refusal in the same turn, before it can come by a new handle. The commit's case fails without it. |

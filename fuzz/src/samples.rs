@@ -53,6 +53,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         span: tenure_core::timing::HEARTBEAT,
         usage: Usage::default(),
         strangers: vec![(NODE, Some(peer()))],
+        unreachable: vec![NODE],
     };
     let status = FromHead::Status(vec![(member(), Usage::default())]);
     vec![

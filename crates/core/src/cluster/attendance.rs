@@ -213,13 +213,15 @@ impl Attendance {
     }
 
     /// Whether any node that is running has had the time that it is allowed, to make itself known.
-    pub fn vouches(&self) -> bool {
+    pub fn knows_every_member(&self) -> bool {
         self.listened >= VERDICT_AFTER
     }
 
-    /// Whether its verdicts are on time. After a pause they are late by that much, for a while.
-    pub fn is_punctual(&self) -> bool {
-        self.listened - self.lapsed >= VERDICT_AFTER
+    /// Whether a verdict on this node would be on time. After a lapse it would be late by that much, unless the
+    /// node has been heard since. What is read in the first moments may have waited out the lapse, and does not count.
+    pub fn vouches_for(&self, node: NodeId, now: Time) -> bool {
+        now - self.ticked < OWN_PAUSE
+            && self.lives.get(&node).is_some_and(|life| life.heard >= self.lapsed + HEARTBEAT)
     }
 
     pub fn ticked(&self) -> Time {
@@ -232,7 +234,7 @@ impl Attendance {
 
     /// `None` if this head knows better for itself.
     fn hearsay(&mut self, about: Incarnation) -> Option<&mut Hearsay> {
-        let (since, is_new) = (self.listened, !self.vouches());
+        let (since, is_new) = (self.listened, !self.knows_every_member());
         match &mut self.life(about)?.contact {
             Contact::Awaited(hearsay) if is_new => Some(hearsay.get_or_insert(Hearsay {
                 since,

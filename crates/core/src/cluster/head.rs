@@ -127,7 +127,7 @@ impl Head {
         match event {
             HeadEvent::Received(connection, message) => {
                 self.attendance.hear_somebody(now);
-                self.on_message(connection, message);
+                self.on_message(connection, message, now);
             }
             HeadEvent::Closed(connection) => self.on_closed(connection),
             HeadEvent::Gone(incarnation) => self.condemn(incarnation, Verdict::Gone),
@@ -171,7 +171,7 @@ impl Head {
         self.attendance.hears_most(now)
     }
 
-    fn on_message(&mut self, connection: ConnectionId, message: ToHead) {
+    fn on_message(&mut self, connection: ConnectionId, message: ToHead, now: Time) {
         let sender = self.listeners.get(&connection).copied();
         match (message, sender) {
             (ToHead::Hello(hello), _) => self.on_hello(connection, hello),
@@ -188,14 +188,15 @@ impl Head {
                 self.listeners.remove(&connection);
                 self.condemn(sender, Verdict::Gone);
             }
-            (ToHead::Heartbeat { span, usage, strangers }, Some(sender)) => {
+            (ToHead::Heartbeat { span, usage, strangers, unreachable }, Some(sender)) => {
                 self.attendance.hear_beat(sender, connection, span, usage);
                 if self.stage > Stage::Listening {
                     self.introduce(connection, strangers);
                 }
                 let quiet = if self.witnesses_wanted > 0 { self.quiet.clone() } else { Vec::new() };
                 self.witnesses_wanted = self.witnesses_wanted.saturating_sub(1);
-                self.send(connection, FromHead::Ack { vouches: self.attendance.is_punctual(), quiet });
+                let vouched = unreachable.into_iter().filter(|&node| self.attendance.vouches_for(node, now));
+                self.send(connection, FromHead::Ack { vouched: vouched.collect(), quiet });
             }
             (_, None) => {}
         }
@@ -263,7 +264,10 @@ impl Head {
 
     /// A new horizon condemns whoever is not known, so every node must have had its time to call.
     fn forget_the_dead(&mut self, now: Time) {
-        if now >= self.forget_at && self.attendance.vouches() && self.bulletin.due(&self.roster).is_none() {
+        if now >= self.forget_at
+            && self.attendance.knows_every_member()
+            && self.bulletin.due(&self.roster).is_none()
+        {
             self.forget_at = now + self.remembrance;
             if let Some(horizon) = self.roster.horizon_beyond_the_dead() {
                 self.roster.raise(horizon);
@@ -301,7 +305,7 @@ impl Head {
         for (node, peer) in strangers {
             if let Some(peer) = peer {
                 self.learn(Member { peer, profile: None, verdict: None });
-            } else if self.roster.get(node).is_none() && self.attendance.vouches() {
+            } else if self.roster.get(node).is_none() && self.attendance.knows_every_member() {
                 let nowhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
                 let peer = Peer { incarnation: Incarnation { node, number: 0 }, address: nowhere };
                 self.learn(Member { peer, profile: None, verdict: Some(Verdict::Silent) });

@@ -19,8 +19,6 @@ pub(crate) struct Membership {
     profile: Arc<Profile>,
     standing: Standing,
     connection: Option<Connection>,
-    /// When a head last vouched, on any connection.
-    vouched: Option<Time>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
 }
@@ -37,7 +35,6 @@ struct Connection {
     beat: Time,
     /// Beats since the head last spoke. They are counted, not timed, in case this node is the one paused.
     unanswered: u32,
-    vouches: bool,
 }
 
 impl Membership {
@@ -47,7 +44,6 @@ impl Membership {
             profile: Arc::new(profile),
             standing: Standing::New,
             connection: None,
-            vouched: None,
             quiet: Default::default(),
         }
     }
@@ -56,15 +52,8 @@ impl Membership {
         self.standing == Standing::Admitted
     }
 
-    /// Whether a head is in touch that would have given its verdict on any long-silent node.
-    /// A connection that is merely being made again does not count as the head's absence.
-    pub fn head_vouches(&self, now: Time) -> bool {
-        self.connection.as_ref().is_some_and(|connection| connection.vouches)
-            || self.vouched.is_some_and(|vouched| now - vouched < HEAD_SILENCE)
-    }
-
     pub fn on_connected(&mut self, cx: &mut Context) {
-        self.connection = Some(Connection { beat: cx.now, unanswered: 0, vouches: false });
+        self.connection = Some(Connection { beat: cx.now, unanswered: 0 });
         self.say_hello(cx);
     }
 
@@ -85,10 +74,9 @@ impl Membership {
     pub fn on_message(&mut self, message: &FromHead, cx: &mut Context) {
         if let Some(connection) = &mut self.connection {
             connection.unanswered = 0;
-            if let FromHead::Ack { vouches, quiet } = message {
+            if let FromHead::Ack { vouched, quiet } = message {
                 self.quiet = (quiet.clone(), cx.now);
-                connection.vouches = *vouches;
-                self.vouched = vouches.then_some(cx.now);
+                vouched.iter().for_each(|&node| cx.suspicion.on_vouched(node, cx.now));
             }
         }
     }
@@ -119,7 +107,8 @@ impl Membership {
         let span = cx.now - std::mem::replace(&mut connection.beat, cx.now);
         let unknown = cx.unsent().filter(|&node| cx.roster.get(node).is_none());
         let strangers = unknown.chain(cx.roster.unconfirmed()).map(|node| (node, cx.roster.peer(node)));
-        let heartbeat = ToHead::Heartbeat { span, usage, strangers: strangers.collect() };
+        let unreachable = cx.suspicion.unreachable(cx.now).collect();
+        let heartbeat = ToHead::Heartbeat { span, usage, strangers: strangers.collect(), unreachable };
         cx.effects.push(Effect::ToHead(heartbeat));
     }
 

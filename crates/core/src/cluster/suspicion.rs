@@ -10,11 +10,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::arrears::Arrears;
-use crate::timing::{LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
+use crate::timing::{HEAD_SILENCE, LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
 use crate::{NodeId, Time};
 
 /// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
 const FRESH: Duration = PING_AFTER.saturating_mul(2);
+
+/// The head is asked about a peer that has been unproven for this long, well before any read gives up on it.
+const ASK_HEAD_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
@@ -28,6 +31,8 @@ struct Watch {
     unproven_since: Time,
     /// Until then, more of its messages may be waiting unread, ahead of its answer.
     talking_until: Time,
+    /// Until then, the head's verdict can be waited for.
+    vouched_until: Time,
     stage: Stage,
 }
 
@@ -128,6 +133,24 @@ impl Suspicion {
             .map(|(&node, _)| node)
     }
 
+    /// Those to ask the head about.
+    pub fn unreachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let unproven = self.watches.iter().filter(move |(_, it)| now - it.unproven_since >= ASK_HEAD_AFTER);
+        unproven.map(|(&node, _)| node)
+    }
+
+    /// The head would give its verdict in time if the node died. That is believed until the head counts as absent.
+    pub fn on_vouched(&mut self, node: NodeId, now: Time) {
+        if let Some(watch) = self.watches.get_mut(&node) {
+            watch.vouched_until = now + HEAD_SILENCE;
+        }
+    }
+
+    /// Those that are [`unproven_for`](Self::unproven_for) this long, and for which no head vouches either.
+    pub fn missing_for(&self, span: Duration, now: Time) -> impl Iterator<Item = NodeId> {
+        self.unproven_for(span, now).filter(move |node| now >= self.watches[node].vouched_until)
+    }
+
     pub fn note_arrears(&mut self, waited: Duration, now: Time) {
         self.arrears.note(waited, now);
     }
@@ -171,6 +194,7 @@ impl Suspicion {
             // This clock has a promise to keep, and arrears may last for ever, so only a pause stops it.
             if gap >= OWN_PAUSE {
                 watch.unproven_since = now.min(watch.unproven_since + missed);
+                watch.vouched_until = (now + HEAD_SILENCE).min(watch.vouched_until + missed);
             }
         }
     }
@@ -178,7 +202,13 @@ impl Suspicion {
 
 impl Watch {
     fn new(since: Time) -> Self {
-        Self { silent_since: since, unproven_since: since, talking_until: since, stage: Stage::Waiting }
+        Self {
+            silent_since: since,
+            unproven_since: since,
+            talking_until: since,
+            vouched_until: since,
+            stage: Stage::Waiting,
+        }
     }
 
     fn is_suspect(&self) -> bool {

@@ -1,4 +1,5 @@
-//! Promise 4 with no head to give a verdict: a read gives up on an owner that has long been silent.
+//! Promise 4 with no head to give a verdict: a read gives up on an owner that has long been silent, unless a
+//! head vouches for that owner.
 //!
 //! That is a guess, so nothing that lasts may follow from it. A pending task goes on waiting for its input, and what
 //! a worker makes of the error does not count (`runner/doubts.rs`).
@@ -26,10 +27,7 @@ impl Node {
     pub(super) fn presume_losses(&mut self) {
         let Self { services: Services { cx, borrows, locator, .. }, reads, runner, bearings, .. } = self;
         bearings.take(reads.readers().filter_map(|process| runner.job_of(process)), cx);
-        let mut lost = Vec::new();
-        if !self.membership.head_vouches(cx.now) {
-            lost.extend(cx.suspicion.unproven_for(PRESUME_LOST_AFTER, cx.now));
-        }
+        let lost: Vec<_> = cx.suspicion.missing_for(PRESUME_LOST_AFTER, cx.now).collect();
         for &node in &lost {
             let now = cx.now;
             let may_give_up = |read: ReadId| match runner.job_of(read.process) {

@@ -154,6 +154,8 @@ pub enum ToHead {
         span: Duration,
         usage: Usage,
         strangers: Vec<(NodeId, Option<Peer>)>,
+        /// The peers that have left the sender's pings unanswered for some seconds.
+        unreachable: Vec<NodeId>,
     },
     Leave,
     /// Needs no `Hello`. Answered by `Status`.
@@ -169,10 +171,11 @@ pub enum FromHead {
     News(Vec<Member>),
     /// The receiver has been sent every live line below it.
     Horizon(Horizon),
-    /// Answers a heartbeat. `vouches` is whether the head has listened long enough to know who lives.
-    /// `quiet` is for the next head: who has been silent, and how long. Only a few nodes are given it.
+    /// Answers a heartbeat.
     Ack {
-        vouches: bool,
+        /// Those of its `unreachable` peers on which the head would give a verdict in time, if they died.
+        vouched: Vec<NodeId>,
+        /// For the next head: who has been silent, and how long. Only a few nodes are given it.
         quiet: Vec<(Incarnation, Duration)>,
     },
     Status(Vec<(Member, Usage)>),

@@ -16,3 +16,4 @@ mod quiet;
 mod script;
 mod seeds;
 mod trees;
+mod verdicts;
