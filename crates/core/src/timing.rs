@@ -41,6 +41,14 @@ pub const HICCUP: Duration = millis(1_000);
 /// The head's verdict comes after this much silence. It is most of promise 4's 10 seconds.
 pub const VERDICT_AFTER: Duration = millis(6_000);
 
+/// A network cut may last this long before silence across it is taken for death. That applies to a head that is cut
+/// off from most members, and to a member that only its peers can reach.
+pub const LONGEST_CUT: Duration = millis(300_000);
+
+/// With no head to give a verdict, what only a silent peer holds moves to disk once it has left a ping unanswered for
+/// this long. The ping may come 8 s into the silence, if the head is lost just before its verdict, which makes 20 s.
+pub const PARK_SILENT_AFTER: Duration = millis(12_000);
+
 /// With no head to give a verdict, a reader gives up on an owner after this much silence.
 pub const PRESUME_LOST_AFTER: Duration = millis(8_000);
 

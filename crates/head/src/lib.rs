@@ -101,7 +101,7 @@ impl HeadServer {
                 tokio::select! {
                     biased;
                     _ = stopped => {}
-                    () = office.hold(&lobby, credentials) => {}
+                    () = office.hold(&lobby, host, credentials) => {}
                 }
             });
         })?;

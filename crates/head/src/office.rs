@@ -2,7 +2,7 @@
 //!
 //! Each term starts a new core from what was saved, so nothing that a deposed head believed survives.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use tenure_core::Origin;
 use tenure_core::election::Deposed;
@@ -40,16 +40,17 @@ impl Office {
     }
 
     /// For ever.
-    pub(crate) async fn hold(self, lobby: &Lobby, credentials: Credentials) {
+    pub(crate) async fn hold(self, lobby: &Lobby, host: IpAddr, credentials: Credentials) {
         match self {
             Self::Sole(origin, term) => {
-                let Err(_) = Shell::new(origin, term, credentials).run(lobby).await;
+                let Err(_) = Shell::new(origin, host, term, credentials).run(lobby).await;
                 unreachable!("a head with no standbys is never deposed");
             }
             Self::Shared(mut contender) => loop {
                 lobby.stranded().await;
                 if let Some((term, origin)) = contender.step().await {
-                    let Err(why) = Shell::new(origin, Box::new(term), credentials.clone()).run(lobby).await;
+                    let Err(why) =
+                        Shell::new(origin, host, Box::new(term), credentials.clone()).run(lobby).await;
                     match why {
                         Deposed::Replaced => warn!("this head stands by: another head has taken over"),
                         Deposed::InDoubt => {

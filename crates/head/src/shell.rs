@@ -4,11 +4,12 @@
 //! at `Hello` when it is able.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::election::Deposed;
-use tenure_core::timing::REMEMBRANCE;
+use tenure_core::timing::{LONGEST_CUT, REMEMBRANCE};
 use tenure_core::{
     ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
     RosterRecord, Time,
@@ -16,7 +17,7 @@ use tenure_core::{
 use tenure_link::{ArrearsGauge, Credentials, is_gone};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::lobby::Lobby;
 use crate::term::Term;
@@ -50,10 +51,10 @@ pub(crate) struct Shell {
 }
 
 impl Shell {
-    pub(crate) fn new(origin: Origin, term: Box<dyn Term>, credentials: Credentials) -> Self {
+    pub(crate) fn new(origin: Origin, host: IpAddr, term: Box<dyn Term>, credentials: Credentials) -> Self {
         let (post, inbox) = mpsc::channel(INBOX_EVENTS);
         Self {
-            core: Head::new(HeadConfig { origin, remembrance: REMEMBRANCE }, Time::default()),
+            core: Head::new(HeadConfig { origin, host, remembrance: REMEMBRANCE }, Time::default()),
             started: Instant::now(),
             term,
             credentials,
@@ -75,7 +76,9 @@ impl Shell {
                 self.go_on()?;
             }
             self.core.note_arrears(self.now(), arrears.measure(Instant::now().into_std()));
+            let withheld_verdicts = self.core.withholds_verdicts();
             let next_poll = self.core.poll(self.now(), &mut effects);
+            log_quorum(withheld_verdicts, self.core.withholds_verdicts());
             self.go_on()?;
             effects.drain(..).try_for_each(|effect| self.carry_out(effect))?;
             let until_poll = Duration::from_micros(next_poll.micros).saturating_sub(self.started.elapsed());
@@ -137,6 +140,17 @@ impl Shell {
                 let _ = post.send(Inbound::Probed { node: peer.incarnation, gone }).await;
             });
         }
+    }
+}
+
+fn log_quorum(withheld_verdicts: bool, withholds_verdicts: bool) {
+    match (withheld_verdicts, withholds_verdicts) {
+        (false, true) => warn!(
+            "this head hears too few members, so it declares none dead for silence for {} s; check its network",
+            LONGEST_CUT.as_secs()
+        ),
+        (true, false) => info!("this head declares silent members dead again"),
+        _ => {}
     }
 }
 

@@ -32,6 +32,8 @@ impl Coverage {
             Message::Copied(copy) | Message::Free(copy) if copy.result.seq.0 >= 1 << 63 => {
                 "message: of a stand-in"
             }
+            Message::ProbeAck(_) => "message: indirect probe answered",
+            Message::Park(_) => "message: park",
             Message::Doubt(_) => "message: doubt",
             Message::Crawling(_) => "message: crawling",
             Message::Divert { .. } => "message: divert",

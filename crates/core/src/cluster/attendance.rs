@@ -1,20 +1,36 @@
 //! How long each live node has been silent to the head.
 //!
-//! Silence is measured on a clock that runs only while the head can hear, so its own pause, outage, arrears
-//! or cut counts against nobody. A new head carries on from its forerunner's count, which the nodes bring it.
+//! Silence is measured on a clock that runs only while the head can listen, so its own pause, outage or arrears
+//! count against nobody. A new head carries on from its predecessor's count, which the nodes bring it.
+//!
+//! The head's own view is not enough for a verdict. It asks other members to probe the silent one (SWIM's indirect
+//! probe), and gives no verdict while it is in a minority (`quorum.rs`).
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use super::arrears::Arrears;
-use crate::timing::{HEARTBEAT, OWN_PAUSE, VERDICT_AFTER};
-use crate::{ConnectionId, Incarnation, NodeId, Peer, Time, Unheard, Usage};
+use super::quorum::{Census, Quorum};
+use crate::timing::{HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
+use crate::{ConnectionId, FromHead, Incarnation, NodeId, Peer, ProbeStamp, Time, Unheard, Usage};
 
 /// A node that has been silent this long has missed a heartbeat, and is quiet.
 const QUIET_AFTER: Duration = HEARTBEAT.saturating_mul(2);
 
-/// A head that has heard nobody for this long is the one that is cut off.
-const DEAF_AFTER: Duration = HEARTBEAT.saturating_mul(3);
+/// A member that has been silent this long no longer counts towards the head's quorum. Any sooner, and a hiccup would
+/// restart every clock. Any later, and a cut that does not strike everybody at once could cause verdicts.
+const UNHEARD_AFTER: Duration = VERDICT_AFTER.checked_div(2).unwrap();
+
+/// Other members probe a node that has been silent this long, which leaves them time to dial it.
+const PROBE_INDIRECTLY_AFTER: Duration = Duration::from_secs(2);
+
+/// How many members are asked to probe a silent one. Each is on a different machine.
+const PROBERS: usize = 3;
+
+/// They are chosen from this many members after it in the roster. So the same ones are asked each time, and none is
+/// asked about more than this many, however much of the fleet is silent.
+const PROBER_CANDIDATES: usize = 64;
 
 const PROBE_INTERVAL: Duration = HEARTBEAT.saturating_mul(3);
 
@@ -29,19 +45,23 @@ const GATHERING_TAKES: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
 pub(super) struct Attendance {
+    host: IpAddr,
     lives: BTreeMap<NodeId, Life>,
     /// How long this head has run, less its own pauses.
     awake: Duration,
     /// How much of that it has been able to hear.
     listened: Duration,
-    /// On that clock, when it last missed some time.
+    /// On that clock, when it last missed some time, or restarted the members' clocks.
     lapsed: Duration,
+    /// On that clock, when it last restarted them.
+    restarted: Duration,
     started: Time,
     ticked: Time,
     heard_anybody: Time,
     arrears: Arrears,
     /// Whether most nodes were quiet to this head at the last tick.
     misses_most: bool,
+    quorum: Quorum,
 }
 
 #[derive(Clone, Debug)]
@@ -49,8 +69,12 @@ struct Life {
     peer: Peer,
     /// On the clock of `listened`.
     heard: Duration,
+    /// Its silence before this does not count: a peer has reached it, or the head was in a minority.
+    cleared: Option<Duration>,
     contact: Contact,
     probed: Option<Time>,
+    /// Of the indirect probes whose answers could still matter.
+    stamps: Vec<ProbeStamp>,
     /// `None` until its first heartbeat.
     usage: Option<Usage>,
 }
@@ -74,24 +98,28 @@ struct Hearsay {
 }
 
 impl Attendance {
-    pub fn new(now: Time) -> Self {
+    pub fn new(host: IpAddr, now: Time) -> Self {
         let (awake, listened) = Default::default();
         Self {
+            host,
             lives: BTreeMap::new(),
             awake,
             listened,
             lapsed: Duration::ZERO,
+            restarted: Duration::ZERO,
             started: now,
             ticked: now,
             heard_anybody: now,
             arrears: Arrears::default(),
             misses_most: false,
+            quorum: Quorum::default(),
         }
     }
 
     pub fn enrol(&mut self, peer: Peer) {
         let (heard, contact) = (self.listened, Contact::Awaited(None));
-        let life = Life { peer, heard, contact, probed: None, usage: None };
+        let life =
+            Life { peer, heard, cleared: None, contact, probed: None, stamps: Vec::new(), usage: None };
         self.lives.insert(peer.incarnation.node, life);
     }
 
@@ -160,22 +188,52 @@ impl Attendance {
         }
     }
 
-    /// Advances the clocks, and returns those who have been silent for too long.
+    /// Another member has reached this one. A stamp that this head did not give out is an earlier head's.
+    pub fn hear_probe(&mut self, reached: Incarnation, stamp: ProbeStamp) {
+        if let Some(life) = self.life(reached).filter(|life| life.stamps.contains(&stamp)) {
+            life.cleared = life.cleared.max(Some(stamp.0));
+        }
+    }
+
+    /// Advances the clocks, and returns those on whom a verdict is due.
     pub fn tick(&mut self, now: Time) -> Vec<Incarnation> {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
-        let is_cut_off = now - self.heard_anybody >= DEAF_AFTER && self.lives.len() > 1;
-        let is_deaf = is_cut_off || self.arrears.is_behind(now);
+        let is_behind = self.arrears.is_behind(now);
         if elapsed < OWN_PAUSE {
             self.awake += elapsed;
-            self.listened += if is_deaf { Duration::ZERO } else { elapsed };
+            self.listened += if is_behind { Duration::ZERO } else { elapsed };
         }
-        if elapsed >= OWN_PAUSE || is_deaf {
+        if elapsed >= OWN_PAUSE || is_behind {
             self.lapsed = self.listened;
         }
-        let quiet = self.lives.values().filter(|life| self.listened - life.heard >= QUIET_AFTER);
-        self.misses_most = 2 * quiet.count() > self.lives.len();
+        self.misses_most = self.census(QUIET_AFTER).is_minority();
+        self.quorum.review(self.census(UNHEARD_AFTER), self.listened);
+        if self.quorum.withholds_verdicts() {
+            // Every new head is in a minority until the members have found it. That must not delay its verdicts.
+            if self.withholds_verdicts() {
+                self.restart_clocks();
+            }
+            return Vec::new();
+        }
         let overdue = self.lives.values().filter(|life| life.is_overdue(self.listened));
         overdue.map(|life| life.peer.incarnation).collect()
+    }
+
+    /// The requests for indirect probes that are due, each with the connection to send it on.
+    pub fn take_indirect_probes(&mut self) -> Vec<(ConnectionId, FromHead)> {
+        let (listened, stamp, mut requests) = (self.listened, ProbeStamp(self.listened), Vec::new());
+        let due = self
+            .lives
+            .values()
+            .filter(|life| !self.misses_most && life.needs_indirect_probe(listened, self.restarted));
+        for peer in due.map(|life| life.peer).collect::<Vec<_>>() {
+            let request = FromHead::Probe(peer.incarnation, stamp);
+            requests.extend(self.probers(peer).map(|prober| (prober, request.clone())));
+            let stamps = &mut self.life(peer.incarnation).expect("it is enrolled").stamps;
+            stamps.retain(|earlier| listened - earlier.0 < VERDICT_AFTER);
+            stamps.push(stamp);
+        }
+        requests
     }
 
     /// Those who have no connection, and have not been dialled lately.
@@ -214,18 +272,59 @@ impl Attendance {
 
     /// Whether any node that is running has had the time that it is allowed, to make itself known.
     pub fn knows_every_member(&self) -> bool {
-        self.listened >= VERDICT_AFTER
+        self.listened - self.lapsed >= VERDICT_AFTER
     }
 
-    /// Whether a verdict on this node would be on time. After a lapse it would be late by that much, unless the
-    /// node has been heard since. What is read in the first moments may have waited out the lapse, and does not count.
+    /// A new head that the members are still finding does not count.
+    pub fn withholds_verdicts(&self) -> bool {
+        self.quorum.withholds_verdicts() && self.awake >= GATHERING_TAKES
+    }
+
+    pub fn gives_verdicts(&self, now: Time) -> bool {
+        !self.quorum.withholds_verdicts() && !self.arrears.is_behind(now)
+    }
+
+    /// Whether a read may wait for this node: the head hears it, or would give its verdict on time. After a lapse that
+    /// would be late, unless the node has been heard since. What is read in the first moments after a lapse may have
+    /// waited it out, and does not count.
     pub fn vouches_for(&self, node: NodeId, now: Time) -> bool {
-        now - self.ticked < OWN_PAUSE
-            && self.lives.get(&node).is_some_and(|life| life.heard >= self.lapsed + HEARTBEAT)
+        let Some(life) = self.lives.get(&node).filter(|_| now - self.ticked < OWN_PAUSE) else {
+            return false;
+        };
+        if self.quorum.withholds_verdicts() {
+            return !self.arrears.is_behind(now) && life.is_heard_within(QUIET_AFTER, self.listened);
+        }
+        life.silent_since() >= self.lapsed + HEARTBEAT
     }
 
     pub fn ticked(&self) -> Time {
         self.ticked
+    }
+
+    fn census(&self, heard_within: Duration) -> Census {
+        let entry = |life: &Life| (life.peer.address.ip(), life.is_heard_within(heard_within, self.listened));
+        Census::take(self.host, self.lives.values().map(entry))
+    }
+
+    /// Members find the head one by one when a cut heals, so each needs its full time from then.
+    fn restart_clocks(&mut self) {
+        (self.restarted, self.lapsed) = (self.listened, self.listened);
+        self.lives.values_mut().for_each(|life| life.cleared = Some(self.listened));
+    }
+
+    /// A member on the silent node's own machine would reach it even if no other machine could.
+    fn probers(&self, silent: Peer) -> impl Iterator<Item = ConnectionId> {
+        let node = silent.incarnation.node;
+        let candidates = self.lives.range(node..).chain(self.lives.range(..node)).take(PROBER_CANDIDATES);
+        let mut machines = vec![silent.address.ip()];
+        let probers = candidates.filter_map(move |(_, life)| {
+            let Contact::Connected(connection) = life.contact else { return None };
+            let machine = life.peer.address.ip();
+            let is_fit = life.is_heard_within(QUIET_AFTER, self.listened) && !machines.contains(&machine);
+            machines.extend(is_fit.then_some(machine));
+            is_fit.then_some(connection)
+        });
+        probers.take(PROBERS)
     }
 
     fn life(&mut self, incarnation: Incarnation) -> Option<&mut Life> {
@@ -234,7 +333,7 @@ impl Attendance {
 
     /// `None` if this head knows better for itself.
     fn hearsay(&mut self, about: Incarnation) -> Option<&mut Hearsay> {
-        let (since, is_new) = (self.listened, !self.knows_every_member());
+        let (since, is_new) = (self.listened, self.listened < VERDICT_AFTER);
         match &mut self.life(about)?.contact {
             Contact::Awaited(hearsay) if is_new => Some(hearsay.get_or_insert(Hearsay {
                 since,
@@ -247,9 +346,26 @@ impl Attendance {
 }
 
 impl Life {
+    fn is_heard_within(&self, span: Duration, listened: Duration) -> bool {
+        !matches!(self.contact, Contact::Awaited(_)) && listened - self.heard < span
+    }
+
+    fn silent_since(&self) -> Duration {
+        self.heard.max(self.cleared.unwrap_or_default())
+    }
+
     /// To this head and to those before it.
     fn silence(&self, listened: Duration) -> Duration {
-        listened - self.heard + self.hearsay().map_or(Duration::ZERO, |hearsay| hearsay.silence)
+        listened - self.silent_since() + self.hearsay().map_or(Duration::ZERO, |hearsay| hearsay.silence)
+    }
+
+    /// A member with no head learns of no joins or deaths, which can hold up its tasks. So its peers' word keeps it
+    /// alive only for as long as a cut may last.
+    fn needs_indirect_probe(&self, listened: Duration, restarted: Duration) -> bool {
+        let witnessed = self.hearsay().map_or(Duration::ZERO, |hearsay| hearsay.witnessed);
+        self.silence(listened) + witnessed >= PROBE_INDIRECTLY_AFTER
+            && self.stamps.last().is_none_or(|last| listened - last.0 >= PROBE_INTERVAL)
+            && listened - self.heard.max(restarted) < LONGEST_CUT
     }
 
     fn is_overdue(&self, listened: Duration) -> bool {
@@ -257,10 +373,14 @@ impl Life {
             self.silence(listened) + hearsay.witnessed >= VERDICT_AFTER
                 && listened - hearsay.since >= LAST_CHANCE
         };
-        listened - self.heard >= VERDICT_AFTER || self.hearsay().is_some_and(is_so_said)
+        listened - self.silent_since() >= VERDICT_AFTER || self.hearsay().is_some_and(is_so_said)
     }
 
     fn hearsay(&self) -> Option<Hearsay> {
-        if let Contact::Awaited(hearsay) = self.contact { hearsay } else { None }
+        if let Contact::Awaited(hearsay) = self.contact {
+            hearsay.filter(|_| self.cleared.is_none())
+        } else {
+            None
+        }
     }
 }

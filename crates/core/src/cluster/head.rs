@@ -4,7 +4,7 @@
 //! unless it founds the cluster it first only listens, and catches up from the nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use super::Roster;
@@ -24,6 +24,8 @@ const WITNESSES_PER_TICK: usize = 16;
 #[derive(Clone, Debug)]
 pub struct HeadConfig {
     pub origin: Origin,
+    /// The address that the head listens on. Members with the same one are on its machine.
+    pub host: IpAddr,
     /// The dead stay in the roster for between once and twice this long.
     pub remembrance: Duration,
 }
@@ -98,12 +100,12 @@ struct Arrival {
 }
 
 impl Head {
-    pub fn new(HeadConfig { origin, remembrance }: HeadConfig, now: Time) -> Self {
+    pub fn new(HeadConfig { origin, host, remembrance }: HeadConfig, now: Time) -> Self {
         let (stage, roster) = match origin {
             Origin::Founder => (Stage::CaughtUp, Roster::default()),
             Origin::Successor(saved) => (Stage::Listening, Roster::restore(saved)),
         };
-        let mut attendance = Attendance::new(now);
+        let mut attendance = Attendance::new(host, now);
         roster.live_peers().for_each(|peer| attendance.enrol(peer));
         Self {
             attendance,
@@ -171,6 +173,11 @@ impl Head {
         self.attendance.hears_most(now)
     }
 
+    /// Whether it is in a minority, and so takes nobody's silence for death.
+    pub fn withholds_verdicts(&self) -> bool {
+        self.attendance.withholds_verdicts()
+    }
+
     fn on_message(&mut self, connection: ConnectionId, message: ToHead, now: Time) {
         let sender = self.listeners.get(&connection).copied();
         match (message, sender) {
@@ -196,8 +203,10 @@ impl Head {
                 let quiet = if self.witnesses_wanted > 0 { self.quiet.clone() } else { Vec::new() };
                 self.witnesses_wanted = self.witnesses_wanted.saturating_sub(1);
                 let vouched = unreachable.into_iter().filter(|&node| self.attendance.vouches_for(node, now));
-                self.send(connection, FromHead::Ack { vouched: vouched.collect(), quiet });
+                let (vouched, gives_verdicts) = (vouched.collect(), self.attendance.gives_verdicts(now));
+                self.send(connection, FromHead::Ack { gives_verdicts, vouched, quiet });
             }
+            (ToHead::Reached(member, stamp), Some(_)) => self.attendance.hear_probe(member, stamp),
             (_, None) => {}
         }
     }
@@ -330,6 +339,9 @@ impl Head {
         });
         if self.stage > Stage::Listening {
             silent.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
+        }
+        for (prober, request) in self.attendance.take_indirect_probes() {
+            self.send(prober, request);
         }
         self.quiet = self.attendance.quiet();
         self.witnesses_wanted = WITNESSES_PER_TICK;

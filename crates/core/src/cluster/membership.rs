@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::timing::{HEAD_SILENCE, HEARTBEAT};
-use crate::{Effect, FromHead, Hello, Incarnation, Member, Peer, Profile, Time, ToHead, Unheard, Usage};
+use crate::{
+    Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Time, ToHead,
+    Unheard, Usage,
+};
 
 /// After so long without a head, those who were quiet may well have recovered, and start afresh.
 const QUIET_IS_STALE_AFTER: Duration = Duration::from_secs(5);
@@ -19,6 +22,7 @@ pub(crate) struct Membership {
     profile: Arc<Profile>,
     standing: Standing,
     connection: Option<Connection>,
+    verdicts_expected_until: Time,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
 }
@@ -44,12 +48,18 @@ impl Membership {
             profile: Arc::new(profile),
             standing: Standing::New,
             connection: None,
+            verdicts_expected_until: Time::default(),
             quiet: Default::default(),
         }
     }
 
     pub fn is_admitted(&self) -> bool {
         self.standing == Standing::Admitted
+    }
+
+    /// Whether a head is in touch that would give a verdict on a silent peer.
+    pub fn expects_verdicts(&self, now: Time) -> bool {
+        now < self.verdicts_expected_until
     }
 
     pub fn on_connected(&mut self, cx: &mut Context) {
@@ -72,18 +82,33 @@ impl Membership {
     }
 
     pub fn on_message(&mut self, message: &FromHead, cx: &mut Context) {
-        if let Some(connection) = &mut self.connection {
-            connection.unanswered = 0;
-            if let FromHead::Ack { vouched, quiet } = message {
+        let Some(connection) = &mut self.connection else { return };
+        connection.unanswered = 0;
+        match *message {
+            FromHead::Ack { gives_verdicts, ref vouched, ref quiet } => {
                 self.quiet = (quiet.clone(), cx.now);
                 vouched.iter().for_each(|&node| cx.suspicion.on_vouched(node, cx.now));
+                if gives_verdicts {
+                    self.verdicts_expected_until = cx.now + HEAD_SILENCE;
+                }
             }
+            FromHead::Probe(member, stamp) if cx.roster.is_alive(member) => {
+                cx.send(member.node, Message::Probe(stamp))
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_probe_ack(&self, from: NodeId, stamp: ProbeStamp, cx: &mut Context) {
+        if let Some(peer) = cx.roster.peer(from).filter(|_| self.connection.is_some()) {
+            cx.effects.push(Effect::ToHead(ToHead::Reached(peer.incarnation, stamp)));
         }
     }
 
     /// The head's roster has this incarnation alive.
     pub fn on_admitted(&mut self, cx: &mut Context) {
         if std::mem::replace(&mut self.standing, Standing::Admitted) != Standing::Admitted {
+            self.verdicts_expected_until = cx.now + HEAD_SILENCE;
             cx.effects.push(Effect::Joined(cx.me));
         }
     }

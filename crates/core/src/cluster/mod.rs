@@ -6,6 +6,7 @@
 //! | `suspicion`, `membership` | a node's view of its peers, and its dealings with the head |
 //! | `head` | who is admitted, and who is declared dead |
 //! | `attendance`, `bulletin` | whom the head has heard, and what it has yet to save and tell |
+//! | `quorum` | whether the head hears enough members to give a verdict on silence |
 //! | `arrears` | whether a node or the head is too far behind with its messages to judge a silence |
 //! | `election` | which of several heads leads |
 
@@ -15,6 +16,7 @@ mod bulletin;
 pub mod election;
 mod head;
 mod membership;
+mod quorum;
 mod roster;
 mod suspicion;
 

@@ -136,6 +136,10 @@ impl Roster {
         self.get(node).filter(|member| member.verdict.is_none()).map(|member| member.peer)
     }
 
+    pub fn is_alive(&self, incarnation: Incarnation) -> bool {
+        self.peer(incarnation.node).is_some_and(|peer| peer.incarnation == incarnation)
+    }
+
     /// A node that is not known is not dead.
     pub fn is_dead(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|member| member.verdict.is_some())

@@ -71,7 +71,7 @@ impl Node {
     // The roster
 
     pub(super) fn is_alive(&self, incarnation: Incarnation) -> bool {
-        self.services.cx.roster.peer(incarnation.node).is_some_and(|peer| peer.incarnation == incarnation)
+        self.services.cx.roster.is_alive(incarnation)
     }
 
     pub(super) fn on_head_message(&mut self, message: FromHead) {

@@ -75,6 +75,7 @@ impl Node {
             Message::Copied(copy) => self.on_copied(from, copy),
             Message::Dropped(copy) => self.on_dropped(from, copy),
             Message::Free(copy) => self.on_free(from, copy),
+            Message::Park(copies) => services.store.park_unused(copies, &mut services.cx),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
             Message::Crawling(crawl) => {
                 if let Some(owner) = self.owners.get_mut(crawl.copy.result.owner) {
@@ -110,6 +111,8 @@ impl Node {
 
             Message::Ping => services.cx.send(from, Message::Pong),
             Message::Pong => self.on_pong(from),
+            Message::Probe(stamp) => services.cx.send(from, Message::ProbeAck(stamp)),
+            Message::ProbeAck(stamp) => self.membership.on_probe_ack(from, stamp, &mut services.cx),
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
             Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
             Message::PrintsReceived { bytes } => self.prints.on_confirmed(from, bytes),

@@ -7,11 +7,13 @@
 //! | `signals` | what one part has to tell another |
 //! | `fates` | suspicions, verdicts, and deaths of processes |
 //! | `presumption` | reads that give up on an owner without a verdict |
+//! | `parking` | memory that silent peers hold without a verdict |
 //! | `inquiries` | what people ask |
 
 mod fates;
 mod inquiries;
 mod messages;
+mod parking;
 mod presumption;
 mod requests;
 mod signals;
@@ -67,6 +69,7 @@ pub struct Node {
     membership: Membership,
     bearings: Bearings,
     ticked: Time,
+    parking_reviewed: Time,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     has_had_events: bool,
     is_drained: bool,
@@ -101,6 +104,7 @@ impl Node {
             membership: Membership::new(address, profile),
             bearings: Bearings::default(),
             ticked: now,
+            parking_reviewed: now,
             has_had_events: false,
             is_drained: false,
             has_left: false,
@@ -291,6 +295,7 @@ impl Node {
         let gap = now - std::mem::replace(&mut self.ticked, now);
         self.has_had_events = false;
         self.watch_peers(gap);
+        self.park_for_silent_peers();
         self.owners.tick(&mut self.services);
         let Services { cx, borrows, placement, store, trees, .. } = &mut self.services;
         borrows.flush(cx);

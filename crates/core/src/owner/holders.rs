@@ -69,6 +69,14 @@ impl Holders {
         self.lingering.push(now + SLACK, held);
     }
 
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.listed.keys().copied()
+    }
+
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = Seq> {
+        self.listed.get(&node).into_iter().flat_map(SeqSet::iter)
+    }
+
     /// What is held only for the slack.
     pub fn lingering(&self) -> impl Iterator<Item = Seq> {
         self.lingering.iter().flat_map(SeqSet::iter)

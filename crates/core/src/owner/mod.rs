@@ -8,6 +8,7 @@
 //! | `copies` | what is done when a copy appears, must move, or is lost |
 //! | `hedging` | what is done when a copy is slow to read |
 //! | `holders` | the nodes that are listed for them |
+//! | `parking` | what moves to disk when holders fall silent and no verdict comes |
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
@@ -27,6 +28,7 @@ mod hedging;
 mod holders;
 mod lineage;
 mod packs;
+mod parking;
 mod results;
 mod securing;
 mod seq_map;
@@ -47,7 +49,7 @@ pub(crate) use table::Owner;
 
 use crate::context::Services;
 use crate::placement::Ended;
-use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Sizes};
+use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -122,6 +124,17 @@ impl Owners {
 
     pub fn on_lost(&mut self, node: NodeId, departure: Departure, services: &mut Services) {
         self.each().for_each(|owner| owner.on_lost(node, departure, services));
+    }
+
+    /// The nodes that are listed for any result here, perhaps with repeats.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.living.values().flat_map(|owner| owner.parts().1.nodes())
+    }
+
+    pub fn park_for(&self, silent: &Set<NodeId>, services: &mut Services) {
+        for (books, holders) in self.living.values().map(Owner::parts) {
+            parking::park_for(books, holders, silent, services);
+        }
     }
 
     /// Does at most `budget` small pieces of work for each owner, so that no event takes long.

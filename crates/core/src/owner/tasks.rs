@@ -118,6 +118,11 @@ impl Task {
         self.covers > 0
     }
 
+    /// Whether this many outstanding attempts are all that makes it hold its handles.
+    pub fn is_covering_only(&self, attempts: u32) -> bool {
+        self.covers == attempts
+    }
+
     /// A task that is the first to wait for another's output stands in line with that one. So work that has
     /// begun is finished, and its values freed, before more is begun, in whatever order it was submitted.
     pub fn seniority(&self, seq: Seq) -> Seq {

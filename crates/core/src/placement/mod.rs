@@ -430,6 +430,11 @@ impl Placement {
         self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
     }
 
+    /// The task of each attempt that is outstanding there.
+    pub fn tasks_on(&self, node: NodeId) -> impl Iterator<Item = ResultId> {
+        self.outstanding.get(&node).into_iter().flat_map(Lanes::attempts).map(|(_, task)| task)
+    }
+
     /// Forgets a node, and returns the attempts that it will never end.
     pub fn on_lost(&mut self, node: NodeId) -> Vec<Ended> {
         self.fleet.remove(node);

@@ -141,6 +141,10 @@ impl Copies {
             .flat_map(|(owner, owned)| owned.copies.iter().map(|((seq, _), copy)| (owner.result(*seq), copy)))
     }
 
+    pub fn owners(&self) -> impl Iterator<Item = OwnerId> {
+        self.by_owner.keys().copied()
+    }
+
     pub fn of_owners(&self, mut is_wanted: impl FnMut(OwnerId) -> bool) -> impl Iterator<Item = CopyId> {
         self.by_owner.iter().filter(move |(owner, _)| is_wanted(**owner)).flat_map(|(owner, owned)| {
             owned.copies.keys().map(|&(seq, checksum)| CopyId { result: owner.result(seq), checksum })

@@ -162,6 +162,19 @@ impl Store {
         has_left
     }
 
+    /// Parks those that nothing is using. One that is on its way to disk is pinned, so it is not written twice.
+    pub fn park_unused(&mut self, copies: Vec<CopyId>, cx: &mut Context) {
+        for copy in copies {
+            if self.shelf.copies.get(copy).is_some_and(|found| self.shelf.extents.pins(found.extent) == 1) {
+                self.park(copy, cx);
+            }
+        }
+    }
+
+    pub fn park_owners(&mut self, is_wanted: impl FnMut(OwnerId) -> bool, cx: &mut Context) {
+        self.park_unused(self.shelf.copies.of_owners(is_wanted).collect(), cx);
+    }
+
     // Using them
 
     /// Pins a copy that is at hand.
@@ -365,6 +378,11 @@ impl Store {
 
     pub fn copies(&self) -> usize {
         self.shelf.copies.len()
+    }
+
+    /// Those that have copies here.
+    pub fn owners(&self) -> impl Iterator<Item = OwnerId> {
+        self.shelf.copies.owners()
     }
 
     pub fn has(&self, copy: CopyId) -> bool {

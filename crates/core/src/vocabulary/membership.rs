@@ -145,6 +145,11 @@ pub struct Unheard {
     pub outage: Duration,
 }
 
+/// When the head asked for an indirect probe, on its own clock. An answer proves life only as of then, however long it
+/// was held up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProbeStamp(pub Duration);
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToHead {
     Hello(Hello),
@@ -157,6 +162,8 @@ pub enum ToHead {
         /// The peers that have left the sender's pings unanswered for some seconds.
         unreachable: Vec<NodeId>,
     },
+    /// The member has answered the sender's `Probe`.
+    Reached(Incarnation, ProbeStamp),
     Leave,
     /// Needs no `Hello`. Answered by `Status`.
     Status,
@@ -173,11 +180,15 @@ pub enum FromHead {
     Horizon(Horizon),
     /// Answers a heartbeat.
     Ack {
+        /// If not, the head is behind or in a minority, and members act as if there were none.
+        gives_verdicts: bool,
         /// Those of its `unreachable` peers on which the head would give a verdict in time, if they died.
         vouched: Vec<NodeId>,
         /// For the next head: who has been silent, and how long. Only a few nodes are given it.
         quiet: Vec<(Incarnation, Duration)>,
     },
+    /// The head cannot hear this member, and asks whether the receiver can. Only success is reported.
+    Probe(Incarnation, ProbeStamp),
     Status(Vec<(Member, Usage)>),
     Drain,
 }

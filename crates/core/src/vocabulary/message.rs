@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, NodeId, OwnerId, Peer, Printed,
-    ResultId, Round, StoreFull, Template, TemplateId, Wanter, Warning,
+    ProbeStamp, ResultId, Round, StoreFull, Template, TemplateId, Wanter, Warning,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,6 +81,8 @@ pub enum Message {
     Copied(CopyId),
     Dropped(CopyId),
     Free(CopyId),
+    /// Move these to disk: only silent nodes hold them.
+    Park(Vec<CopyId>),
     /// To a source: what it sent failed the checksum.
     Doubt(CopyId),
     /// To an owner, again and again while it lasts. It may be answered by `Divert`.
@@ -118,6 +120,9 @@ pub enum Message {
     Rejoined(Vec<Peer>),
     Ping,
     Pong,
+    /// A ping on the head's behalf. Answered by `ProbeAck`, which is passed on to the head.
+    Probe(ProbeStamp),
+    ProbeAck(ProbeStamp),
     Print(Printed),
     /// Answered by `PrintsReceived`, with the same count.
     PrintsSent {

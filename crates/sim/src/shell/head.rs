@@ -3,6 +3,7 @@
 //! A node has at most one connection. One that ends loses whatever was still on its way to the node.
 
 use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -19,6 +20,9 @@ use crate::oracle::Oracle;
 use crate::plan::{Folder, Manner};
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
+
+/// The head shares the machine of slot 0.
+pub const HEAD_HOST: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 0));
 
 const REDIAL: Duration = Duration::from_millis(250);
 
@@ -70,7 +74,7 @@ impl HeadServer {
         env.rng.shuffle(&mut saved);
         let has_run = std::mem::replace(&mut self.has_ever_run, true);
         let origin = if has_run { Origin::Successor(saved) } else { Origin::Founder };
-        self.core = Some(Head::new(HeadConfig { origin, remembrance }, env.now()));
+        self.core = Some(Head::new(HeadConfig { origin, host: HEAD_HOST, remembrance }, env.now()));
         self.alarm.hasten(env.now(), &mut env.agenda, Action::PollHead);
         self.reset_all(env);
     }

@@ -82,7 +82,10 @@ impl Host {
             began: true_now,
             inbox: Vec::new(),
             leader,
-            head: Head::new(HeadConfig { origin, remembrance: REMEMBRANCE }, now),
+            head: Head::new(
+                HeadConfig { origin, host: [127, 0, 0, 1].into(), remembrance: REMEMBRANCE },
+                now,
+            ),
             backlog: VecDeque::new(),
         });
     }

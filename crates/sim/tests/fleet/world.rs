@@ -64,7 +64,14 @@ pub struct World<P> {
 impl<P: Program> World<P> {
     pub fn new() -> Self {
         let (now, tally, cores, has_driver, workers, agenda) = Default::default();
-        let head = Head::new(HeadConfig { origin: Origin::Founder, remembrance: timing::REMEMBRANCE }, now);
+        let head = Head::new(
+            HeadConfig {
+                origin: Origin::Founder,
+                host: [127, 0, 0, 1].into(),
+                remembrance: timing::REMEMBRANCE,
+            },
+            now,
+        );
         Self {
             now,
             tally,

@@ -36,7 +36,10 @@ pub struct Cluster {
 impl Cluster {
     pub fn of<const COUNT: usize>() -> (Self, [Incarnation; COUNT]) {
         let now = Time::default();
-        let head = Some(Head::new(HeadConfig { origin: Origin::Founder, remembrance: REMEMBRANCE }, now));
+        let head = Some(Head::new(
+            HeadConfig { origin: Origin::Founder, host: [127, 0, 0, 1].into(), remembrance: REMEMBRANCE },
+            now,
+        ));
         let (folder, machines, told_alive) = Default::default();
         let mut cluster = Self { now, head, folder, machines, told_alive, status: None, numbers: 1.. };
         let nodes = [(); COUNT].map(|()| cluster.join());
@@ -90,7 +93,11 @@ impl Cluster {
 
     pub fn start_head(&mut self, folder: Vec<RosterRecord>) {
         self.lose_head();
-        let config = HeadConfig { origin: Origin::Successor(folder.clone()), remembrance: REMEMBRANCE };
+        let config = HeadConfig {
+            origin: Origin::Successor(folder.clone()),
+            host: [127, 0, 0, 1].into(),
+            remembrance: REMEMBRANCE,
+        };
         (self.head, self.folder) = (Some(Head::new(config, self.now)), folder);
         self.told_alive.clear();
     }

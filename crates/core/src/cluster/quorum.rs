@@ -1,0 +1,84 @@
+//! Whether the head hears enough of the cluster to take a member's silence for its death.
+//!
+//! A head in a minority is more likely to be cut off or overloaded itself than to have outlived everybody else. Its
+//! verdicts would destroy the majority's work, so it withholds them for as long as a cut may last.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use crate::timing::LONGEST_CUT;
+
+/// How many members the head hears, and on which machines.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Census {
+    members: usize,
+    heard: usize,
+    /// There are two or more other machines, and it hears nobody on them. With one, either end may be at fault.
+    is_isolated: bool,
+}
+
+impl Census {
+    /// `members` gives each one's machine, and whether it is heard. A head that listens on every interface does not
+    /// know its machine's address, and so must assume that it is the first one heard.
+    pub fn take(host: IpAddr, members: impl Iterator<Item = (IpAddr, bool)> + Clone) -> Self {
+        let heard = members.clone().filter_map(|(machine, is_heard)| is_heard.then_some(machine));
+        let host = heard.clone().next().filter(|_| host.is_unspecified()).unwrap_or(host);
+        let mut others = members.clone().map(|(machine, _)| machine).filter(|&machine| machine != host);
+        let has_several = others.next().is_some_and(|first| others.any(|machine| machine != first));
+        let is_isolated = has_several && heard.clone().all(|machine| machine == host);
+        Self { members: members.count(), heard: heard.count(), is_isolated }
+    }
+
+    /// A lone member has no peer that could say more than the head can.
+    pub fn is_minority(self) -> bool {
+        self.members > 1 && (2 * self.heard < self.members || self.is_isolated)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Quorum {
+    /// When the head came to be in a minority, on the clock that `review` is given.
+    lost_at: Option<Duration>,
+    withholds_verdicts: bool,
+}
+
+impl Quorum {
+    pub fn review(&mut self, census: Census, clock: Duration) {
+        self.lost_at = census.is_minority().then(|| self.lost_at.unwrap_or(clock));
+        // If it hears nobody at all, nobody is waiting for its verdicts.
+        self.withholds_verdicts =
+            self.lost_at.is_some_and(|at| clock - at < LONGEST_CUT || census.heard == 0);
+    }
+
+    pub fn withholds_verdicts(&self) -> bool {
+        self.withholds_verdicts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Machines are numbered, and 0 is every interface.
+    fn is_minority(host: u8, heard: &[u8], silent: &[u8]) -> bool {
+        let machine = |number| IpAddr::from([0, 0, 0, number]);
+        let members =
+            heard.iter().map(|&it| (machine(it), true)).chain(silent.iter().map(|&it| (machine(it), false)));
+        Census::take(machine(host), members).is_minority()
+    }
+
+    #[test]
+    fn half_of_the_members_are_enough() {
+        assert!(!is_minority(1, &[1, 2], &[3, 4]));
+        assert!(is_minority(1, &[1, 2], &[3, 4, 5]));
+        assert!(!is_minority(1, &[], &[2]));
+    }
+
+    #[test]
+    fn the_heads_own_machine_is_not_enough_against_two_others() {
+        assert!(is_minority(1, &[1, 1, 1], &[2, 3]));
+        assert!(is_minority(0, &[1, 1, 1], &[2, 3]));
+        assert!(!is_minority(1, &[1, 1, 1], &[2, 2]));
+        assert!(!is_minority(4, &[1, 1, 1], &[2, 3]));
+    }
+}
