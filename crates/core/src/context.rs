@@ -11,7 +11,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use crate::borrows::{Borrows, Gate};
-use crate::cluster::{Roster, Suspicion};
+use crate::cluster::{Position, Roster, Suspicion};
 use crate::hubs::Hubs;
 use crate::locator::{Asker, Locator};
 use crate::memoirs::Memoirs;
@@ -75,8 +75,8 @@ pub(crate) struct Context {
     /// When each batch is due. A driver may have one gathering for every node of the fleet.
     agenda: BTreeSet<(Time, NodeId)>,
     last_sent: Time,
-    /// The peers that have been told of every node that is known to have rejoined.
-    briefed: BTreeSet<NodeId>,
+    /// How many of the roster's rejoins each peer has been told of.
+    briefed: BTreeMap<NodeId, Position>,
 }
 
 /// Messages that nobody is waiting for gather for this long, or until there are this many. Waking a peer
@@ -140,7 +140,7 @@ impl Context {
             outbox: BTreeMap::new(),
             agenda: BTreeSet::new(),
             last_sent: now,
-            briefed: BTreeSet::new(),
+            briefed: BTreeMap::new(),
         }
     }
 
@@ -219,9 +219,8 @@ impl Context {
         for to in peers {
             let node = to.incarnation.node;
             let mut messages = self.take_unsent(node);
-            let mut rejoined = self.roster.rejoined().filter(|peer| *peer != to).peekable();
-            if rejoined.peek().is_some() && self.briefed.insert(node) {
-                messages.insert(0, Message::Rejoined(rejoined.collect()));
+            if let Some(rejoined) = self.brief(to) {
+                messages.insert(0, Message::Rejoined(rejoined));
             }
             self.last_sent = self.now;
             self.messages_total += messages.len() as u64;
@@ -230,9 +229,16 @@ impl Context {
         self.agenda.iter().map(|&(due, _)| due).find(|&due| due > self.now)
     }
 
-    /// A node has rejoined, perhaps this one, so what peers were told is out of date or lost.
-    pub fn brief_again(&mut self) {
-        self.briefed.clear();
+    /// The rejoins that the peer has yet to be told of, if any.
+    fn brief(&mut self, to: Peer) -> Option<Vec<Peer>> {
+        let told = self.roster.has_rejoined_members().then(|| self.briefed.entry(to.incarnation.node))?;
+        let news: Vec<_> = self.roster.take_rejoined(told.or_default()).filter(|&peer| peer != to).collect();
+        (!news.is_empty()).then_some(news)
+    }
+
+    /// One of the two nodes has died, so what the peer was told may be lost.
+    pub fn brief_again(&mut self, node: NodeId) {
+        self.briefed.remove(&node);
     }
 
     pub fn unsent(&self) -> impl Iterator<Item = NodeId> {

@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -15,7 +16,7 @@ use tenure_core::{
     RosterRecord, Time,
 };
 use tenure_link::{ArrearsGauge, Credentials, is_gone};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
 
@@ -23,6 +24,9 @@ use crate::lobby::Lobby;
 use crate::term::Term;
 
 const INBOX_EVENTS: usize = 4096;
+
+/// A head that has lost touch with a whole fleet must not dial all of it at once.
+const PROBES_AT_ONCE: usize = 128;
 
 pub(crate) enum Inbound {
     /// The caller is kept waiting until `taken` is used.
@@ -46,6 +50,7 @@ pub(crate) struct Shell {
     connections: FxHashMap<ConnectionId, mpsc::Sender<FromHead>>,
     /// A paused node takes seconds not to answer, and one dial at a time is enough.
     probing: FxHashSet<Incarnation>,
+    probe_permits: Arc<Semaphore>,
     post: mpsc::Sender<Inbound>,
     inbox: mpsc::Receiver<Inbound>,
 }
@@ -60,6 +65,7 @@ impl Shell {
             credentials,
             connections: FxHashMap::default(),
             probing: FxHashSet::default(),
+            probe_permits: Arc::new(Semaphore::new(PROBES_AT_ONCE)),
             post,
             inbox,
         }
@@ -135,7 +141,9 @@ impl Shell {
     fn probe(&mut self, peer: Peer) {
         if self.probing.insert(peer.incarnation) {
             let (post, credentials) = (self.post.clone(), self.credentials.clone());
+            let permits = self.probe_permits.clone();
             tokio::spawn(async move {
+                let _permit = permits.acquire().await;
                 let gone = is_gone(peer, &credentials).await;
                 let _ = post.send(Inbound::Probed { node: peer.incarnation, gone }).await;
             });

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tenure_core::{Incarnation, Member, NodeId, Peer, Verdict};
+use tenure_core::{Event, FromHead, Incarnation, Member, NodeId, Peer, RosterUpdate, Verdict};
 
 use crate::Scenario;
 
@@ -54,4 +54,8 @@ pub fn successor(crashed: Incarnation) -> Option<Incarnation> {
 
 pub fn seat(node: NodeId) -> char {
     char::from_digit(node.0 as u32 % 16, 16).expect("it is under 16")
+}
+
+pub fn update(lines: Vec<Member>) -> Event {
+    Event::FromHead(FromHead::Update(RosterUpdate { lines, ..RosterUpdate::default() }))
 }

@@ -6,9 +6,7 @@
 use std::collections::VecDeque;
 use std::fmt;
 
-use tenure_core::{
-    Effect, Event, Exit, FromHead, Incarnation, Message, NodeConfig, OwnerId, ProcessId, ToHead,
-};
+use tenure_core::{Effect, Event, Exit, Incarnation, Message, NodeConfig, OwnerId, ProcessId, ToHead};
 
 use crate::Scenario;
 use crate::head::{self, DRIVER_SEAT, News};
@@ -186,7 +184,7 @@ impl World {
             Action::Hear(at) => {
                 let members = self.news[self.machines[at].heard].members(self.scenario);
                 self.machines[at].heard += 1;
-                self.tell(at, Event::FromHead(FromHead::News(members)));
+                self.tell(at, head::update(members));
             }
             Action::Tick(at) => self.take(at, self.machines[at].snapshot.tick().expect("it is due")),
             Action::Leap(at) => self.leap(at, Slack::Sufficed),
@@ -285,7 +283,7 @@ impl World {
             .insert(at, Machine { snapshot: Snapshot::new(config), processes, heard: self.news.len() });
         let founders = scenario.seats.chars().map(|seat| head::member(head::founder(seat), scenario));
         let roster = founders.chain(self.news.iter().flat_map(|news| news.members(scenario))).collect();
-        self.tell(at, Event::FromHead(FromHead::Welcome(roster)));
+        self.tell(at, head::update(roster));
     }
 
     fn exit(&mut self, at: usize, process: ProcessId) {

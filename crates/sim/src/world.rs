@@ -104,7 +104,9 @@ impl<'plan> World<'plan> {
             Action::ToHead(_, connection) => head.deliver_to_head(connection, env),
             Action::FromHead(node, connection) => {
                 let event = head.deliver_to_node(node, connection);
-                if let Some(Event::FromHead(FromHead::Welcome(lines) | FromHead::News(lines))) = &event {
+                if let Some(Event::FromHead(FromHead::Update(tenure_core::RosterUpdate { lines, .. }))) =
+                    &event
+                {
                     oracle.history.told(node, lines, env.now());
                 }
                 self.tell(node, event);

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use super::arrears::Arrears;
 use super::quorum::{Census, Quorum};
-use crate::timing::{HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
+use crate::timing::{CATCH_UP, HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
 use crate::{ConnectionId, FromHead, Incarnation, NodeId, Peer, ProbeStamp, Time, Unheard, Usage};
 
 /// A node that has been silent this long has missed a heartbeat, and is quiet.
@@ -40,7 +40,7 @@ const WITNESSED_LIMIT: Duration = Duration::from_secs(2);
 /// Whatever is said of a node, it has this long to call after the one that said it did.
 const LAST_CHANCE: Duration = Duration::from_millis(750);
 
-/// A fleet may take this long to reach a new head. Replacing the head meanwhile would only start it again.
+/// Most of a fleet may take this long to reach a new head. Replacing the head meanwhile would only start it again.
 const GATHERING_TAKES: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
@@ -61,6 +61,8 @@ pub(super) struct Attendance {
     arrears: Arrears,
     /// Whether most nodes were quiet to this head at the last tick.
     misses_most: bool,
+    /// Whether most members have found this head, or have had their time to.
+    is_established: bool,
     quorum: Quorum,
 }
 
@@ -112,6 +114,7 @@ impl Attendance {
             heard_anybody: now,
             arrears: Arrears::default(),
             misses_most: false,
+            is_established: false,
             quorum: Quorum::default(),
         }
     }
@@ -207,6 +210,7 @@ impl Attendance {
             self.lapsed = self.listened;
         }
         self.misses_most = self.census(QUIET_AFTER).is_minority();
+        self.is_established |= self.awake >= if self.misses_most { GATHERING_TAKES } else { CATCH_UP };
         self.quorum.review(self.census(UNHEARD_AFTER), self.listened);
         if self.quorum.withholds_verdicts() {
             // Every new head is in a minority until the members have found it. That must not delay its verdicts.
@@ -255,7 +259,7 @@ impl Attendance {
     }
 
     pub fn hears_most(&self, now: Time) -> bool {
-        now - self.heard_anybody < QUIET_AFTER && (self.awake < GATHERING_TAKES || !self.misses_most)
+        now - self.heard_anybody < QUIET_AFTER && !(self.is_established && self.misses_most)
     }
 
     pub fn has_everybody_reported(&self) -> bool {
@@ -277,7 +281,7 @@ impl Attendance {
 
     /// A new head that the members are still finding does not count.
     pub fn withholds_verdicts(&self) -> bool {
-        self.quorum.withholds_verdicts() && self.awake >= GATHERING_TAKES
+        self.quorum.withholds_verdicts() && self.is_established
     }
 
     pub fn gives_verdicts(&self, now: Time) -> bool {

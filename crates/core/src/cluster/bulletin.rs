@@ -1,42 +1,64 @@
-//! The changes to the head's roster that have yet to be saved, and told.
+//! The history of the head's roster: what has yet to be saved, and what a member that holds an earlier version lacks.
 //!
-//! A horizon condemns whoever is not listed, so it is saved and told only after every line below it.
+//! A version is a digest of the roster's lines. A new head replays what was saved, and so recognises the versions that
+//! its predecessors gave out. A horizon condemns whoever is not listed, so it is saved only after every line below it.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use super::changelog::{Changelog, Position};
 use super::{HeadEffect, Roster};
-use crate::{FromHead, Horizon, Member, NodeId, Time};
+use crate::{Horizon, Map, Member, NodeId, RosterRecord, RosterVersion};
 
-/// News gathers for this long for each listener, so that a thousand joins are not a million messages.
-const NEWS_PAUSE_PER_NODE: Duration = Duration::from_micros(250);
-
-/// The pause grows no further than for this many listeners.
-const LISTENERS_COUNTED: usize = 2000;
-
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Bulletin {
     unsaved: Vec<Member>,
-    untold: BTreeSet<NodeId>,
     saved_horizon: Horizon,
-    told_horizon: Horizon,
-    tell_at: Time,
+    changes: Changelog,
+    lines: Map<NodeId, Posted>,
+    version: RosterVersion,
+    /// The versions that can still be brought up to date from `changes`.
+    versions: Map<RosterVersion, Position>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Posted {
+    digest: u64,
+    /// A member that has been told this much has the node's profile.
+    described: Option<Position>,
 }
 
 impl Bulletin {
-    pub fn new(horizon: Horizon, now: Time) -> Self {
-        Self {
-            unsaved: Vec::new(),
-            untold: BTreeSet::new(),
-            saved_horizon: horizon,
-            told_horizon: horizon,
-            tell_at: now,
+    pub fn replay(saved: &[RosterRecord]) -> Self {
+        let (mut bulletin, mut roster) = (Self::default(), Roster::default());
+        for record in saved {
+            match record {
+                RosterRecord::Line(line) if roster.merge(line.clone()).is_some() => {
+                    bulletin.note(roster.get(line.peer.incarnation.node).expect("it has just been merged"));
+                }
+                RosterRecord::Line(_) => {}
+                RosterRecord::Horizon(saved) => bulletin.saved_horizon = bulletin.saved_horizon.max(*saved),
+            }
         }
+        bulletin
     }
 
     pub fn post(&mut self, line: Member) {
-        self.untold.insert(line.peer.incarnation.node);
+        self.note(&line);
         self.unsaved.push(line);
+    }
+
+    /// The horizon has been raised, and these verdicts dropped. Returns the position before which a member would miss one.
+    pub fn post_horizon(&mut self, forgotten: &[NodeId]) -> Position {
+        let mut oldest = Position::default();
+        for &node in forgotten {
+            oldest = oldest.max(self.changes.remove(node).unwrap_or_default());
+            self.version.0 ^= self.lines.remove(&node).unwrap_or_default().digest;
+        }
+        self.versions.retain(|_, position| *position >= oldest);
+        self.changes.advance();
+        self.versions.insert(self.version, self.changes.end());
+        oldest
     }
 
     /// Appends the effects that bring what is saved up to date.
@@ -50,30 +72,36 @@ impl Bulletin {
         }
     }
 
-    /// When the news may be told, if there is any.
-    pub fn due(&self, roster: &Roster) -> Option<Time> {
-        let has_news = !self.untold.is_empty() || self.told_horizon < roster.horizon();
-        has_news.then_some(self.tell_at)
+    pub fn version(&self) -> RosterVersion {
+        self.version
     }
 
-    /// What every listener is to be told now, in order.
-    pub fn take_news(&mut self, roster: &Roster, listeners: usize, now: Time) -> Vec<FromHead> {
-        let mut news = Vec::new();
-        if self.due(roster).is_none_or(|due| now < due) {
-            return news;
-        }
-        if !self.untold.is_empty() {
-            news.push(FromHead::News(roster.lines(std::mem::take(&mut self.untold)).collect()));
-        }
-        if self.told_horizon < roster.horizon() {
-            self.told_horizon = roster.horizon();
-            news.push(FromHead::Horizon(self.told_horizon));
-        }
-        self.tell_at = now + NEWS_PAUSE_PER_NODE * listeners.min(LISTENERS_COUNTED) as u32;
-        news
+    pub fn position_of(&self, version: RosterVersion) -> Option<Position> {
+        self.versions.get(&version).copied()
     }
 
-    pub fn told_horizon(&self) -> Horizon {
-        self.told_horizon
+    pub fn changes(&self) -> &Changelog {
+        &self.changes
+    }
+
+    /// The `wanted` lines in full, and the others that have changed, with only those profiles that are new.
+    pub fn lines_since(&self, told: Position, wanted: &BTreeSet<NodeId>, roster: &Roster) -> Vec<Member> {
+        let is_described = |node| self.lines[&node].described.is_some_and(|position| position <= told);
+        let changed = self.changes.since(told).filter(|node| !wanted.contains(node)).filter_map(|node| {
+            let line = roster.get(node)?;
+            Some(if is_described(node) { Member { profile: None, ..*line } } else { line.clone() })
+        });
+        changed.chain(wanted.iter().filter_map(|&node| roster.get(node).cloned())).collect()
+    }
+
+    fn note(&mut self, line: &Member) {
+        let node = line.peer.incarnation.node;
+        self.changes.record(node);
+        // A head that was built with another hash function recognises no version, which costs only time.
+        let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one(line);
+        let posted = self.lines.entry(node).or_default();
+        self.version.0 ^= std::mem::replace(&mut posted.digest, digest) ^ digest;
+        posted.described = posted.described.or(line.profile.is_some().then_some(self.changes.end()));
+        self.versions.insert(self.version, self.changes.end());
     }
 }

@@ -10,10 +10,12 @@ use std::time::Duration;
 use super::Roster;
 use super::attendance::Attendance;
 use super::bulletin::Bulletin;
+use super::changelog::Position;
+use super::feeds::{Feeds, Holding, Turn};
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
-    ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, RosterRecord, Time,
-    ToHead, Usage, Verdict,
+    ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, RosterRecord,
+    RosterUpdate, Time, ToHead, Usage, Verdict,
 };
 
 const TICK: Duration = Duration::from_millis(250);
@@ -66,9 +68,7 @@ pub struct Head {
     attendance: Attendance,
     stage: Stage,
     listeners: BTreeMap<ConnectionId, Incarnation>,
-    unwelcomed: BTreeMap<ConnectionId, Arrival>,
-    /// Who has asked about which nodes.
-    introductions: Vec<(ConnectionId, Vec<NodeId>)>,
+    feeds: Feeds,
     /// Those who wait for the status.
     asking: BTreeSet<ConnectionId>,
     bulletin: Bulletin,
@@ -92,29 +92,22 @@ enum Stage {
     CaughtUp,
 }
 
-#[derive(Clone, Debug)]
-struct Arrival {
-    member: Member,
-    /// The lines on which its roster is behind.
-    lacks: Vec<NodeId>,
-}
-
 impl Head {
     pub fn new(HeadConfig { origin, host, remembrance }: HeadConfig, now: Time) -> Self {
-        let (stage, roster) = match origin {
-            Origin::Founder => (Stage::CaughtUp, Roster::default()),
-            Origin::Successor(saved) => (Stage::Listening, Roster::restore(saved)),
+        let (stage, saved) = match origin {
+            Origin::Founder => (Stage::CaughtUp, Vec::new()),
+            Origin::Successor(saved) => (Stage::Listening, saved),
         };
+        let (bulletin, roster) = (Bulletin::replay(&saved), Roster::restore(saved));
         let mut attendance = Attendance::new(host, now);
         roster.live_peers().for_each(|peer| attendance.enrol(peer));
         Self {
             attendance,
             stage,
             listeners: BTreeMap::new(),
-            unwelcomed: BTreeMap::new(),
-            introductions: Vec::new(),
+            feeds: Feeds::default(),
             asking: BTreeSet::new(),
-            bulletin: Bulletin::new(roster.horizon(), now),
+            bulletin,
             remembrance,
             forget_at: now + remembrance,
             quiet: Vec::new(),
@@ -144,23 +137,18 @@ impl Head {
         let next_tick = self.attendance.ticked() + TICK;
         let speaks = self.stage > Stage::Listening;
         if speaks {
-            self.welcome();
-            for (connection, nodes) in std::mem::take(&mut self.introductions) {
-                self.send(connection, FromHead::News(self.roster.lines(nodes).collect()));
-            }
-            self.tell(now);
             self.forget_the_dead(now);
             self.answer_status();
             if std::mem::take(&mut self.may_probe) {
                 self.effects.extend(self.attendance.take_probes(now).map(HeadEffect::Probe));
             }
         }
+        self.feed(speaks, now);
+        // What the admissions have changed is announced at the next poll.
+        let next_round = self.feeds.next_round(self.bulletin.changes().end()).filter(|_| speaks);
         self.bulletin.save(&self.roster, effects);
         effects.append(&mut self.effects);
-        match self.bulletin.due(&self.roster) {
-            Some(due) if speaks => due.min(next_tick),
-            _ => next_tick,
-        }
+        next_round.map_or(next_tick, |due| due.min(next_tick))
     }
 
     /// Messages may have been waiting this long to be read, so nodes may not be as silent as they seem.
@@ -181,7 +169,7 @@ impl Head {
     fn on_message(&mut self, connection: ConnectionId, message: ToHead, now: Time) {
         let sender = self.listeners.get(&connection).copied();
         match (message, sender) {
-            (ToHead::Hello(hello), _) => self.on_hello(connection, hello),
+            (ToHead::Hello(hello), _) => self.on_hello(connection, hello, now),
             (ToHead::Status, _) => {
                 self.asking.insert(connection);
             }
@@ -191,96 +179,128 @@ impl Head {
                 self.asking.insert(connection);
             }
             (ToHead::Leave, Some(sender)) => {
-                self.unwelcomed.remove(&connection);
+                self.feeds.close(connection);
                 self.listeners.remove(&connection);
                 self.condemn(sender, Verdict::Gone);
             }
             (ToHead::Heartbeat { span, usage, strangers, unreachable }, Some(sender)) => {
                 self.attendance.hear_beat(sender, connection, span, usage);
-                if self.stage > Stage::Listening {
-                    self.introduce(connection, strangers);
-                }
+                let wanted =
+                    if self.stage > Stage::Listening { self.introduce(strangers) } else { Vec::new() };
+                self.feeds.on_heartbeat(connection, wanted, now);
                 let quiet = if self.witnesses_wanted > 0 { self.quiet.clone() } else { Vec::new() };
                 self.witnesses_wanted = self.witnesses_wanted.saturating_sub(1);
                 let vouched = unreachable.into_iter().filter(|&node| self.attendance.vouches_for(node, now));
                 let (vouched, gives_verdicts) = (vouched.collect(), self.attendance.gives_verdicts(now));
                 self.send(connection, FromHead::Ack { gives_verdicts, vouched, quiet });
             }
+            (ToHead::Applied, Some(_)) => self.feeds.on_applied(connection, now),
             (ToHead::Reached(member, stamp), Some(_)) => self.attendance.hear_probe(member, stamp),
             (_, None) => {}
         }
     }
 
-    fn on_hello(&mut self, connection: ConnectionId, Hello { me, known, horizon, unheard }: Hello) {
+    fn on_hello(&mut self, connection: ConnectionId, hello: Hello, now: Time) {
+        let Hello { me, version, known, horizon, unheard } = hello;
         let sender = me.peer.incarnation;
+        let holding = match version {
+            None => self.merge_roster(&me, known, horizon),
+            Some(version) => match self.bulletin.position_of(version) {
+                Some(told) if horizon <= self.roster.horizon() => {
+                    let wanted = known.iter().map(|line| line.peer.incarnation.node).collect();
+                    self.merge_lines(known);
+                    Holding::Known { told, wanted }
+                }
+                _ => Holding::Unknown(Some(version)),
+            },
+        };
+        self.attendance.hear_of(sender, unheard);
+        // One that only answers a request for its roster may have been held up.
+        if self.listeners.insert(connection, sender) != Some(sender) {
+            self.attendance.hear_hello(sender, connection);
+        }
+        self.feeds.open(connection, me, holding, now);
+    }
+
+    /// Catches up from a member's whole roster, and returns what that member lacks.
+    fn merge_roster(&mut self, me: &Member, mut known: Vec<Member>, horizon: Horizon) -> Holding {
+        let sender = me.peer.incarnation;
+        if known.is_empty() && horizon == Horizon::default() {
+            return Holding::Known { told: Position::default(), wanted: BTreeSet::new() };
+        }
         let theirs: Map<_, _> =
             known.iter().map(|line| (line.peer.incarnation.node, line.recency())).collect();
         // One that is older than its own horizon was admitted long ago. Any other waits for its welcome.
-        let veteran = (horizon.covers(sender) && !self.roster.is_past(sender)).then(|| me.clone());
-        for line in known.into_iter().chain(veteran) {
-            // Forgotten verdicts are not taken back, or they could go round for ever.
-            if line.verdict.is_none() || !self.roster.has_forgotten(line.peer.incarnation) {
-                self.learn(line);
-            }
-        }
+        known.extend((horizon.covers(sender) && !self.roster.is_past(sender)).then(|| me.clone()));
+        self.merge_lines(known);
         let is_theirs = |it: Incarnation| theirs.get(&it.node).is_some_and(|line| line.number == it.number);
         // Whoever is below its horizon and not in its roster is dead, though it has forgotten the verdict.
         let living = self.roster.live_peers().map(|peer| peer.incarnation);
         let buried: Vec<_> =
             living.filter(|&it| horizon.covers(it) && it != sender && !is_theirs(it)).collect();
         buried.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
-        self.roster.raise(horizon);
-
-        self.attendance.hear_of(sender, unheard);
-        self.attendance.hear_hello(sender, connection);
-        self.listeners.insert(connection, sender);
-        let mut lacks = Vec::new();
-        for line in self.roster.members() {
-            let node = line.peer.incarnation.node;
-            if node != sender.node && theirs.get(&node).is_none_or(|&known| known < line.recency()) {
-                lacks.push(node);
-            }
+        if self.roster.raise(horizon) {
+            self.bulletin.post_horizon(&[]);
         }
-        self.unwelcomed.insert(connection, Arrival { member: me, lacks });
+        let lines = self.roster.members().map(|line| (line.peer.incarnation.node, line.recency()));
+        let lacks = lines.filter(|(node, recency)| theirs.get(node).is_none_or(|known| known < recency));
+        Holding::Known { told: self.bulletin.changes().end(), wanted: lacks.map(|(node, _)| node).collect() }
     }
 
-    fn welcome(&mut self) {
-        for (connection, Arrival { member, lacks }) in std::mem::take(&mut self.unwelcomed) {
-            let sender = member.peer.incarnation;
-            let own_line = if self.roster.is_past(sender) {
-                // It is long dead, or new and has yet to hear of the horizon. It will be back beyond it.
-                let incarnation = Incarnation { number: self.roster.horizon().0 - 1, ..sender };
-                Member { peer: Peer { incarnation, ..member.peer }, verdict: Some(Verdict::Silent), ..member }
-            } else {
-                self.learn(member);
-                self.attendance.seat(sender, connection);
-                self.roster.get(sender.node).expect("it has just been merged").clone()
+    fn merge_lines(&mut self, lines: Vec<Member>) {
+        for line in lines {
+            // Forgotten verdicts are not taken back, or they could go round for ever.
+            if line.verdict.is_none() || !self.roster.has_forgotten(line.peer.incarnation) {
+                self.learn(line);
+            }
+        }
+    }
+
+    /// Sends the updates whose turn has come. A member is admitted only then, which paces joins.
+    fn feed(&mut self, speaks: bool, now: Time) {
+        self.feeds.start_round(self.bulletin.changes().end(), now);
+        while let Some((connection, turn)) = self.feeds.next(self.bulletin.changes(), speaks, now) {
+            let Turn::Update { told, wanted, arrival } = turn else {
+                self.send(connection, FromHead::RosterRequest);
+                continue;
             };
-            let lines = self.roster.lines(lacks).chain([own_line]).collect();
-            self.send(connection, FromHead::Welcome(lines));
-            let horizon = self.bulletin.told_horizon();
-            if horizon > Horizon::default() {
-                self.send(connection, FromHead::Horizon(horizon));
+            let own_line = arrival.map(|member| self.admit(member, connection));
+            let mut lines = self.bulletin.lines_since(told, &wanted, &self.roster);
+            if let Some(own_line) = own_line {
+                lines.retain(|line| line.peer.incarnation.node != own_line.peer.incarnation.node);
+                lines.push(own_line);
             }
+            self.feeds.on_told(connection, self.bulletin.changes().end());
+            let (horizon, version) = (self.roster.horizon(), self.bulletin.version());
+            self.send(connection, FromHead::Update(RosterUpdate { lines, horizon, version }));
         }
     }
 
-    fn tell(&mut self, now: Time) {
-        for news in self.bulletin.take_news(&self.roster, self.listeners.len(), now) {
-            self.effects.extend(self.listeners.keys().map(|&to| HeadEffect::Send(to, news.clone())));
+    /// Returns the member's own line, which may be a verdict.
+    fn admit(&mut self, member: Member, connection: ConnectionId) -> Member {
+        let sender = member.peer.incarnation;
+        if self.roster.is_past(sender) {
+            // It is long dead, or new and has yet to hear of the horizon. It will be back beyond it.
+            let incarnation = Incarnation { number: self.roster.horizon().0 - 1, ..sender };
+            return Member {
+                peer: Peer { incarnation, ..member.peer },
+                verdict: Some(Verdict::Silent),
+                ..member
+            };
         }
+        self.learn(member);
+        self.attendance.seat(sender, connection);
+        self.roster.get(sender.node).expect("it has just been merged").clone()
     }
 
     /// A new horizon condemns whoever is not known, so every node must have had its time to call.
     fn forget_the_dead(&mut self, now: Time) {
-        if now >= self.forget_at
-            && self.attendance.knows_every_member()
-            && self.bulletin.due(&self.roster).is_none()
-        {
+        if now >= self.forget_at && self.attendance.knows_every_member() && !self.feeds.awaits_rosters(now) {
             self.forget_at = now + self.remembrance;
             if let Some(horizon) = self.roster.horizon_beyond_the_dead() {
                 self.roster.raise(horizon);
-                self.roster.forget(|_| false);
+                let forgotten = self.roster.forget(|_| false);
+                self.feeds.on_forgotten(&forgotten, self.bulletin.post_horizon(&forgotten));
             }
         }
     }
@@ -300,16 +320,16 @@ impl Head {
 
     fn on_closed(&mut self, connection: ConnectionId) {
         self.asking.remove(&connection);
-        self.unwelcomed.remove(&connection);
+        self.feeds.close(connection);
         if let Some(sender) = self.listeners.remove(&connection) {
             self.attendance.hang_up(sender, connection);
             self.may_probe = true;
         }
     }
 
-    /// Tells a node of others that it has business with. One that has never called in all the time that
+    /// Returns the lines for a node's strangers. One that has never called in all the time that
     /// this head has listened is as silent as any other, so its handles must not be waited on for ever.
-    fn introduce(&mut self, connection: ConnectionId, strangers: Vec<(NodeId, Option<Peer>)>) {
+    fn introduce(&mut self, strangers: Vec<(NodeId, Option<Peer>)>) -> Vec<NodeId> {
         let mut known = Vec::new();
         for (node, peer) in strangers {
             if let Some(peer) = peer {
@@ -323,21 +343,23 @@ impl Head {
                 known.push(node);
             }
         }
-        if !known.is_empty() {
-            self.introductions.push((connection, known));
-        }
+        known
     }
 
     fn tick(&mut self, now: Time) {
         let silent = self.attendance.tick(now);
         // A node whose last head fell silent takes that much longer to look for another.
         let has_gathered = self.attendance.has_everybody_reported();
+        let was_listening = self.stage == Stage::Listening;
         self.stage = self.stage.max(match self.attendance.awake() {
             awake if awake < CATCH_UP => Stage::Listening,
             awake if awake < CATCH_UP + HEAD_SILENCE && !has_gathered => Stage::Gathering,
             _ => Stage::CaughtUp,
         });
         if self.stage > Stage::Listening {
+            if was_listening {
+                self.feeds.stir_all();
+            }
             silent.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
         }
         for (prober, request) in self.attendance.take_indirect_probes() {

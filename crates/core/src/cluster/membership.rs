@@ -3,18 +3,23 @@
 //! An incarnation sends its peers nothing until a head has admitted it. So whoever has heard of it can
 //! count on a verdict one day.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::timing::{HEAD_SILENCE, HEARTBEAT};
 use crate::{
-    Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Time, ToHead,
-    Unheard, Usage,
+    Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Recency,
+    RosterUpdate, RosterVersion, Time, ToHead, Unheard, Usage,
 };
 
 /// After so long without a head, those who were quiet may well have recovered, and start afresh.
 const QUIET_IS_STALE_AFTER: Duration = Duration::from_secs(5);
+
+/// A head that is slow to answer is only made slower by new calls. So each call that times out before its first update
+/// makes the next wait longer, up to this many times [`HEAD_SILENCE`].
+const MOST_PATIENCE: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Membership {
@@ -22,6 +27,12 @@ pub(crate) struct Membership {
     profile: Arc<Profile>,
     standing: Standing,
     connection: Option<Connection>,
+    /// The calls that have timed out since the last update.
+    timeouts: u32,
+    /// Of the last update.
+    version: Option<RosterVersion>,
+    /// What peers have shown it since, and no update has confirmed.
+    hearsay: BTreeMap<NodeId, Recency>,
     verdicts_expected_until: Time,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
@@ -48,6 +59,9 @@ impl Membership {
             profile: Arc::new(profile),
             standing: Standing::New,
             connection: None,
+            timeouts: 0,
+            version: None,
+            hearsay: BTreeMap::new(),
             verdicts_expected_until: Time::default(),
             quiet: Default::default(),
         }
@@ -64,7 +78,7 @@ impl Membership {
 
     pub fn on_connected(&mut self, cx: &mut Context) {
         self.connection = Some(Connection { beat: cx.now, unanswered: 0 });
-        self.say_hello(cx);
+        self.say_hello(self.version, cx);
     }
 
     /// The first that a head would admit, with this number or a higher one.
@@ -78,13 +92,15 @@ impl Membership {
         if self.is_admitted() {
             self.standing = Standing::Rejoining;
         }
-        self.say_hello(cx);
+        self.say_hello(self.version, cx);
     }
 
     pub fn on_message(&mut self, message: &FromHead, cx: &mut Context) {
-        let Some(connection) = &mut self.connection else { return };
-        connection.unanswered = 0;
+        self.connection.iter_mut().for_each(|connection| connection.unanswered = 0);
         match *message {
+            FromHead::Update(ref update) => self.on_update(update, cx),
+            _ if self.connection.is_none() => {}
+            FromHead::RosterRequest => self.say_hello(None, cx),
             FromHead::Ack { gives_verdicts, ref vouched, ref quiet } => {
                 self.quiet = (quiet.clone(), cx.now);
                 vouched.iter().for_each(|&node| cx.suspicion.on_vouched(node, cx.now));
@@ -96,6 +112,26 @@ impl Membership {
                 cx.send(member.node, Message::Probe(stamp))
             }
             _ => {}
+        }
+    }
+
+    /// The lines are merged next, and may make this node say `Hello` again. That must find the new version.
+    fn on_update(&mut self, RosterUpdate { lines, version, .. }: &RosterUpdate, cx: &mut Context) {
+        (self.version, self.timeouts) = (Some(*version), 0);
+        for line in lines {
+            let node = line.peer.incarnation.node;
+            if self.hearsay.get(&node).is_some_and(|&heard| heard <= line.recency()) {
+                self.hearsay.remove(&node);
+            }
+        }
+        cx.effects.push(Effect::ToHead(ToHead::Applied));
+    }
+
+    /// A peer has shown this line, which is about to be merged.
+    pub fn on_hearsay(&mut self, line: &Member, cx: &Context) {
+        let node = line.peer.incarnation.node;
+        if node != cx.me.node && cx.roster.get(node).is_none_or(|known| known.recency() < line.recency()) {
+            self.hearsay.insert(node, line.recency());
         }
     }
 
@@ -121,8 +157,8 @@ impl Membership {
     pub fn beat(&mut self, usage: Usage, cx: &mut Context) {
         let Some(connection) = &mut self.connection else { return };
         connection.unanswered += 1;
-        if HEARTBEAT * connection.unanswered >= HEAD_SILENCE {
-            self.connection = None;
+        if HEARTBEAT * connection.unanswered >= HEAD_SILENCE * self.timeouts.clamp(1, MOST_PATIENCE) {
+            (self.connection, self.timeouts) = (None, self.timeouts.saturating_add(1));
             return cx.effects.push(Effect::RedialHead);
         }
         // This stirs the standbys early, and costs nothing if the head is only slow.
@@ -137,10 +173,14 @@ impl Membership {
         cx.effects.push(Effect::ToHead(heartbeat));
     }
 
-    fn say_hello(&self, cx: &mut Context) {
+    fn say_hello(&mut self, version: Option<RosterVersion>, cx: &mut Context) {
         let peer = Peer { incarnation: cx.me, address: self.address };
         let me = Member { peer, profile: Some(self.profile.clone()), verdict: None };
-        let known = cx.roster.members().map(|line| Member { profile: None, ..*line }).collect();
+        self.hearsay.retain(|&node, _| cx.roster.get(node).is_some());
+        let is_unknown =
+            |line: &&Member| version.is_none() || self.hearsay.contains_key(&line.peer.incarnation.node);
+        let known =
+            cx.roster.members().filter(is_unknown).map(|line| Member { profile: None, ..*line }).collect();
         let (quiet, told) = &self.quiet;
         let outage = cx.now - *told;
         let silence = |node| Some((cx.roster.peer(node)?.incarnation, cx.suspicion.silence(node, cx.now)));
@@ -149,7 +189,7 @@ impl Membership {
             by_node: cx.suspicion.suspects().filter_map(silence).collect(),
             outage,
         };
-        let hello = Hello { me, known, horizon: cx.roster.horizon(), unheard };
+        let hello = Hello { me, version, known, horizon: cx.roster.horizon(), unheard };
         cx.effects.push(Effect::ToHead(ToHead::Hello(hello)));
     }
 }

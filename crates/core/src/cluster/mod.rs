@@ -5,7 +5,8 @@
 //! | `roster` | the latest that is known of every node, which nodes and the head both keep |
 //! | `suspicion`, `membership` | a node's view of its peers, and its dealings with the head |
 //! | `head` | who is admitted, and who is declared dead |
-//! | `attendance`, `bulletin` | whom the head has heard, and what it has yet to save and tell |
+//! | `attendance` | whom the head has heard |
+//! | `bulletin`, `changelog`, `feeds` | how the head's roster has changed, and who is told of that when |
 //! | `quorum` | whether the head hears enough members to give a verdict on silence |
 //! | `arrears` | whether a node or the head is too far behind with its messages to judge a silence |
 //! | `election` | which of several heads leads |
@@ -13,13 +14,16 @@
 mod arrears;
 mod attendance;
 mod bulletin;
+mod changelog;
 pub mod election;
+mod feeds;
 mod head;
 mod membership;
 mod quorum;
 mod roster;
 mod suspicion;
 
+pub(crate) use changelog::Position;
 pub use head::{Head, HeadConfig, HeadEffect, HeadEvent, Origin};
 pub(crate) use membership::Membership;
 pub(crate) use roster::Roster;

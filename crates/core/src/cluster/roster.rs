@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::changelog::{Changelog, Position};
 use crate::{Horizon, Incarnation, Member, NodeId, Peer, RosterRecord, Verdict};
 
 #[derive(Clone, Debug, Default)]
@@ -14,7 +15,7 @@ pub(crate) struct Roster {
     /// The live members that have no profile yet.
     unconfirmed: BTreeSet<NodeId>,
     /// The live members that are not in their first incarnation.
-    rejoined: BTreeSet<NodeId>,
+    rejoined: Changelog,
     /// The dead that `forget` has passed over once.
     long_dead: BTreeSet<NodeId>,
     horizon: Horizon,
@@ -71,10 +72,10 @@ impl Roster {
         } else {
             self.unconfirmed.remove(&node);
         }
-        if news.verdict.is_none() && !news.peer.incarnation.is_first() {
-            self.rejoined.insert(node);
-        } else {
-            self.rejoined.remove(&node);
+        if news.verdict.is_some() || news.peer.incarnation.is_first() {
+            self.rejoined.remove(node);
+        } else if joined {
+            self.rejoined.record(node);
         }
         self.long_dead.remove(&node);
         self.members.insert(node, news);
@@ -106,15 +107,18 @@ impl Roster {
         Some(Horizon::beyond(latest.max(self.horizon.0)))
     }
 
-    /// Drops the verdicts that the horizon covers and that were here the last time too.
-    pub fn forget(&mut self, is_needed: impl Fn(NodeId) -> bool) {
+    /// Drops the verdicts that the horizon covers and that were here the last time too, and returns their nodes.
+    pub fn forget(&mut self, is_needed: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let mut forgotten = Vec::new();
         let covered: Vec<_> = self.dead().filter(|&incarnation| self.horizon.covers(incarnation)).collect();
         for Incarnation { node, .. } in covered {
             if !self.long_dead.insert(node) && !is_needed(node) {
                 self.long_dead.remove(&node);
                 self.members.remove(&node);
+                forgotten.push(node);
             }
         }
+        forgotten
     }
 
     /// Whether the horizon says that it is dead.
@@ -149,17 +153,18 @@ impl Roster {
         self.members.values()
     }
 
-    /// As they are now, so that nobody is told of a life that has ended since. Each must be known.
-    pub fn lines(&self, nodes: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = Member> {
-        nodes.into_iter().map(|node| self.get(node).expect("none is forgotten untold").clone())
-    }
-
     pub fn live_peers(&self) -> impl Iterator<Item = Peer> {
         self.members().filter(|member| member.verdict.is_none()).map(|member| member.peer)
     }
 
-    pub fn rejoined(&self) -> impl Iterator<Item = Peer> {
-        self.rejoined.iter().filter_map(|&node| self.peer(node))
+    /// Those that have rejoined since `position`, which is moved past them.
+    pub fn take_rejoined(&self, position: &mut Position) -> impl Iterator<Item = Peer> {
+        let since = std::mem::replace(position, self.rejoined.end());
+        self.rejoined.since(since).filter_map(|node| self.peer(node))
+    }
+
+    pub fn has_rejoined_members(&self) -> bool {
+        self.rejoined.since(Position::default()).next().is_some()
     }
 
     pub fn unconfirmed(&self) -> impl Iterator<Item = NodeId> {

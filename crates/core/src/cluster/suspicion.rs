@@ -5,13 +5,16 @@
 //!
 //! A message may have been held up for any length of time, so it does not prove that its sender still lives.
 //! The answer to a ping does, as of when the ping was sent. A peer has at most one ping to answer.
+//!
+//! A node to which many peers fall silent at once may itself be the slow one (Lifeguard, 2018), and running all their
+//! work again would add to its load. So it waits longer, and then suspects them one at a time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::arrears::Arrears;
 use crate::timing::{HEAD_SILENCE, LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
-use crate::{NodeId, Time};
+use crate::{Map, NodeId, Time};
 
 /// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
 const FRESH: Duration = PING_AFTER.saturating_mul(2);
@@ -19,9 +22,17 @@ const FRESH: Duration = PING_AFTER.saturating_mul(2);
 /// The head is asked about a peer that has been unproven for this long, well before any read gives up on it.
 const ASK_HEAD_AFTER: Duration = Duration::from_secs(3);
 
+/// A peer that has been silent this long is late. One that has been heard within this long is on time.
+const LATE_AFTER: Duration = SUSPECT_AFTER.checked_div(2).unwrap();
+
+/// Fewer late peers than this say nothing about the node that waits for them.
+const MANY: usize = 4;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
     watches: BTreeMap<NodeId, Watch>,
+    /// When each peer was last heard. Old entries are dropped whenever they are counted.
+    heard: Map<NodeId, Time>,
     arrears: Arrears,
 }
 
@@ -56,6 +67,7 @@ impl Suspicion {
 
     /// A message has come from the node. Returns whether it was a suspect.
     pub fn on_heard(&mut self, node: NodeId, now: Time) -> bool {
+        self.heard.insert(node, now);
         self.reassure(node);
         let Some(Watch { silent_since, talking_until, stage: Stage::Pinged { is_suspect, .. }, .. }) =
             self.watches.get_mut(&node)
@@ -90,6 +102,7 @@ impl Suspicion {
 
     /// One of the two nodes has died.
     pub fn forget(&mut self, node: NodeId) {
+        self.heard.remove(&node);
         self.watches.remove(&node);
     }
 
@@ -158,7 +171,7 @@ impl Suspicion {
     /// `gap` is the time since the last tick.
     pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
         self.excuse(gap, now);
-        let mut overdue = Overdue::default();
+        let (mut overdue, (timeout, most_suspected)) = (Overdue::default(), self.limits(now));
         for (&node, watch) in &mut self.watches {
             let silence = now - watch.silent_since;
             // A node that is behind counts no silence, but must not give up on a peer that it has never asked.
@@ -170,7 +183,9 @@ impl Suspicion {
                     watch.stage = Stage::Pinged { at: now, is_suspect: false };
                     overdue.to_ping.push(node);
                 }
-                Stage::Pinged { is_suspect: is_suspect @ false, .. } if silence >= SUSPECT_AFTER => {
+                Stage::Pinged { is_suspect: is_suspect @ false, .. }
+                    if silence >= timeout && overdue.suspected.len() < most_suspected =>
+                {
                     *is_suspect = true;
                     overdue.suspected.push(node);
                 }
@@ -178,6 +193,19 @@ impl Suspicion {
             }
         }
         overdue
+    }
+
+    /// How long a peer may be silent, and how many may become suspects in one tick. The timeout grows with the share of
+    /// peers that are late, to three times as long if all are.
+    fn limits(&mut self, now: Time) -> (Duration, usize) {
+        let late = self.watches.values().filter(|watch| now - watch.silent_since >= LATE_AFTER).count();
+        if late < MANY {
+            return (SUSPECT_AFTER, usize::MAX);
+        }
+        self.heard.retain(|_, heard| now - *heard < LATE_AFTER);
+        let on_time = self.heard.len();
+        let timeout = SUSPECT_AFTER + 2 * SUSPECT_AFTER * late as u32 / (late + on_time) as u32;
+        (timeout, if late > on_time { 1 } else { usize::MAX })
     }
 
     pub fn is_watching(&self) -> bool {
@@ -238,6 +266,29 @@ mod tests {
     fn a_node_that_ticks_late_is_that_much_more_patient() {
         assert_eq!(patience(TICK, Duration::ZERO), SUSPECT_AFTER);
         assert_eq!(patience(10 * TICK, Duration::ZERO), 10 * SUSPECT_AFTER);
+    }
+
+    /// When each of the `silent` peers is suspected, by a node that hears from `talking` others.
+    fn suspicions(silent: u64, talking: u64) -> Vec<Duration> {
+        let (mut suspicion, start, mut times) = (Suspicion::default(), Time::default(), Vec::new());
+        (0..silent).for_each(|node| suspicion.expect(NodeId(node), start));
+        for now in (1..1000).map(|count| start + TICK * count) {
+            (silent..silent + talking).for_each(|node| _ = suspicion.on_heard(NodeId(node), now));
+            times.extend(suspicion.tick(TICK, now).suspected.iter().map(|_| now - start));
+        }
+        times
+    }
+
+    #[test]
+    fn a_node_that_hears_nobody_waits_three_times_as_long_and_suspects_one_peer_at_a_time() {
+        let expected: Vec<_> = (0..100).map(|count| 3 * SUSPECT_AFTER + TICK * count).collect();
+        assert_eq!(suspicions(100, 0), expected);
+    }
+
+    #[test]
+    fn a_few_silent_peers_or_a_small_share_are_suspected_at_once() {
+        assert_eq!(suspicions(3, 0), [SUSPECT_AFTER; 3]);
+        assert_eq!(suspicions(50, 950), [SUSPECT_AFTER + 3 * TICK; 50]);
     }
 
     /// How long a node that is always behind takes to give up on a peer, whose messages last it this long.

@@ -9,7 +9,10 @@ use crate::cluster::Overdue;
 use crate::context::Services;
 use crate::owner::Departure;
 use crate::runner::Doom;
-use crate::{Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, ProcessId, Verdict};
+use crate::{
+    Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, Peer, ProcessId, RosterUpdate,
+    Verdict,
+};
 
 impl Node {
     // Suspicion
@@ -76,23 +79,32 @@ impl Node {
 
     pub(super) fn on_head_message(&mut self, message: FromHead) {
         self.membership.on_message(&message, &mut self.services.cx);
-        if message == FromHead::Drain {
-            return self.runner.drain(&mut self.services);
+        match message {
+            FromHead::Drain => self.runner.drain(&mut self.services),
+            FromHead::Update(update) => self.on_roster_update(update),
+            _ => {}
         }
+    }
+
+    fn on_roster_update(&mut self, RosterUpdate { mut lines, horizon, .. }: RosterUpdate) {
+        // If this node is dead, its workers go before they can be told of anybody else's death.
+        lines.sort_by_key(|member| member.peer.incarnation.node != self.services.cx.me.node);
+        lines.into_iter().for_each(|member| self.learn(member));
         let Services { cx, borrows, .. } = &mut self.services;
-        if let FromHead::Horizon(horizon) = message
-            && cx.roster.raise(horizon)
-        {
+        if cx.roster.raise(horizon) {
             // A lender may be a driver that comes back, and must then be asked again.
             cx.roster.forget(|node| borrows.has_loans_from(node));
         }
-        let (FromHead::Welcome(mut news) | FromHead::News(mut news)) = message else { return };
-        // If this node is dead, its workers go before they can be told of anybody else's death.
-        news.sort_by_key(|member| member.peer.incarnation.node != self.services.cx.me.node);
-        news.into_iter().for_each(|member| self.learn(member));
     }
 
-    pub(super) fn learn(&mut self, news: Member) {
+    /// A peer shows that this incarnation has been admitted. The head's news of it may be on its way, or lost.
+    pub(super) fn learn_from_peer(&mut self, peer: Peer) {
+        let news = Member { peer, profile: None, verdict: None };
+        self.membership.on_hearsay(&news, &self.services.cx);
+        self.learn(news);
+    }
+
+    fn learn(&mut self, news: Member) {
         let (me, of) = (self.services.cx.me, news.peer.incarnation);
         if of.node == me.node {
             return match news.verdict {
@@ -111,9 +123,6 @@ impl Node {
             self.on_verdict(&dead);
         }
         let Services { cx, borrows, placement, .. } = &mut self.services;
-        if change.joined && !of.is_first() {
-            cx.brief_again();
-        }
         if change.joined && was_dead {
             borrows.ask_again(of.node, cx);
         }
@@ -157,7 +166,6 @@ impl Node {
         let Services { cx, borrows, locator, placement, store, .. } = &mut self.services;
         store.free_owners(|owner| owner.node != old.node);
         cx.me = self.membership.next_incarnation(number, cx);
-        cx.brief_again();
         for node in cx.unsent().collect::<Vec<_>>() {
             cx.drop_unsent(node);
             cx.suspicion.forget(node);
@@ -181,6 +189,7 @@ impl Node {
         let services = &mut self.services;
         services.cx.suspicion.forget(node);
         services.cx.drop_unsent(node);
+        services.cx.brief_again(node);
         services.hubs.forget(node);
         self.prints.forget(node);
         services.store.abort_downloads(|source| source == node, &mut services.cx);

@@ -3,8 +3,8 @@
 use super::Node;
 use crate::runner::SlotId;
 use crate::{
-    Answer, AttemptId, CopyId, Incarnation, Member, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
-    Reply, ResultId, Round, Wanter,
+    Answer, AttemptId, CopyId, Incarnation, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal, Reply,
+    ResultId, Round, Wanter,
 };
 
 impl Node {
@@ -15,7 +15,7 @@ impl Node {
         }
         if self.services.cx.roster.peer(node) != Some(from) {
             // The head's news may be on its way. A newer incarnation proves the verdict on the older.
-            self.learn(Member { peer: from, profile: None, verdict: None });
+            self.learn_from_peer(from);
             if !self.is_alive(from.incarnation) {
                 return;
             }
@@ -100,7 +100,7 @@ impl Node {
 
             // Membership and draining
             Message::Rejoined(peers) => {
-                peers.into_iter().for_each(|peer| self.learn(Member { peer, profile: None, verdict: None }));
+                peers.into_iter().for_each(|peer| self.learn_from_peer(peer));
             }
             Message::Draining => services.placement.on_draining(from, &services.cx),
             Message::Parting => services.cx.send(from, Message::Farewell),

@@ -76,6 +76,20 @@ impl Incarnation {
     }
 }
 
+/// A digest of the head's roster. A member shows the last that it was sent, to say what it already knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RosterVersion(pub u64);
+
+/// What brings a member's roster up to the head's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RosterUpdate {
+    /// Without the profiles that the receiver has been sent before.
+    pub lines: Vec<Member>,
+    /// It applies after the lines.
+    pub horizon: Horizon,
+    pub version: RosterVersion,
+}
+
 /// What a head saves for the next.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RosterRecord {
@@ -128,7 +142,9 @@ pub struct Remains {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hello {
     pub me: Member,
-    /// Its whole roster, without the profiles: each live node brings its own.
+    /// Of its last update. `None` if it has had none, or if the head has asked for its whole roster.
+    pub version: Option<RosterVersion>,
+    /// What it knows beyond that version, without the profiles: each live node brings its own.
     pub known: Vec<Member>,
     pub horizon: Horizon,
     pub unheard: Unheard,
@@ -162,6 +178,8 @@ pub enum ToHead {
         /// The peers that have left the sender's pings unanswered for some seconds.
         unreachable: Vec<NodeId>,
     },
+    /// Answers `Update`.
+    Applied,
     /// The member has answered the sender's `Probe`.
     Reached(Incarnation, ProbeStamp),
     Leave,
@@ -173,11 +191,10 @@ pub enum ToHead {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FromHead {
-    /// Answers `Hello`, with the sender's own line and those on which it is behind.
-    Welcome(Vec<Member>),
-    News(Vec<Member>),
-    /// The receiver has been sent every live line below it.
-    Horizon(Horizon),
+    /// The next is sent only once this one is answered. The first after a `Hello` has the sender's own line.
+    Update(RosterUpdate),
+    /// The head cannot tell what the member knows. Answered by a `Hello` with its whole roster.
+    RosterRequest,
     /// Answers a heartbeat.
     Ack {
         /// If not, the head is behind or in a minority, and members act as if there were none.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
     ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, NodeId, Origin,
-    Peer, RosterRecord, Time, ToHead,
+    Peer, RosterRecord, RosterUpdate, Time, ToHead,
 };
 
 use super::Machines;
@@ -196,7 +196,7 @@ impl HeadServer {
     }
 
     fn check_none_is_revived(&self, message: &FromHead) -> Checked {
-        let (FromHead::Welcome(lines) | FromHead::News(lines)) = message else { return Ok(()) };
+        let FromHead::Update(RosterUpdate { lines, .. }) = message else { return Ok(()) };
         for line in lines.iter().filter(|line| line.verdict.is_none()) {
             ensure!(
                 !self.buried.contains(&line.peer.incarnation),

@@ -236,7 +236,14 @@ fn a_handle_that_was_unpacked_while_its_driver_seemed_dead_can_come_home() {
 fn two_silences_add_up_only_if_the_head_was_not_listening_between_them() {
     let cut =
         |seconds| Fault::Cut { from: Some(Place::Node(1)), to: None, span: Duration::from_secs(seconds) };
-    let twice = || Script::new(2, [sleep(30.0)]).at(3.0, cut(5)).at(19.5, cut(4));
+    // Otherwise an indirect probe would reach it between the silences.
+    let from_peer = |slot| Fault::Cut {
+        from: Some(Place::Node(1)),
+        to: Some(Place::Node(slot)),
+        span: Duration::from_secs(25),
+    };
+    let alone = || Script::new(2, [sleep(30.0)]).at(3.0, from_peer(0)).at(3.0, from_peer(2));
+    let twice = || alone().at(3.0, cut(5)).at(19.5, cut(4));
     twice().check(|report| saw(report, "verdict: live", ..1));
     twice()
         .at(7.9, Fault::Pause(Place::Head, Duration::from_secs(12)))

@@ -40,7 +40,7 @@ impl Oracle {
             let lingered = now - by.began.max(*replaced);
             assert!(lingered.mul_f64(rate) <= DOUBT_LIMIT, "a head speaks {lingered:?} after its term");
         }
-        let (FromHead::Welcome(lines) | FromHead::News(lines)) = message else { return };
+        let FromHead::Update(RosterUpdate { lines, .. }) = message else { return };
         for Member { peer: Peer { incarnation, .. }, verdict, .. } in lines {
             let saved_in = self.verdicts.get(incarnation);
             if verdict.is_some() {

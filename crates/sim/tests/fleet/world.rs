@@ -227,7 +227,7 @@ impl<P: Program> World<P> {
 
     fn tell(&mut self, node: NodeId, mut word: FromHead) {
         self.tally.head_messages += 1;
-        if let FromHead::Welcome(lines) | FromHead::News(lines) = &mut word {
+        if let FromHead::Update(RosterUpdate { lines, .. }) = &mut word {
             self.tally.roster_lines += lines.len() as u64;
             let is_shown = |Member { peer, .. }: &Member| {
                 let of = peer.incarnation.node;

@@ -140,7 +140,7 @@ impl Cluster {
     fn deliver(&mut self, connection: ConnectionId, message: FromHead) {
         match &message {
             FromHead::Status(lines) => self.status = Some(lines.iter().map(|line| line.0.clone()).collect()),
-            FromHead::Welcome(lines) | FromHead::News(lines) => {
+            FromHead::Update(RosterUpdate { lines, .. }) => {
                 let alive = lines.iter().filter(|line| line.verdict.is_none());
                 self.told_alive.extend(alive.map(|line| line.peer.incarnation));
             }

@@ -1,0 +1,206 @@
+//! A head and many idle nodes. The head's link carries only so many bytes a second, shared evenly between connections.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use tenure_core::timing::REMEMBRANCE;
+use tenure_core::*;
+
+use crate::stepped::Stepped;
+
+pub struct Machine {
+    core: Node,
+    pub is_paused: bool,
+    connection: Option<ConnectionId>,
+    /// The last incarnation that was admitted.
+    pub joined: Option<Incarnation>,
+}
+
+pub struct Fleet {
+    now: Time,
+    head: Head,
+    pub folder: Vec<RosterRecord>,
+    pub machines: Vec<Machine>,
+    /// In each direction.
+    pub bytes_per_second: usize,
+    pub to_head: Direction<ToHead>,
+    pub from_head: Direction<FromHead>,
+    /// The machine at the far end of each connection that was ever made.
+    dialled: Vec<usize>,
+    pub verdicts: usize,
+}
+
+/// What is on its way, with the bytes of each message that have yet to cross. A message arrives only when it is whole.
+pub struct Direction<M> {
+    queues: BTreeMap<ConnectionId, VecDeque<(M, usize)>>,
+    pub bytes_sent: usize,
+}
+
+impl<M> Direction<M> {
+    fn new() -> Self {
+        Self { queues: BTreeMap::new(), bytes_sent: 0 }
+    }
+
+    pub fn waiting(&self, connection: ConnectionId) -> impl Iterator<Item = &M> {
+        self.queues.get(&connection).into_iter().flatten().map(|(message, _)| message)
+    }
+
+    fn send(&mut self, connection: ConnectionId, message: M, bytes: usize) {
+        self.bytes_sent += bytes;
+        self.queues.entry(connection).or_default().push_back((message, bytes));
+    }
+
+    fn carry(&mut self, mut budget: usize) -> Vec<(ConnectionId, M)> {
+        let mut arrived = Vec::new();
+        while let Some(share) = budget.checked_div(self.queues.len()).filter(|&share| share > 0) {
+            self.queues.retain(|&connection, queue| {
+                let (_, bytes) = queue.front_mut().expect("empty queues are removed");
+                let carried = share.min(*bytes);
+                (*bytes, budget) = (*bytes - carried, budget - carried);
+                if *bytes == 0 {
+                    arrived.extend(queue.pop_front().map(|(message, _)| (connection, message)));
+                }
+                !queue.is_empty()
+            });
+        }
+        arrived
+    }
+}
+
+impl Fleet {
+    pub fn of(count: usize) -> Self {
+        let now = Time::default();
+        let mut fleet = Self {
+            now,
+            head: head(Origin::Founder, now),
+            folder: Vec::new(),
+            machines: (1..=count as u32).map(|number| Machine::new(number, now)).collect(),
+            bytes_per_second: usize::MAX,
+            to_head: Direction::new(),
+            from_head: Direction::new(),
+            dialled: Vec::new(),
+            verdicts: 0,
+        };
+        fleet.wait_until(|fleet| fleet.machines.iter().all(|machine| machine.joined.is_some()));
+        fleet.pass(Duration::from_secs(7));
+        fleet
+    }
+
+    pub fn restart_head(&mut self, folder: Vec<RosterRecord>) {
+        (0..self.machines.len()).for_each(|index| self.hang_up(index));
+        (self.head, self.folder) = (head(Origin::Successor(folder.clone()), self.now), folder);
+    }
+
+    pub fn hang_up(&mut self, index: usize) {
+        if let Some(connection) = self.machines[index].connection.take() {
+            self.to_head.queues.remove(&connection);
+            self.from_head.queues.remove(&connection);
+            self.head.handle(self.now, HeadEvent::Closed(connection));
+        }
+    }
+
+    pub fn bytes_sent(&self) -> usize {
+        self.to_head.bytes_sent + self.from_head.bytes_sent
+    }
+
+    pub fn connections_made(&self) -> usize {
+        self.dialled.len()
+    }
+
+    /// Whether every node has been admitted, and knows that every other has.
+    pub fn is_whole(&self) -> bool {
+        let is_admitted = |machine: &Machine| machine.joined == Some(machine.core.incarnation());
+        let knows_all = |machine: &Machine| machine.core.relays().len() == self.machines.len() - 1;
+        self.machines.iter().all(is_admitted) && self.machines.iter().all(knows_all)
+    }
+
+    fn poll_node(&mut self, index: usize) {
+        let (machine, mut effects) = (&mut self.machines[index], Vec::new());
+        let connection = *machine.connection.get_or_insert_with(|| {
+            self.dialled.push(index);
+            machine.core.handle(self.now, Event::HeadConnected);
+            ConnectionId(self.dialled.len() as u64 - 1)
+        });
+        machine.core.poll(self.now, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Joined(incarnation) => self.machines[index].joined = Some(incarnation),
+                Effect::RedialHead => self.hang_up(index),
+                Effect::ToHead(message) => {
+                    let bytes = postcard::to_stdvec(&message).unwrap().len();
+                    self.to_head.send(connection, message, bytes);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn poll_head(&mut self) {
+        let mut effects = Vec::new();
+        self.head.poll(self.now, &mut effects);
+        for effect in effects {
+            match effect {
+                HeadEffect::Save(lines) => {
+                    self.verdicts += lines.iter().filter(|line| line.verdict.is_some()).count();
+                    self.folder.extend(lines.into_iter().map(RosterRecord::Line));
+                }
+                HeadEffect::Replace(records) => self.folder = records,
+                HeadEffect::Send(connection, message) => {
+                    let bytes = postcard::to_stdvec(&message).unwrap().len();
+                    self.from_head.send(connection, message, bytes);
+                }
+                HeadEffect::Probe(_) => {}
+            }
+        }
+    }
+}
+
+impl Stepped for Fleet {
+    const STEP: Duration = Duration::from_millis(25);
+
+    fn step(&mut self) {
+        self.now = self.now + Self::STEP;
+        let budget = self.bytes_per_second / 1000 * Self::STEP.as_millis() as usize;
+        for (connection, message) in self.from_head.carry(budget) {
+            let machine = &mut self.machines[self.dialled[connection.0 as usize]];
+            if machine.connection == Some(connection) {
+                machine.core.handle(self.now, Event::FromHead(message));
+            }
+        }
+        for index in 0..self.machines.len() {
+            if self.machines[index].is_paused { self.hang_up(index) } else { self.poll_node(index) }
+        }
+        for (connection, message) in self.to_head.carry(budget) {
+            self.head.handle(self.now, HeadEvent::Received(connection, message));
+        }
+        self.poll_head();
+    }
+}
+
+fn head(origin: Origin, now: Time) -> Head {
+    Head::new(HeadConfig { origin, host: Ipv4Addr::LOCALHOST.into(), remembrance: REMEMBRANCE }, now)
+}
+
+impl Machine {
+    fn new(number: u32, now: Time) -> Self {
+        let profile = Profile {
+            hostname: format!("node-{number}.example.org"),
+            pid: number,
+            program: String::new(),
+            started: Moment::default(),
+            has_driver: false,
+            resources: Resources::cpus(8),
+            store_bytes: 1 << 30,
+        };
+        let config = NodeConfig {
+            // As long on the wire as a random one.
+            id: NodeId(!0 - u64::from(number)),
+            address: (Ipv4Addr::from_bits(number), 7411).into(),
+            profile,
+            recipe_budget_bytes: 1,
+            neighbourhood: 1,
+        };
+        Self { core: Node::new(config, now), is_paused: false, connection: None, joined: None }
+    }
+}
