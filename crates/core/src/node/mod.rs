@@ -38,8 +38,8 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::trees::Trees;
 use crate::{
-    Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes,
-    Time, ToHead, Usage,
+    CopyId, Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId,
+    Sizes, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -237,6 +237,15 @@ impl Node {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
     }
 
+    /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.
+    pub fn is_pending(&self, task: ResultId) -> bool {
+        self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
+    }
+
+    pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
+        self.services.store.copies_in_memory()
+    }
+
     /// Cross-checks every index, and panics if two disagree. It is slow.
     pub fn validate(&self) {
         self.owners.validate();
@@ -280,11 +289,10 @@ impl Node {
             self.owners.of(ticket.owner).map_or(0, |owner| owner.links_behind(ticket.task.0))
         };
         self.services.placement.put_long_chains_first(links);
-        for needs in self.services.placement.kinds() {
-            while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.next(&needs) {
-                if let Some(owner) = self.owners.of(owner) {
-                    owner.place(task.0, best, &mut self.services);
-                }
+        let mut round = self.services.placement.begin_round(self.services.cx.now);
+        while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.next(&mut round) {
+            if let Some(owner) = self.owners.of(owner) {
+                owner.place(task.0, best, &mut self.services);
             }
         }
     }
@@ -310,10 +318,10 @@ impl Node {
             |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
             cx,
         );
-        for (read, depth) in self.runner.overdue_reads(now) {
+        for (read, rank) in self.runner.overdue_reads(now) {
             self.reads
                 .awaited(read)
-                .for_each(|result| cx.send(result.owner.node, Message::Hurry { result, depth }));
+                .for_each(|result| cx.send(result.owner.node, Message::Hurry { result, rank }));
         }
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());

@@ -43,6 +43,13 @@ pub(super) fn on_setback(
     {
         return;
     }
+    if let Outcome::NoRoom(StoreFull { size, capacity, .. }) = outcome
+        && size > capacity
+        && services.placement.has_store_for(template, size)
+    {
+        books.tasks.run(seq).store_bytes = size;
+        return;
+    }
     let max_retries = template.max_retries;
     let run = books.tasks.run(seq);
     let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
@@ -110,7 +117,8 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
         }
         // It may have been cancelled already, and have taken no notice.
         None if cancellation.force && task.is_covering() => {
-            for (node, attempt) in services.placement.attempts_of(books.results.owner.result(seq)) {
+            let task = books.results.owner.result(seq);
+            for (node, attempt, _) in services.placement.attempts().filter(|&(.., of)| of == task) {
                 services.cx.send(node, Message::Stop { attempt, how });
             }
         }

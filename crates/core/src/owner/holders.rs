@@ -69,12 +69,12 @@ impl Holders {
         self.lingering.push(now + SLACK, held);
     }
 
-    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.listed.keys().copied()
-    }
-
     pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = Seq> {
         self.listed.get(&node).into_iter().flat_map(SeqSet::iter)
+    }
+
+    pub fn listed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.listed.keys().copied()
     }
 
     /// What is held only for the slack.

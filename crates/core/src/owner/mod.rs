@@ -49,7 +49,7 @@ pub(crate) use table::Owner;
 
 use crate::context::Services;
 use crate::placement::Ended;
-use crate::{NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes};
+use crate::{Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -117,6 +117,17 @@ impl Owners {
         }
     }
 
+    /// Takes back the attempts that have not started and have a dead owner's value as an input. The handles inside that
+    /// value are held only for the slack. A worker that met one later would be killed, and lose all that it owns.
+    pub fn withdraw_attempts_with_lost_inputs(&self, services: &mut Services) {
+        for (node, attempt, task) in services.placement.attempts() {
+            let inputs = self.get(task.owner).map_or(&[][..], |owner| owner.inputs_of(task.seq));
+            if inputs.iter().any(|&input| services.borrows.is_owner_lost(input)) {
+                services.cx.send(node, Message::Stop { attempt, how: Stop::IfQueued });
+            }
+        }
+    }
+
     /// A suspect has spoken, so its copies can be used again.
     pub fn on_cleared(&mut self) {
         self.each().for_each(Owner::on_cleared);
@@ -128,7 +139,7 @@ impl Owners {
 
     /// The nodes that are listed for any result here, perhaps with repeats.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
-        self.living.values().flat_map(|owner| owner.parts().1.nodes())
+        self.living.values().flat_map(|owner| owner.parts().1.listed_nodes())
     }
 
     pub fn park_for(&self, silent: &Set<NodeId>, services: &mut Services) {

@@ -139,8 +139,11 @@ impl Owner {
     // Tasks
 
     /// A task is blocked on the result, so whatever makes it should run at this depth or more.
-    pub fn hurry(&mut self, seq: Seq, depth: u16, services: &mut Services) {
-        starting::hurry(&mut self.books, seq, depth, services);
+    pub fn hurry(&mut self, seq: Seq, rank: crate::Rank, services: &mut Services) {
+        if self.books.results.get(seq).is_some() {
+            let result = self.books.results.owner.result(seq);
+            starting::hurry(&mut self.books, result, rank, services);
+        }
     }
 
     /// How many tasks wait one upon another behind this one, counting only so far.
@@ -299,7 +302,7 @@ impl Owner {
                 services.cx.send(runner, Message::Settled(attempt));
             }
         }
-        let mut nodes: Set<_> = results.nodes_with_copies().collect();
+        let mut nodes: Set<_> = results.nodes_with_copies().chain(self.holders.listed_nodes()).collect();
         if tasks.len() > 0 {
             nodes.extend(services.placement.on_owner_gone(results.owner));
         }
@@ -362,6 +365,14 @@ impl Owner {
 
     pub fn is_held(&self, seq: Seq) -> bool {
         self.books.results.is_held(seq)
+    }
+
+    pub fn is_pending(&self, task: Seq) -> bool {
+        self.books.tasks.phase(task).is_some()
+    }
+
+    pub(super) fn inputs_of(&self, task: Seq) -> &[ResultId] {
+        self.books.tasks.get(task).map_or(&[], |task| task.inputs())
     }
 
     pub fn lists_copy(&self, copy: CopyId, node: NodeId) -> bool {
