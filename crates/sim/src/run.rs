@@ -161,7 +161,7 @@ fn finish_work(world: &mut World) -> Checked {
             return Ok(());
         }
         let now = world.env.now();
-        if now - world.oracle.progress_at.max(began) > STALL_LIMIT || now - began > WORK_LIMIT {
+        if has_stalled(began, STALL_LIMIT, world) || now - began > WORK_LIMIT {
             let processes = world.machines.running().flat_map(|machine| machine.processes.values());
             let (results, waits): (Vec<_>, Vec<_>) = processes.flat_map(Process::describe).unzip();
             return Err(violation!(
@@ -174,14 +174,24 @@ fn finish_work(world: &mut World) -> Checked {
     }
 }
 
+/// Work that needs a verdict waits while the head is in a minority.
+fn has_stalled(began: Time, limit: Duration, world: &World) -> bool {
+    let env = &world.env;
+    let awaits_quorum = env.troubles.minority_until() > env.ago(limit);
+    env.now() - world.oracle.progress_at.max(began) > limit
+        && !env.exemptions.grant(awaits_quorum.then_some(Exemption::JobAwaitsQuorum), ())
+}
+
 fn tidy_up(world: &mut World) -> Checked {
     let began = world.env.now();
     loop {
         let Some(mess) = leftovers(world).next() else { break };
         let idle = world.env.now() - world.oracle.progress_at.max(began);
-        let may_be_loans = world.oracle.history.a_driver_fell_silent && idle < TIDY_LIMIT + LOAN_LIMIT;
-        let is_allowed = idle < TIDY_LIMIT
-            || world.env.exemptions.grant(may_be_loans.then_some(Exemption::LoansOfSilentDriver), ());
+        let may_be_loans = || {
+            world.oracle.history.a_driver_fell_silent && !has_stalled(began, TIDY_LIMIT + LOAN_LIMIT, world)
+        };
+        let is_allowed = !has_stalled(began, TIDY_LIMIT, world)
+            || world.env.exemptions.grant(may_be_loans().then_some(Exemption::LoansOfSilentDriver), ());
         ensure!(is_allowed && world.env.now() - began < WORK_LIMIT, NoLeftovers, None, "{mess}");
         pass(if idle < TIDY_LIMIT { Duration::from_secs(1) } else { Duration::from_secs(60) }, world)?;
     }

@@ -34,6 +34,8 @@ pub enum Trouble {
     /// Its messages may lie unread for this long, which is half a second or more.
     Behind(Site, Duration),
     HeadDown,
+    /// It withholds its verdicts. This follows from other faults, and is prolonged for as long as it lasts.
+    HeadInMinority,
     DiskFull(NodeId),
 }
 
@@ -44,7 +46,7 @@ impl Trouble {
             Self::Cut { from: source, to: sink } => {
                 from != to && source.is_none_or(|site| site == from) && sink.is_none_or(|site| site == to)
             }
-            Self::Behind(..) | Self::HeadDown | Self::DiskFull(_) => false,
+            Self::Behind(..) | Self::HeadDown | Self::HeadInMinority | Self::DiskFull(_) => false,
         }
     }
 
@@ -66,6 +68,18 @@ impl Troubles {
     pub fn add(&mut self, trouble: Trouble, from: Time, span: Duration) {
         self.all.push((trouble, from, from + span));
         self.all_over = self.all_over.max(from + span);
+    }
+
+    pub fn prolong(&mut self, trouble: Trouble, now: Time, until: Time) {
+        match self.all.iter_mut().rfind(|entry| entry.0 == trouble && entry.2 >= now) {
+            Some(entry) => entry.2 = until,
+            None => self.all.push((trouble, now, until)),
+        }
+    }
+
+    /// When the head last withheld its verdicts.
+    pub fn minority_until(&self) -> Time {
+        self.end_of(|trouble| trouble == Trouble::HeadInMinority)
     }
 
     /// When the last of the troubles that match ends, or ended.

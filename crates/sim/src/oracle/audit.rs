@@ -185,6 +185,7 @@ impl Oracle {
         let apart = |other| env.troubles.parted_until(Site::Node(worker.node), other);
         let head_caught_up = env.troubles.end_of(|trouble| matches!(trouble, Trouble::Behind(Site::Head, _)));
         let (job, from_head) = (self.history.life(worker).job, apart(Site::Head).max(head_caught_up));
+        let from_head = from_head.max(env.troubles.minority_until());
         if self.history.is_dead(driver_of(job)) {
             return from_head;
         }

@@ -185,7 +185,8 @@ impl Oracle {
         let (there, arrears) = (Site::Node(owner.node), |site| env.troubles.worst_arrears(site, since));
         let unread = 2 * (arrears(here) + arrears(there));
         let is_silent = is_shunned || unknown + apart(there) + unread >= LEAST_SILENCE;
-        is_silent && !(apart(Site::Head) + arrears(Site::Head)).is_zero()
+        is_silent
+            && (!(apart(Site::Head) + arrears(Site::Head)).is_zero() || env.troubles.minority_until() > since)
     }
 
     /// An exception does not count if its worker had been told of a loss that has not come about.

@@ -85,6 +85,7 @@ exemptions! {
     TaskAwaitsDisk,
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
+    JobAwaitsQuorum,
     NodeAvoided,
     NodeFailedToStartWorkers,
 }

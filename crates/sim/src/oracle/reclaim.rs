@@ -104,7 +104,9 @@ impl Oracle {
         sites.push(Site::Head);
         let needs_head =
             |&node: &NodeId| !machines.is_running(node) || self.history.outlawed_until(node).is_some();
-        let awaits_head = nodes.iter().any(needs_head) && is_recent(env.troubles.hindered_until(&sites));
+        let headless_until = env.troubles.hindered_until(&sites).max(env.troubles.minority_until());
+        // What only silent nodes hold stays held without a head, but must have left memory.
+        let awaits_head = copies.is_empty() && nodes.iter().any(needs_head) && is_recent(headless_until);
         let awaits_disk =
             copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
         Exemption::first_of([

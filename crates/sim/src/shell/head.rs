@@ -7,9 +7,10 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_core::timing::VERDICT_AFTER;
 use tenure_core::{
-    ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, NodeId, Origin,
-    Peer, RosterRecord, RosterUpdate, Time, ToHead,
+    ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, NodeId,
+    Origin, Peer, RosterRecord, RosterUpdate, Time, ToHead,
 };
 
 use super::Machines;
@@ -18,7 +19,7 @@ use crate::agenda::{Action, Alarm};
 use crate::env::Env;
 use crate::oracle::Oracle;
 use crate::plan::{Folder, Manner};
-use crate::troubles::Site;
+use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
 /// The head shares the machine of slot 0.
@@ -169,6 +170,7 @@ impl HeadServer {
         let mut effects = Vec::new();
         let next = core.poll(env.now(), &mut effects).max(Time { micros: env.now().micros + 1 });
         self.alarm.set(next, &mut env.agenda, Action::PollHead);
+        let withholds_verdicts = core.withholds_verdicts();
         for effect in effects {
             env.note(Site::Head, format_args!("-> {effect:?}"));
             match effect {
@@ -192,7 +194,39 @@ impl HeadServer {
                 HeadEffect::Probe(peer) => env.soon(env.pace.link * 2, Action::Probe(peer)),
             }
         }
+        if withholds_verdicts {
+            if env.troubles.minority_until() < env.now() {
+                self.check_is_in_minority(machines, env)?;
+            }
+            env.troubles.prolong(Trouble::HeadInMinority, env.now(), next + env.pace.poll);
+        }
         Ok(())
+    }
+
+    /// Other checks are lenient while the head withholds its verdicts, so it must have cause to begin.
+    fn check_is_in_minority(&self, machines: &Machines, env: &Env) -> Checked {
+        let is_missing = |peer: &Peer| {
+            let sites = [Site::Head, Site::Node(peer.incarnation.node)];
+            !machines.is_running(peer.incarnation.node)
+                || env.troubles.hindered_until(&sites) > env.ago(VERDICT_AFTER)
+        };
+        let (missing, heard): (Vec<_>, Vec<_>) = self.living().into_iter().partition(is_missing);
+        let is_isolated = missing.len() > 1 && heard.iter().all(|peer| peer.address.ip() == HEAD_HOST);
+        let has_cause = missing.len() > heard.len() || is_isolated;
+        ensure!(has_cause, Progress, None, "the head withholds verdicts, and misses only {missing:?}");
+        Ok(())
+    }
+
+    /// Those that the folder has alive.
+    fn living(&self) -> Vec<Peer> {
+        let mut latest = FxHashMap::<NodeId, (Incarnation, bool, Peer)>::default();
+        for record in &self.folder {
+            if let RosterRecord::Line(Member { peer, verdict, .. }) = record {
+                let line = (peer.incarnation, verdict.is_some(), *peer);
+                latest.entry(peer.incarnation.node).and_modify(|it| *it = line.max(*it)).or_insert(line);
+            }
+        }
+        latest.into_values().filter_map(|(_, is_dead, peer)| (!is_dead).then_some(peer)).collect()
     }
 
     fn check_none_is_revived(&self, message: &FromHead) -> Checked {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Place, Step};
+use tenure_sim::plan::{Fault, Folder, Manner, Place, Step};
 
 use crate::script::*;
 
@@ -20,4 +20,85 @@ fn a_read_waits_for_an_owner_that_a_head_has_heard_since_its_pause() {
         .at(7.0, Fault::Pause(Place::Head, seconds(5.8)))
         .at(8.0, Fault::Cut { from: owner, to: worker, span: seconds(11.0) })
         .check(|report| saw(report, "error", ..1));
+}
+
+/// Cuts each of one side from each of the other, both ways, from 3 s on.
+fn partition(mut script: Script, side: &[Place], other_side: &[Place], span: f32) -> Script {
+    for (&one, &other) in side.iter().flat_map(|one| other_side.iter().map(move |other| (one, other))) {
+        for (from, to) in [(Some(one), Some(other)), (Some(other), Some(one))] {
+            script = script.at(3.0, Fault::Cut { from, to, span: seconds(span) });
+        }
+    }
+    script
+}
+
+/// The driver in slot 4 has a result made on each of nodes 2 and 3, and reads them `later`. It, and they, are cut
+/// from the head, node 1 and an idle driver.
+fn head_in_a_minority(span: f32, later: f32) -> Script {
+    let make = [submit(leaf(2), &[], &[]), submit(leaf(3), &[], &[]), finish(0), finish(1)];
+    let script = Script::new(3, [sleep(1.0)]).driver([&make[..], &[sleep(later), get(0), get(1)]].concat());
+    partition(script, &[Place::Head, Place::Node(0), Place::Node(1)], &[2, 3, 4].map(Place::Node), span)
+}
+
+#[test]
+fn a_head_in_a_minority_declares_nobody_dead_in_a_cut_of_up_to_five_minutes() {
+    for span in [7.0, 12.0, 60.0, 300.0] {
+        head_in_a_minority(span, span + 20.0).check(|report| {
+            saw(report, "verdict", ..1);
+            saw(report, "task: rebuilt", ..1);
+            saw(report, "get: values", 2..=2);
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_head_that_takes_over_during_the_cut_or_as_it_heals() {
+    for (at, folder) in
+        [5.0, 8.5, 30.0, 61.5, 63.0].into_iter().flat_map(|at| [(at, Folder::Current), (at, Folder::Empty)])
+    {
+        head_in_a_minority(60.0, 80.0)
+            .at(at, Fault::CrashHead { manner: Manner::Silent, restart_after: seconds(1.0), folder })
+            .check(|report| saw(report, "verdict", ..1));
+    }
+}
+
+#[test]
+fn a_head_in_a_minority_gives_its_verdicts_after_five_minutes() {
+    head_in_a_minority(320.0, 340.0).check(|report| {
+        saw(report, "verdict: live", 3..=3);
+        saw(report, "get: values", 2..=2);
+    });
+}
+
+#[test]
+fn a_node_that_only_its_peers_can_reach_lives_for_five_minutes() {
+    for (span, verdicts) in [(290.0, 0), (320.0, 1)] {
+        let script = Script::new(3, [submit(leaf(1), &[], &[]), finish(0), sleep(span + 20.0), get(0)]);
+        partition(script, &[Place::Head], &[Place::Node(1)], span).check(|report| {
+            saw(report, "verdict", verdicts..=verdicts);
+            saw(report, "task: rebuilt", verdicts..=verdicts);
+        });
+    }
+}
+
+#[test]
+fn a_probe_from_its_own_machine_does_not_save_a_node() {
+    // Slots 3 and 4 share a machine.
+    let others = [Place::Head, Place::Node(0), Place::Node(1), Place::Node(2)];
+    let script = partition(Script::new(4, [sleep(30.0)]), &others, &[Place::Node(3)], 10.0);
+    script.check(|report| saw(report, "verdict: live", 1..=1));
+}
+
+/// The oracle checks that the value has left memory within 30 s.
+#[test]
+fn what_only_dead_members_hold_moves_to_disk_while_the_head_is_in_a_minority_or_down() {
+    let holder = task_on(1, [fork(&[0], [sleep(100.0)])], value(SMALL, &[]));
+    let lend = [put(LARGE, &[]), submit(holder, &[], &[0]), finish(1), release(0), release(1), sleep(60.0)];
+    let dies = |slot| Fault::CrashNode { slot, manner: Manner::Silent, restart_after: seconds(50.0) };
+    let no_head =
+        Fault::CrashHead { manner: Manner::Silent, restart_after: seconds(50.0), folder: Folder::Current };
+    for (at, fault) in [(3.0, dies(2)), (3.0, no_head), (8.8, no_head)] {
+        let script = Script::new(2, lend.clone()).at(3.0, dies(1)).at(at, fault);
+        script.check(|report| saw(report, "disk: write", 1..));
+    }
 }
