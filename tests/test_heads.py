@@ -70,6 +70,17 @@ def test_the_limits_hold_when_etcds_leader_goes_with_the_head(play):
 
 
 @pytest.mark.privileged
+@pytest.mark.parametrize("side", ["sole_head", "leading_head", "every_head"])
+def test_a_cut_that_leaves_the_head_with_one_node_costs_the_majority_nothing(play, side):
+    play("minority", side, 15)
+
+
+@pytest.mark.privileged
+def test_a_node_that_only_the_head_cannot_reach_is_not_declared_dead(play):
+    play("cut_from_one_node")
+
+
+@pytest.mark.privileged
 def test_a_deposed_head_gives_no_verdict_and_can_lead_again(play):
     play("deposed_head_gives_no_verdict")
 

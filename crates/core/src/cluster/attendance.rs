@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use super::arrears::Arrears;
 use super::quorum::{Census, Quorum};
-use crate::timing::{CATCH_UP, HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
+use crate::timing::{HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
 use crate::{ConnectionId, FromHead, Incarnation, NodeId, Peer, ProbeStamp, Time, Unheard, Usage};
 
 /// A node that has been silent this long has missed a heartbeat, and is quiet.
@@ -210,7 +210,7 @@ impl Attendance {
             self.lapsed = self.listened;
         }
         self.misses_most = self.census(QUIET_AFTER).is_minority();
-        self.is_established |= self.awake >= if self.misses_most { GATHERING_TAKES } else { CATCH_UP };
+        self.is_established |= self.awake >= GATHERING_TAKES || (self.lives.len() > 1 && !self.misses_most);
         self.quorum.review(self.census(UNHEARD_AFTER), self.listened);
         if self.quorum.withholds_verdicts() {
             // Every new head is in a minority until the members have found it. That must not delay its verdicts.

@@ -39,6 +39,7 @@ exemptions! {
     OwnerDied,
     OwnerDeclaredDead,
     LenderDeclaredDead,
+    LoanLapsed,
     HolderDeclaredDead,
     HolderCutOff,
     SubmitterDeclaredDead,
@@ -86,6 +87,10 @@ exemptions! {
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
     JobAwaitsQuorum,
+    TaskFollowsAttempt,
+    NodeSavesUp,
+    NodeWithholdsOutcomes,
+    NodeAtWorkerLimit,
     NodeAvoided,
     NodeFailedToStartWorkers,
 }

@@ -46,7 +46,7 @@ fn a_head_in_a_minority_declares_nobody_dead_in_a_cut_of_up_to_five_minutes() {
         head_in_a_minority(span, span + 20.0).check(|report| {
             saw(report, "verdict", ..1);
             saw(report, "task: rebuilt", ..1);
-            saw(report, "get: values", 2..=2);
+            saw(report, "error", ..1);
         });
     }
 }
@@ -66,7 +66,7 @@ fn nor_does_a_head_that_takes_over_during_the_cut_or_as_it_heals() {
 fn a_head_in_a_minority_gives_its_verdicts_after_five_minutes() {
     head_in_a_minority(320.0, 340.0).check(|report| {
         saw(report, "verdict: live", 3..=3);
-        saw(report, "get: values", 2..=2);
+        saw(report, "error", ..1);
     });
 }
 
@@ -99,6 +99,6 @@ fn what_only_dead_members_hold_moves_to_disk_while_the_head_is_in_a_minority_or_
         Fault::CrashHead { manner: Manner::Silent, restart_after: seconds(50.0), folder: Folder::Current };
     for (at, fault) in [(3.0, dies(2)), (3.0, no_head), (8.8, no_head)] {
         let script = Script::new(2, lend.clone()).at(3.0, dies(1)).at(at, fault);
-        script.check(|report| saw(report, "disk: write", 1..));
+        script.check(|report| saw(report, "disk: spilled", 1..));
     }
 }
