@@ -88,7 +88,8 @@ impl Node {
 
     fn on_roster_update(&mut self, RosterUpdate { mut lines, horizon, .. }: RosterUpdate) {
         // If this node is dead, its workers go before they can be told of anybody else's death.
-        lines.sort_by_key(|member| member.peer.incarnation.node != self.services.cx.me.node);
+        let me = self.services.cx.me.node;
+        lines.sort_by_key(|member| (member.peer.incarnation.node != me, member.peer.incarnation));
         lines.into_iter().for_each(|member| self.learn(member));
         let Services { cx, borrows, .. } = &mut self.services;
         if cx.roster.raise(horizon) {

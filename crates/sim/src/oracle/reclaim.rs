@@ -105,8 +105,9 @@ impl Oracle {
         let needs_head =
             |&node: &NodeId| !machines.is_running(node) || self.history.outlawed_until(node).is_some();
         let headless_until = env.troubles.hindered_until(&sites).max(env.troubles.minority_until());
-        // What only silent nodes hold stays held without a head, but must have left memory.
-        let awaits_head = copies.is_empty() && nodes.iter().any(needs_head) && is_recent(headless_until);
+        // What only silent nodes hold stays held without a verdict, but must have left memory.
+        let may_stay = copies.is_empty() || self.is_held_through_another_owner(result);
+        let awaits_head = may_stay && nodes.iter().any(needs_head) && is_recent(headless_until);
         let awaits_disk =
             copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
         Exemption::first_of([
@@ -117,10 +118,24 @@ impl Oracle {
         ])
     }
 
+    /// Whether another process has a value or a task with the result inside. If that process lives, the result's owner
+    /// cannot tell that only silent nodes need them.
+    fn is_held_through_another_owner(&self, result: ResultId) -> bool {
+        let outers = self.with_containers(result);
+        let mut tasks =
+            self.calls.iter().filter(|call| call.handles().any(|handle| outers.contains(&handle)));
+        outers.iter().any(|outer| outer.owner != result.owner)
+            || tasks.any(|call| call.id.owner != result.owner)
+    }
+
+    fn with_containers(&self, result: ResultId) -> FxHashSet<ResultId> {
+        let contains = |&outer: &ResultId| self.with_all_inside([outer], |_| true).contains(&result);
+        self.results.keys().copied().filter(contains).chain([result]).collect()
+    }
+
     /// The nodes that owned, held or were sent the result, or a value that contains it.
     fn nodes_that_had(&self, result: ResultId) -> FxHashSet<NodeId> {
-        let contains = |&outer: &ResultId| self.with_all_inside([outer], |_| true).contains(&result);
-        let outers: FxHashSet<_> = self.results.keys().copied().filter(contains).chain([result]).collect();
+        let outers = self.with_containers(result);
         let mut nodes: FxHashSet<_> = outers.iter().map(|outer| outer.owner.node).collect();
         let holds = outers.iter().flat_map(|&outer| self.holds.ever_on(outer));
         let holders: FxHashSet<_> = holds.map(|hold| hold.process).collect();

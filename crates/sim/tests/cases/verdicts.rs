@@ -97,7 +97,7 @@ fn what_only_dead_members_hold_moves_to_disk_while_the_head_is_in_a_minority_or_
     let dies = |slot| Fault::CrashNode { slot, manner: Manner::Silent, restart_after: seconds(50.0) };
     let no_head =
         Fault::CrashHead { manner: Manner::Silent, restart_after: seconds(50.0), folder: Folder::Current };
-    for (at, fault) in [(3.0, dies(2)), (3.0, no_head), (8.8, no_head)] {
+    for (at, fault) in [(3.0, dies(2)), (3.0, no_head), (8.4, no_head)] {
         let script = Script::new(2, lend.clone()).at(3.0, dies(1)).at(at, fault);
         script.check(|report| saw(report, "disk: spilled", 1..));
     }
