@@ -115,6 +115,7 @@ impl Feeds {
 
     /// A member that was never told of these verdicts can no longer be brought up to date from the changelog.
     pub fn on_forgotten(&mut self, verdicts: &[NodeId], oldest: Position) {
+        self.requested.clear();
         for feed in self.feeds.values_mut() {
             if let Holding::Known { told, wanted } = &feed.holding
                 && (*told < oldest || verdicts.iter().any(|node| wanted.contains(node)))

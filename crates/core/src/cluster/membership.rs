@@ -17,8 +17,8 @@ use crate::{
 /// After so long without a head, those who were quiet may well have recovered, and start afresh.
 const QUIET_IS_STALE_AFTER: Duration = Duration::from_secs(5);
 
-/// A head that is slow to answer is only made slower by new calls. So each call that times out before its first update
-/// makes the next wait longer, up to this many times [`HEAD_SILENCE`].
+/// A head that is slow to answer is only made slower by new calls. So when calls keep timing out with no update,
+/// each waits longer than the last, up to this many times [`HEAD_SILENCE`].
 const MOST_PATIENCE: u32 = 4;
 
 #[derive(Clone, Debug)]

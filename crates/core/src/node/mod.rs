@@ -22,6 +22,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::parking::Parking;
 use self::presumption::Bearings;
 use crate::borrows::Borrows;
 use crate::cluster::Membership;
@@ -69,7 +70,7 @@ pub struct Node {
     membership: Membership,
     bearings: Bearings,
     ticked: Time,
-    parking_reviewed: Time,
+    parking: Parking,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     has_had_events: bool,
     is_drained: bool,
@@ -104,7 +105,7 @@ impl Node {
             membership: Membership::new(address, profile),
             bearings: Bearings::default(),
             ticked: now,
-            parking_reviewed: now,
+            parking: Parking::default(),
             has_had_events: false,
             is_drained: false,
             has_left: false,

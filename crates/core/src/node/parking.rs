@@ -6,19 +6,30 @@
 use std::time::Duration;
 
 use super::Node;
-use crate::Set;
 use crate::context::Services;
 use crate::timing::PARK_SILENT_AFTER;
+use crate::{NodeId, Set, Time};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
+
+/// While the same peers stay silent, a result can still come to be held only by them. Looking for that visits all their holds.
+const SWEEP_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Parking {
+    review_at: Time,
+    sweep_at: Time,
+    /// The peers that were silent at the last review.
+    silent: Set<NodeId>,
+}
 
 impl Node {
     pub(super) fn park_for_silent_peers(&mut self) {
         let Services { cx, store, .. } = &mut self.services;
-        if cx.now < self.parking_reviewed + REVIEW_EVERY {
+        if cx.now < self.parking.review_at {
             return;
         }
-        self.parking_reviewed = cx.now;
+        self.parking.review_at = cx.now + REVIEW_EVERY;
         // A peer that merely holds a result is otherwise never pinged, since the head watches it.
         if !self.membership.expects_verdicts(cx.now) {
             self.owners
@@ -27,9 +38,12 @@ impl Node {
                 .for_each(|node| cx.expect(node));
         }
         let silent: Set<_> = cx.suspicion.missing_for(PARK_SILENT_AFTER, cx.now).collect();
-        if !silent.is_empty() {
+        let is_due = cx.now >= self.parking.sweep_at || !silent.is_subset(&self.parking.silent);
+        if is_due && !silent.is_empty() {
+            self.parking.sweep_at = cx.now + SWEEP_EVERY;
             store.park_owners(|owner| silent.contains(&owner.node), cx);
             self.owners.park_for(&silent, &mut self.services);
         }
+        self.parking.silent = silent;
     }
 }

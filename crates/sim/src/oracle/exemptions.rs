@@ -87,6 +87,7 @@ exemptions! {
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
     JobAwaitsQuorum,
+    TaskTriesDeadNodes,
     TaskFollowsAttempt,
     NodeSavesUp,
     NodeWithholdsOutcomes,

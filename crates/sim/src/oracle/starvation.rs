@@ -160,6 +160,8 @@ impl Oracle {
         let is_its_value = |result| call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result);
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
+        let tries_dead_nodes = env.troubles.minority_until() > since
+            && call.runners.borrow().iter().filter(|&&node| !machines.is_running(node)).count() > 1;
         let remakes_input = |(worker, &task): (&OwnerId, &ResultId)| {
             runners.contains(&worker.node) && makers.iter().any(|maker| maker.id == task)
         };
@@ -172,6 +174,7 @@ impl Oracle {
                 Exemption::TaskAwaitsVerdict,
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
+            (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
             (Exemption::TaskFollowsAttempt, self.running.iter().any(remakes_input)),
         ])
     }
@@ -228,7 +231,8 @@ impl Oracle {
         let since = env.ago(WAIT_LIMIT);
         // A head that is back must listen for a while before it can give one.
         let had_no_head = |&it: &NodeId| {
-            env.troubles.hindered_until(&[Site::Head, Site::Node(it)]) > env.ago(WAIT_LIMIT + VERDICT_AFTER)
+            env.troubles.hindered_until(&[Site::Head, Site::Node(it)]).max(env.troubles.minority_until())
+                > env.ago(WAIT_LIMIT + VERDICT_AFTER)
         };
         !machines.is_running(node)
             && (self.history.declared_at(node).is_none_or(|at| at > since) || hearers.iter().any(had_no_head))

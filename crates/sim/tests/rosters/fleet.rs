@@ -24,26 +24,24 @@ pub struct Fleet {
     pub machines: Vec<Machine>,
     /// In each direction.
     pub bytes_per_second: usize,
-    pub to_head: Direction<ToHead>,
-    pub from_head: Direction<FromHead>,
+    to_head: Direction<ToHead>,
+    from_head: Direction<FromHead>,
     /// The machine at the far end of each connection that was ever made.
     dialled: Vec<usize>,
     pub verdicts: usize,
+    /// The most roster updates that were ever on their way to one member.
+    pub most_updates_waiting: usize,
 }
 
 /// What is on its way, with the bytes of each message that have yet to cross. A message arrives only when it is whole.
-pub struct Direction<M> {
+struct Direction<M> {
     queues: BTreeMap<ConnectionId, VecDeque<(M, usize)>>,
-    pub bytes_sent: usize,
+    bytes_sent: usize,
 }
 
 impl<M> Direction<M> {
     fn new() -> Self {
         Self { queues: BTreeMap::new(), bytes_sent: 0 }
-    }
-
-    pub fn waiting(&self, connection: ConnectionId) -> impl Iterator<Item = &M> {
-        self.queues.get(&connection).into_iter().flatten().map(|(message, _)| message)
     }
 
     fn send(&mut self, connection: ConnectionId, message: M, bytes: usize) {
@@ -81,6 +79,7 @@ impl Fleet {
             from_head: Direction::new(),
             dialled: Vec::new(),
             verdicts: 0,
+            most_updates_waiting: 0,
         };
         fleet.wait_until(|fleet| fleet.machines.iter().all(|machine| machine.joined.is_some()));
         fleet.pass(Duration::from_secs(7));
@@ -92,7 +91,7 @@ impl Fleet {
         (self.head, self.folder) = (head(Origin::Successor(folder.clone()), self.now), folder);
     }
 
-    pub fn hang_up(&mut self, index: usize) {
+    fn hang_up(&mut self, index: usize) {
         if let Some(connection) = self.machines[index].connection.take() {
             self.to_head.queues.remove(&connection);
             self.from_head.queues.remove(&connection);
@@ -149,6 +148,9 @@ impl Fleet {
                 HeadEffect::Send(connection, message) => {
                     let bytes = postcard::to_stdvec(&message).unwrap().len();
                     self.from_head.send(connection, message, bytes);
+                    let waiting = self.from_head.queues[&connection].iter();
+                    let updates = waiting.filter(|(message, _)| matches!(message, FromHead::Update(_)));
+                    self.most_updates_waiting = self.most_updates_waiting.max(updates.count());
                 }
                 HeadEffect::Probe(_) => {}
             }

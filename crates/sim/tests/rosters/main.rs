@@ -73,4 +73,5 @@ fn a_fleet_that_has_been_declared_dead_rejoins_within_30_s() {
     );
     assert!(fleet.is_whole());
     assert_eq!((rejoined(&fleet), fleet.verdicts), (dead, dead));
+    assert_eq!(fleet.most_updates_waiting, 1);
 }
