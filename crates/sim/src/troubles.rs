@@ -120,7 +120,7 @@ impl Troubles {
                 [from, to].iter().any(|end| end.is_none_or(|it| it == Site::Node(node)))
             }
             Trouble::DiskFull(full) => full == node,
-            Trouble::HeadDown => false,
+            Trouble::HeadDown | Trouble::HeadInMinority => false,
         })
     }
 
