@@ -117,13 +117,15 @@ impl Demand {
                 lacks_named: self.shortages.contains_key(&node),
                 rivalry: if others > 0 { self.rivalry } else { 0 },
             };
+            // A dead submitter gets no message, so if it rejoins it must not count as told.
+            let load = if cx.roster.is_dead(node) { Load::default() } else { load };
             if std::mem::replace(&mut submitter.told, load) != load {
                 cx.send(node, Message::Load(load));
             }
             if *submitter == Submitter::default() {
                 self.submitters.remove(&node);
             }
-            if others > 0 {
+            if load.others > 0 {
                 self.warned.insert(node);
             } else {
                 self.warned.remove(&node);
