@@ -42,7 +42,13 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         by_node: vec![(peer().incarnation, timing::TICK)],
         outage: timing::CATCH_UP,
     };
-    let hello = ToHead::Hello(Hello { me: member(), version: Some(RosterVersion(1)), known: vec![member()], horizon: Horizon(100), unheard });
+    let hello = ToHead::Hello(Hello {
+        me: member(),
+        version: Some(RosterVersion(1)),
+        known: vec![member()],
+        horizon: Horizon(100),
+        unheard,
+    });
     let line = encode(&RosterRecord::Line(member()));
     assert_eq!(
         tenure_head::decode_records(&roster_record(&line)).0.len(),
@@ -55,13 +61,14 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         strangers: vec![(NODE, Some(peer()))],
         unreachable: vec![NODE],
     };
+    let update = FromHead::Update(RosterUpdate { lines: vec![member()], ..RosterUpdate::default() });
     let status = FromHead::Status(vec![(member(), Usage::default())]);
     vec![
         ("greeting", greetings()),
         ("control", vec![segments(&encode(&messages()))]),
         ("messages", messages().iter().map(|message| encode(&vec![message])).collect()),
         ("to_head", vec![framed(&hello, &[]), framed(&heartbeat, &[])]),
-        ("from_head", vec![framed(&FromHead::Update(RosterUpdate { lines: vec![member()], ..RosterUpdate::default() }), &[]), framed(&status, &[])]),
+        ("from_head", vec![framed(&update, &[]), framed(&status, &[])]),
         ("inquiries", vec![framed(&Inquiry::Tables(Question::Dossier(RESULT)), &[])]),
         (
             "visit",

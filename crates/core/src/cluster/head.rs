@@ -41,6 +41,7 @@ pub enum Origin {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub enum HeadEvent {
     Received(ConnectionId, ToHead),
     Closed(ConnectionId),
