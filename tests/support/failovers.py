@@ -130,7 +130,7 @@ def make(trace: Trace, seed: int) -> np.ndarray:
 
 
 def minority(side: str, cut_s: float) -> str:
-    """The head's machine, which also has a node, is cut off. With `every_head`, so are the standbys and etcd."""
+    """The head's machine, which also has a node, is cut off. With `every_head`, so are all heads and etcd."""
     site = Site(heads=1, has_etcd=False) if side == "sole_head" else Site()
     head, trace = site.heads[0] if side == "sole_head" else site.leading_head(), Trace(scratch())
     majority = site.lives()
