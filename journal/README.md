@@ -12,6 +12,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [verdicts](verdicts.md) | What a head needs before it declares a member dead, and what members do meanwhile. |
 | [roster-updates](roster-updates.md) | Why a fleet that was declared dead could not rejoin, and roster versions with flow control. |
 | [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
+| [protocol-violations](protocol-violations.md) | Check each message as it enters the core, fence the sender, and pin every message's bytes. |
 | [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
 
 | Memory | |

@@ -29,18 +29,11 @@ struct Posted {
 }
 
 impl Bulletin {
-    pub fn replay(saved: &[RosterRecord]) -> Self {
-        let (mut bulletin, mut roster) = (Self::default(), Roster::default());
-        for record in saved {
-            match record {
-                RosterRecord::Line(line) if roster.merge(line.clone()).is_some() => {
-                    bulletin.note(roster.get(line.peer.incarnation.node).expect("it has just been merged"));
-                }
-                RosterRecord::Line(_) => {}
-                RosterRecord::Horizon(saved) => bulletin.saved_horizon = bulletin.saved_horizon.max(*saved),
-            }
-        }
-        bulletin
+    /// Also returns the roster that was saved.
+    pub fn replay(saved: Vec<RosterRecord>) -> (Self, Roster) {
+        let mut bulletin = Self::default();
+        let roster = Roster::restore(saved, |line| bulletin.note(line));
+        (Self { saved_horizon: roster.horizon(), ..bulletin }, roster)
     }
 
     pub fn post(&mut self, line: Member) {

@@ -15,7 +15,7 @@ use super::feeds::{Feeds, Holding, Turn};
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
     ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, RosterRecord,
-    RosterUpdate, Time, ToHead, Usage, Verdict,
+    RosterUpdate, Time, ToHead, Usage, Verdict, Violation,
 };
 
 const TICK: Duration = Duration::from_millis(250);
@@ -60,6 +60,8 @@ pub enum HeadEffect {
     Send(ConnectionId, FromHead),
     /// Dial the node, to see whether its process is plainly gone.
     Probe(Peer),
+    /// The caller broke the protocol. Say so in the log, and close the connection.
+    Close(ConnectionId, Violation),
 }
 
 /// The head. It is driven like a [`Node`](crate::Node).
@@ -99,7 +101,7 @@ impl Head {
             Origin::Founder => (Stage::CaughtUp, Vec::new()),
             Origin::Successor(saved) => (Stage::Listening, saved),
         };
-        let (bulletin, roster) = (Bulletin::replay(&saved), Roster::restore(saved));
+        let (bulletin, roster) = Bulletin::replay(saved);
         let mut attendance = Attendance::new(host, now);
         roster.live_peers().for_each(|peer| attendance.enrol(peer));
         Self {
@@ -122,6 +124,10 @@ impl Head {
     pub fn handle(&mut self, now: Time, event: HeadEvent) {
         match event {
             HeadEvent::Received(connection, message) => {
+                if let Err(why) = self.check(&message) {
+                    self.on_closed(connection);
+                    return self.effects.push(HeadEffect::Close(connection, why));
+                }
                 self.attendance.hear_somebody(now);
                 self.on_message(connection, message, now);
             }
@@ -162,6 +168,28 @@ impl Head {
         self.attendance.hears_most(now)
     }
 
+    /// The addresses that live members advertise. The head relays to no other.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.roster.live_peers().map(|peer| peer.address)
+    }
+
+    /// Whatever passes is saved, and told to every node, so it must be within their limits too.
+    fn check(&self, message: &ToHead) -> Result<(), Violation> {
+        let check_number = |number| self.roster.horizon().check_number(number);
+        match message {
+            ToHead::Hello(Hello { me, known, horizon, .. }) => {
+                check_number(horizon.0)?;
+                known
+                    .iter()
+                    .chain([me])
+                    .try_for_each(|line| line.check_limits().and(check_number(line.peer.incarnation.number)))
+            }
+            ToHead::Heartbeat { strangers, .. } => (strangers.iter().filter_map(|(_, peer)| *peer))
+                .try_for_each(|peer| check_number(peer.incarnation.number)),
+            _ => Ok(()),
+        }
+    }
+
     /// Whether it is in a minority, and so takes nobody's silence for death.
     pub fn withholds_verdicts(&self) -> bool {
         self.attendance.withholds_verdicts()
@@ -197,6 +225,12 @@ impl Head {
             }
             (ToHead::Applied, Some(_)) => self.feeds.on_applied(connection, now),
             (ToHead::Reached(member, stamp), Some(_)) => self.attendance.hear_probe(member, stamp),
+            (ToHead::Fence(peer), Some(sender)) => {
+                // One that is dead without knowing it has no say.
+                if self.roster.peer(sender.node).is_some_and(|live| live.incarnation == sender) {
+                    self.condemn(peer, Verdict::Silent);
+                }
+            }
             (_, None) => {}
         }
     }

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::timing::{HEAD_SILENCE, HEARTBEAT};
 use crate::{
     Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Recency,
-    RosterUpdate, RosterVersion, Time, ToHead, Unheard, Usage,
+    RosterUpdate, RosterVersion, Time, ToHead, Unheard, Usage, Violation,
 };
 
 /// After so long without a head, those who were quiet may well have recovered, and start afresh.
@@ -138,6 +138,13 @@ impl Membership {
     pub fn on_probe_ack(&self, from: NodeId, stamp: ProbeStamp, cx: &mut Context) {
         if let Some(peer) = cx.roster.peer(from).filter(|_| self.connection.is_some()) {
             cx.effects.push(Effect::ToHead(ToHead::Reached(peer.incarnation, stamp)));
+        }
+    }
+
+    /// The head has broken the protocol, so this connection to it ends.
+    pub fn refuse(&mut self, why: Violation, cx: &mut Context) {
+        if self.connection.take().is_some() {
+            cx.effects.push(Effect::RefuseHead(why));
         }
     }
 

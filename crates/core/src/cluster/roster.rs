@@ -31,14 +31,22 @@ pub(crate) struct Change {
 }
 
 impl Roster {
-    pub fn restore(records: Vec<RosterRecord>) -> Self {
+    /// `on_change` is given each line as it stands after a record has changed it.
+    pub fn restore(records: Vec<RosterRecord>, mut on_change: impl FnMut(&Member)) -> Self {
         let (mut roster, mut horizon) = (Self::default(), Horizon::default());
         for record in records {
             match record {
-                RosterRecord::Line(line) => {
-                    roster.merge(line);
+                RosterRecord::Line(line) if line.check_limits().is_ok() => {
+                    let node = line.peer.incarnation.node;
+                    if roster.merge(line).is_some() {
+                        on_change(&roster.members[&node]);
+                    }
                 }
-                RosterRecord::Horizon(saved) => horizon = horizon.max(saved),
+                RosterRecord::Horizon(saved) if Horizon::LIMIT.check_number(saved.0).is_ok() => {
+                    horizon = horizon.max(saved)
+                }
+                // Release 0.1.0 saved whatever a member said.
+                RosterRecord::Line(_) | RosterRecord::Horizon(_) => {}
             }
         }
         Self { horizon, ..roster }
@@ -201,7 +209,7 @@ mod tests {
     }
 
     fn roster_of(lines: impl IntoIterator<Item = Member>) -> Roster {
-        Roster::restore(lines.into_iter().map(RosterRecord::Line).collect())
+        Roster::restore(lines.into_iter().map(RosterRecord::Line).collect(), |_| {})
     }
 
     #[test]
@@ -244,7 +252,7 @@ mod tests {
     fn the_living_outlast_the_horizon_and_a_restart() {
         let mut roster = roster_of([alive(0)]);
         roster.raise(Horizon::beyond(0));
-        let restored = Roster::restore(roster.records().into_iter().rev().collect());
+        let restored = Roster::restore(roster.records().into_iter().rev().collect(), |_| {});
         assert_eq!(restored.horizon(), roster.horizon());
         assert!(!restored.is_past(life(0)));
     }

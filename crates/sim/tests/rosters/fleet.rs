@@ -153,6 +153,7 @@ impl Fleet {
                     self.most_updates_waiting = self.most_updates_waiting.max(updates.count());
                 }
                 HeadEffect::Probe(_) => {}
+                HeadEffect::Close(_, why) => panic!("the head refuses a correct message: {why}"),
             }
         }
     }
