@@ -1,9 +1,9 @@
 //! Promise 3: a result's memory is reclaimed within 30 s of its last reference.
 //!
-//! Each result has its own clock, which runs however busy the cluster is. A reference is a handle in a live process,
-//! a task that is pending or running, or a referenced value that contains the handle. A task can fail or be wanted
-//! again without any process seeing it, so the owner's node is asked which tasks are pending. A second check, made
-//! once the cluster has been at rest for 30 s, does not rely on that answer.
+//! Each result has its own clock, which runs however busy the cluster is. A reference is a handle in a live
+//! process, a task that is pending or running, or a referenced value that contains the handle. A task can
+//! fail or be wanted again without any process seeing it, so the owner's node is asked which tasks are
+//! pending. A second check, made once the cluster has been at rest for 30 s, does not rely on that answer.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -102,12 +102,16 @@ impl Oracle {
         let mut sites: Vec<_> = nodes.iter().copied().map(Site::Node).collect();
         let awaits_node = is_recent(env.troubles.hindered_until(&sites));
         sites.push(Site::Head);
-        let needs_head =
+        let is_stranger =
+            |node, other| node != other && self.history.introduced(node, other).is_none_or(is_recent);
+        let is_dead =
             |&node: &NodeId| !machines.is_running(node) || self.history.outlawed_until(node).is_some();
         let headless_until = env.troubles.hindered_until(&sites).max(env.troubles.minority_until());
+        let has_strangers = nodes.iter().any(|&node| nodes.iter().any(|&other| is_stranger(node, other)));
         // What only silent nodes hold stays held without a verdict, but must have left memory.
         let may_stay = copies.is_empty() || self.is_held_through_another_owner(result);
-        let awaits_head = may_stay && nodes.iter().any(needs_head) && is_recent(headless_until);
+        let awaits_head =
+            (has_strangers || may_stay && nodes.iter().any(is_dead)) && is_recent(headless_until);
         let awaits_disk =
             copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
         Exemption::first_of([
@@ -164,7 +168,8 @@ impl Oracle {
         silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
     }
 
-    /// After 30 s of rest no task can be pending, and a store has no extent that is not a referenced result's.
+    /// After 30 s of rest no task can be pending, and a store has no extent that is not a referenced
+    /// result's.
     pub(super) fn check_reclaimed_at_rest(
         &mut self,
         machines: &Machines,

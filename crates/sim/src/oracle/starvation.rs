@@ -1,8 +1,9 @@
 //! No ready task waits 5 s while a healthy node that fits it is idle, unless a stated policy holds it back.
 //!
-//! A task is ready if it is pending, is not running, and each of its inputs has been made and is intact on a node that
-//! is up. A node is idle for it if its store can take the task's values, and the tasks that are really running there
-//! have left enough free, and some CPU, for the whole 5 s. Nothing here looks at a submitter's or a runner's queue.
+//! A task is ready if it is pending, is not running, and each of its inputs has been made and is intact on a
+//! node that is up. A node is idle for it if its store can take the task's values, and the tasks that are
+//! really running there have left enough free, and some CPU, for the whole 5 s. Nothing here looks at a
+//! submitter's or a runner's queue.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -152,7 +153,10 @@ impl Oracle {
         let sources = machines.running().filter(has_input).map(|machine| machine.id);
         let lenders = self.lenders(call);
         let nodes: Vec<_> = sources.chain(runners.iter().chain(&lenders).copied()).chain([idle]).collect();
-        let is_unknown = self.history.introduced(owner, idle).is_none_or(|at| at > since) && idle != owner;
+        let is_new_to =
+            |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
+        let is_unknown = is_new_to(idle, owner)
+            || lenders.iter().any(|&it| machines.is_running(it) && is_new_to(it, runners[0]));
 
         let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();
         let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
@@ -162,6 +166,8 @@ impl Oracle {
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
         let tries_dead_nodes = env.troubles.minority_until() > since
             && call.runners.borrow().iter().filter(|&&node| !machines.is_running(node)).count() > 1;
+        let follows_second_attempt =
+            call.fate.get().is_following && makers.iter().any(|it| it.runners.borrow().len() > 1);
         let remakes_input = |(worker, &task): (&OwnerId, &ResultId)| {
             runners.contains(&worker.node) && makers.iter().any(|maker| maker.id == task)
         };
@@ -175,7 +181,7 @@ impl Oracle {
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
             (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
-            (Exemption::TaskFollowsAttempt, self.running.iter().any(remakes_input)),
+            (Exemption::TaskFollowsAttempt, follows_second_attempt || self.running.iter().any(remakes_input)),
         ])
     }
 
@@ -210,6 +216,7 @@ impl Oracle {
             self.waits.avoided_at.get(&(owner, idle)).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
+            (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
             (Exemption::NodeSavesUp, there.clone().any(|other| !free.can_run(&other.task.needs))),
             (Exemption::NodeWithholdsOutcomes, there.any(is_withheld)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
