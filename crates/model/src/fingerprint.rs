@@ -61,7 +61,9 @@ fn is_inert(item: &[u8]) -> bool {
     let is_recent_output = item.starts_with(b"recent:");
     // It only steers tasks, and here each one's place is given.
     let is_footprint = item.starts_with(b"footprint:");
-    item.is_empty() || is_footprint || is_recent_output || is_stirred || is_young_watch
+    // It matters only when four peers are late, and here a node has three at most.
+    let is_last_heard = item.starts_with(b"last_heard:");
+    item.is_empty() || is_last_heard || is_footprint || is_recent_output || is_stirred || is_young_watch
 }
 
 fn mix(hash: u128, item: u128) -> u128 {

@@ -32,7 +32,7 @@ const MANY: usize = 4;
 pub(crate) struct Suspicion {
     watches: BTreeMap<NodeId, Watch>,
     /// When each peer was last heard. Old entries are dropped whenever they are counted.
-    heard: Map<NodeId, Time>,
+    last_heard: Map<NodeId, Time>,
     arrears: Arrears,
 }
 
@@ -67,7 +67,7 @@ impl Suspicion {
 
     /// A message has come from the node. Returns whether it was a suspect.
     pub fn on_heard(&mut self, node: NodeId, now: Time) -> bool {
-        self.heard.insert(node, now);
+        self.last_heard.insert(node, now);
         self.reassure(node);
         let Some(Watch { silent_since, talking_until, stage: Stage::Pinged { is_suspect, .. }, .. }) =
             self.watches.get_mut(&node)
@@ -102,7 +102,7 @@ impl Suspicion {
 
     /// One of the two nodes has died.
     pub fn forget(&mut self, node: NodeId) {
-        self.heard.remove(&node);
+        self.last_heard.remove(&node);
         self.watches.remove(&node);
     }
 
@@ -202,8 +202,8 @@ impl Suspicion {
         if late < MANY {
             return (SUSPECT_AFTER, usize::MAX);
         }
-        self.heard.retain(|_, heard| now - *heard < LATE_AFTER);
-        let on_time = self.heard.len();
+        self.last_heard.retain(|_, heard| now - *heard < LATE_AFTER);
+        let on_time = self.last_heard.len();
         let timeout = SUSPECT_AFTER + 2 * SUSPECT_AFTER * late as u32 / (late + on_time) as u32;
         (timeout, if late > on_time { 1 } else { usize::MAX })
     }
