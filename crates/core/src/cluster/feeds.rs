@@ -139,6 +139,11 @@ impl Feeds {
         }
     }
 
+    /// Whether any `Hello` has yet to be answered.
+    pub fn has_arrivals(&self) -> bool {
+        self.feeds.values().any(|feed| feed.arrival.is_some())
+    }
+
     /// Whether a member that is in touch has yet to send its roster.
     pub fn awaits_rosters(&self, now: Time) -> bool {
         let is_awaited =

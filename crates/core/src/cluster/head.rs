@@ -90,7 +90,7 @@ pub struct Head {
 enum Stage {
     /// It admits nobody and tells nothing, since the first to call may be dead without knowing it.
     Listening,
-    /// It gives no status yet, since some nodes may still be on their way.
+    /// It gives a status only if every known member is in, since some may still be on their way.
     Gathering,
     CaughtUp,
 }
@@ -145,12 +145,12 @@ impl Head {
         let speaks = self.stage > Stage::Listening;
         if speaks {
             self.forget_the_dead(now);
-            self.answer_status();
             if std::mem::take(&mut self.may_probe) {
                 self.effects.extend(self.attendance.take_probes(now).map(HeadEffect::Probe));
             }
         }
         self.feed(speaks, now);
+        self.answer_status();
         // What the admissions have changed is announced at the next poll.
         let next_round = self.feeds.next_round(self.bulletin.changes().end()).filter(|_| speaks);
         self.bulletin.save(&self.roster, effects);
@@ -341,7 +341,11 @@ impl Head {
     }
 
     fn answer_status(&mut self) {
-        if self.stage < Stage::CaughtUp {
+        if self.asking.is_empty() || self.stage == Stage::Listening {
+            return;
+        }
+        let has_gathered = || self.attendance.has_everybody_reported() && !self.feeds.has_arrivals();
+        if self.stage == Stage::Gathering && !has_gathered() {
             return;
         }
         for connection in std::mem::take(&mut self.asking) {
@@ -384,11 +388,10 @@ impl Head {
     fn tick(&mut self, now: Time) {
         let silent = self.attendance.tick(now);
         // A node whose last head fell silent takes that much longer to look for another.
-        let has_gathered = self.attendance.has_everybody_reported();
         let was_listening = self.stage == Stage::Listening;
         self.stage = self.stage.max(match self.attendance.awake() {
             awake if awake < CATCH_UP => Stage::Listening,
-            awake if awake < CATCH_UP + HEAD_SILENCE && !has_gathered => Stage::Gathering,
+            awake if awake < CATCH_UP + HEAD_SILENCE => Stage::Gathering,
             _ => Stage::CaughtUp,
         });
         if self.stage > Stage::Listening {

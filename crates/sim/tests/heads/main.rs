@@ -88,6 +88,13 @@ fn a_head_with_an_old_or_empty_folder_revives_nobody_even_if_the_dead_call_first
 }
 
 #[test]
+fn the_first_status_of_a_head_with_an_empty_folder_lists_every_member() {
+    let (mut cluster, members) = Cluster::of::<3>();
+    cluster.start_head(Vec::new());
+    assert_eq!(cluster.status().0, members);
+}
+
+#[test]
 fn a_sleepers_roster_revives_nobody() {
     for sleep in SLEEPS {
         let (mut cluster, [a, b, sleeper, dead]) = Cluster::of();
