@@ -133,6 +133,8 @@ pub enum Message {
         bytes: u64,
     },
     Warn(Warning),
+    /// To these results' owner: somebody has been given an error for them, so their failures need no report.
+    Acknowledge(Vec<ResultId>),
 }
 
 /// A download whose source is far slower than its reader's other sources.
@@ -275,6 +277,8 @@ pub enum Reach {
 pub struct Output {
     pub body: Body,
     pub digest: Digest,
+    /// As in [`Sealed`](crate::Sealed).
+    pub opaque_type: Option<Box<str>>,
     /// The runner holds these until `Settled`.
     pub inner: Vec<ResultId>,
 }

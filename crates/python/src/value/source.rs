@@ -10,7 +10,7 @@ use std::sync::Arc;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use tenure_core::{ALIGNMENT_BYTES, Blob, Extent};
-use tenure_store::Arena;
+use tenure_store::{Arena, UserView};
 
 use crate::channel::{Channel, Pin};
 
@@ -18,11 +18,10 @@ pub struct Source(Bytes);
 
 enum Bytes {
     Inline(Blob),
-    /// A copy of an inline value that starts on the same boundary as an extent.
+    /// A copy that starts on the same boundary as an extent.
     Aligned(Box<[u8]>, Range<usize>),
     Pinned {
-        extent: Extent,
-        arena: Arena,
+        view: UserView,
         _pin: Pin,
     },
 }
@@ -33,31 +32,39 @@ impl Source {
     }
 
     pub fn pinned(extent: Extent, arena: &Arena, channel: &Arc<Channel>) -> Self {
-        Self(Bytes::Pinned { extent, arena: arena.clone(), _pin: Pin::new(extent, channel) })
+        let pin = Pin::new(extent, channel);
+        Self(match UserView::new(arena, extent) {
+            Ok(view) => Bytes::Pinned { view, _pin: pin },
+            Err(_) => aligned_copy(arena.view(extent)),
+        })
     }
 
     pub(super) fn bytes(&self) -> &[u8] {
         match &self.0 {
             Bytes::Inline(blob) => blob,
             Bytes::Aligned(storage, range) => &storage[range.clone()],
-            Bytes::Pinned { extent, arena, .. } => arena.view(*extent),
+            Bytes::Pinned { view, .. } => view,
         }
     }
 
     /// Makes it fit for buffers to share.
     pub(super) fn share(self) -> Arc<Self> {
         let Bytes::Inline(blob) = &self.0 else { return Arc::new(self) };
-        let mut storage = vec![0; blob.len() + ALIGNMENT_BYTES as usize].into_boxed_slice();
-        let start = storage.as_ptr().align_offset(ALIGNMENT_BYTES as usize);
-        let range = start..start + blob.len();
-        storage[range.clone()].copy_from_slice(blob);
-        Arc::new(Self(Bytes::Aligned(storage, range)))
+        Arc::new(Self(aligned_copy(blob)))
     }
 
     pub(super) fn buffer(self: &Arc<Self>, range: Range<usize>) -> Buffer {
         assert!(range.end <= self.bytes().len(), "a buffer runs past the end of its value");
         Buffer { source: Arc::clone(self), range }
     }
+}
+
+fn aligned_copy(bytes: &[u8]) -> Bytes {
+    let mut storage = vec![0; bytes.len() + ALIGNMENT_BYTES as usize].into_boxed_slice();
+    let start = storage.as_ptr().align_offset(ALIGNMENT_BYTES as usize);
+    let range = start..start + bytes.len();
+    storage[range.clone()].copy_from_slice(bytes);
+    Bytes::Aligned(storage, range)
 }
 
 /// Part of a result's value, read-only and in place.
@@ -74,7 +81,7 @@ impl Buffer {
         let bytes = &source.bytes()[range.clone()];
         let (start, len) = (bytes.as_ptr().cast_mut().cast(), bytes.len() as ffi::Py_ssize_t);
         // SAFETY: Python passes a view to fill. It is marked read-only, and takes a reference to `slf`,
-        // which keeps the bytes where they are and unchanged.
+        // which keeps the bytes where they are.
         match unsafe { ffi::PyBuffer_FillInfo(view, slf.as_ptr(), start, len, 1, flags) } {
             0 => Ok(()),
             _ => Err(PyErr::fetch(slf.py())),

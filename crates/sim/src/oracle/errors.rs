@@ -100,7 +100,7 @@ impl Oracle {
             Cause::NoWorker(_) => {
                 grant(Exemption::NoWorkerStarts, call.is_some_and(|call| self.may_have_had_no_worker(call)))
             }
-            Cause::Nondeterministic => call.is_some_and(|call| self.has_differed(call)),
+            Cause::Nondeterministic { .. } => call.is_some_and(|call| self.has_differed(call)),
             Cause::Corrupt => grant(Exemption::OnlyCopyDamaged, self.has_rotted_with(origin, origin.owner)),
             Cause::StoreFull(ref full) => {
                 let since = call.map_or(Time::default(), |call| call.submitted);
@@ -310,7 +310,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::Raised(_) => "error: raised",
         Cause::OwnerLost => "error: owner lost",
         Cause::Freed => "error: freed",
-        Cause::Nondeterministic => "error: nondeterministic",
+        Cause::Nondeterministic { .. } => "error: nondeterministic",
         Cause::Corrupt => "error: corrupt",
         Cause::WorkerDied { exit: Exit::OutOfMemory, .. } => "error: worker died for memory",
         Cause::WorkerDied { .. } => "error: worker died",
