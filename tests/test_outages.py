@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import math
 import os
+import threading
 import time
 
 import numpy as np
@@ -11,8 +12,9 @@ import pytest
 from harness import sandbox
 
 import tenure
-from support import MIB, OWNER_LOST_LIMIT_S
+from support import MIB, OWNER_LOST_LIMIT_S, RECLAIM_LIMIT_S
 from support.tasks import digest, echo, finish, get, lend, noise
+from support.trace import eventually
 
 OUTAGE_S = 60
 SATURATION_S = 300
@@ -55,6 +57,32 @@ def test_a_worker_that_has_no_head_gives_up_on_an_owner_and_only_a_verdict_makes
         victim.resume()
     assert get(outcome) == ("lost" if is_dead else digest(noise(1, MIB)))
     assert digest(get(readers_own)) == digest(noise(2, MIB))
+
+
+def test_what_only_a_silent_majority_holds_moves_to_disk_and_is_there_when_it_returns(cluster, trace):
+    @tenure.remote(max_retries=0)
+    def keep(handles):
+        def read():
+            trace.stop_at("read")
+            trace.note(digest(tenure.get(handles[0])))
+
+        threading.Thread(target=read, daemon=True).start()
+
+    def lives() -> set:
+        return {(member["id"], member["incarnation"]) for member in cluster.members() if member["alive"]}
+
+    nodes = cluster.start(3, cpus=1)
+    finish(keep.options(**nodes[0].pin).remote([tenure.put(noise(1, 8 * MIB))]))
+    cluster.wait_until_stored(8 * MIB)
+    before = lives()
+    for node in nodes:
+        node.pause()
+    eventually(lambda: cluster.total("store_bytes") < MIB, "the value to leave memory", RECLAIM_LIMIT_S)
+    for node in nodes:
+        node.resume()
+    trace.open("read")
+    trace.wait_for(digest(noise(1, 8 * MIB)))
+    assert lives() == before
 
 
 @pytest.mark.saturation

@@ -167,6 +167,11 @@ impl Placement {
         self.policy.on_load(node, reported);
     }
 
+    /// The task of each attempt that is outstanding there.
+    pub fn tasks_on(&self, node: NodeId) -> impl Iterator<Item = ResultId> {
+        self.outstanding.get(&node).into_iter().flat_map(Lanes::attempts).map(|(_, task)| task)
+    }
+
     /// Forgets a node, and returns the attempts that it will never end.
     pub fn on_lost(&mut self, node: NodeId) -> Vec<Ended> {
         self.defined.remove(&node);
@@ -193,7 +198,7 @@ impl Placement {
     /// Says when to be called again.
     pub fn report_demand(&mut self, membership: &Membership, cx: &mut Context) -> Option<Time> {
         let mut report = |demand| cx.effects.push(Effect::ToHead(ToHead::Demand(demand)));
-        self.policy.review_jobs(&self.outstanding, membership.head_vouches(cx.now), &mut report, cx.now);
+        self.policy.review_jobs(&self.outstanding, membership.expects_verdicts(cx.now), &mut report, cx.now);
         self.policy.update_demand(cx.now);
         membership.is_welcomed().then(|| self.policy.report_demand(report, cx.now))?
     }

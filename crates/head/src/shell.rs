@@ -4,24 +4,29 @@
 //! at `Hello` when it is able.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::election::Deposed;
-use tenure_core::timing::REMEMBRANCE;
+use tenure_core::timing::{LONGEST_CUT, REMEMBRANCE};
 use tenure_core::{
     ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
     RosterRecord, Time, Verdict,
 };
 use tenure_link::{ArrearsGauge, Credentials, is_gone};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use crate::lobby::Lobby;
 use crate::term::Term;
 
 const INBOX_EVENTS: usize = 4096;
+
+/// A head that has lost touch with a whole fleet must not dial all of it at once.
+const PROBES_AT_ONCE: usize = 128;
 
 pub(crate) enum Inbound {
     /// The caller is kept waiting until `taken` is used.
@@ -45,20 +50,22 @@ pub(crate) struct Shell {
     connections: FxHashMap<ConnectionId, mpsc::Sender<FromHead>>,
     /// A paused node takes seconds not to answer, and one dial at a time is enough.
     probing: FxHashSet<Incarnation>,
+    probe_permits: Arc<Semaphore>,
     post: mpsc::Sender<Inbound>,
     inbox: mpsc::Receiver<Inbound>,
 }
 
 impl Shell {
-    pub(crate) fn new(origin: Origin, term: Box<dyn Term>, credentials: Credentials) -> Self {
+    pub(crate) fn new(origin: Origin, host: IpAddr, term: Box<dyn Term>, credentials: Credentials) -> Self {
         let (post, inbox) = mpsc::channel(INBOX_EVENTS);
         Self {
-            core: Head::new(HeadConfig { origin, remembrance: REMEMBRANCE }, Time::default()),
+            core: Head::new(HeadConfig { origin, host, remembrance: REMEMBRANCE }, Time::default()),
             started: Instant::now(),
             term,
             credentials,
             connections: FxHashMap::default(),
             probing: FxHashSet::default(),
+            probe_permits: Arc::new(Semaphore::new(PROBES_AT_ONCE)),
             post,
             inbox,
         }
@@ -76,7 +83,9 @@ impl Shell {
                 self.go_on()?;
             }
             self.core.note_arrears(self.now(), arrears.measure(Instant::now().into_std()));
+            let withheld_verdicts = self.core.withholds_verdicts();
             let next_poll = self.core.poll(self.now(), &mut effects);
+            log_quorum(withheld_verdicts, self.core.withholds_verdicts());
             self.go_on()?;
             if effects.iter().any(|effect| matches!(effect, HeadEffect::Save(_))) {
                 lobby.set_members(self.core.addresses());
@@ -141,11 +150,24 @@ impl Shell {
     fn probe(&mut self, peer: Peer) {
         if self.probing.insert(peer.incarnation) {
             let (post, credentials) = (self.post.clone(), self.credentials.clone());
+            let permits = self.probe_permits.clone();
             tokio::spawn(async move {
+                let _permit = permits.acquire().await;
                 let gone = is_gone(peer, &credentials).await;
                 let _ = post.send(Inbound::Probed { node: peer.incarnation, gone }).await;
             });
         }
+    }
+}
+
+fn log_quorum(withheld_verdicts: bool, withholds_verdicts: bool) {
+    match (withheld_verdicts, withholds_verdicts) {
+        (false, true) => warn!(
+            "this head hears too few members, so it declares none dead for silence for {} s; check its network",
+            LONGEST_CUT.as_secs()
+        ),
+        (true, false) => info!("this head declares silent members dead again"),
+        _ => {}
     }
 }
 

@@ -50,8 +50,8 @@ fn member(peer: Peer) -> Member {
 }
 
 async fn say_hello(network: &mut Network, me: Peer) -> Event {
-    let (known, horizon, unheard) = Default::default();
-    network.to_head(ToHead::Hello(Hello { me: member(me), known, horizon, unheard }));
+    let (version, known, horizon, unheard) = Default::default();
+    network.to_head(ToHead::Hello(Hello { me: member(me), version, known, horizon, unheard }));
     next_event(network).await
 }
 
@@ -62,8 +62,8 @@ async fn a_hello_with_the_last_incarnation_number_only_closes_its_connection() {
     let mut network = connect(&head, folder.path()).await;
     let (hostile, honest) = (peer(u32::MAX, network.address()), peer(0, network.address()));
     assert_eq!(say_hello(&mut network, hostile).await, Event::HeadConnected);
-    let welcome = Event::FromHead(FromHead::Welcome(vec![member(honest)]));
-    assert_eq!(say_hello(&mut network, honest).await, welcome);
+    let Event::FromHead(FromHead::Update(welcome)) = say_hello(&mut network, honest).await else { panic!() };
+    assert_eq!(welcome.lines, [member(honest)]);
 }
 
 #[tokio::test]

@@ -69,6 +69,10 @@ impl Holders {
         self.lingering.push(now + SLACK, held);
     }
 
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = Seq> {
+        self.listed.get(&node).into_iter().flat_map(SeqSet::iter)
+    }
+
     pub fn listed_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.listed.keys().copied()
     }

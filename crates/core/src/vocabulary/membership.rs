@@ -76,6 +76,20 @@ impl Incarnation {
     }
 }
 
+/// A digest of the head's roster. A member shows the last that it was sent, to say what it already knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RosterVersion(pub u64);
+
+/// What brings a member's roster up to the head's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RosterUpdate {
+    /// Without the profiles that the receiver has been sent before.
+    pub lines: Vec<Member>,
+    /// It applies after the lines.
+    pub horizon: Horizon,
+    pub version: RosterVersion,
+}
+
 /// What a head saves for the next.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RosterRecord {
@@ -130,7 +144,9 @@ pub struct Remains {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hello {
     pub me: Member,
-    /// Its whole roster, without the profiles: each live node brings its own.
+    /// Of its last update. `None` if it has had none, or if the head has asked for its whole roster.
+    pub version: Option<RosterVersion>,
+    /// What it knows beyond that version, without the profiles: each live node brings its own.
     pub known: Vec<Member>,
     pub horizon: Horizon,
     pub unheard: Unheard,
@@ -147,6 +163,11 @@ pub struct Unheard {
     pub outage: Duration,
 }
 
+/// When the head asked for an indirect probe, on its own clock. An answer proves life only as of then, however long it
+/// was held up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProbeStamp(pub Duration);
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToHead {
     Hello(Hello),
@@ -156,7 +177,13 @@ pub enum ToHead {
         span: Duration,
         usage: Usage,
         strangers: Vec<(NodeId, Option<Peer>)>,
+        /// The peers that have left the sender's pings unanswered for some seconds.
+        unreachable: Vec<NodeId>,
     },
+    /// Answers `Update`.
+    Applied,
+    /// The member has answered the sender's `Probe`.
+    Reached(Incarnation, ProbeStamp),
     Leave,
     /// Needs no `Hello`. Answered by `Status`.
     Status,
@@ -169,17 +196,21 @@ pub enum ToHead {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FromHead {
-    /// Answers `Hello`, with the sender's own line and those on which it is behind.
-    Welcome(Vec<Member>),
-    News(Vec<Member>),
-    /// The receiver has been sent every live line below it.
-    Horizon(Horizon),
-    /// Answers a heartbeat. `vouches` is whether the head has listened long enough to know who lives.
-    /// `quiet` is for the next head: who has been silent, and how long. Only a few nodes are given it.
+    /// The next is sent only once this one is answered. The first after a `Hello` has the sender's own line.
+    Update(RosterUpdate),
+    /// The head cannot tell what the member knows. Answered by a `Hello` with its whole roster.
+    RosterRequest,
+    /// Answers a heartbeat.
     Ack {
-        vouches: bool,
+        /// If not, the head is behind or in a minority, and members act as if there were none.
+        gives_verdicts: bool,
+        /// Those of its `unreachable` peers on which the head would give a verdict in time, if they died.
+        vouched: Vec<NodeId>,
+        /// For the next head: who has been silent, and how long. Only a few nodes are given it.
         quiet: Vec<(Incarnation, Duration)>,
     },
+    /// The head cannot hear this member, and asks whether the receiver can. Only success is reported.
+    Probe(Incarnation, ProbeStamp),
     Status(Vec<(Member, Usage)>),
     Drain,
     Advice(Advice),

@@ -86,6 +86,8 @@ exemptions! {
     TaskAwaitsDisk,
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
+    JobAwaitsQuorum,
+    TaskTriesDeadNodes,
     TaskFollowsAttempt,
     NodeAwaitsInputs,
     NodeSavesUp,

@@ -19,3 +19,4 @@ mod quiet;
 mod script;
 mod seeds;
 mod trees;
+mod verdicts;

@@ -37,7 +37,10 @@ pub struct Cluster {
 impl Cluster {
     pub fn of<const COUNT: usize>() -> (Self, [Incarnation; COUNT]) {
         let now = Time::default();
-        let head = Some(Head::new(HeadConfig { origin: Origin::Founder, remembrance: REMEMBRANCE }, now));
+        let head = Some(Head::new(
+            HeadConfig { origin: Origin::Founder, host: [127, 0, 0, 1].into(), remembrance: REMEMBRANCE },
+            now,
+        ));
         let (folder, machines, told_alive) = Default::default();
         let mut cluster = Self { now, head, folder, machines, told_alive, status: None, numbers: 1.. };
         let nodes = [(); COUNT].map(|()| cluster.join());
@@ -91,7 +94,11 @@ impl Cluster {
 
     pub fn start_head(&mut self, folder: Vec<RosterRecord>) {
         self.lose_head();
-        let config = HeadConfig { origin: Origin::Successor(folder.clone()), remembrance: REMEMBRANCE };
+        let config = HeadConfig {
+            origin: Origin::Successor(folder.clone()),
+            host: [127, 0, 0, 1].into(),
+            remembrance: REMEMBRANCE,
+        };
         (self.head, self.folder) = (Some(Head::new(config, self.now)), folder);
         self.told_alive.clear();
     }
@@ -145,7 +152,7 @@ impl Cluster {
     fn deliver(&mut self, connection: ConnectionId, message: FromHead) {
         match &message {
             FromHead::Status(lines) => self.status = Some(lines.iter().map(|line| line.0.clone()).collect()),
-            FromHead::Welcome(lines) | FromHead::News(lines) => {
+            FromHead::Update(RosterUpdate { lines, .. }) => {
                 let alive = lines.iter().filter(|line| line.verdict.is_none());
                 self.told_alive.extend(alive.map(|line| line.peer.incarnation));
             }
