@@ -12,6 +12,7 @@ use tenure_link::{PythonVersion, Versions, bulk, control};
 use tenure_node::wire::packets::{Fork, Report};
 
 use crate::{channel, framed, roster_record};
+use tenure_core::{JobId, NodeId, ResultId, Seq};
 
 pub const UP_LINE: &[u8] = br#"["Head",{"pid":7,"start_ticks":9,"boot":"b"}]"#;
 
@@ -122,7 +123,7 @@ fn member() -> Member {
 fn template() -> Arc<Template> {
     Arc::new(Template {
         id: TemplateId(u128::MAX),
-        job: Arc::new(Job { driver: NODE, weight: UNIT, setup: blob() }),
+        job: Arc::new(Job { id: JobId::of_driver(NODE), weight: UNIT, setup: blob() }),
         name: "task".into(),
         code: blob(),
         returns: 1,
@@ -156,7 +157,8 @@ fn segments(batch: &[u8]) -> Vec<u8> {
 }
 
 fn messages() -> Vec<Message> {
-    let location = Location { job: NODE, copy: COPY, size: 9, sources: vec![NODE; 3].into(), hops: 1 };
+    let location =
+        Location { job: JobId::of_driver(NODE), copy: COPY, size: 9, sources: vec![NODE; 3].into(), hops: 1 };
     let output =
         Output { body: Body::Inline(blob()), digest: Digest(1), opaque_type: None, inner: vec![RESULT] };
     let outcome = Outcome::Returned {
@@ -188,7 +190,7 @@ fn messages() -> Vec<Message> {
 fn logged() -> Logged {
     let (task, text) = ("f".into(), "one\ntwo\n".into());
     let printed = Printed { pid: 1, task, id: Some(RESULT), to_stderr: false, to_driver: true, text };
-    Logged { at: Moment(1), job: NodeId(1), printed }
+    Logged { at: Moment(1), job: JobId::of_driver(NodeId(1)), printed }
 }
 
 fn requests() -> Vec<Request> {

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 
 use anyhow::{Result, anyhow};
 use serde::Serialize;
-use tenure_core::{LogQuery, NodeId};
+use tenure_core::{JobId, LogQuery};
 use tenure_insight::{Cluster, Dashboard, Survey};
 use tenure_link::Credentials;
 
@@ -48,7 +48,7 @@ fn survey_of(
     target: Target,
     OfJob { job }: OfJob,
     credentials: Credentials,
-) -> Result<(Survey, Option<NodeId>)> {
+) -> Result<(Survey, Option<JobId>)> {
     let survey = target.cluster(credentials)?.survey()?;
     let job = job.map(|job| survey.find_job(&job)).transpose()?;
     Ok((survey, job))

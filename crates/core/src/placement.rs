@@ -126,7 +126,7 @@ impl Placement {
         let advice = self.policy.without_workers(template, cx.now);
         if advice == (WithoutWorkers::Wait { warn_driver: true }) {
             let warning = Warning::NoWorkers { task: template.name.clone(), node, exit };
-            cx.send(template.job.driver, Message::Warn(warning));
+            cx.send(template.job.id.driver(), Message::Warn(warning));
         }
         advice != WithoutWorkers::NoBetterNode
     }
@@ -215,7 +215,7 @@ impl Placement {
         self.policy.review_broken(cx.now);
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
-            cx.send(template.job.driver, Message::Warn(warning));
+            cx.send(template.job.id.driver(), Message::Warn(warning));
         }
     }
 

@@ -5,7 +5,7 @@
 //! driver is told how much it missed once it has caught up. Warnings that come by the task share the window.
 
 use crate::context::Context;
-use crate::{Map, Message, NodeId, Printed, ProcessId, Reply, Warning};
+use crate::{JobId, Map, Message, Printed, ProcessId, Reply, Warning};
 
 const WINDOW_BYTES: u64 = 64 << 20;
 /// Confirmation is asked for this often, so a job that prints little costs no more messages.
@@ -13,7 +13,7 @@ const ASK_EVERY_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Prints {
-    by_job: Map<NodeId, Flow>,
+    by_job: Map<JobId, Flow>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -25,36 +25,36 @@ struct Flow {
 }
 
 impl Prints {
-    pub fn relay(&mut self, job: NodeId, printed: Printed, cx: &mut Context) {
+    pub fn relay(&mut self, job: JobId, printed: Printed, cx: &mut Context) {
         let (bytes, lines) = (printed.task.len() + printed.text.len(), printed.text.lines().count());
         self.send(job, Message::Print(printed), bytes, lines, cx);
     }
 
-    pub fn warn(&mut self, job: NodeId, warning: Warning, cx: &mut Context) {
+    pub fn warn(&mut self, job: JobId, warning: Warning, cx: &mut Context) {
         // A driver that is leaving no longer routes messages to itself, and must still be told.
-        if job == cx.me.node {
+        if job.driver() == cx.me.node {
             return cx.reply(ProcessId::DRIVER, Reply::Warn(warning));
         }
         // A dead job has been forgotten, and its flow would never be again.
-        if !cx.roster.is_dead(job) {
+        if !cx.roster.is_dead(job.driver()) {
             let bytes = warning.heap_bytes();
             self.send(job, Message::Warn(warning), bytes, 1, cx);
         }
     }
 
-    pub fn on_confirmed(&mut self, job: NodeId, bytes: u64, cx: &mut Context) {
+    pub fn on_confirmed(&mut self, job: JobId, bytes: u64, cx: &mut Context) {
         let Some(flow) = self.by_job.get_mut(&job) else { return };
         flow.unconfirmed_bytes = flow.unconfirmed_bytes.saturating_sub(bytes);
         if let lines @ 1.. = std::mem::take(&mut flow.dropped_lines) {
-            cx.send(job, Message::Warn(Warning::OutputDropped { lines }));
+            cx.send(job.driver(), Message::Warn(Warning::OutputDropped { lines }));
         }
     }
 
-    pub fn forget(&mut self, job: NodeId) {
+    pub fn forget(&mut self, job: JobId) {
         self.by_job.remove(&job);
     }
 
-    fn send(&mut self, job: NodeId, message: Message, heap_bytes: usize, lines: usize, cx: &mut Context) {
+    fn send(&mut self, job: JobId, message: Message, heap_bytes: usize, lines: usize, cx: &mut Context) {
         let flow = self.by_job.entry(job).or_default();
         if flow.unconfirmed_bytes >= WINDOW_BYTES {
             flow.dropped_lines += lines as u64;
@@ -63,9 +63,9 @@ impl Prints {
         let bytes = (size_of::<Printed>() + heap_bytes) as u64;
         flow.unconfirmed_bytes += bytes;
         flow.unasked_bytes += bytes;
-        cx.send(job, message);
+        cx.send(job.driver(), message);
         if flow.unasked_bytes >= ASK_EVERY_BYTES {
-            cx.send(job, Message::PrintsSent { bytes: std::mem::take(&mut flow.unasked_bytes) });
+            cx.send(job.driver(), Message::PrintsSent { bytes: std::mem::take(&mut flow.unasked_bytes) });
         }
     }
 }

@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tenure_core::{Effort, NodeId, Progress, Question, Site, SiteTable, Verdict, Workload};
+use tenure_core::{Effort, JobId, Progress, Question, Site, SiteTable, Verdict, Workload};
 
 use crate::Survey;
 use crate::survey::{AT_ONCE, ROWS, Unanswered};
@@ -92,21 +92,21 @@ impl Survey {
         });
         let (mut counts, sites) = merged.into_inner();
         // Without the driver's own, the rest would pass for the whole.
-        for (job, site, progress) in sites.rows().filter(|(job, ..)| answered.contains_key(job)) {
+        for (job, site, progress) in sites.rows().filter(|(job, ..)| answered.contains_key(&job.driver())) {
             counts.entry(job).or_default().by_site.insert(site, progress);
         }
-        let describe = |(job, counts)| self.job(job, counts, answered.contains_key(&job));
+        let describe = |(job, counts)| self.job(job, counts, answered.contains_key(&job.driver()));
         let mut jobs: Vec<_> = counts.into_iter().map(describe).collect();
         jobs.sort_by_key(|job| (job.state, job.started.map_or(0, |started| -(started * 1e6) as i64)));
         Jobs { jobs, unanswered: self.unanswered() }
     }
 
-    fn job(&self, job: NodeId, Counts { effort, by_site }: Counts, has_answered: bool) -> Job {
-        let (profile, mut total) = (self.profile(job), Progress::default());
+    fn job(&self, job: JobId, Counts { effort, by_site }: Counts, has_answered: bool) -> Job {
+        let (profile, mut total) = (self.profile(job.driver()), Progress::default());
         by_site.values().for_each(|progress| total += *progress);
         Job {
             id: job.to_string(),
-            state: match self.member(job).map(|member| member.verdict) {
+            state: match self.member(job.driver()).map(|member| member.verdict) {
                 Some(None) => State::Running,
                 Some(Some(Verdict::Silent)) => State::Silent,
                 Some(Some(Verdict::Gone)) | None => State::Ended,

@@ -9,7 +9,7 @@ use std::fmt;
 use std::ops::AddAssign;
 
 use serde::Serialize;
-use tenure_core::{NodeId, Question, ResultId, SiteTable, Stock, Volume};
+use tenure_core::{JobId, Question, ResultId, SiteTable, Stock, Volume};
 
 use crate::Survey;
 use crate::survey::{ROWS, Unanswered};
@@ -63,7 +63,7 @@ impl AddAssign for Total {
 }
 
 impl Survey {
-    pub fn memory(&mut self, only: Option<NodeId>) -> Memory {
+    pub fn memory(&mut self, only: Option<JobId>) -> Memory {
         let totals = RefCell::new(SiteTable::new(ROWS));
         let add = |Stock { job, owner, site, volume, largest: (bytes, seq) }| {
             if only.is_none_or(|only| only == job) {

@@ -11,7 +11,7 @@ use std::{fmt, io};
 
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
-use tenure_core::{Cursor, Inquiry, Member, NodeId, Page, Peer, Profile, Question, Report, Usage};
+use tenure_core::{Cursor, Inquiry, JobId, Member, NodeId, Page, Peer, Profile, Question, Report, Usage};
 use tenure_link::{Credentials, DialError, HeadError, Heads, Interview};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
@@ -90,7 +90,7 @@ fn runtime() -> io::Result<Runtime> {
 
 impl Survey {
     /// The latest job of this name, or the one whose id starts so. A whole id need not be in the roster.
-    pub fn find_job(&self, text: &str) -> Result<NodeId, Error> {
+    pub fn find_job(&self, text: &str) -> Result<JobId, Error> {
         let named = self.drivers().filter(|(_, profile)| profile.program == text);
         if let Some((job, _)) = named.max_by_key(|(_, profile)| profile.started) {
             return Ok(job);
@@ -99,7 +99,7 @@ impl Survey {
         match (jobs.next(), jobs.next(), u64::from_str_radix(text, 16)) {
             (Some(job), None, _) => Ok(job),
             (Some(_), Some(_), _) => Err(Error::SeveralJobs(text.to_owned())),
-            (None, _, Ok(id)) if text.len() == 16 => Ok(NodeId(id)),
+            (None, _, Ok(id)) if text.len() == 16 => Ok(JobId::of_driver(NodeId(id))),
             (None, ..) => Err(Error::NoSuchJob(text.to_owned())),
         }
     }
@@ -125,13 +125,14 @@ impl Survey {
     }
 
     /// Those that have lately ended too.
-    pub(crate) fn drivers(&self) -> impl Iterator<Item = (NodeId, &Profile)> {
-        let profiles = self.roster.keys().filter_map(|&node| Some((node, self.profile(node)?)));
+    pub(crate) fn drivers(&self) -> impl Iterator<Item = (JobId, &Profile)> {
+        let profiles =
+            self.roster.keys().filter_map(|&node| Some((JobId::of_driver(node), self.profile(node)?)));
         profiles.filter(|(_, profile)| profile.has_driver)
     }
 
-    pub(crate) fn program(&self, job: NodeId) -> Option<String> {
-        Some(self.profile(job)?.program.clone())
+    pub(crate) fn program(&self, job: JobId) -> Option<String> {
+        Some(self.profile(job.driver())?.program.clone())
     }
 
     pub(crate) fn interview_all<T>(

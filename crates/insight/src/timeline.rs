@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use serde_json::{Value, json};
-use tenure_core::{NodeId, Question, Span, SpanEnd};
+use tenure_core::{JobId, Question, Span, SpanEnd};
 
 use crate::Survey;
 use crate::newest::Merger;
@@ -40,7 +40,7 @@ struct Details {
 }
 
 impl Survey {
-    pub fn timeline(&mut self, job: Option<NodeId>) -> Timeline {
+    pub fn timeline(&mut self, job: Option<JobId>) -> Timeline {
         let merger = Merger::new(RUNS);
         self.interview_all(async |node| {
             merger.gather(node.id, async |window| node.ask(Question::Spans(job, window)).await).await

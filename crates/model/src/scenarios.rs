@@ -6,7 +6,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use tenure_core::{Blob, Job, Moment, NodeId, Profile, Resources, Template, TemplateId, UNIT};
+use tenure_core::{Blob, Job, JobId, Moment, NodeId, Profile, Resources, Template, TemplateId, UNIT};
 
 use self::Op::{Detach, Drop, Get, Load, Put, Return, Submit};
 use crate::head::{self, DRIVER_SEAT};
@@ -198,7 +198,7 @@ impl Scenario {
         Arc::new(Template {
             id: TemplateId(name.into()),
             job: Arc::new(Job {
-                driver: head::founder(DRIVER_SEAT).node,
+                id: JobId::of_driver(head::founder(DRIVER_SEAT).node),
                 weight: UNIT,
                 setup: Blob::default(),
             }),

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::{io, mem, thread};
 
-use tenure_core::{LogQuery, Logged, Logs, Moment, Newest, NodeId, Printed, Report, Window};
+use tenure_core::{JobId, LogQuery, Logged, Logs, Moment, Newest, Printed, Report, Window};
 use tenure_link::Inquirer;
 use tenure_store::{checksum, reserve_standard_streams};
 
@@ -46,7 +46,7 @@ impl LogKeeper {
         Ok(Self { orders, queued_bytes, dropped_bytes: 0 })
     }
 
-    pub fn append(&mut self, at: Moment, job: NodeId, mut printed: Printed) {
+    pub fn append(&mut self, at: Moment, job: JobId, mut printed: Printed) {
         let has_room = self.queued_bytes.load(Ordering::Relaxed) < QUEUE_BYTES;
         let mut kept = printed.text.len().min(if has_room { PRINT_BYTES } else { 0 });
         while !printed.text.is_char_boundary(kept) {
@@ -79,7 +79,7 @@ struct Shelf {
 }
 
 struct JobLog {
-    job: NodeId,
+    job: JobId,
     /// The older, then the newer.
     files: VecDeque<LogFile>,
     lost_bytes: u64,
@@ -202,15 +202,16 @@ fn lines(record: &Logged) -> impl DoubleEndedIterator<Item = Logged> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tenure_core::NodeId;
 
     fn print(shelf: &mut Shelf, job: u64, text: String) {
         let printed = Printed { pid: 1, task: "f".into(), id: None, to_stderr: false, to_driver: true, text };
-        shelf.append(&Logged { at: Moment(0), job: NodeId(job), printed }, 0);
+        shelf.append(&Logged { at: Moment(0), job: JobId::of_driver(NodeId(job)), printed }, 0);
     }
 
     fn search(shelf: &Shelf, job: u64) -> Logs {
         let all = Window { since: Moment(0), items: u32::MAX, bytes: u64::MAX };
-        shelf.search(&LogQuery { job: Some(NodeId(job)), task: None }, all)
+        shelf.search(&LogQuery { job: Some(JobId::of_driver(NodeId(job))), task: None }, all)
     }
 
     #[test]

@@ -104,7 +104,7 @@ impl Client {
 
     #[getter]
     fn job_id(&self) -> String {
-        self.session.job.driver.to_string()
+        self.session.job.id.to_string()
     }
 
     #[getter]
@@ -136,7 +136,7 @@ impl Client {
     }
 
     fn timeline(&self, py: Python<'_>) -> PyResult<String> {
-        insight::timeline(py, &self.cluster(py)?, self.session.job.driver)
+        insight::timeline(py, &self.cluster(py)?, self.session.job.id)
     }
 
     /// That of the first head.

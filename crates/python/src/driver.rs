@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tenure_core::{Job, OwnerId, ProcessId, Reply, to_units};
+use tenure_core::{Job, JobId, OwnerId, ProcessId, Reply, to_units};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_insight::Cluster;
 use tenure_link::{Credentials, Heads, PythonVersion, Secret};
@@ -82,7 +82,11 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         _ => could_not_start(error),
     })?;
 
-    let job = Job { driver: node.id(), weight: to_units(options.weight), setup: options.setup.into() };
+    let job = Job {
+        id: JobId::of_driver(node.id()),
+        weight: to_units(options.weight),
+        setup: options.setup.into(),
+    };
     let owner = OwnerId { node: node.id(), process: ProcessId::DRIVER };
     let channel = Channel::embedded(node.requests().clone(), Arc::clone(&mailbox));
     offers.open(node.requests().clone());

@@ -1,7 +1,7 @@
 //! What a process can ask about its own cluster. Each answer goes to Python as JSON.
 
 use pyo3::prelude::*;
-use tenure_core::{NodeId, ResultId};
+use tenure_core::{JobId, ResultId};
 use tenure_insight::{Cluster, Survey};
 
 use crate::driver;
@@ -14,7 +14,7 @@ pub fn explain(py: Python<'_>, cluster: &Cluster, result: ResultId) -> PyResult<
     })
 }
 
-pub fn timeline(py: Python<'_>, cluster: &Cluster, job: NodeId) -> PyResult<String> {
+pub fn timeline(py: Python<'_>, cluster: &Cluster, job: JobId) -> PyResult<String> {
     survey(py, cluster, |survey| {
         serde_json::to_string(&survey.timeline(Some(job))).expect("every key is text")
     })

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tenure_core::{Blob, Effect, Event, FromHead, Job, NodeId, OwnerId, Peer, ProcessId, Request, UNIT};
+use tenure_core::{
+    Blob, Effect, Event, FromHead, Job, JobId, NodeId, OwnerId, Peer, ProcessId, Request, UNIT,
+};
 
 use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
@@ -209,8 +211,8 @@ impl<'plan> World<'plan> {
         let machine = self.machines.start(slot, plan, &mut self.env);
         self.oracle.history.store_bytes.insert(machine.id, plan.store_bytes);
         if plan.driver.is_some() {
-            let job = Job { driver: machine.id, weight: UNIT, setup: Blob::default() };
-            self.oracle.history.born(driver_of(machine.id), machine.id, self.env.now());
+            let job = Job { id: JobId::of_driver(machine.id), weight: UNIT, setup: Blob::default() };
+            self.oracle.history.born(driver_of(machine.id), job.id, self.env.now());
             machine.processes.insert(ProcessId::DRIVER, Process::new(driver_of(machine.id), Arc::new(job)));
         }
         self.env.soon(self.env.pace.link, Action::Dial(machine.id));

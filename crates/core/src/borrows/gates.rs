@@ -5,7 +5,7 @@
 
 use crate::context::{Context, Signal};
 use crate::runner::{Doom, SlotId};
-use crate::{AttemptId, Map, NodeId, OwnerId, ProcessId, Refusal, RequestId, ResultId, Seq};
+use crate::{AttemptId, JobId, Map, OwnerId, ProcessId, Refusal, RequestId, ResultId, Seq};
 
 /// Something that must not happen until this node is listed for some results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,13 +24,13 @@ pub(crate) enum Gate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Promise {
     pub process: ProcessId,
-    pub job: NodeId,
+    pub job: JobId,
 }
 
 impl Promise {
     /// Another job's driver may look lost. A worker that saw its own do so might turn that into a result.
     fn is_broken(self, result: ResultId, refusal: Refusal) -> bool {
-        let is_drivers = result.owner == OwnerId { node: self.job, process: ProcessId::DRIVER };
+        let is_drivers = result.owner == OwnerId { node: self.job.driver(), process: ProcessId::DRIVER };
         refusal == Refusal::Freed || (refusal == Refusal::Lapsed && is_drivers)
     }
 }

@@ -245,7 +245,7 @@ impl Head {
                 }
             }
             (ToHead::Demand(demand), Some(sender)) => {
-                if self.note_route(sender, connection) && !self.roster.is_dead(demand.job.0) {
+                if self.note_route(sender, connection) && !self.roster.is_dead(demand.job.driver()) {
                     self.allocator.on_demand(sender.node, demand);
                 }
             }

@@ -3,11 +3,11 @@
 use std::fmt;
 use std::sync::Arc;
 
-use crate::{NodeId, Progress, Site, SiteId, SiteTable};
+use crate::{JobId, Progress, Site, SiteId, SiteTable};
 
 const RETIRED_LIMIT: usize = 4096;
 
-type Row = (NodeId, Option<Arc<Site>>, Progress);
+type Row = (JobId, Option<Arc<Site>>, Progress);
 
 /// One owner's, by [`SiteId`].
 #[derive(Clone)]
@@ -40,7 +40,7 @@ impl Sites {
         &mut self.0.get_mut(usize::from(id.0)).expect("a site is named before its use").1
     }
 
-    pub fn rows(&self, job: NodeId) -> impl Iterator<Item = Row> {
+    pub fn rows(&self, job: JobId) -> impl Iterator<Item = Row> {
         let used = self.0.iter().filter(|(_, progress)| progress.submitted > 0);
         used.map(move |(site, progress)| (job, site.clone(), *progress))
     }
@@ -57,7 +57,7 @@ impl Default for Retired {
 }
 
 impl Retired {
-    pub fn add(&mut self, rows: impl Iterator<Item = Row>, is_running: impl FnMut(NodeId) -> bool) {
+    pub fn add(&mut self, rows: impl Iterator<Item = Row>, is_running: impl FnMut(JobId) -> bool) {
         if self.0.is_full() {
             self.0.retain_jobs(is_running);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Calendar, Ring};
 use crate::{
-    Attempt, Effort, Label, Map, NodeId, ProcessId, ResultId, Span, SpanEnd, Template, TemplateId, Time,
+    Attempt, Effort, JobId, Label, Map, ProcessId, ResultId, Span, SpanEnd, Template, TemplateId, Time,
 };
 
 const SPANS: usize = 1 << 15;
@@ -17,7 +17,7 @@ pub(crate) struct Spans {
     /// A span keeps only a template's name, since its code may be large.
     labels: Map<TemplateId, Arc<Label>>,
     /// With when each job last ran anything.
-    efforts: Map<NodeId, (Effort, Time)>,
+    efforts: Map<JobId, (Effort, Time)>,
 }
 
 /// An attempt's time on a worker.
@@ -56,7 +56,7 @@ impl Stint {
 
 impl Label {
     pub(crate) fn of(template: &Template) -> Arc<Self> {
-        Arc::new(Self { job: template.job.driver, name: template.name.clone() })
+        Arc::new(Self { job: template.job.id, name: template.name.clone() })
     }
 }
 
@@ -83,7 +83,7 @@ impl Spans {
         self.ended.iter().rev().map(move |(stint, label)| stint.dated(label.clone(), calendar))
     }
 
-    pub fn efforts(&self) -> impl Iterator<Item = (NodeId, Effort)> {
+    pub fn efforts(&self) -> impl Iterator<Item = (JobId, Effort)> {
         self.efforts.iter().map(|(&job, &(effort, _))| (job, effort))
     }
 }

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use super::Node;
 use crate::vocabulary::require;
 use crate::{
-    Attempt, AttemptId, Effect, Incarnation, Map, Message, NodeId, Outcome, OwnerId, Peer, ToHead, Violation,
-    Wanter,
+    Attempt, AttemptId, Effect, Incarnation, JobId, Map, Message, NodeId, Outcome, OwnerId, Peer, ToHead,
+    Violation, Wanter,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -71,7 +71,7 @@ impl Node {
                 // Any other process would take it for the reply to a request of another kind.
                 let has_exited = self.owners.get(*worker).is_none();
                 require(
-                    has_exited || self.runner.job_of(worker.process) == Some(from),
+                    has_exited || self.runner.job_of(worker.process) == Some(JobId::of_driver(from)),
                     "a blob for another job",
                 )
             }

@@ -10,7 +10,7 @@ use crate::context::Services;
 use crate::owner::Departure;
 use crate::runner::Doom;
 use crate::{
-    Advice, Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, Peer, ProcessId,
+    Advice, Effect, Exit, FromHead, Incarnation, JobId, Member, Message, NodeId, Outcome, Peer, ProcessId,
     RosterUpdate, Verdict,
 };
 
@@ -150,7 +150,7 @@ impl Node {
         self.admission.on_verdict(dead.peer.incarnation);
         // Its job's workers go first. If they saw the driver's death they might catch the error, and
         // turn it into a different result for a driver that comes back.
-        self.kill_workers(|job| job == node);
+        self.kill_workers(|job| job.driver() == node);
         let may_return =
             dead.verdict == Some(Verdict::Silent) && dead.profile.as_ref().is_none_or(|it| it.has_driver);
         self.services.placement.expect_back(node, &self.services.cx);
@@ -207,7 +207,7 @@ impl Node {
         services.cx.drop_unsent(node);
         services.cx.brief_again(node);
         services.hubs.forget(node);
-        services.prints.forget(node);
+        services.prints.forget(JobId::of_driver(node));
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
         self.owners.on_lost(node, departure, services);
@@ -250,7 +250,7 @@ impl Node {
     }
 
     /// Ends the workers of these jobs, and the tables that were inherited from them.
-    fn kill_workers(&mut self, mut is_of: impl FnMut(NodeId) -> bool) {
+    fn kill_workers(&mut self, mut is_of: impl FnMut(JobId) -> bool) {
         let workers: Vec<_> = self.runner.workers().filter(|(_, job)| is_of(*job)).collect();
         workers.into_iter().for_each(|(process, _)| self.kill(process, Doom::Unwanted));
         self.owners.close_inherited(|owner| is_of(owner.job()), &mut self.services);

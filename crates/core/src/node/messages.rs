@@ -3,8 +3,8 @@
 use super::Node;
 use crate::runner::SlotId;
 use crate::{
-    Answer, AttemptId, CopyId, Incarnation, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal, Reply,
-    ResultId, Round, Violation, Wanter,
+    Answer, AttemptId, CopyId, Incarnation, JobId, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
+    Reply, ResultId, Round, Violation, Wanter,
 };
 
 impl Node {
@@ -140,7 +140,9 @@ impl Node {
             Message::ProbeAck(stamp) => self.membership.on_probe_ack(from, stamp, &mut services.cx),
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
             Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
-            Message::PrintsReceived { bytes } => services.prints.on_confirmed(from, bytes, &mut services.cx),
+            Message::PrintsReceived { bytes } => {
+                services.prints.on_confirmed(JobId::of_driver(from), bytes, &mut services.cx)
+            }
             Message::Warn(warning) => self.tell_driver(Reply::Warn(warning)),
         }
     }

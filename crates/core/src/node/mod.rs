@@ -96,9 +96,9 @@ impl Node {
         services.placement.on_joined(id, &Arc::new(profile.clone()), &services.cx);
         let mut owners = Owners::new(id, recipe_budget_bytes);
         if profile.has_driver {
-            owners.open(ProcessId::DRIVER, id);
+            owners.open(ProcessId::DRIVER, JobId::of_driver(id));
             services.processes.open(ProcessId::DRIVER);
-            services.placement.policy.add_driver(JobId(id), now);
+            services.placement.policy.add_driver(JobId::of_driver(id), now);
         }
         Self {
             services,

@@ -14,14 +14,14 @@ use super::Node;
 use crate::context::{Context, Services};
 use crate::reads::ReadId;
 use crate::timing::{PRESUME_LOST_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
-use crate::{NodeId, ProcessId, Time};
+use crate::{JobId, ProcessId, Time};
 
 /// A busy driver answers late. It is enough that it does so twice as fast as an owner must.
 const BREAK: Duration = PRESUME_LOST_AFTER.checked_div(2).unwrap();
 
 /// Since when each driver has answered without a break. They are asked only while some peer is silent.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Bearings(BTreeMap<NodeId, Time>);
+pub(super) struct Bearings(BTreeMap<JobId, Time>);
 
 impl Node {
     pub(super) fn presume_losses(&mut self) {
@@ -46,22 +46,22 @@ impl Node {
 
 impl Bearings {
     /// `jobs` are those with a worker that is reading.
-    fn take(&mut self, jobs: impl Iterator<Item = NodeId>, cx: &mut Context) {
+    fn take(&mut self, jobs: impl Iterator<Item = JobId>, cx: &mut Context) {
         if cx.suspicion.unproven_for(SUSPECT_AFTER, cx.now).next().is_none() {
             return self.0.clear();
         }
         let silent: Vec<_> = cx.suspicion.unproven_for(BREAK, cx.now).collect();
         jobs.for_each(|job| _ = self.0.entry(job).or_insert(cx.now));
         for (&job, since) in &mut self.0 {
-            cx.expect(job);
-            if silent.contains(&job) {
+            cx.expect(job.driver());
+            if silent.contains(&job.driver()) {
                 *since = cx.now;
             }
         }
     }
 
     /// For as long as a head would have had to listen.
-    fn is_in_touch(&self, job: NodeId, now: Time) -> bool {
+    fn is_in_touch(&self, job: JobId, now: Time) -> bool {
         self.0.get(&job).is_some_and(|&since| now - since >= VERDICT_AFTER)
     }
 }

@@ -93,7 +93,7 @@ impl Node {
             Request::Want { request, key } => {
                 if let Some(job) = self.runner.job_of(process) {
                     let worker = OwnerId { node: services.cx.me.node, process };
-                    services.cx.send(job, Message::Want(Wanter { worker, request }, key));
+                    services.cx.send(job.driver(), Message::Want(Wanter { worker, request }, key));
                 }
             }
             Request::Supply(wanter, blob) => {

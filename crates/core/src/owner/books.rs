@@ -11,7 +11,7 @@ use super::timers::Timers;
 use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
-use crate::{NodeId, OwnerId, Seq};
+use crate::{JobId, OwnerId, Seq};
 
 #[derive(Clone, Debug)]
 pub(super) struct Books {
@@ -41,7 +41,7 @@ pub(crate) struct Tally {
 }
 
 impl Books {
-    pub fn new(owner: OwnerId, job: NodeId, recipe_budget_bytes: u64) -> Self {
+    pub fn new(owner: OwnerId, job: JobId, recipe_budget_bytes: u64) -> Self {
         Self {
             results: Results::new(owner, job),
             lineage: Lineage::new(recipe_budget_bytes),

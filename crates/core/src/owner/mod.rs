@@ -59,7 +59,7 @@ pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop};
+use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -78,7 +78,7 @@ impl Owners {
         Self { node, recipe_budget_bytes, living, touched, estates, tally_of_dead: Tally::default() }
     }
 
-    pub fn open(&mut self, process: ProcessId, job: NodeId) {
+    pub fn open(&mut self, process: ProcessId, job: JobId) {
         self.living
             .insert(process, Owner::new(OwnerId { node: self.node, process }, job, self.recipe_budget_bytes));
     }

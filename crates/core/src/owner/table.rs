@@ -18,9 +18,9 @@ use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::{Keeping, Unavailable};
 use crate::{
-    Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, Message, Need, NodeId,
-    Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes, Stop,
-    Template, Time,
+    Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message, Need,
+    NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes,
+    Stop, Template, Time,
 };
 
 /// A chain is measured no further than this.
@@ -38,7 +38,7 @@ pub(crate) struct Owner {
 }
 
 impl Owner {
-    pub(super) fn new(id: OwnerId, job: NodeId, recipe_budget_bytes: u64) -> Self {
+    pub(super) fn new(id: OwnerId, job: JobId, recipe_budget_bytes: u64) -> Self {
         Self {
             books: Books::new(id, job, recipe_budget_bytes),
             creator: Creator::new(id.process),
@@ -323,7 +323,7 @@ impl Owner {
         std::mem::take(&mut self.books.unread).report_all(self.books.results.job, services);
         let Books { results, tasks, waiters, attempts_outstanding, sites, .. } = &mut self.books;
         let Context { memoirs, roster, .. } = &mut services.cx;
-        memoirs.retired.add(sites.rows(results.job), |job| roster.peer(job).is_some());
+        memoirs.retired.add(sites.rows(results.job), |job| roster.peer(job.driver()).is_some());
         waiters.refuse_all(results, Refusal::OwnerLost, &mut services.cx);
         for (_, task) in tasks.iter() {
             if let Some(Phase::Securing { runner, attempt, .. }) = task.phase() {
@@ -412,7 +412,7 @@ impl Owner {
         matches!(self.creator, Creator::Stopped)
     }
 
-    pub fn job(&self) -> NodeId {
+    pub fn job(&self) -> JobId {
         self.books.results.job
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::books::Books;
 use crate::context::{Context, Services};
-use crate::{Cause, Failure, Message, NodeId, ResultId, Seq, Warning};
+use crate::{Cause, Failure, JobId, Message, ResultId, Seq, Warning};
 
 /// One owner's. It is empty unless a held result has failed.
 #[derive(Clone, Debug, Default)]
@@ -29,14 +29,14 @@ struct Tracked {
 }
 
 impl Unread {
-    pub fn on_released(&mut self, result: Seq, job: NodeId, services: &mut Services) {
+    pub fn on_released(&mut self, result: Seq, job: JobId, services: &mut Services) {
         let Some(origin) = self.carriers.remove(&result) else { return };
         self.failures.get_mut(&origin).expect("it had a carrier").carriers -= 1;
         self.forget_if_not_carried(origin, job, services);
     }
 
     /// The owner has ended, so nobody can read what is left.
-    pub fn report_all(self, job: NodeId, services: &mut Services) {
+    pub fn report_all(self, job: JobId, services: &mut Services) {
         self.failures.into_values().for_each(|tracked| tracked.report_if_unread(job, services));
     }
 
@@ -44,7 +44,7 @@ impl Unread {
         self.failures.len() + self.carriers.len()
     }
 
-    fn forget_if_not_carried(&mut self, origin: ResultId, job: NodeId, services: &mut Services) {
+    fn forget_if_not_carried(&mut self, origin: ResultId, job: JobId, services: &mut Services) {
         if let Entry::Occupied(tracked) = self.failures.entry(origin)
             && tracked.get().carriers == 0
         {
@@ -54,7 +54,7 @@ impl Unread {
 }
 
 impl Tracked {
-    fn report_if_unread(self, job: NodeId, Services { cx, prints, .. }: &mut Services) {
+    fn report_if_unread(self, job: JobId, Services { cx, prints, .. }: &mut Services) {
         if !self.is_acknowledged {
             prints.warn(job, Warning::UnreadFailure(self.failure), cx);
         }

@@ -11,7 +11,7 @@ use super::packs::is_pack;
 use super::tasks::{Phase, Task};
 use crate::memoirs::{Calendar, History};
 use crate::{
-    Condition, Cursor, Dossier, Happening, Holding, NodeId, Page, Progress, Recipe, ResultId, Seq, Set, Site,
+    Condition, Cursor, Dossier, Happening, Holding, JobId, Page, Progress, Recipe, ResultId, Seq, Set, Site,
     Sketch, Step, Stock, Use, UseKind, Volume,
 };
 
@@ -94,7 +94,7 @@ impl Owners {
         Page { items: stocks.into_values().collect(), next }
     }
 
-    pub fn progress(&self) -> impl Iterator<Item = (NodeId, Option<Arc<Site>>, Progress)> {
+    pub fn progress(&self) -> impl Iterator<Item = (JobId, Option<Arc<Site>>, Progress)> {
         self.living
             .values()
             .map(|owner| owner.parts().0)

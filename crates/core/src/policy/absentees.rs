@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::timing::EXPECTED_BACK_FOR;
-use crate::{NodeId, Profile, Resources, Set, Time};
+use crate::{JobId, Profile, Resources, Set, Time};
 
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
@@ -18,7 +18,7 @@ pub(super) struct Absentees {
     left: VecDeque<(Time, Arc<Profile>)>,
     pause_until: Option<Time>,
     /// The jobs that have been told that they are waiting, since there was last no absentee.
-    warned: Set<NodeId>,
+    warned: Set<JobId>,
 }
 
 impl Absentees {
@@ -37,7 +37,7 @@ impl Absentees {
     }
 
     /// A task of this job has found no worker, and waits for an absentee. Returns whether that is news.
-    pub fn wait(&mut self, job: NodeId, now: Time) -> bool {
+    pub fn wait(&mut self, job: JobId, now: Time) -> bool {
         self.pause_until = Some(now + PAUSE_BETWEEN_TRIES);
         self.warned.insert(job)
     }

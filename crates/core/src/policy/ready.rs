@@ -191,7 +191,7 @@ impl QueueId {
         let mut hasher = FxHasher::default();
         (round_down(template.needs.cpu), round_down(store_bytes)).hash(&mut hasher);
         template.needs.named.iter().for_each(|(name, &amount)| (name, round_down(amount)).hash(&mut hasher));
-        Self { job: template.job.id(), class: hasher.finish() }
+        Self { job: template.job.id, class: hasher.finish() }
     }
 }
 

@@ -309,7 +309,7 @@ impl Scheduler {
         if self.fleet.has_sound_node_for(&template.needs) {
             WithoutWorkers::TryAnotherNode
         } else if self.absentees.can_run(&template.needs) {
-            WithoutWorkers::Wait { warn_driver: self.absentees.wait(template.job.driver, now) }
+            WithoutWorkers::Wait { warn_driver: self.absentees.wait(template.job.id, now) }
         } else {
             WithoutWorkers::NoBetterNode
         }
@@ -484,7 +484,7 @@ impl Scheduler {
             .chain(queued_there.flat_map(|(_, lanes)| lanes.iter()).map(|lane| &lane.template));
         let mut backlogs = BTreeMap::<JobId, Resources>::new();
         for template in waiting {
-            backlogs.entry(template.job.id()).or_insert_with(|| template.needs.clone());
+            backlogs.entry(template.job.id).or_insert_with(|| template.needs.clone());
             if backlogs.len() == self.submitting.len() {
                 break;
             }
@@ -530,7 +530,7 @@ impl Scheduler {
     }
 
     fn job(&mut self, template: &Template, now: Time) -> &mut JobState {
-        let job = template.job.id();
+        let job = template.job.id;
         let state = self.submitting.entry(job).or_insert_with(|| JobState::new(job, false, now));
         state.demand.weight = template.job.weight;
         state
@@ -543,7 +543,7 @@ impl Scheduler {
     }
 
     fn uncount(&mut self, lane: &Lane) {
-        let job = self.submitting.get_mut(&lane.template.job.id()).expect("its lane was counted");
+        let job = self.submitting.get_mut(&lane.template.job.id).expect("its lane was counted");
         job.outstanding_cpu -= lane.template.needs.weight();
         lane.demand.iter().for_each(|demand| job.demand.on_lane_ended(demand, lane.ran_us));
     }
@@ -565,7 +565,7 @@ impl Scheduler {
     fn request<'a>(&self, template: &'a Template) -> Request<'a> {
         let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
         Request {
-            job: template.job.id(),
+            job: template.job.id,
             needs: &template.needs,
             backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
             store_bytes: 0,

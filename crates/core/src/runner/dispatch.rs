@@ -69,7 +69,7 @@ impl Dispatch {
         let (mut hopeless, mut short) = (Vec::new(), Vec::new());
         for (needs, id, since) in slots.queue.backwards() {
             let slot = slots.get(id).expect("it is queued");
-            let job = slot.template.job.id();
+            let job = slot.template.job.id;
             let is_reserved = |it: &Reservation| it.is_holding() && it.is_for(job, needs);
             if !pool.has_named(needs, slot.attempt.rank)
                 && !self.reservation.as_ref().is_some_and(is_reserved)
@@ -111,11 +111,11 @@ impl Dispatch {
         // The workers of a dead driver would be shown its death, and it may be coming back.
         let heads = slots
             .queue
-            .heads(now, is_cold, |job, needs| (needs.cpu == 0 || !is_full) && !roster.is_dead(job));
+            .heads(now, is_cold, |job, needs| (needs.cpu == 0 || !is_full) && !roster.is_dead(job.driver()));
         let mut has_reserved = false;
         for place in heads {
             let (template, rank) = (slots.slot(place.slot).template.clone(), place.rank.0);
-            let (job, needs) = (template.job.id(), &template.needs);
+            let (job, needs) = (template.job.id, &template.needs);
             if !pool.fits(needs, rank) {
                 if !std::mem::replace(&mut has_reserved, true) {
                     self.reservation.take_if(|it| !it.is_for(job, needs));
@@ -128,7 +128,7 @@ impl Dispatch {
             if has_reserved && self.reservation.as_ref().is_some_and(|it| it.excludes(needs, pool)) {
                 continue;
             }
-            if let Some(process) = pool.take_idle(template.job.driver, now) {
+            if let Some(process) = pool.take_idle(template.job.id, now) {
                 pool.grant(process, &template, &mut slots.queue, now);
                 assign(place.slot, process, slots, pool, services);
             } else if !is_only_briefly_free(rank, needs, slots, pool, now)
@@ -181,7 +181,7 @@ fn next_in_line(
     services: &mut Services,
 ) -> Option<SlotId> {
     let worker = pool.get(process).filter(|worker| worker.state == State::Busy && !worker.is_revoking)?;
-    let job = worker.job.driver;
+    let job = worker.job.id;
     if worker.line.len() >= LINE_LIMIT || !worker.doubts.is_empty() || slots.queue.has_other_than(job) {
         return None;
     }
@@ -210,7 +210,7 @@ fn take_back_from_long_tasks(slots: &Slots, pool: &mut Pool, services: &mut Serv
     let at_stake = pool.running.iter().filter_map(|&process| {
         let worker = pool.get(process).filter(|worker| worker.has_turns_to_spare() && !worker.is_revoking)?;
         let has_unrelated = worker.line.iter().skip(1).any(|turn| turn.previous.is_empty());
-        let is_in_the_way = has_unrelated || slots.queue.has_other_than(worker.job.driver);
+        let is_in_the_way = has_unrelated || slots.queue.has_other_than(worker.job.id);
         (is_in_the_way && worker.state == State::Busy).then_some((worker.since + LONG, process))
     });
     let (overdue, later): (Vec<_>, Vec<_>) = at_stake.partition(|(due, _)| *due <= services.cx.now);

@@ -244,13 +244,13 @@ impl Runner {
         self.pool.get(process).is_some_and(|worker| matches!(worker.state, State::Doomed(_)))
     }
 
-    pub fn job_of(&self, process: ProcessId) -> Option<NodeId> {
-        Some(self.pool.get(process)?.job.driver)
+    pub fn job_of(&self, process: ProcessId) -> Option<JobId> {
+        Some(self.pool.get(process)?.job.id)
     }
 
     /// The workers, each with its job.
-    pub fn workers(&self) -> impl Iterator<Item = (ProcessId, NodeId)> {
-        self.pool.iter().map(|worker| (worker.id, worker.job.driver))
+    pub fn workers(&self) -> impl Iterator<Item = (ProcessId, JobId)> {
+        self.pool.iter().map(|worker| (worker.id, worker.job.id))
     }
 
     pub fn report(&self, usage: &mut Usage) {

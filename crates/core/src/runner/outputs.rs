@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use super::slot::Slot;
 use crate::context::Services;
 use crate::{
-    Body, CopyId, Ending, Extent, INLINE_BYTES, NodeId, Outcome, Output, Payload, ProcessId, Reach, ResultId,
+    Body, CopyId, Ending, Extent, INLINE_BYTES, JobId, Outcome, Output, Payload, ProcessId, Reach, ResultId,
     Sealed, StoreFull,
 };
 
@@ -31,7 +31,7 @@ pub(super) fn store(
     took_us: u32,
     services: &mut Services,
 ) -> Outcome {
-    let (task, job) = (slot.attempt.task, slot.template.job.driver);
+    let (task, job) = (slot.attempt.task, slot.template.job.id);
     match ending {
         Ending::Returned { outputs, loaded_names, ran_us } => {
             store_all(process, task, job, outputs, services).map_or_else(Outcome::NoRoom, |outputs| {
@@ -57,7 +57,7 @@ pub(super) fn store(
 fn store_all(
     process: ProcessId,
     first: ResultId,
-    job: NodeId,
+    job: JobId,
     sealed: Vec<Sealed>,
     services: &mut Services,
 ) -> Result<SmallVec<[Output; 1]>, StoreFull> {

@@ -11,7 +11,7 @@ use super::SlotId;
 use super::queue::Queue;
 use super::worker::{State, Worker};
 use crate::context::Context;
-use crate::{Effect, Map, NodeId, ProcessId, Rank, Resources, Template, Time, UNIT};
+use crate::{Effect, JobId, Map, ProcessId, Rank, Resources, Template, Time, UNIT};
 
 /// Workers beyond one for each CPU are retired once they have been idle this long.
 const SURPLUS_AFTER: Duration = Duration::from_secs(10);
@@ -25,7 +25,7 @@ pub(super) struct Pool {
     pub in_use: Resources,
     workers: BTreeMap<ProcessId, Worker>,
     /// For each job, the most lately used last.
-    idle: Map<NodeId, Vec<ProcessId>>,
+    idle: Map<JobId, Vec<ProcessId>>,
     /// Those that are using a CPU.
     pub running: BTreeSet<ProcessId>,
     last_id: ProcessId,
@@ -114,11 +114,11 @@ impl Pool {
         self.last_id
     }
 
-    pub fn has_idle(&self, job: NodeId) -> bool {
+    pub fn has_idle(&self, job: JobId) -> bool {
         self.idle.get(&job).is_some_and(|idle| !idle.is_empty())
     }
 
-    pub fn take_idle(&mut self, job: NodeId, now: Time) -> Option<ProcessId> {
+    pub fn take_idle(&mut self, job: JobId, now: Time) -> Option<ProcessId> {
         let id = *self.idle.get(&job)?.last()?;
         self.set_state(id, State::Busy, now);
         Some(id)
@@ -126,7 +126,7 @@ impl Pool {
 
     pub fn set_state(&mut self, id: ProcessId, state: State, now: Time) {
         let worker = self.worker(id);
-        let (job, before) = (worker.job.driver, std::mem::replace(&mut worker.state, state));
+        let (job, before) = (worker.job.id, std::mem::replace(&mut worker.state, state));
         worker.since = now;
         if before == State::Idle {
             let idle = self.idle.get_mut(&job).expect("it was idle");
@@ -202,7 +202,7 @@ impl Pool {
 mod tests {
     use super::*;
     use crate::fixtures::{at_ms, template};
-    use crate::{AttemptId, Incarnation};
+    use crate::{AttemptId, Incarnation, NodeId};
 
     #[test]
     fn spare_workers_go_soon_and_the_last_only_after_long() {

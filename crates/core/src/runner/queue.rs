@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::SlotId;
-use crate::{Job, JobId, NodeId, Rank, Resources, Template, Time, UNIT};
+use crate::{Job, JobId, Rank, Resources, Template, Time, UNIT};
 
 /// A running task is charged this much in advance, so that several free CPUs go to several jobs.
 const ADVANCE_US: u64 = 5_000;
@@ -30,12 +30,12 @@ pub(super) struct Place {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queue {
-    jobs: BTreeMap<NodeId, Share>,
+    jobs: BTreeMap<JobId, Share>,
     len: usize,
     /// What the job that was last served had had. A job that has been idle starts from here.
     floor: u128,
     /// As the head has set them, scaled to a mean of one [`UNIT`]. Any other job has its own weight.
-    weights: BTreeMap<NodeId, u64>,
+    weights: BTreeMap<JobId, u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -80,7 +80,7 @@ impl Queue {
     }
 
     pub fn remove(&mut self, place: Place, template: &Template) {
-        let share = self.jobs.get_mut(&template.job.driver).expect("it is queued");
+        let share = self.jobs.get_mut(&template.job.id).expect("it is queued");
         let (_, line) =
             share.lines.iter_mut().find(|(needs, _)| *needs == template.needs).expect("it is queued");
         line.remove(&place).expect("it is queued");
@@ -93,8 +93,8 @@ impl Queue {
     pub fn heads(
         &self,
         now: Time,
-        is_cold: impl Fn(NodeId) -> bool,
-        mut is_eligible: impl FnMut(NodeId, &Resources) -> bool,
+        is_cold: impl Fn(JobId) -> bool,
+        mut is_eligible: impl FnMut(JobId, &Resources) -> bool,
     ) -> Vec<Place> {
         let mut heads = Vec::new();
         for (&job, share) in self.jobs.iter().filter(|(_, share)| share.len > 0) {
@@ -109,7 +109,7 @@ impl Queue {
     }
 
     /// The attempt that a job would start next, and what it needs.
-    pub fn head_of(&self, job: NodeId) -> Option<(&Resources, Place)> {
+    pub fn head_of(&self, job: JobId) -> Option<(&Resources, Place)> {
         self.jobs.get(&job)?.heads().min_by_key(|(_, place)| *place)
     }
 
@@ -118,10 +118,10 @@ impl Queue {
     }
 
     pub fn has_any(&self, mut is_wanted: impl FnMut(JobId, &Resources) -> bool) -> bool {
-        self.jobs.iter().any(|(&job, share)| share.heads().any(|(needs, _)| is_wanted(JobId(job), needs)))
+        self.jobs.iter().any(|(&job, share)| share.heads().any(|(needs, _)| is_wanted(job, needs)))
     }
 
-    pub fn has_other_than(&self, job: NodeId) -> bool {
+    pub fn has_other_than(&self, job: JobId) -> bool {
         self.len > self.jobs.get(&job).map_or(0, |share| share.len)
     }
 
@@ -146,7 +146,7 @@ impl Queue {
     pub fn set_weights(&mut self, weights: &[(JobId, u64)], now: Time) {
         let mean =
             (weights.iter().map(|(_, weight)| weight).sum::<u64>() / weights.len().max(1) as u64).max(1);
-        self.weights = weights.iter().map(|&(job, weight)| (job.0, (weight * UNIT / mean).max(1))).collect();
+        self.weights = weights.iter().map(|&(job, weight)| (job, (weight * UNIT / mean).max(1))).collect();
         for (job, share) in &mut self.jobs {
             let weight = self.weights.get(job).copied().unwrap_or(share.own_weight);
             // Its lead stands for so much CPU time. Unless that is rescaled, a job whose weight rises would still wait long.
@@ -177,13 +177,13 @@ impl Queue {
         let new = || Share {
             lines: Vec::new(),
             len: 0,
-            weight: self.weights.get(&job.driver).copied().unwrap_or(job.weight.max(1)),
+            weight: self.weights.get(&job.id).copied().unwrap_or(job.weight.max(1)),
             own_weight: job.weight.max(1),
             running_cpu: 0,
             had: 0,
             since: now,
         };
-        let share = self.jobs.entry(job.driver).or_insert_with(new);
+        let share = self.jobs.entry(job.id).or_insert_with(new);
         (share.had, share.since) = (share.had_by(now), now);
         share
     }
@@ -202,7 +202,7 @@ mod tests {
     }
 
     fn place(job: &Template, arrival: u64, depth: u16) -> Place {
-        let slot = SlotId { submitter: job.job.driver, attempt: AttemptId(arrival) };
+        let slot = SlotId { submitter: job.job.id.driver(), attempt: AttemptId(arrival) };
         Place { rank: Reverse(Rank { depth, ..Rank::default() }), arrival, slot }
     }
 
@@ -218,7 +218,7 @@ mod tests {
         }
         for turn in turns {
             let next = queue.heads(at_ms(100 * turn), |_| false, |_, _| true)[0];
-            let index = jobs.iter().position(|job| job.job.driver == next.slot.submitter).unwrap();
+            let index = jobs.iter().position(|job| job.job.id.driver() == next.slot.submitter).unwrap();
             queue.start_charging(&jobs[index].job, UNIT, at_ms(100 * turn));
             queue.stop_charging(&jobs[index].job, UNIT, at_ms(100 * (turn + 1)));
             served[index] += 1;
@@ -252,14 +252,14 @@ mod tests {
     #[test]
     fn the_heads_weights_replace_the_jobs_own() {
         let (mut queue, light, heavy) = (Queue::default(), job(1, 1), job(2, 4));
-        queue.set_weights(&[(light.job.id(), 3 * UNIT), (heavy.job.id(), UNIT)], at_ms(0));
+        queue.set_weights(&[(light.job.id, 3 * UNIT), (heavy.job.id, UNIT)], at_ms(0));
         assert_eq!(serve(&mut queue, [&light, &heavy], 0..100), [75, 25]);
     }
 
     #[test]
     fn a_job_whose_weight_rises_does_not_go_on_paying_at_the_old_rate() {
         let (mut queue, one, other) = (Queue::default(), job(1, 1), job(2, 1));
-        queue.set_weights(&[(one.job.id(), UNIT / 1000), (other.job.id(), UNIT)], at_ms(0));
+        queue.set_weights(&[(one.job.id, UNIT / 1000), (other.job.id, UNIT)], at_ms(0));
         assert_eq!(serve(&mut queue, [&one, &other], 0..10), [1, 9]);
         queue.set_weights(&[], at_ms(1000));
         assert_eq!(serve(&mut queue, [&one, &other], 10..30), [10, 10]);

@@ -97,8 +97,7 @@ impl Slot {
     /// A follower is run by its leader's worker, on its leader's resources.
     pub fn check_follower(&self, template: &Template) -> Result<(), Violation> {
         require(self.follower.is_none(), "a second follower of one attempt")?;
-        let is_alike =
-            template.job.driver == self.template.job.driver && template.needs == self.template.needs;
+        let is_alike = template.job.id == self.template.job.id && template.needs == self.template.needs;
         require(is_alike, "a follower of another job, or with other needs")
     }
 

@@ -29,13 +29,13 @@ impl WorkerLimit {
         let mut jobs = Map::<JobId, JobWorkers>::default();
         if pool.is_crowded() {
             for worker in pool.iter().filter(|worker| pool.running.contains(&worker.id)) {
-                jobs.entry(worker.job.id()).or_default().running += 1;
+                jobs.entry(worker.job.id).or_default().running += 1;
             }
             let blocked = pool.iter().filter(|worker| !worker.reads.is_empty()).filter_map(|it| it.running());
             // A shelved attempt counts as blocked, since the worker that it has left behind takes no other.
             for slot in blocked.chain(slots.shelved.iter().map(|&(id, _)| id)).filter_map(|id| slots.get(id))
             {
-                let job = jobs.entry(slot.template.job.id()).or_default();
+                let job = jobs.entry(slot.template.job.id).or_default();
                 job.blocked += 1;
                 job.highest_blocked = job.highest_blocked.max(Some(slot.attempt.rank));
             }

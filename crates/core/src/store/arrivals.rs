@@ -21,8 +21,8 @@ use crate::context::{Context, Signal};
 use crate::policy::WORTH_A_TREE_BYTES;
 use crate::timing::{DISK_REST, HICCUP, PING_AFTER, TICK};
 use crate::{
-    CopyId, Crawl, Download, DownloadError, Effect, Extent, Location, Map, Message, NodeId, Set, Sizes, Time,
-    TransferId, Upstream,
+    CopyId, Crawl, Download, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId, Set,
+    Sizes, Time, TransferId, Upstream,
 };
 
 /// An unfinished source that sends nothing for this long, and this much more for each hop, is given up. So
@@ -52,7 +52,7 @@ pub(super) struct Arrivals {
 #[derive(Clone, Debug)]
 struct Arrival {
     size: u64,
-    job: NodeId,
+    job: JobId,
     /// Those not yet tried, best last. The relays come before the finished sources.
     relays: Vec<NodeId>,
     sources: SmallVec<[NodeId; 2]>,
@@ -77,7 +77,7 @@ struct Running {
 }
 
 impl Arrival {
-    fn new(size: u64, job: NodeId) -> Self {
+    fn new(size: u64, job: JobId) -> Self {
         Self {
             size,
             job,

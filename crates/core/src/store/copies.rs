@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::extents::Extents;
 use super::health::Health;
-use crate::{Checksum, CopyId, Extent, Map, NodeId, OwnerId, ResultId, Round, Seq, Set};
+use crate::{Checksum, CopyId, Extent, JobId, Map, OwnerId, ResultId, Round, Seq, Set};
 
 /// How many pinned copies one search for a victim passes over before it gives up.
 const SEARCH_LIMIT: usize = 4096;
@@ -25,7 +25,7 @@ pub(super) struct Copy {
     /// The copy has one pin on it.
     pub extent: Extent,
     pub kind: Kind,
-    pub job: NodeId,
+    pub job: JobId,
     /// Whether a local owner keeps it because no task could make it again.
     pub is_kept: bool,
     /// Whether it has been read since it was last passed over as a victim, or since it moved to disk.
@@ -38,7 +38,7 @@ pub(super) struct Copy {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Copies {
     by_owner: Map<OwnerId, Owned>,
-    shares: BTreeMap<NodeId, Share>,
+    shares: BTreeMap<JobId, Share>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -162,7 +162,7 @@ impl Copies {
     }
 
     /// A hot copy gets a second chance.
-    fn oldest_unused(&mut self, job: NodeId, kind: Kind, extents: &Extents) -> Option<CopyId> {
+    fn oldest_unused(&mut self, job: JobId, kind: Kind, extents: &Extents) -> Option<CopyId> {
         let (mut pinned, limit) = (0, SEARCH_LIMIT.min(2 * self.line(job, kind).len()));
         while pinned < limit {
             let (id, offset) = self.line(job, kind).pop_front()?;
@@ -184,12 +184,12 @@ impl Copies {
         self.get(id).is_some_and(|copy| copy.extent.offset == offset && copy.kind == kind)
     }
 
-    fn line(&mut self, job: NodeId, kind: Kind) -> &mut VecDeque<(CopyId, u64)> {
+    fn line(&mut self, job: JobId, kind: Kind) -> &mut VecDeque<(CopyId, u64)> {
         &mut self.shares.get_mut(&job).expect("it has a copy in shared memory").lines[kind as usize]
     }
 }
 
-fn uncharge(shares: &mut BTreeMap<NodeId, Share>, copy: &Copy) {
+fn uncharge(shares: &mut BTreeMap<JobId, Share>, copy: &Copy) {
     if let Some(share) = shares.get_mut(&copy.job).filter(|_| !copy.extent.is_on_disk()) {
         share.bytes -= copy.extent.len;
         share.count -= 1;

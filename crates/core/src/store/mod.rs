@@ -43,7 +43,7 @@ use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::vocabulary::check_size;
 use crate::{
-    AttemptId, Blob, CopyId, DiskError, DownloadError, Effect, Extent, Location, Map, Message, NodeId,
+    AttemptId, Blob, CopyId, DiskError, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId,
     OwnerId, ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, Time, TransferId,
     Upstream, Usage, View, Wanted,
 };
@@ -64,7 +64,7 @@ pub(crate) enum Taker {
     /// This node, which takes over a draining node's copy for this job.
     Heir {
         copy: CopyId,
-        job: NodeId,
+        job: JobId,
     },
     /// A local owner, whose task has an output that waits for this input.
     StandIn {
@@ -154,24 +154,24 @@ impl Store {
     }
 
     /// Makes a copy of a filled extent, taking over the caller's pin. The caller tells the owner.
-    pub fn insert(&mut self, copy: CopyId, extent: Extent, job: NodeId) {
+    pub fn insert(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         self.shelf.insert(copy, extent, Kind::Primary, job);
     }
 
     /// As [`insert`](Self::insert), for a local owner's value that no task could make again.
-    pub fn insert_kept(&mut self, copy: CopyId, extent: Extent, job: NodeId) {
+    pub fn insert_kept(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         self.insert(copy, extent, job);
         self.keep(copy, extent, job);
     }
 
     /// Keeps the copy in this pinned extent for a local owner, which has no recipe for it.
-    pub fn keep(&mut self, copy: CopyId, extent: Extent, job: NodeId) {
+    pub fn keep(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         self.make_primary(copy, extent, job);
         self.shelf.copies.get_mut(copy).expect("it is here").is_kept = true;
     }
 
     /// Makes sure that the copy in this pinned extent is not dropped for lack of room.
-    fn make_primary(&mut self, copy: CopyId, extent: Extent, job: NodeId) {
+    fn make_primary(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         if self.shelf.copies.get(copy).is_none_or(|found| found.kind == Kind::Cached) {
             self.pin(extent);
             self.insert(copy, extent, job);
@@ -179,7 +179,7 @@ impl Store {
     }
 
     /// Keeps a copy that is at hand under a second name. The two share an extent until one of them moves.
-    pub fn duplicate(&mut self, original: CopyId, copy: CopyId, job: NodeId) {
+    pub fn duplicate(&mut self, original: CopyId, copy: CopyId, job: JobId) {
         let extent = self.shelf.copies.get(original).expect("it is at hand").extent;
         self.keep(copy, extent, job);
     }
@@ -295,7 +295,7 @@ impl Store {
     }
 
     /// Ends the caller's pin.
-    pub fn on_inherited(&mut self, copy: CopyId, job: NodeId, extent: Extent, cx: &mut Context) {
+    pub fn on_inherited(&mut self, copy: CopyId, job: JobId, extent: Extent, cx: &mut Context) {
         if !cx.roster.is_dead(copy.result.owner.node) {
             self.make_primary(copy, extent, job);
             cx.send(copy.result.owner.node, Message::Adopted(copy));
@@ -517,7 +517,7 @@ mod tests {
     use super::*;
     use crate::fixtures::at_ms;
     use crate::timing::{SUSPECT_AFTER, TICK};
-    use crate::{Checksum, Incarnation, Member, Peer, Seq, Time};
+    use crate::{Checksum, Incarnation, Member, Peer, Time};
 
     #[test]
     fn a_download_that_has_just_begun_is_not_reported_though_its_source_crawls() {
@@ -525,12 +525,16 @@ mod tests {
         let (mut store, cx) = (Store::new(1 << 30), &mut Context::new(me, Time::default()));
         let mut seqs = (0..).map(Seq);
         let mut fetch = |store: &mut Store, from: u64, size: u64, cx: &mut Context| {
-            let (job, address) = (NodeId(from), ([127, 0, 0, 1], 1).into());
-            let peer = Peer { incarnation: Incarnation { node: job, number: 0 }, address };
+            let (node, address) = (NodeId(from), ([127, 0, 0, 1], 1).into());
+            let peer = Peer { incarnation: Incarnation { node, number: 0 }, address };
             cx.roster.merge(Member { peer, profile: None, verdict: None });
-            let result = OwnerId { node: job, process: ProcessId::DRIVER }.result(seqs.next().unwrap());
-            let (copy, sources) = (CopyId { result, checksum: Checksum(0) }, [job].into_iter().collect());
-            store.acquire(&Location { copy, size, job, sources, hops: 0 }, Taker::Nobody, cx);
+            let result = OwnerId { node, process: ProcessId::DRIVER }.result(seqs.next().unwrap());
+            let (copy, sources) = (CopyId { result, checksum: Checksum(0) }, [node].into_iter().collect());
+            store.acquire(
+                &Location { copy, size, job: JobId::of_driver(node), sources, hops: 0 },
+                Taker::Nobody,
+                cx,
+            );
         };
         let is_reported_at = |store: &mut Store, millis: u64, cx: &mut Context| {
             cx.now = at_ms(millis);
@@ -565,7 +569,13 @@ mod tests {
         }
         let result = OwnerId { node: me.node, process: ProcessId::DRIVER }.result(Seq(0));
         let copy = CopyId { result, checksum: Checksum(0) };
-        let location = Location { copy, size: 1 << 20, job: me.node, sources: sources[..].into(), hops: 3 };
+        let location = Location {
+            copy,
+            size: 1 << 20,
+            job: JobId::of_driver(me.node),
+            sources: sources[..].into(),
+            hops: 3,
+        };
         store.acquire(&location, Taker::Nobody, cx);
 
         while cx.now < Time::default() + SUSPECT_AFTER * 3 / 2 {
@@ -584,7 +594,8 @@ mod tests {
         let peer = Peer { incarnation: other, address: ([127, 0, 0, 1], 1).into() };
         cx.roster.merge(Member { peer, profile: None, verdict: None });
         let result = OwnerId { node: other.node, process: ProcessId::DRIVER }.result(Seq(0));
-        let (copy, size, job) = (CopyId { result, checksum: Checksum(0) }, 4096, other.node);
+        let (copy, size, job) =
+            (CopyId { result, checksum: Checksum(0) }, 4096, JobId::of_driver(other.node));
         let sources = [other.node].into_iter().collect();
         store.acquire(&Location { copy, size, job, sources, hops: 0 }, Taker::Nobody, cx);
 

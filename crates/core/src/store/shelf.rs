@@ -11,7 +11,7 @@ use super::restored::Restored;
 use super::room::Applicant;
 use crate::context::Context;
 use crate::timing::DISK_REST;
-use crate::{CopyId, DiskError, DiskOp, Effect, Extent, Message, NodeId, Round, Time};
+use crate::{CopyId, DiskError, DiskOp, Effect, Extent, JobId, Message, Round, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Shelf {
@@ -79,7 +79,7 @@ impl Shelf {
     }
 
     /// The copy takes over the caller's pin.
-    pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind, job: NodeId) {
+    pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind, job: JobId) {
         let (since, health) = (self.next_round, Health::Unchecked);
         let copy = Copy { extent, kind, job, is_kept: false, is_hot: false, since, health };
         if let Some(replaced) = self.copies.insert(id, copy) {

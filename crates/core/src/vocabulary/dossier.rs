@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checksum, Exit, Failure, NodeId, Resources, ResultId};
+use crate::{Checksum, Exit, Failure, JobId, NodeId, Resources, ResultId};
 
 /// Microseconds since 1970, by the clock of the node that says so. It is only ever shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub struct SiteId(pub u16);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dossier {
     /// `None` if the owner has died.
-    pub job: Option<NodeId>,
+    pub job: Option<JobId>,
     /// The result, then its nearest ancestors. It is empty if the owner has no entry for it.
     pub lineage: Vec<Sketch>,
     /// For a task that waits for an input, the ancestor that waits for none of the same owner's.

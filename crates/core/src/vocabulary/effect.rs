@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Blob, Checksum, CopyId, Exit, Extent, FromHead, Incarnation, Job, Message, NodeId, Peer, Printed,
+    Blob, Checksum, CopyId, Exit, Extent, FromHead, Incarnation, Job, JobId, Message, Peer, Printed,
     ProcessId, Reply, Request, ToHead, TransferId, Upstream, Violation,
 };
 
@@ -132,7 +132,7 @@ pub enum Effect {
     Spawn(ProcessId, Arc<Job>),
     Kill(ProcessId),
     /// Keep what a worker of this job has printed.
-    Log(NodeId, Box<Printed>),
+    Log(JobId, Box<Printed>),
     /// Swap the worker's turnstile to `turn`, and answer with `Revoked` unless it has exited.
     Revoke {
         process: ProcessId,

@@ -20,10 +20,6 @@ id! {
     NodeId(u64)
 }
 id! {
-    /// A driver and all the tasks that descend from it. It is named after the node that the driver embeds.
-    JobId(NodeId)
-}
-id! {
     /// A driver or a worker, numbered by its node.
     ProcessId(u32)
 }
@@ -59,6 +55,24 @@ id! {
 impl ProcessId {
     /// The process that embeds the node. Workers count from 1.
     pub const DRIVER: Self = Self(0);
+}
+
+/// A driver and all the tasks that descend from it.
+///
+/// It is named after the node that the driver embeds. Whatever relies on that calls one of the two conversions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JobId(NodeId);
+
+impl JobId {
+    /// The job whose driver embeds this node.
+    pub const fn of_driver(node: NodeId) -> Self {
+        Self(node)
+    }
+
+    /// The node that the job's driver embeds.
+    pub const fn driver(self) -> NodeId {
+        self.0
+    }
 }
 
 /// One life of a node. A verdict ends it for good, and the node may rejoin as the next.
@@ -105,6 +119,12 @@ impl ResultId {
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, Dossier, Moment, Newest, NodeId, OwnerId, Printed, ProcessId, ResultId, Seq, Site, Window,
+    Checksum, Dossier, JobId, Moment, Newest, OwnerId, Printed, ProcessId, ResultId, Seq, Site, Window,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,12 +37,12 @@ pub enum Question {
         rows: u32,
     },
     /// Of one job, or of all.
-    Spans(Option<NodeId>, Window),
+    Spans(Option<JobId>, Window),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogQuery {
-    pub job: Option<NodeId>,
+    pub job: Option<JobId>,
     /// A task's name, or its id.
     pub task: Option<String>,
 }
@@ -150,7 +150,7 @@ pub enum UseKind {
 /// The results that one owner made at one site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stock {
-    pub job: NodeId,
+    pub job: JobId,
     pub owner: OwnerId,
     pub site: Option<Arc<Site>>,
     pub volume: Volume,
@@ -175,9 +175,9 @@ pub struct Volume {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
     /// Of the tasks that its processes have submitted, by job and site.
-    pub submitted: Vec<(NodeId, Option<Arc<Site>>, Progress)>,
+    pub submitted: Vec<(JobId, Option<Arc<Site>>, Progress)>,
     /// Of its workers, by job.
-    pub worked: Vec<(NodeId, Effort)>,
+    pub worked: Vec<(JobId, Effort)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -210,7 +210,7 @@ pub struct Span {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
-    pub job: NodeId,
+    pub job: JobId,
     pub name: String,
 }
 
@@ -235,7 +235,7 @@ pub struct Logs {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Logged {
     pub at: Moment,
-    pub job: NodeId,
+    pub job: JobId,
     pub printed: Printed,
 }
 

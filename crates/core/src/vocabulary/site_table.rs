@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use crate::{NodeId, Site};
+use crate::{JobId, Site};
 
 /// Once it is full, a new site is counted under its job's unknown site. So a job's total is always right.
 #[derive(Clone, Debug)]
 pub struct SiteTable<T> {
-    rows: BTreeMap<(NodeId, Option<Arc<Site>>), T>,
+    rows: BTreeMap<(JobId, Option<Arc<Site>>), T>,
     limit: usize,
 }
 
@@ -18,7 +18,7 @@ impl<T: AddAssign> SiteTable<T> {
         Self { rows: BTreeMap::new(), limit }
     }
 
-    pub fn add(&mut self, job: NodeId, site: Option<Arc<Site>>, amount: T) {
+    pub fn add(&mut self, job: JobId, site: Option<Arc<Site>>, amount: T) {
         let key = (job, site);
         let key = if self.is_full() && !self.rows.contains_key(&key) { (job, None) } else { key };
         match self.rows.get_mut(&key) {
@@ -31,11 +31,11 @@ impl<T: AddAssign> SiteTable<T> {
         self.rows.len() >= self.limit
     }
 
-    pub fn retain_jobs(&mut self, mut is_kept: impl FnMut(NodeId) -> bool) {
+    pub fn retain_jobs(&mut self, mut is_kept: impl FnMut(JobId) -> bool) {
         self.rows.retain(|(job, _), _| is_kept(*job));
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = (NodeId, Option<Arc<Site>>, T)>
+    pub fn rows(&self) -> impl Iterator<Item = (JobId, Option<Arc<Site>>, T)>
     where
         T: Copy,
     {

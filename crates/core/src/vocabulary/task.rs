@@ -5,23 +5,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, JobId, NodeId, TemplateId};
+use crate::{Blob, JobId, TemplateId};
 
 /// A driver, and all the tasks that descend from it. A worker serves one job.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Job {
-    /// The node that the driver embeds, which is also the job's name.
-    pub driver: NodeId,
+    pub id: JobId,
     /// Its share of a contended node, relative to other jobs. [`UNIT`] is the default.
     pub weight: u64,
     /// How to prepare a worker. Only Python reads it.
     pub setup: Blob,
-}
-
-impl Job {
-    pub fn id(&self) -> JobId {
-        JobId(self.driver)
-    }
 }
 
 /// A function and its options. It is sent once to each node and worker that needs it.

@@ -9,7 +9,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
-use crate::{NodeId, ResultId};
+use crate::{JobId, NodeId, ResultId};
 
 /// A value smaller than this lives in its owner's table and rides in messages. It is never stored.
 pub const INLINE_BYTES: u64 = 1024;
@@ -62,7 +62,7 @@ pub struct Location {
     pub copy: CopyId,
     pub size: u64,
     /// The job whose share of a store it counts against.
-    pub job: NodeId,
+    pub job: JobId,
     pub sources: SmallVec<[NodeId; 2]>,
     /// The most unfinished copies that the bytes may pass through. So many of the first sources are *relays*, which
     /// are still downloading it, up to [`Self::MOST_RELAYS`].
@@ -88,7 +88,7 @@ impl Location {
 pub struct Upstream {
     pub source: NodeId,
     pub size: u64,
-    pub job: NodeId,
+    pub job: JobId,
 }
 
 /// A serialised value on its way from a process to its node.

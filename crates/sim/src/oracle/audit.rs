@@ -206,15 +206,15 @@ impl Oracle {
         let head_caught_up = env.troubles.end_of(|trouble| matches!(trouble, Trouble::Behind(Site::Head, _)));
         let (job, from_head) = (self.history.life(worker).job, apart(Site::Head).max(head_caught_up));
         let from_head = from_head.max(env.troubles.minority_until());
-        if self.history.is_dead(driver_of(job)) {
+        if self.history.is_dead(driver_of(job.driver())) {
             return from_head;
         }
         // Nobody answers a node that has been declared dead, and it hears no answers.
-        let shunned = self.history.outlawed_until(worker.node).max(self.history.outlawed_until(job));
+        let shunned = self.history.outlawed_until(worker.node).max(self.history.outlawed_until(job.driver()));
         // One whose welcome went astray may be given tasks, but says nothing until it has had another.
         let mute = self.history.joined_at(worker.node).unwrap_or(env.now());
-        let slow = env.troubles.slow_until(worker.node, job, SLOWEST_ANSWER);
-        from_head.min(apart(Site::Node(job)).max(shunned.unwrap_or_default()).max(mute).max(slow))
+        let slow = env.troubles.slow_until(worker.node, job.driver(), SLOWEST_ANSWER);
+        from_head.min(apart(Site::Node(job.driver())).max(shunned.unwrap_or_default()).max(mute).max(slow))
     }
 
     /// The nodes that own the handles that a task was given, came by or returned. Its outcome waits for their

@@ -146,7 +146,7 @@ impl Oracle {
             return true;
         }
         // A driver carries on, and its own workers are killed rather than shown the error.
-        if owner == driver_of(self.history.life(reader).job) {
+        if owner == driver_of(self.history.life(reader).job.driver()) {
             return false;
         }
         let exemption = Exemption::first_of([
@@ -167,7 +167,7 @@ impl Oracle {
     /// that a living driver is dead.
     fn may_be_lost_to(&self, task: ResultId, ancestor: ResultId) -> bool {
         let (owner, made) = (ancestor.owner, self.results[&ancestor].announced.unwrap_or_default());
-        let is_foreign = |result: ResultId| self.history.life(result.owner).job != owner.node;
+        let is_foreign = |result: ResultId| self.history.life(result.owner).job.driver() != owner.node;
         let may_be_told = || !is_driver(owner) || self.lineage(task).into_iter().any(is_foreign);
         self.history.is_dead(owner) || self.was_outlawed(owner, made) && may_be_told()
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{Incarnation, Member, NodeId, OwnerId, ResultId, Time, Verdict};
+use tenure_core::{Incarnation, JobId, Member, NodeId, OwnerId, ResultId, Time, Verdict};
 
 use super::Exemption;
 use crate::env::Env;
@@ -20,7 +20,7 @@ const GRAIN: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub struct Life {
-    pub job: NodeId,
+    pub job: JobId,
     pub born: Time,
     /// When it was ready for its first task.
     pub booted: Option<Time>,
@@ -94,7 +94,7 @@ impl History {
         self.lives.contains_key(&process)
     }
 
-    pub fn born(&mut self, process: OwnerId, job: NodeId, now: Time) {
+    pub fn born(&mut self, process: OwnerId, job: JobId, now: Time) {
         self.lives.insert(
             process,
             Life {
@@ -143,13 +143,13 @@ impl History {
     }
 
     /// The node of each worker of the job that has died since then without running anything.
-    pub fn false_starts(&self, job: NodeId, since: Time) -> impl Iterator<Item = NodeId> {
+    pub fn false_starts(&self, job: JobId, since: Time) -> impl Iterator<Item = NodeId> {
         let is_one = move |life: &Life| life.job == job && life.was_false_start && life.died >= Some(since);
         self.lives.iter().filter(move |(_, life)| is_one(life)).map(|(worker, _)| worker.node)
     }
 
     /// Whether a worker of the job has been starting on the node at any time since then.
-    pub fn worker_started(&self, node: NodeId, job: NodeId, since: Time) -> bool {
+    pub fn worker_started(&self, node: NodeId, job: JobId, since: Time) -> bool {
         let mut workers = self
             .lives
             .iter()

@@ -16,7 +16,7 @@ impl Oracle {
 
     /// Unless its job or its node may have seemed dead, nobody may still have a use for the table.
     pub fn closed_inherited(&mut self, owner: OwnerId, env: &mut Env) -> Checked {
-        let job = driver_of(self.history.life(owner).job);
+        let job = driver_of(self.history.life(owner).job.driver());
         let is_cut_short = self.history.has_looked_dead(job) || self.history.has_looked_dead(owner);
         if !is_cut_short {
             self.check_unneeded(owner, env)?;

@@ -62,7 +62,7 @@ impl Oracle {
         Exemption::first_of([
             (Exemption::KilledForMemory, death == Death::OutOfMemory),
             (Exemption::NodeDeclaredDead, self.history.outlawed_until(worker.node) >= Some(life.born)),
-            (Exemption::DriverGone, is_gone(driver_of(life.job))),
+            (Exemption::DriverGone, is_gone(driver_of(life.job.driver()))),
             (Exemption::ForcedCancel, tasks.clone().any(|call| self.may_be_cancelled_by_force(call))),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])

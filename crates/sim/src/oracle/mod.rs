@@ -24,8 +24,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    AttemptId, Blob, Cancellation, Cause, Checksum, Cover, Digest, Ending, Got, Message, NodeId, Outcome,
-    OwnerId, Request, RequestId, ResultId, Time,
+    AttemptId, Blob, Cancellation, Cause, Checksum, Cover, Digest, Ending, Got, JobId, Message, NodeId,
+    Outcome, OwnerId, Request, RequestId, ResultId, Time,
 };
 
 pub use self::exemptions::{Exemption, Exemptions};
@@ -53,7 +53,7 @@ pub struct Submission {
 #[derive(Debug)]
 pub struct Call {
     pub id: ResultId,
-    pub job: NodeId,
+    pub job: JobId,
     parent: Option<ResultId>,
     pub task: Arc<Task>,
     pub inputs: Vec<ResultId>,
@@ -411,7 +411,7 @@ impl Oracle {
     /// A process that loaded a name is told that its owner is lost.
     pub fn refused_as_lost(&self, result: ResultId, process: OwnerId, env: &mut Env) -> Checked {
         env.coverage.count("hold: name's owner lost");
-        let is_foreign = result.owner != crate::driver_of(self.history.life(process).job);
+        let is_foreign = result.owner != crate::driver_of(self.history.life(process).job.driver());
         let is_allowed = self.history.is_dead(result.owner)
             || is_foreign
                 && self.may_seem_outlawed(result.owner, process, env)

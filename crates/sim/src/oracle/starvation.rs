@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{CATCH_UP, HEAD_SILENCE, VERDICT_AFTER};
-use tenure_core::{INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, Time, UNIT};
+use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Time, UNIT};
 
 use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
@@ -222,7 +222,7 @@ impl Oracle {
             env.troubles.hindered_until(&[Site::Head, Site::Node(node)])
                 > env.ago(WAIT_LIMIT + CATCH_UP + HEAD_SILENCE)
         });
-        let is_allocated = machines.get(owner).is_some_and(|it| it.core.may_use(JobId(call.job), idle));
+        let is_allocated = machines.get(owner).is_some_and(|it| it.core.may_use(call.job, idle));
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
             (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),

@@ -119,7 +119,7 @@ impl Client {
     fn define(&mut self, submission: &Submission, env: &mut Env) -> TemplateId {
         let task = &submission.task;
         let options = (task.outputs.len(), &task.needs, task.max_retries, task.spread, task.verify);
-        let id = TemplateId(FxBuildHasher.hash_one((options, self.job.driver)).into());
+        let id = TemplateId(FxBuildHasher.hash_one((options, self.job.id)).into());
         if self.defined.insert(id) {
             let template = Template {
                 id,

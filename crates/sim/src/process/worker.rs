@@ -112,7 +112,7 @@ impl Worker {
             task,
             "its template is unknown"
         );
-        ensure!(call.job == client.job.driver, ShellContract, task, "it runs on another job's worker");
+        ensure!(call.job == client.job.id, ShellContract, task, "it runs on another job's worker");
 
         let mut handles = client.unpack(&call.carried, Cover::Attempt, true, scene);
         let (mut inputs, mut pinned) = (Vec::new(), Vec::new());

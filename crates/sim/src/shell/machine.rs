@@ -163,7 +163,7 @@ impl Machine {
     ) -> Checked {
         let id = OwnerId { node: self.id, process };
         ensure!(!oracle.history.knows(id), ShellContract, None, "{id:?} is spawned twice");
-        oracle.history.born(id, job.driver, env.now());
+        oracle.history.born(id, job.id, env.now());
         self.processes.insert(process, Process::new(id, job));
         oracle.history.most_workers = oracle.history.most_workers.max(self.workers().count());
         let fails = env.chance(env.pace.failed_spawns);

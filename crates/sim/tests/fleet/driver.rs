@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    Blob, Call, Caller, Job, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, Template,
+    Blob, Call, Caller, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, Template,
     TemplateId, Time, UNIT,
 };
 
@@ -38,7 +38,7 @@ impl Driver {
         let node = world.start(0);
         let template = Template {
             id: TemplateId(node.0.into()),
-            job: Arc::new(Job { driver: node, weight: weight * UNIT, setup: Blob::default() }),
+            job: Arc::new(Job { id: JobId::of_driver(node), weight: weight * UNIT, setup: Blob::default() }),
             name: "errand".to_owned(),
             code: Blob::default(),
             returns: 1,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    Blob, Call, Caller, Job, NodeId, OwnerId, ProcessId, Request, RequestId, Resources, ResultId, Seq,
+    Blob, Call, Caller, Job, JobId, NodeId, OwnerId, ProcessId, Request, RequestId, Resources, ResultId, Seq,
     SiteId, Template, TemplateId, Time, UNIT,
 };
 
@@ -313,7 +313,7 @@ impl Night {
 fn define(function: Function, driver: NodeId) -> Request {
     Request::Define(Arc::new(Template {
         id: template_id(function, driver),
-        job: Arc::new(Job { driver, weight: UNIT, setup: Blob::default() }),
+        job: Arc::new(Job { id: JobId::of_driver(driver), weight: UNIT, setup: Blob::default() }),
         name: "step".to_owned(),
         code: Blob::default(),
         returns: 1,

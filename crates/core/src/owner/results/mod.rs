@@ -14,14 +14,14 @@ use super::seq_map::SeqMap;
 use super::timers::Timers;
 use crate::context::Services;
 use crate::timing::PARK_AFTER;
-use crate::{NodeId, OwnerId, ResultId, Seq};
+use crate::{JobId, OwnerId, ResultId, Seq};
 use retained::Retained;
 use values::CopyIndex;
 
 #[derive(Clone, Debug)]
 pub(super) struct Results {
     pub owner: OwnerId,
-    pub job: NodeId,
+    pub job: JobId,
     entries: SeqMap<Entry>,
     /// How many entries have no holds.
     unheld: usize,
@@ -47,7 +47,7 @@ pub(super) struct Swept {
 }
 
 impl Results {
-    pub fn new(owner: OwnerId, job: NodeId) -> Self {
+    pub fn new(owner: OwnerId, job: JobId) -> Self {
         Self {
             owner,
             job,

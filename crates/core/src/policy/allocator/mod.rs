@@ -79,7 +79,7 @@ impl Allocator {
     /// The node has died or left, and with it any job whose driver it had.
     pub fn on_gone(&mut self, node: NodeId) {
         self.remove_runner(node);
-        self.remove_job(JobId(node));
+        self.remove_job(JobId::of_driver(node));
         let jobs: Vec<_> =
             self.jobs.iter_mut().filter_map(|(&job, it)| it.remove(node).then_some(job)).collect();
         jobs.into_iter().for_each(|job| self.on_submitters_changed(job));

@@ -77,7 +77,7 @@ impl Submitters {
             let size = (SAMPLE_OVERLAP * allocation.len() as u128 * demand / all_demand) as usize;
             let size = size.max(SMALLEST_SAMPLE);
             let (is_complete, before) = (submitter.told.is_none(), submitter.told.take().unwrap_or_default());
-            let after = if node == job.0 || size >= allocation.len() {
+            let after = if node == job.driver() || size >= allocation.len() {
                 allocation.clone()
             } else {
                 sample(allocation, size, before.keys().copied().chain([node]), &mut self.last_sampled)
