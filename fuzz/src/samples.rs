@@ -12,7 +12,7 @@ use tenure_link::{PythonVersion, Versions, bulk, control};
 use tenure_node::wire::packets::{Fork, Report};
 
 use crate::{channel, framed, roster_record};
-use tenure_core::{JobId, NodeId, ResultId, Seq};
+use tenure_core::{JobId, NodeId, ResultId, Seq, TaskId, TaskSeq};
 
 pub const UP_LINE: &[u8] = br#"["Head",{"pid":7,"start_ticks":9,"boot":"b"}]"#;
 
@@ -21,6 +21,7 @@ const ETCD_ANSWER: &[u8] = br#"{"header":{"revision":"7"},"succeeded":true,"resp
 
 const NODE: NodeId = NodeId(0x1234_5678_9abc);
 const RESULT: ResultId = ResultId { owner: OwnerId { node: NODE, process: ProcessId(3) }, seq: Seq(300) };
+const TASK: TaskId = TaskId::of_first_output(RESULT);
 const COPY: CopyId = CopyId { result: RESULT, checksum: Checksum(u64::MAX) };
 const EXTENT: Extent = Extent { offset: 4096, len: 70_000 };
 
@@ -135,7 +136,7 @@ fn template() -> Arc<Template> {
 }
 
 fn failure() -> Arc<Failure> {
-    Arc::new(Failure::of(RESULT, Cause::Raised { summary: blob(), exception: Some(RESULT.exception()) }))
+    Arc::new(Failure::of(RESULT, Cause::Raised { summary: blob(), exception: Some(TASK.exception()) }))
 }
 
 fn greetings() -> Vec<Vec<u8>> {
@@ -175,7 +176,7 @@ fn messages() -> Vec<Message> {
         Message::Run(Attempt {
             is_sole_reader: true,
             id: AttemptId(1),
-            task: RESULT,
+            task: TASK,
             template: template().id,
             args: blob(),
             inputs: vec![Input::Inline(blob()), Input::Stored(location), Input::Followed(0)],
@@ -189,14 +190,14 @@ fn messages() -> Vec<Message> {
 
 fn logged() -> Logged {
     let (task, text) = ("f".into(), "one\ntwo\n".into());
-    let printed = Printed { pid: 1, task, id: Some(RESULT), to_stderr: false, to_driver: true, text };
+    let printed = Printed { pid: 1, task, id: Some(TASK), to_stderr: false, to_driver: true, text };
     Logged { at: Moment(1), job: JobId::of_driver(NodeId(1)), printed }
 }
 
 fn requests() -> Vec<Request> {
     let (template, results) = (template(), vec![RESULT; 2]);
     let call = Call {
-        seq: Seq(1),
+        seq: TaskSeq::of_first_output(Seq(1)),
         template: template.id,
         site: SiteId(1),
         args: blob(),
@@ -222,7 +223,7 @@ fn replies() -> Vec<Reply> {
     let inputs = vec![Argument::View(View::Mapped(EXTENT)), Argument::Previous(0)];
     vec![
         Reply::Define(template()),
-        Reply::Run(Assignment { turn: 1, task: RESULT, template: template().id, args: blob(), inputs }),
+        Reply::Run(Assignment { turn: 1, task: TASK, template: template().id, args: blob(), inputs }),
         Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]) },
         Reply::Got { request: RequestId(2), got: Got::Failed(failure()) },
     ]

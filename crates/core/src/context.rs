@@ -23,7 +23,7 @@ use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
     Answer, Cancellation, CopyId, Effect, Extent, Happening, Incarnation, Message, NodeId, Peer, ProcessId,
-    Refusal, Reply, RequestId, ResultId, Seq, StoreFull, Time,
+    Refusal, Reply, RequestId, ResultId, StoreFull, TaskId, TaskSeq, Time,
 };
 
 #[derive(Clone, Debug)]
@@ -58,7 +58,7 @@ pub(crate) enum Signal {
     Kill(ProcessId, Doom),
     CancelChildren {
         process: ProcessId,
-        children: Vec<Seq>,
+        children: Vec<TaskSeq>,
         how: Cancellation,
     },
 }
@@ -199,6 +199,11 @@ impl Context {
     /// Adds to the history of a result that is owned on this node.
     pub fn note(&mut self, result: ResultId, what: Happening) {
         self.memoirs.history.note(self.now, result, what);
+    }
+
+    /// What happens to a task is noted for its first output.
+    pub fn note_task(&mut self, task: TaskId, what: Happening) {
+        self.note(task.first_output(), what);
     }
 
     pub fn signal(&mut self, signal: Signal) {

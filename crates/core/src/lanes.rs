@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{AttemptId, Map, NodeId, NodePool, ResultId, Template, TemplateId, Time};
+use crate::{AttemptId, Map, NodeId, NodePool, TaskId, Template, TemplateId, Time};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
 const LANE_LIMIT: u32 = 64;
@@ -28,7 +28,7 @@ pub(crate) struct Lanes {
 
 #[derive(Clone, Debug)]
 struct Placed {
-    task: ResultId,
+    task: TaskId,
     template: TemplateId,
     lane: AttemptId,
     follower: Option<AttemptId>,
@@ -71,19 +71,19 @@ pub(crate) struct Turn {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Ended {
     pub id: AttemptId,
-    pub task: ResultId,
+    pub task: TaskId,
     /// It followed an attempt whose outputs were not accepted, so its own do not count.
     pub is_void: bool,
     pub follower: Option<AttemptId>,
     /// The last task of its lane, if it is time to top that up.
-    pub extend: Option<ResultId>,
+    pub extend: Option<TaskId>,
 }
 
 impl Lanes {
     pub fn start(
         &mut self,
         id: AttemptId,
-        task: ResultId,
+        task: TaskId,
         template: Arc<Template>,
         demand: Option<LaneDemand>,
         is_second: bool,
@@ -103,7 +103,7 @@ impl Lanes {
         self.queued.push_back(lane);
     }
 
-    pub fn task_of(&self, attempt: AttemptId) -> Option<ResultId> {
+    pub fn task_of(&self, attempt: AttemptId) -> Option<TaskId> {
         Some(self.attempts.get(&attempt)?.task)
     }
 
@@ -115,7 +115,7 @@ impl Lanes {
         })
     }
 
-    pub fn follow(&mut self, leader: AttemptId, id: AttemptId, task: ResultId, template: TemplateId) {
+    pub fn follow(&mut self, leader: AttemptId, id: AttemptId, task: TaskId, template: TemplateId) {
         let leader = self.attempts.get_mut(&leader).expect("it can be followed");
         leader.follower = Some(id);
         let placed = Placed { task, template, lane: leader.lane, follower: None, is_void: false };
@@ -158,7 +158,7 @@ impl Lanes {
     }
 
     /// Voids an attempt and all that follow it, and returns those that were not void already.
-    pub fn void(&mut self, first: AttemptId) -> Vec<(AttemptId, ResultId)> {
+    pub fn void(&mut self, first: AttemptId) -> Vec<(AttemptId, TaskId)> {
         let (mut voided, mut next) = (Vec::new(), Some(first));
         while let Some(id) = next
             && let Some(placed) = self.attempts.get_mut(&id).filter(|placed| !placed.is_void)
@@ -171,7 +171,7 @@ impl Lanes {
     }
 
     /// Gives up on the lanes that `can_move`, and returns their attempts, oldest first.
-    pub fn abandon(&mut self, mut can_move: impl FnMut(&Template) -> bool) -> Vec<(AttemptId, ResultId)> {
+    pub fn abandon(&mut self, mut can_move: impl FnMut(&Template) -> bool) -> Vec<(AttemptId, TaskId)> {
         let mut moved = crate::Set::default();
         for (&first, lane) in &mut self.lanes {
             if !lane.is_abandoned && can_move(&lane.template) {
@@ -187,7 +187,7 @@ impl Lanes {
     }
 
     /// Oldest first.
-    pub fn attempts(&self) -> Vec<(AttemptId, ResultId)> {
+    pub fn attempts(&self) -> Vec<(AttemptId, TaskId)> {
         sorted(self.attempts.iter().map(|(&id, placed)| (id, placed.task)))
     }
 
@@ -205,7 +205,7 @@ impl Lanes {
     }
 }
 
-fn sorted(attempts: impl Iterator<Item = (AttemptId, ResultId)>) -> Vec<(AttemptId, ResultId)> {
+fn sorted(attempts: impl Iterator<Item = (AttemptId, TaskId)>) -> Vec<(AttemptId, TaskId)> {
     let mut attempts: Vec<_> = attempts.collect();
     attempts.sort_unstable();
     attempts

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::borrows::Borrows;
 use crate::context::{Context, Signal};
 use crate::reads::{Item, ReadId};
-use crate::{Answer, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Seq, Sizes};
+use crate::{Answer, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Sizes, TaskSeq};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Asker {
@@ -16,7 +16,7 @@ pub(crate) enum Asker {
     /// A pending task, for an input that another process owns.
     Task {
         owner: ProcessId,
-        task: Seq,
+        task: TaskSeq,
     },
 }
 

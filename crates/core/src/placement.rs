@@ -10,7 +10,7 @@ use crate::lanes::{Ended, Lanes, Outstanding};
 use crate::policy::{Scheduler, Ticket, WithoutWorkers};
 use crate::{
     Attempt, AttemptId, Defined, Definition, Effect, Exit, Load, Map, Message, NodeId, Outcome, OwnerId,
-    Profile, ResultId, Set, Sizes, Template, Time, ToHead, Warning,
+    Profile, Set, Sizes, TaskId, Template, Time, ToHead, Warning,
 };
 
 #[derive(Clone, Debug)]
@@ -72,7 +72,7 @@ impl Placement {
     }
 
     /// `None` unless the attempt is outstanding on that node.
-    pub fn task_of(&self, node: NodeId, attempt: AttemptId) -> Option<ResultId> {
+    pub fn task_of(&self, node: NodeId, attempt: AttemptId) -> Option<TaskId> {
         self.outstanding.get(&node)?.task_of(attempt)
     }
 
@@ -96,12 +96,12 @@ impl Placement {
         Some(ended)
     }
 
-    pub fn void(&mut self, node: NodeId, attempt: AttemptId) -> Vec<(AttemptId, ResultId)> {
+    pub fn void(&mut self, node: NodeId, attempt: AttemptId) -> Vec<(AttemptId, TaskId)> {
         self.outstanding.get_mut(&node).map(|lanes| lanes.void(attempt)).unwrap_or_default()
     }
 
     /// The attempts on a suspect or a straggler that should now be made elsewhere. They stay outstanding.
-    pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, ResultId)> {
+    pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, TaskId)> {
         let can_move = |template: &Template| self.policy.has_well_node_for(template);
         self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
     }
@@ -115,7 +115,7 @@ impl Placement {
 
     /// Every outstanding attempt, with its runner and its task. There may be many, so it is for rare
     /// occasions.
-    pub fn attempts(&self) -> impl Iterator<Item = (NodeId, AttemptId, ResultId)> {
+    pub fn attempts(&self) -> impl Iterator<Item = (NodeId, AttemptId, TaskId)> {
         self.outstanding.iter().flat_map(|(&node, lanes)| {
             lanes.attempts().into_iter().map(move |(attempt, task)| (node, attempt, task))
         })
@@ -168,7 +168,7 @@ impl Placement {
     }
 
     /// The task of each attempt that is outstanding there.
-    pub fn tasks_on(&self, node: NodeId) -> impl Iterator<Item = ResultId> {
+    pub fn tasks_on(&self, node: NodeId) -> impl Iterator<Item = TaskId> {
         self.outstanding.get(&node).into_iter().flat_map(Lanes::attempts).map(|(_, task)| task)
     }
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use tenure_core::{
     Argument, Assignment, Blob, Call, Caller, Cover, Ending, OwnerId, Reply, Request, RequestId, Seq, SiteId,
+    TaskSeq,
 };
 
 use crate::Scenario;
@@ -146,7 +147,7 @@ impl Process {
                     postcard::to_stdvec(&(&carried, thread.find(task.names))).expect("it is plain data");
                 let (seq, carried) = (create(thread, name), ids(&carried));
                 let call = Call {
-                    seq,
+                    seq: TaskSeq::of_first_output(seq),
                     template: template.id,
                     site: SiteId::default(),
                     args: args.into(),

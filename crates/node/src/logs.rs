@@ -188,7 +188,9 @@ pub fn decode_log(bytes: Vec<u8>) -> impl Iterator<Item = Logged> {
 }
 
 fn is_of(printed: &Printed, task: Option<&str>) -> bool {
-    task.is_none_or(|task| printed.task == task || printed.id.is_some_and(|id| task.parse() == Ok(id)))
+    task.is_none_or(|task| {
+        printed.task == task || printed.id.is_some_and(|id| task.parse() == Ok(id.first_output()))
+    })
 }
 
 fn lines(record: &Logged) -> impl DoubleEndedIterator<Item = Logged> {

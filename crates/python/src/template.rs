@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 use rustc_hash::FxHashMap;
 use tenure_codec::{FunctionPickle, Program};
-use tenure_core::{Call, Cover, Request, ResultId, TemplateId};
+use tenure_core::{Call, Cover, Request, ResultId, TaskSeq, TemplateId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::channel::Channel;
@@ -148,18 +148,18 @@ impl Template {
             carried.dedup();
         }
         let site = session.sites.current(py, Some(&self.name), &session.channel)?;
-        let seq = session.number(self.num_returns.max(1));
+        let seq = TaskSeq::of_first_output(session.number(self.num_returns.max(1)));
         let call = Call { seq, template: self.id, site, args, inputs, carried };
         session.channel.post_paced(py, Request::Submit(call, activity.caller()));
         drop(handles);
         match self.num_returns as usize {
             0 => {
-                drop(session.first_handle(seq));
+                drop(session.first_handle(seq.first_output()));
                 Ok(py.None().into_bound(py))
             }
-            1 => session.first_handle(seq).into_python(py)?.into_bound_py_any(py),
+            1 => session.first_handle(seq.first_output()).into_python(py)?.into_bound_py_any(py),
             count => {
-                let handles = (0..count).map(|index| session.first_handle(seq.nth(index))).collect();
+                let handles = (0..count).map(|index| session.first_handle(seq.output(index))).collect();
                 Ok(PyList::new(py, holds::into_python(py, handles)?)?.into_any())
             }
         }

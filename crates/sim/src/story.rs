@@ -1,7 +1,7 @@
 //! The record of a replay, from which the story of one result can be told.
 
 use rustc_hash::FxHashMap;
-use tenure_core::{AttemptId, Effect, Event, Incarnation, Message, NodeId, ResultId, Time};
+use tenure_core::{AttemptId, Effect, Event, Incarnation, Message, NodeId, ResultId, TaskId, Time};
 
 use crate::troubles::Site;
 
@@ -15,7 +15,7 @@ struct Line {
 pub struct Story {
     lines: Vec<Line>,
     /// Many messages name only the attempt, so its task is written beside them.
-    tasks: FxHashMap<(NodeId, AttemptId), ResultId>,
+    tasks: FxHashMap<(NodeId, AttemptId), TaskId>,
 }
 
 impl Story {

@@ -3,7 +3,7 @@
 //! Trouble has a ring to itself, so a flood of tasks that go well does not wash it out.
 
 use super::{Calendar, Ring};
-use crate::{Happening, Moment, NodeId, Outcome, ProcessId, ResultId, Seq, Setback, Time};
+use crate::{Happening, Moment, NodeId, Outcome, ProcessId, ResultId, Seq, Setback, TaskSeq, Time};
 
 const ROUTINE: usize = 1 << 16;
 const TROUBLE: usize = 1 << 15;
@@ -28,7 +28,6 @@ struct Record {
 }
 
 impl History {
-    /// What happens to a task is noted for its first result.
     pub fn note(&mut self, at: Time, result: ResultId, what: Happening) {
         self.count += 1;
         let record = Record { number: self.count, at, process: result.owner.process, seq: result.seq, what };
@@ -36,7 +35,12 @@ impl History {
     }
 
     /// `task` is the one that makes the result, if the owner's table still says.
-    pub fn of(&self, result: ResultId, task: Option<Seq>, calendar: Calendar) -> Vec<(Moment, Happening)> {
+    pub fn of(
+        &self,
+        result: ResultId,
+        task: Option<TaskSeq>,
+        calendar: Calendar,
+    ) -> Vec<(Moment, Happening)> {
         let owners = || {
             let all = self.routine.iter().chain(self.trouble.iter());
             all.filter(|record| record.process == result.owner.process)
@@ -47,7 +51,10 @@ impl History {
             }
             _ => false,
         };
-        let task = task.or_else(|| Some(owners().find(makes_it)?.seq)).unwrap_or(result.seq);
+        let task = task
+            .map(TaskSeq::first_output)
+            .or_else(|| Some(owners().find(makes_it)?.seq))
+            .unwrap_or(result.seq);
         let mut records: Vec<_> = owners()
             .filter(|record| record.seq == if record.what.befalls_task() { task } else { result.seq })
             .collect();

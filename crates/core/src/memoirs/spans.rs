@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Calendar, Ring};
 use crate::{
-    Attempt, Effort, JobId, Label, Map, ProcessId, ResultId, Span, SpanEnd, Template, TemplateId, Time,
+    Attempt, Effort, JobId, Label, Map, ProcessId, Span, SpanEnd, TaskId, Template, TemplateId, Time,
 };
 
 const SPANS: usize = 1 << 15;
@@ -23,7 +23,7 @@ pub(crate) struct Spans {
 /// An attempt's time on a worker.
 #[derive(Clone, Copy)]
 pub(crate) struct Stint {
-    task: ResultId,
+    task: TaskId,
     is_rebuild: bool,
     process: ProcessId,
     began: Time,

@@ -42,7 +42,7 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::{
     CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
-    Remains, ResultId, Sizes, Time, ToHead, Usage,
+    Remains, ResultId, Sizes, TaskId, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -257,7 +257,7 @@ impl Node {
     }
 
     /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.
-    pub fn is_pending(&self, task: ResultId) -> bool {
+    pub fn is_pending(&self, task: TaskId) -> bool {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
     }
 

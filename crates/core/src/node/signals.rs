@@ -32,7 +32,7 @@ impl Node {
                 Signal::CancelChildren { process, children, how } => {
                     if let Some(owner) = self.owners.of(process) {
                         for child in children {
-                            owner.cancel(child, how, services);
+                            owner.cancel(child.first_output(), how, services);
                         }
                     }
                 }

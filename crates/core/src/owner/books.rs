@@ -11,7 +11,7 @@ use super::timers::Timers;
 use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
-use crate::{JobId, OwnerId, Seq};
+use crate::{JobId, OwnerId, Seq, TaskSeq};
 
 #[derive(Clone, Debug)]
 pub(super) struct Books {
@@ -22,11 +22,11 @@ pub(super) struct Books {
     pub packs: Packs,
     pub stand_ins: StandIns,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
-    pub stirred: VecDeque<Seq>,
+    pub stirred: VecDeque<TaskSeq>,
     /// Results whose rebuild has failed, and when each may be tried again.
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
-    pub resting: Timers<Seq>,
+    pub resting: Timers<TaskSeq>,
     pub unread: Unread,
     pub attempts_outstanding: usize,
     pub tally: Tally,

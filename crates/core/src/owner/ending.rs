@@ -15,8 +15,8 @@ use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
 use crate::{
-    AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, Progress, Reach, ResultId,
-    Seq, Stop,
+    AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, Progress, Reach, Seq, Stop,
+    TaskId, TaskSeq,
 };
 
 pub(super) enum RunEnd {
@@ -127,7 +127,7 @@ fn accept(
     let must_keep = prospect == Prospect::Keep;
     let mut pending = 0;
     for (index, output) in outputs.iter().enumerate() {
-        let result = seq.nth(index);
+        let result = seq.output(index);
         if is_news(books, seq, result, runner, output, services) {
             books.results.set(result, value(output, runner), &mut services.cx);
             books.results.entry(result).stage = Stage::Securing(output.digest);
@@ -154,7 +154,7 @@ fn accept(
 /// Whether the task could run again with nothing but its owner's results, once it has stand-ins.
 fn prospect(
     books: &mut Books,
-    seq: Seq,
+    seq: TaskSeq,
     outputs: &[Output],
     reach: Reach,
     services: &mut Services,
@@ -176,7 +176,7 @@ fn prospect(
 /// Whether an output should become a result's value. If it contradicts one that was seen, that is recorded.
 fn is_news(
     books: &mut Books,
-    task: Seq,
+    task: TaskSeq,
     result: Seq,
     runner: NodeId,
     output: &Output,
@@ -203,7 +203,7 @@ fn is_news(
 }
 
 /// Makes the accepted outputs ready, and ends the run.
-pub(super) fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut Services) {
+pub(super) fn commit(books: &mut Books, seq: TaskSeq, are_kept: bool, services: &mut Services) {
     let weight = lineage::weigh(books, seq);
     for result in books.tasks.task(seq).outputs(seq) {
         books.waiters.wake(result);
@@ -226,7 +226,7 @@ pub(super) fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut
 }
 
 /// Stops the attempts that are still out, and counts the run.
-pub(super) fn end_run(books: &mut Books, seq: Seq, end: RunEnd, services: &mut Services) {
+pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &mut Services) {
     let task = books.tasks.task(seq);
     let run = task.run.take().expect("it has a run");
     let (how, failed) = match end {
@@ -253,9 +253,9 @@ fn discard(books: &mut Books, runner: NodeId, ended: Ended, outcome: &Outcome, c
 }
 
 /// Whether these outputs are the values that stand. If so, a follower has now seen them.
-fn vouch_for(books: &mut Books, seq: Seq, outputs: &[Output]) -> bool {
+fn vouch_for(books: &mut Books, seq: TaskSeq, outputs: &[Output]) -> bool {
     outputs.iter().enumerate().all(|(index, output)| {
-        books.results.get_mut(seq.nth(index)).is_none_or(|entry| {
+        books.results.get_mut(seq.output(index)).is_none_or(|entry| {
             let stands = entry.stage == Stage::Finished(Some(output.digest));
             entry.is_seen |= stands;
             stands
@@ -274,7 +274,7 @@ fn settle<'a>(
     }
 }
 
-fn copies(task: ResultId, outcome: &Outcome) -> impl Iterator<Item = CopyId> {
+fn copies(task: TaskId, outcome: &Outcome) -> impl Iterator<Item = CopyId> {
     outcome.values(task).filter_map(|(result, output)| match output.body {
         Body::Stored { checksum, .. } => Some(CopyId { result, checksum }),
         Body::Inline(_) => None,

@@ -15,7 +15,7 @@ use super::{ending, failing, securing};
 use crate::borrows::Gate;
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{Answer, Cause, Failure, NodeId, Output, Seq};
+use crate::{Answer, Cause, Failure, NodeId, Output, Seq, TaskSeq};
 
 /// Brings the exception of a task's last try to the owner's node. [`commit`] or `securing::undo` follows.
 pub(super) fn secure(
@@ -44,9 +44,9 @@ pub(super) fn secure(
 }
 
 /// The exception is secured, so the task can fail with it.
-pub(super) fn commit(books: &mut Books, task: Seq, services: &mut Services) {
+pub(super) fn commit(books: &mut Books, task: TaskSeq, services: &mut Services) {
     let mut failure = books.tasks.run(task).raised.take().expect("it is securing an exception");
-    let name = failure.result.exception();
+    let name = books.results.owner.task(task).exception();
     if let Cause::Raised { exception, .. } = &mut Arc::make_mut(&mut failure).cause {
         *exception = Some(name);
     }
@@ -65,7 +65,7 @@ pub(super) fn attach(books: &mut Books, result: Seq, failure: &Failure, services
 }
 
 /// If a task's failure came from a borrowed input, holds that input until this node is listed for the exception.
-pub(super) fn cover(books: &mut Books, task: Seq, failure: &Failure, services: &mut Services) {
+pub(super) fn cover(books: &mut Books, task: TaskSeq, failure: &Failure, services: &mut Services) {
     let Some(exception) = failure.exception() else { return };
     let has_it = |answer: &Answer| matches!(answer, Answer::Failed(it) if it.exception() == Some(exception));
     let mut borrowed = books.tasks.run(task).borrowed.iter();

@@ -14,7 +14,7 @@ use crate::context::Services;
 use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
     CARRIED_BYTES, Cancellation, Cause, Failure, Happening, Message, NodeId, Outcome, ResultId, Seq, Stop,
-    StoreFull, Time,
+    StoreFull, TaskSeq, Time,
 };
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
@@ -32,7 +32,7 @@ const TOO_LATE_LIMIT: u8 = 3;
 /// Counts the setback, and returns the task's failure if this was its last chance.
 pub(super) fn on_setback(
     books: &mut Books,
-    seq: Seq,
+    seq: TaskSeq,
     runner: NodeId,
     outcome: Outcome,
     services: &mut Services,
@@ -83,7 +83,7 @@ pub(super) fn on_setback(
     (*count > limit).then(|| failure(books, seq, runner, cause))
 }
 
-pub(super) fn on_too_late(books: &mut Books, seq: Seq, handle: ResultId, services: &mut Services) {
+pub(super) fn on_too_late(books: &mut Books, seq: TaskSeq, handle: ResultId, services: &mut Services) {
     let run = books.tasks.run(seq);
     run.times_too_late += 1;
     if run.times_too_late > TOO_LATE_LIMIT {
@@ -92,12 +92,12 @@ pub(super) fn on_too_late(books: &mut Books, seq: Seq, handle: ResultId, service
 }
 
 /// Ends a run with no value. The first run's failure is its results' for good.
-pub(super) fn fail(books: &mut Books, seq: Seq, failure: Arc<Failure>, services: &mut Services) {
+pub(super) fn fail(books: &mut Books, seq: TaskSeq, failure: Arc<Failure>, services: &mut Services) {
     stop(books, seq, failure, Stop::IfQueued, services);
 }
 
 /// Ends a run with the failure of one of its inputs.
-pub(super) fn inherit(books: &mut Books, seq: Seq, failure: Arc<Failure>, services: &mut Services) {
+pub(super) fn inherit(books: &mut Books, seq: TaskSeq, failure: Arc<Failure>, services: &mut Services) {
     unread::on_inherited(books, seq, &failure, &mut services.cx);
     fail(books, seq, failure, services);
 }
@@ -108,11 +108,15 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
     let how = Stop::Cancel(cancellation);
     let seq = match books.results.get(result).map(|entry| &entry.value) {
         // It no longer depends on its task, but a cancellation says which that was.
-        Some(Value::Failed(failure)) if failure.result.owner == books.results.owner => failure.result.seq,
-        _ => books.results.task_of(result).unwrap_or(result),
+        Some(Value::Failed(failure)) if failure.result.owner == books.results.owner => {
+            TaskSeq::of_first_output(failure.result.seq)
+        }
+        _ => books.results.task_of(result).unwrap_or(TaskSeq::of_first_output(result)),
     };
-    let Some(task) =
-        books.tasks.get(seq).filter(|task| (seq..seq.nth(task.template.returns as usize)).contains(&result))
+    let Some(task) = books
+        .tasks
+        .get(seq)
+        .filter(|task| (seq.first_output()..seq.output(task.template.returns as usize)).contains(&result))
     else {
         return;
     };
@@ -124,7 +128,7 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
         }
         // It may have been cancelled already, and have taken no notice.
         None if cancellation.force && task.is_covering() => {
-            let task = books.results.owner.result(seq);
+            let task = books.results.owner.task(seq);
             for (node, attempt, _) in services.placement.attempts().filter(|&(.., of)| of == task) {
                 services.cx.send(node, Message::Stop { attempt, how });
             }
@@ -133,7 +137,7 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
     }
 }
 
-fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
+fn stop(books: &mut Books, seq: TaskSeq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
     securing::undo(books, seq, services);
     unread::on_failed(books, seq, &failure, services);
     for result in books.tasks.task(seq).outputs(seq) {
@@ -152,7 +156,7 @@ fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services:
         }
     }
     exceptions::cover(books, seq, &failure, services);
-    services.cx.note(books.results.owner.result(seq), Happening::Failed);
+    services.cx.note_task(books.results.owner.task(seq), Happening::Failed);
     ending::end_run(books, seq, RunEnd::Failed(how), services);
 }
 
@@ -184,7 +188,7 @@ pub(super) fn expire(books: &mut Books, now: Time) {
     }
 }
 
-pub(super) fn failure(books: &mut Books, seq: Seq, node: NodeId, cause: Cause) -> Arc<Failure> {
+pub(super) fn failure(books: &mut Books, seq: TaskSeq, node: NodeId, cause: Cause) -> Arc<Failure> {
     let task = Some(books.tasks.task(seq).template.name.clone());
-    Arc::new(Failure { result: books.results.owner.result(seq), task, node, cause })
+    Arc::new(Failure { result: books.results.owner.task(seq).first_output(), task, node, cause })
 }

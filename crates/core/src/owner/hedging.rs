@@ -12,7 +12,7 @@ use super::{packs, starting};
 use crate::context::Services;
 use crate::timing::{HICCUP, PING_AFTER};
 use crate::vocabulary::prorate;
-use crate::{Crawl, Message, NodeId, Output, Seq, Set};
+use crate::{Crawl, Message, NodeId, Output, Set, TaskSeq};
 
 /// A value that would take more tasks than this to make again is waited for.
 const TASKS_LIMIT: usize = 256;
@@ -58,7 +58,7 @@ pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, servi
 /// needs nothing more from that node.
 pub(super) fn is_better_made_elsewhere(
     books: &Books,
-    task: Seq,
+    task: TaskSeq,
     runner: NodeId,
     outputs: &[Output],
     ran_us: u32,
@@ -117,7 +117,7 @@ fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) 
 
 /// What it would take to run the task, with the ancestors that it would need and that are not running already.
 /// An input that is only on a shunned node counts as needed, since it will be hedged in its turn.
-fn cost(books: &Books, task: Seq, services: &Services) -> Option<Cost> {
+fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
     let Services { cx, placement, .. } = services;
     let is_at_hand = |entry: &Entry| match &entry.value {
         Value::Stored(stored) => stored

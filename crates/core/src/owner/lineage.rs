@@ -13,7 +13,7 @@ use super::packs::{self, Packed};
 use super::securing;
 use crate::context::Services;
 use crate::store::Keeping;
-use crate::{CopyId, Seq};
+use crate::{CopyId, Seq, TaskSeq};
 
 /// How many results are looked at, or recipes packed, in one tick while the budget is exceeded.
 const SCAN_PER_TICK: usize = 16 << 10;
@@ -43,7 +43,7 @@ pub(super) struct Weight {
     pub kept_bytes: u32,
 }
 
-pub(super) fn weigh(books: &Books, seq: Seq) -> Weight {
+pub(super) fn weigh(books: &Books, seq: TaskSeq) -> Weight {
     let task = books.tasks.get(seq).expect("it has a run");
     let ancestors =
         task.handles().iter().filter_map(|&handle| Some((handle.seq, books.results.own(handle)?)));

@@ -59,7 +59,7 @@ pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop};
+use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, Set, Sizes, Stop, TaskId};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -136,7 +136,7 @@ impl Owners {
 
     /// An attempt has died with its node, perhaps having handed on what that node was not yet listed for.
     /// So its cover lasts for the slack, as a listing would have.
-    pub fn prolong_cover(&mut self, task: ResultId, services: &mut Services) {
+    pub fn prolong_cover(&mut self, task: TaskId, services: &mut Services) {
         if let Some(owner) = self.of(task.owner.process) {
             owner.prolong_cover(task.seq, services);
         } else {

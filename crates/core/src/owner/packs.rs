@@ -14,7 +14,7 @@ use super::books::Books;
 use super::entry::{Entry, Stage, Stored, Value};
 use crate::context::Services;
 use crate::store::Taker;
-use crate::{Blob, Call, Checksum, CopyId, Digest, Effect, Map, ResultId, Seq, Template};
+use crate::{Blob, Call, Checksum, CopyId, Digest, Effect, Map, ResultId, Seq, TaskSeq, Template};
 
 /// Packs are numbered from here, far above any stand-in.
 const FIRST: u64 = 3 << 62;
@@ -33,7 +33,7 @@ pub(super) struct Packs {
 
 #[derive(Clone, Debug)]
 struct Pack {
-    task: Seq,
+    task: TaskSeq,
     /// Many packs share these, so they stay in memory.
     templates: Box<[Arc<Template>]>,
 }
@@ -82,7 +82,7 @@ pub(super) fn is_pack(seq: Seq) -> bool {
 }
 
 /// Packs as much of a finished task's history as is its own, if that is worth it.
-pub(super) fn pack(books: &mut Books, task: Seq, services: &mut Services) -> Packed {
+pub(super) fn pack(books: &mut Books, task: TaskSeq, services: &mut Services) -> Packed {
     let Some((history, frontier)) = trace(books, task) else { return Packed::default() };
     let shared = frontier.iter().map(|handle| books.results.own(*handle).expect("it was traced"));
     let shared = shared.filter(|entry| entry.holds == 0 && matches!(entry.value, Value::Absent));
@@ -94,7 +94,7 @@ pub(super) fn pack(books: &mut Books, task: Seq, services: &mut Services) -> Pac
 
 fn write(
     books: &mut Books,
-    task: Seq,
+    task: TaskSeq,
     history: History,
     frontier: Vec<ResultId>,
     services: &mut Services,
@@ -125,7 +125,7 @@ fn write(
 }
 
 /// The recipes that nothing but this task descends from, and their frontier.
-fn trace(Books { results, tasks, .. }: &Books, task: Seq) -> Option<(History, Vec<ResultId>)> {
+fn trace(Books { results, tasks, .. }: &Books, task: TaskSeq) -> Option<(History, Vec<ResultId>)> {
     let Call { inputs, carried, .. } = tasks.get(task).filter(|task| !task.is_covering())?.call(task);
     let mut named = [inputs.as_slice(), &carried].concat();
     let (mut recipes, mut frontier) = (Vec::new(), Map::<ResultId, u32>::default());
@@ -180,7 +180,7 @@ fn unpack(Books { results, tasks, .. }: &mut Books, pack: &Pack, history: Histor
             continue;
         }
         let template = pack.templates.iter().find(|each| each.id == call.template).expect("it was packed");
-        let (task, entry) = (call.seq, Entry::new(Some((result.0 - call.seq.0) as u32), call.site));
+        let (task, entry) = (call.seq, Entry::new(Some(call.seq.index_of(result)), call.site));
         tasks.insert(call, template.clone(), depth, results);
         (1..template.returns).for_each(|_| tasks.lose_dependent(task, results));
         results.insert(result, Entry { stage: Stage::Finished(digest), is_seen, ..entry });

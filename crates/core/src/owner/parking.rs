@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use super::books::Books;
 use super::holders::Holders;
 use crate::context::Services;
-use crate::{CopyId, Map, Message, NodeId, Seq, Set};
+use crate::{CopyId, Map, Message, NodeId, Seq, Set, TaskSeq};
 
 pub(super) fn park_for(books: &Books, holders: &Holders, silent: &Set<NodeId>, services: &mut Services) {
     let Books { results, tasks, .. } = books;
     let mut holds: Vec<Seq> = silent.iter().flat_map(|&node| holders.held_by(node)).collect();
 
-    let mut attempts = Map::<Seq, u32>::default();
+    let mut attempts = Map::<TaskSeq, u32>::default();
     let stalled = silent.iter().flat_map(|&node| services.placement.tasks_on(node));
     stalled
         .filter(|task| task.owner == results.owner)

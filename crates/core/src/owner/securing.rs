@@ -13,7 +13,7 @@ use crate::borrows::Gate;
 use crate::context::Services;
 use crate::lanes::Ended;
 use crate::store::{Keeping, Taker, Unavailable};
-use crate::{AttemptId, Cause, CopyId, Extent, Message, Output, ResultId, Seq};
+use crate::{AttemptId, Cause, CopyId, Extent, Message, Output, ResultId, Seq, TaskSeq};
 
 /// Why an attempt's outputs could not be secured.
 pub(super) enum Insecure {
@@ -63,7 +63,7 @@ pub(super) fn on_fetched(books: &mut Books, copy: CopyId, extent: Extent, servic
 /// The input that an attempt's outputs waited for has arrived, or will not. Without it, they are kept.
 pub(super) fn on_input_fetched(
     books: &mut Books,
-    seq: Seq,
+    seq: TaskSeq,
     attempt: AttemptId,
     has_arrived: bool,
     services: &mut Services,
@@ -96,7 +96,7 @@ pub(super) fn on_input_fetched(
 /// One of the things that an attempt's outputs waited for has come about, or never will.
 pub(super) fn on_secured(
     books: &mut Books,
-    seq: Seq,
+    seq: TaskSeq,
     attempt: AttemptId,
     step: Result<(), Insecure>,
     services: &mut Services,
@@ -131,10 +131,10 @@ pub(super) fn on_secured(
 }
 
 /// Puts back as it was each result that was being secured.
-pub(super) fn undo(books: &mut Books, seq: Seq, services: &mut Services) {
+pub(super) fn undo(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let Some(Phase::Securing { runner, attempt, .. }) = books.tasks.phase(seq) else { return };
     let is_rebuild = books.tasks.run(seq).is_rebuild;
-    let exception = books.tasks.run(seq).raised.take().map(|failure| failure.result.exception().seq);
+    let exception = books.tasks.run(seq).raised.take().map(|_| books.results.owner.task(seq).exception().seq);
     for result in books.tasks.task(seq).outputs(seq).chain(exception) {
         let Some(entry) = books.results.get_mut(result) else { continue };
         let Stage::Securing(digest) = entry.stage else { continue };

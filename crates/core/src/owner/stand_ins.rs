@@ -9,7 +9,7 @@ use super::books::Books;
 use super::entry::{Entry, Stage, Stored, Value};
 use crate::context::Services;
 use crate::store::Taker;
-use crate::{Answer, CopyId, Location, Map, ResultId, Seq, SiteId};
+use crate::{Answer, CopyId, Location, Map, ResultId, Seq, SiteId, TaskSeq};
 
 /// Stand-ins are numbered from here, far above any number that a process will choose.
 const FIRST: u64 = 1 << 63;
@@ -60,7 +60,7 @@ impl StandIns {
 /// The task must have read nothing but its inputs.
 pub(super) fn substitute(
     books: &mut Books,
-    task: Seq,
+    task: TaskSeq,
     output_bytes: u64,
     services: &mut Services,
 ) -> Prospect {
@@ -87,7 +87,7 @@ pub(super) fn substitute(
 }
 
 /// What each borrowed input was. `None` if the task has since been sent back to ask again.
-fn answers(books: &Books, task: Seq) -> Option<Map<ResultId, Answer>> {
+fn answers(books: &Books, task: TaskSeq) -> Option<Map<ResultId, Answer>> {
     let task = books.tasks.get(task)?;
     let borrowed = task.inputs().iter().filter(|&&input| books.results.own(input).is_none());
     let answers = borrowed.map(|&input| match task.run.as_ref()?.borrowed.get(&input)? {

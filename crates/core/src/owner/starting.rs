@@ -18,7 +18,7 @@ use crate::locator::Asker;
 use crate::policy::Ticket;
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
-    ResultId, Seq,
+    ResultId, Seq, TaskSeq,
 };
 
 /// Smaller inputs are as cheap to fetch as to go to.
@@ -67,16 +67,16 @@ pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
     }
 }
 
-pub(super) fn rebuild(books: &mut Books, task: Seq, services: &mut Services) {
+pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services) {
     books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
     books.tally.rebuilt += 1;
     books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
-    services.cx.note(books.results.owner.result(task), Happening::Rebuilding);
+    services.cx.note_task(books.results.owner.task(task), Happening::Rebuilding);
     books.stirred.push_back(task);
 }
 
 /// Sends a task back to look at all its inputs afresh.
-pub(super) fn restart(books: &mut Books, seq: Seq) {
+pub(super) fn restart(books: &mut Books, seq: TaskSeq) {
     let run = books.tasks.run(seq);
     run.phase = Phase::Waiting { input: 0 };
     run.borrowed.retain(|_, answer| answer.is_none());
@@ -84,7 +84,7 @@ pub(super) fn restart(books: &mut Books, seq: Seq) {
 }
 
 /// Moves a waiting task on as far as its inputs allow.
-pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
+pub(super) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     match readiness(books, seq, from as usize, None, services) {
         Readiness::Failed(failure) => failing::inherit(books, seq, failure, services),
@@ -133,7 +133,7 @@ pub(super) fn hurry(books: &mut Books, result: ResultId, rank: Rank, services: &
     }
 }
 
-fn enqueue(books: &mut Books, seq: Seq, services: &mut Services) {
+fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let task = books.tasks.task(seq);
     let ticket = Ticket {
         rank: task.rank(),
@@ -151,7 +151,7 @@ fn enqueue(books: &mut Books, seq: Seq, services: &mut Services) {
 /// The owner of a borrowed input has answered.
 pub(super) fn on_located(
     books: &mut Books,
-    seq: Seq,
+    seq: TaskSeq,
     input: ResultId,
     answer: Answer,
     services: &mut Services,
@@ -168,7 +168,7 @@ pub(super) fn on_located(
 }
 
 /// Sends a ready task to a node. `best` has room for it.
-pub(super) fn place(books: &mut Books, seq: Seq, best: NodeId, services: &mut Services) {
+pub(super) fn place(books: &mut Books, seq: TaskSeq, best: NodeId, services: &mut Services) {
     if books.tasks.phase(seq) != Some(Phase::Ready) {
         return;
     }
@@ -194,10 +194,10 @@ pub(super) fn place(books: &mut Books, seq: Seq, best: NodeId, services: &mut Se
 }
 
 /// Sends after a placed task as much of its chain as can follow.
-pub(super) fn extend_lane(books: &mut Books, mut leader: Seq, services: &mut Services) {
+pub(super) fn extend_lane(books: &mut Books, mut leader: TaskSeq, services: &mut Services) {
     while let Some(task) = books.tasks.get(leader) {
         let waiting = task.outputs(leader).flat_map(|output| books.waiters.tasks(output));
-        let candidates: SmallVec<[Seq; FOLLOWER_CANDIDATES]> =
+        let candidates: SmallVec<[TaskSeq; FOLLOWER_CANDIDATES]> =
             waiting.take(FOLLOWER_CANDIDATES).copied().collect();
         match candidates.into_iter().find(|&candidate| follow(books, leader, candidate, services)) {
             Some(follower) => leader = follower,
@@ -207,7 +207,7 @@ pub(super) fn extend_lane(books: &mut Books, mut leader: Seq, services: &mut Ser
 }
 
 /// Sends a waiting task to follow the leader's attempt, if that will give it all that it lacks.
-fn follow(books: &mut Books, leader: Seq, seq: Seq, services: &mut Services) -> bool {
+fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Services) -> bool {
     let (Some(ahead), Some(task)) = (books.tasks.get(leader), books.tasks.get(seq)) else { return false };
     let (Some(Phase::Placed(node, attempt)), Some(Phase::Waiting { input })) = (ahead.phase(), task.phase())
     else {
@@ -226,7 +226,13 @@ fn follow(books: &mut Books, leader: Seq, seq: Seq, services: &mut Services) -> 
 }
 
 /// Looks at a task's inputs from the `from`th, taking the outputs of `leader` for granted.
-fn readiness(books: &Books, seq: Seq, from: usize, leader: Option<Seq>, services: &Services) -> Readiness {
+fn readiness(
+    books: &Books,
+    seq: TaskSeq,
+    from: usize,
+    leader: Option<TaskSeq>,
+    services: &Services,
+) -> Readiness {
     let task = books.tasks.get(seq).expect("it has a run");
     for (index, &input) in task.inputs().iter().enumerate().skip(from) {
         let failure = match books.results.own(input) {
@@ -261,7 +267,7 @@ fn failure_of(answer: &Answer, input: ResultId) -> Option<Arc<Failure>> {
     }
 }
 
-fn ask_for(books: &mut Books, seq: Seq, index: usize, services: &mut Services) {
+fn ask_for(books: &mut Books, seq: TaskSeq, index: usize, services: &mut Services) {
     let input = books.tasks.task(seq).inputs()[index];
     if books.results.own(input).is_some() {
         demand(books, input.seq, services);
@@ -280,7 +286,7 @@ fn ask_for(books: &mut Books, seq: Seq, index: usize, services: &mut Services) {
 }
 
 /// The size of the task's largest input, of those that few nodes have, and those nodes.
-fn near(books: &Books, seq: Seq) -> (u64, SmallVec<[NodeId; 2]>) {
+fn near(books: &Books, seq: TaskSeq) -> (u64, SmallVec<[NodeId; 2]>) {
     let task = books.tasks.get(seq).expect("it has a run");
     let places = task.inputs().iter().filter_map(|&input| match books.results.own(input) {
         Some(entry) => entry.stored().map(|stored| (stored.size, &stored.copies[..])),
@@ -296,9 +302,9 @@ fn near(books: &Books, seq: Seq) -> (u64, SmallVec<[NodeId; 2]>) {
 
 fn send(
     books: &mut Books,
-    seq: Seq,
+    seq: TaskSeq,
     node: NodeId,
-    leader: Option<(Seq, AttemptId)>,
+    leader: Option<(TaskSeq, AttemptId)>,
     services: &mut Services,
 ) {
     let id = services.placement.new_attempt();
@@ -326,25 +332,25 @@ fn send(
         match (answer.map(|answer| services.route(answer, node)), leader) {
             (Some(Answer::Inline(bytes)), _) => Input::Inline(bytes),
             (Some(Answer::Stored(location)), _) => Input::Stored(location),
-            (None, Some((leader, _))) => Input::Followed((input.seq.0 - leader.0) as u32),
+            (None, Some((leader, _))) => Input::Followed(leader.index_of(input.seq)),
             (answer, _) => unreachable!("{input:?} was ready, and is now {answer:?}"),
         }
     });
     let attempt = Attempt {
         inputs: inputs.collect(),
         id,
-        task: books.results.owner.result(seq),
+        task: books.results.owner.task(seq),
         template: task.template.id,
         args: task.args.clone(),
         follows: leader.map(|(_, attempt)| attempt),
         is_sole_reader,
         rank: task.rank(),
     };
-    services.cx.note(attempt.task, Happening::SentTo(node));
+    services.cx.note_task(attempt.task, Happening::SentTo(node));
     services.placement.send(node, attempt, &task.template, is_second, &mut services.cx);
 }
 
-fn is_sole_reader(books: &Books, leader: Seq, follower: &Task) -> bool {
+fn is_sole_reader(books: &Books, leader: TaskSeq, follower: &Task) -> bool {
     let mut inputs = SmallVec::<[_; SMALL_FAN_IN]>::from_slice(follower.inputs());
     inputs.sort_unstable();
     let mut outputs = books.tasks.get(leader).into_iter().flat_map(|task| task.outputs(leader));
@@ -355,8 +361,10 @@ fn is_sole_reader(books: &Books, leader: Seq, follower: &Task) -> bool {
 }
 
 /// The ready tasks whose outputs will meet this one's in a small fan-in.
-fn companions(books: &Books, seq: Seq) -> SmallVec<[Seq; SMALL_FAN_IN]> {
-    let Some(consumer) = books.waiters.tasks(seq).first().and_then(|&task| books.tasks.get(task)) else {
+fn companions(books: &Books, seq: TaskSeq) -> SmallVec<[TaskSeq; SMALL_FAN_IN]> {
+    let Some(consumer) =
+        books.waiters.tasks(seq.first_output()).first().and_then(|&task| books.tasks.get(task))
+    else {
         return SmallVec::new();
     };
     if consumer.inputs().len() > SMALL_FAN_IN {

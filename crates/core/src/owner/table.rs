@@ -20,7 +20,7 @@ use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message, Need,
     NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes,
-    Stop, Template, Time,
+    Stop, TaskSeq, Template, Time,
 };
 
 /// A chain is measured no further than this.
@@ -61,15 +61,15 @@ impl Owner {
     pub fn submit(&mut self, call: Call, template: Arc<Template>, depth: u16, services: &mut Services) {
         let (seq, site, returns, books) = (call.seq, call.site, template.returns, &mut self.books);
         books.sites.progress(site).submitted += 1;
-        services.cx.note(books.results.owner.result(seq), Happening::Submitted { site, returns });
+        services.cx.note_task(books.results.owner.task(seq), Happening::Submitted { site, returns });
         books.tasks.insert(call, template, depth, &mut books.results);
         for index in 0..returns {
-            books.results.insert(seq.nth(index as usize), Entry::new(Some(index), site));
-            self.creator.add_handle(seq.nth(index as usize));
+            books.results.insert(seq.output(index as usize), Entry::new(Some(index), site));
+            self.creator.add_handle(seq.output(index as usize));
         }
         books.tasks.begin_run(seq, RunKind::First, &mut books.results, services);
         starting::advance(books, seq, services);
-        self.next_seq = self.next_seq.max(seq.nth(returns as usize));
+        self.next_seq = self.next_seq.max(seq.output(returns as usize));
     }
 
     pub fn put(&mut self, seq: Seq, site: SiteId, sealed: Sealed, services: &mut Services) {
@@ -169,25 +169,25 @@ impl Owner {
     }
 
     /// How many tasks wait one upon another behind this one, counting only so far.
-    pub fn links_behind(&self, task: Seq) -> usize {
-        let next = |&task: &Seq| self.books.waiters.tasks(task).first().copied();
+    pub fn links_behind(&self, task: TaskSeq) -> usize {
+        let next = |&task: &TaskSeq| self.books.waiters.tasks(task.first_output()).first().copied();
         std::iter::successors(next(&task), next).take(LINKS_COUNTED).count()
     }
 
     /// How many outputs the task has, if it is still known.
-    pub fn returns_of(&self, task: Seq) -> Option<usize> {
+    pub fn returns_of(&self, task: TaskSeq) -> Option<usize> {
         Some(self.books.tasks.get(task)?.template.returns as usize)
     }
 
-    pub fn is_ready(&self, task: Seq) -> bool {
+    pub fn is_ready(&self, task: TaskSeq) -> bool {
         self.books.tasks.phase(task) == Some(Phase::Ready)
     }
 
-    pub fn place(&mut self, task: Seq, best: NodeId, services: &mut Services) {
+    pub fn place(&mut self, task: TaskSeq, best: NodeId, services: &mut Services) {
         starting::place(&mut self.books, task, best, services);
     }
 
-    pub fn on_located(&mut self, task: Seq, input: ResultId, answer: Answer, services: &mut Services) {
+    pub fn on_located(&mut self, task: TaskSeq, input: ResultId, answer: Answer, services: &mut Services) {
         starting::on_located(&mut self.books, task, input, answer, services);
     }
 
@@ -203,14 +203,17 @@ impl Owner {
         } else {
             Happening::ended(runner, &outcome)
         };
-        services.cx.note(ended.task, what);
+        services.cx.note_task(ended.task, what);
         ending::on_ended(&mut self.books, runner, ended, outcome, services);
     }
 
     /// Runs elsewhere a task whose attempt is on a suspect. Whichever ends first will count.
-    pub fn abandon(&mut self, runner: NodeId, attempt: AttemptId, task: Seq, cx: &mut Context) {
+    pub fn abandon(&mut self, runner: NodeId, attempt: AttemptId, task: TaskSeq, cx: &mut Context) {
         if self.books.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
-            cx.note(self.name(task), Happening::Setback(runner, Setback::NodeSilent));
+            cx.note_task(
+                self.books.results.owner.task(task),
+                Happening::Setback(runner, Setback::NodeSilent),
+            );
             starting::restart(&mut self.books, task);
             cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
         }
@@ -219,7 +222,7 @@ impl Owner {
     /// The owner's node is listed for the handles in an output, or has been refused one.
     pub fn on_listed(
         &mut self,
-        task: Seq,
+        task: TaskSeq,
         attempt: AttemptId,
         freed: Option<ResultId>,
         services: &mut Services,
@@ -256,7 +259,7 @@ impl Owner {
     /// A borrowed input that is to have a stand-in has arrived, or will not. The caller ends the pin.
     pub fn on_input_fetched(
         &mut self,
-        task: Seq,
+        task: TaskSeq,
         attempt: AttemptId,
         has_arrived: bool,
         services: &mut Services,
@@ -301,7 +304,7 @@ impl Owner {
         copies::on_node_lost(&mut self.books, node, services);
     }
 
-    pub(super) fn prolong_cover(&mut self, task: Seq, services: &mut Services) {
+    pub(super) fn prolong_cover(&mut self, task: TaskSeq, services: &mut Services) {
         self.books.tasks.prolong_cover(task, &mut self.books.results, services);
     }
 
@@ -396,11 +399,11 @@ impl Owner {
         self.books.results.is_held(seq)
     }
 
-    pub fn is_pending(&self, task: Seq) -> bool {
+    pub fn is_pending(&self, task: TaskSeq) -> bool {
         self.books.tasks.phase(task).is_some()
     }
 
-    pub(super) fn inputs_of(&self, task: Seq) -> &[ResultId] {
+    pub(super) fn inputs_of(&self, task: TaskSeq) -> &[ResultId] {
         self.books.tasks.get(task).map_or(&[], |task| task.inputs())
     }
 

@@ -15,7 +15,7 @@ use super::seq_map::SeqMap;
 use crate::context::Services;
 use crate::timing::SLACK;
 use crate::{
-    Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Template, Time,
+    Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, TaskSeq, Template, Time,
 };
 
 /// A chain that never ends must not stay ahead of everything else for ever.
@@ -26,6 +26,7 @@ const OVERHEAD_BYTES: u64 = 280;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tasks {
+    /// By their first outputs.
     all: SeqMap<Task>,
     bytes: u64,
     /// The code of a template that has been defined since the last call.
@@ -33,7 +34,7 @@ pub(super) struct Tasks {
     /// How many of them are covering.
     covering: usize,
     /// The covers of attempts that died with their node, and when each ends.
-    prolonged: VecDeque<(Time, Seq)>,
+    prolonged: VecDeque<(Time, TaskSeq)>,
 }
 
 #[derive(Clone, Debug)]
@@ -117,8 +118,8 @@ impl Task {
         &self.handles
     }
 
-    pub fn outputs(&self, first: Seq) -> impl Iterator<Item = Seq> + use<> {
-        (0..self.template.returns as usize).map(move |index| first.nth(index))
+    pub fn outputs(&self, seq: TaskSeq) -> impl Iterator<Item = Seq> + use<> {
+        (0..self.template.returns as usize).map(move |index| seq.output(index))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -141,8 +142,8 @@ impl Task {
 
     /// A task that is the first to wait for another's output stands in line with that one. So work that has
     /// begun is finished, and its values freed, before more is begun, in whatever order it was submitted.
-    pub fn seniority(&self, seq: Seq) -> Seq {
-        Seq(seq.0 - u64::from(self.head_start))
+    pub fn seniority(&self, seq: TaskSeq) -> Seq {
+        Seq(seq.first_output().0 - u64::from(self.head_start))
     }
 
     /// Whether it is remembered only because one of its results depends on it.
@@ -151,7 +152,7 @@ impl Task {
     }
 
     /// The call that would make it again.
-    pub fn call(&self, seq: Seq) -> Call {
+    pub fn call(&self, seq: TaskSeq) -> Call {
         let (inputs, carried) = self.handles.split_at(self.inputs as usize);
         let (template, args) = (self.template.id, self.args.clone());
         Call { seq, site: self.site, template, args, inputs: inputs.into(), carried: carried.into() }
@@ -185,7 +186,7 @@ impl Tasks {
         }
         let (dependents, handles) = (template.returns, handles.into());
         self.all.insert(
-            call.seq,
+            call.seq.first_output(),
             Task {
                 template,
                 args: call.args,
@@ -205,7 +206,7 @@ impl Tasks {
 
     /// Makes a task that has a run read these results of its owner's in place of borrowed inputs. It goes on
     /// holding the borrowed ones for as long as it covers an attempt.
-    pub fn substitute(&mut self, seq: Seq, stand_ins: &Map<ResultId, Seq>, results: &mut Results) {
+    pub fn substitute(&mut self, seq: TaskSeq, stand_ins: &Map<ResultId, Seq>, results: &mut Results) {
         let task = self.task(seq);
         let mut handles = std::mem::take(&mut task.handles).into_vec();
         for index in 0..task.inputs as usize {
@@ -222,7 +223,7 @@ impl Tasks {
     /// Gives a task other handles in place of those it has. All of them are its owner's.
     pub fn replace_handles(
         &mut self,
-        seq: Seq,
+        seq: TaskSeq,
         inputs: Vec<ResultId>,
         carried: Vec<ResultId>,
         results: &mut Results,
@@ -245,25 +246,25 @@ impl Tasks {
         self.bytes / self.all.len().max(1) as u64
     }
 
-    pub fn get(&self, seq: Seq) -> Option<&Task> {
-        self.all.get(seq)
+    pub fn get(&self, seq: TaskSeq) -> Option<&Task> {
+        self.all.get(seq.first_output())
     }
 
     /// A task that is held or depended on.
-    pub fn task(&mut self, seq: Seq) -> &mut Task {
-        self.all.get_mut(seq).unwrap_or_else(|| panic!("task {seq:?} has been forgotten"))
+    pub fn task(&mut self, seq: TaskSeq) -> &mut Task {
+        self.all.get_mut(seq.first_output()).unwrap_or_else(|| panic!("task {seq:?} has been forgotten"))
     }
 
     /// The run of a task that has one.
-    pub fn run(&mut self, seq: Seq) -> &mut Run {
+    pub fn run(&mut self, seq: TaskSeq) -> &mut Run {
         self.task(seq).run.as_mut().unwrap_or_else(|| panic!("task {seq:?} has no run"))
     }
 
-    pub fn phase(&self, seq: Seq) -> Option<Phase> {
+    pub fn phase(&self, seq: TaskSeq) -> Option<Phase> {
         self.get(seq)?.phase()
     }
 
-    pub fn begin_run(&mut self, seq: Seq, kind: RunKind, results: &mut Results, services: &mut Services) {
+    pub fn begin_run(&mut self, seq: TaskSeq, kind: RunKind, results: &mut Results, services: &mut Services) {
         let run = Run {
             phase: Phase::Waiting { input: 0 },
             is_rebuild: kind == RunKind::Rebuild,
@@ -284,7 +285,7 @@ impl Tasks {
         self.cover(seq, results, services);
     }
 
-    pub fn cover(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {
+    pub fn cover(&mut self, seq: TaskSeq, results: &mut Results, services: &mut Services) {
         let task = self.task(seq);
         task.covers += 1;
         let is_first = task.covers == 1;
@@ -297,7 +298,7 @@ impl Tasks {
         self.covering += usize::from(is_first);
     }
 
-    pub fn uncover(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {
+    pub fn uncover(&mut self, seq: TaskSeq, results: &mut Results, services: &mut Services) {
         let task = self.task(seq);
         task.covers -= 1;
         let is_last = task.covers == 0;
@@ -318,7 +319,7 @@ impl Tasks {
     }
 
     /// Covers a task for the slack, if it was given any handle that it could hand on.
-    pub fn prolong_cover(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {
+    pub fn prolong_cover(&mut self, seq: TaskSeq, results: &mut Results, services: &mut Services) {
         let task = self.task(seq);
         let is_bare = |&input: &ResultId| results.own(input).is_some_and(|entry| entry.inner.is_none());
         if task.handles.len() > task.inputs().len() || !task.inputs().iter().all(is_bare) {
@@ -340,7 +341,7 @@ impl Tasks {
     }
 
     /// One of its results is gone, or is now kept.
-    pub fn lose_dependent(&mut self, seq: Seq, results: &mut Results) {
+    pub fn lose_dependent(&mut self, seq: TaskSeq, results: &mut Results) {
         self.task(seq).dependents -= 1;
         self.forget_if_unneeded(seq, results);
     }
@@ -351,16 +352,18 @@ impl Tasks {
         let leaders = call.inputs.iter().filter(is_first).filter_map(|input| results.task_of(input.seq));
         let latest = leaders.filter_map(|leader| Some(self.get(leader)?.seniority(leader))).max();
 
-        latest.map_or(0, |latest| call.seq.0.saturating_sub(latest.0).min(HEAD_START_LIMIT) as u32)
+        latest.map_or(0, |latest| {
+            call.seq.first_output().0.saturating_sub(latest.0).min(HEAD_START_LIMIT) as u32
+        })
     }
 
-    fn forget_if_unneeded(&mut self, seq: Seq, results: &mut Results) {
+    fn forget_if_unneeded(&mut self, seq: TaskSeq, results: &mut Results) {
         let task = self.task(seq);
         if task.covers > 0 || task.dependents > 0 {
             return;
         }
         self.bytes -= task.bytes();
-        for handle in self.all.remove(seq).expect("it was just found").handles {
+        for handle in self.all.remove(seq.first_output()).expect("it was just found").handles {
             if results.own(handle).is_some() {
                 results.unretain(handle.seq);
             }
@@ -373,13 +376,13 @@ impl Tasks {
         holding.flat_map(|(_, task)| &task.handles).copied().filter(|&handle| results.own(handle).is_none())
     }
 
-    /// The first task from this number on.
+    /// The lowest first output of any task, from this number on.
     pub fn next_from(&self, seq: Seq) -> Option<Seq> {
         self.all.next_from(seq)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Seq, &Task)> {
-        self.all.iter()
+    pub fn iter(&self) -> impl Iterator<Item = (TaskSeq, &Task)> {
+        self.all.iter().map(|(first, task)| (TaskSeq::of_first_output(first), task))
     }
 
     pub fn len(&self) -> usize {
@@ -392,9 +395,9 @@ impl Tasks {
 
     pub fn validate(&self, results: &Results) {
         assert_eq!(self.all.iter().filter(|(_, task)| task.is_covering()).count(), self.covering);
-        for (seq, task) in self.all.iter() {
+        for (seq, task) in self.iter() {
             let dependents = task.outputs(seq).filter(|&output| results.task_of(output) == Some(seq)).count();
-            assert_eq!(dependents, task.dependents as usize, "{:?}: {task:?}", results.owner.result(seq));
+            assert_eq!(dependents, task.dependents as usize, "{:?}: {task:?}", results.owner.task(seq));
             assert!(
                 task.covers > 0 || (task.dependents > 0 && task.run.is_none()),
                 "{seq:?} has leaked: {task:?}"

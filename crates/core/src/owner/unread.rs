@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::books::Books;
 use crate::context::{Context, Services};
-use crate::{Cause, Failure, JobId, Message, ResultId, Seq, Warning};
+use crate::{Cause, Failure, JobId, Message, ResultId, Seq, TaskSeq, Warning};
 
 /// One owner's. It is empty unless a held result has failed.
 #[derive(Clone, Debug, Default)]
@@ -62,7 +62,7 @@ impl Tracked {
 }
 
 /// A task's run is about to end with this failure.
-pub(super) fn on_failed(books: &mut Books, seq: Seq, failure: &Arc<Failure>, services: &mut Services) {
+pub(super) fn on_failed(books: &mut Books, seq: TaskSeq, failure: &Arc<Failure>, services: &mut Services) {
     let Books { results, tasks, unread, .. } = books;
     let run = tasks.run(seq);
     // A rebuild runs only because somebody is reading.
@@ -80,7 +80,7 @@ pub(super) fn on_failed(books: &mut Books, seq: Seq, failure: &Arc<Failure>, ser
 
 /// A task fails because an input has. Its own results now answer for all its inputs: otherwise a program that
 /// reads the error of a sum would still be warned of each of the other terms that failed.
-pub(super) fn on_inherited(books: &mut Books, seq: Seq, failure: &Failure, cx: &mut Context) {
+pub(super) fn on_inherited(books: &mut Books, seq: TaskSeq, failure: &Failure, cx: &mut Context) {
     if failure.cause == Cause::Cancelled {
         return;
     }

@@ -12,7 +12,7 @@ use super::tasks::{Phase, Task};
 use crate::memoirs::{Calendar, History};
 use crate::{
     Condition, Cursor, Dossier, Happening, Holding, JobId, Page, Progress, Recipe, ResultId, Seq, Set, Site,
-    Sketch, Step, Stock, Use, UseKind, Volume,
+    Sketch, Step, Stock, TaskSeq, Use, UseKind, Volume,
 };
 
 /// How many entries and handles one page looks at.
@@ -58,7 +58,7 @@ impl Owners {
                 found.entry((example.owner, kind, site)).or_insert_with(first).count += 1;
             };
             let mut work = 0;
-            if let Some(task) = books.tasks.get(seq) {
+            if let Some(task) = books.tasks.get(TaskSeq::of_first_output(seq)) {
                 let kind = if task.is_covering() { UseKind::PendingTask } else { UseKind::Recipe };
                 task.handles().iter().filter(|&&each| each == result).for_each(|_| count(kind, task.site));
                 work += task.handles().len();
@@ -177,7 +177,7 @@ fn sketch(books: &Books, result: ResultId) -> Option<Sketch> {
         let is_packed = task.inputs().first().is_some_and(|input| is_pack(input.seq));
         let inputs = if is_packed { &[] } else { task.inputs() };
         Some(Recipe {
-            task: result.owner.result(seq),
+            task: result.owner.task(seq),
             name: task.template.name.clone(),
             needs: task.template.needs.clone(),
             inputs: inputs.iter().take(INPUTS).copied().collect(),

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::results::Results;
 use crate::context::{Context, Services};
-use crate::{Answer, Map, Message, Need, NodeId, Refusal, Seq, Set};
+use crate::{Answer, Map, Message, Need, NodeId, Refusal, Seq, Set, TaskSeq};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Waiters {
@@ -21,7 +21,7 @@ pub(super) struct Waiters {
 
 #[derive(Clone, Debug, Default)]
 struct Waiting {
-    tasks: SmallVec<[Seq; 2]>,
+    tasks: SmallVec<[TaskSeq; 2]>,
     nodes: SmallVec<[(NodeId, Need); 1]>,
 }
 
@@ -29,13 +29,13 @@ struct Waiting {
 pub(super) struct Changed {
     pub seq: Seq,
     /// The tasks that should look at their inputs again.
-    pub tasks: SmallVec<[Seq; 2]>,
+    pub tasks: SmallVec<[TaskSeq; 2]>,
     /// Whether some node still waits for its value.
     pub is_wanted: bool,
 }
 
 impl Waiters {
-    pub fn add_task(&mut self, seq: Seq, task: Seq) {
+    pub fn add_task(&mut self, seq: Seq, task: TaskSeq) {
         let tasks = &mut self.by_result.entry(seq).or_default().tasks;
         if tasks.last() != Some(&task) {
             tasks.push(task);
@@ -50,7 +50,7 @@ impl Waiters {
         self.stranded.insert(seq);
     }
 
-    pub fn tasks(&self, seq: Seq) -> &[Seq] {
+    pub fn tasks(&self, seq: Seq) -> &[TaskSeq] {
         self.by_result.get(&seq).map_or(&[], |waiting| &waiting.tasks)
     }
 

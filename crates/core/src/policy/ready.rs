@@ -15,7 +15,7 @@ use std::sync::Arc;
 use rustc_hash::FxHasher;
 
 use crate::timing::WARN_UNPLACEABLE_AFTER;
-use crate::{JobId, ProcessId, Rank, Resources, Seq, Template, Time};
+use crate::{JobId, ProcessId, Rank, Resources, Seq, TaskSeq, Template, Time};
 
 /// Chains that differ by less keep their order. A tree's branches are all shorter, so it stays depth first.
 const LINKS_THAT_MATTER: usize = 10;
@@ -30,7 +30,7 @@ pub(crate) struct Ticket {
     /// How long a chain it heads, coarsely. Zero until it has been measured.
     pub length: u8,
     pub seniority: Reverse<Seq>,
-    pub task: Reverse<Seq>,
+    pub task: Reverse<TaskSeq>,
     pub owner: ProcessId,
     pub is_measured: bool,
     /// The size of a value of this task's that has proved too large for some node's store, or zero.
@@ -237,7 +237,7 @@ mod tests {
             rank: Rank { depth, ..Rank::default() },
             length: 0,
             seniority: Reverse(Seq(task)),
-            task: Reverse(Seq(task)),
+            task: Reverse(TaskSeq::of_first_output(Seq(task))),
             owner: ProcessId::DRIVER,
             is_measured: false,
             store_bytes: 0,
@@ -250,7 +250,7 @@ mod tests {
 
     fn drain(ready: &mut Ready) -> Vec<u64> {
         let Some((id, _)) = ready.queues().next() else { return Vec::new() };
-        std::iter::from_fn(|| ready.pop(id)).map(|task| task.ticket.task.0.0).collect()
+        std::iter::from_fn(|| ready.pop(id)).map(|task| task.ticket.task.0.first_output().0).collect()
     }
 
     fn memory(amount: u64) -> Resources {
@@ -262,7 +262,10 @@ mod tests {
         let mut ready = Ready::default();
         let ids: Vec<_> = (0..4).map(|task| push(&mut ready, task, 0, Resources::cpus(1))).collect();
         ready.pop(ids[0]);
-        ready.put_long_chains_first(last, |ticket| if ticket.task.0 == Seq(3) { links } else { 0 });
+        ready.put_long_chains_first(
+            last,
+            |ticket| if ticket.task.0.first_output() == Seq(3) { links } else { 0 },
+        );
         drain(&mut ready)
     }
 

@@ -262,7 +262,7 @@ impl Runner {
     }
 
     pub fn explain(&self, result: ResultId) -> impl Iterator<Item = String> {
-        let slots = self.slots.find(|_, slot| slot.attempt.task == result).into_iter();
+        let slots = self.slots.find(|_, slot| slot.attempt.task.first_output() == result).into_iter();
         slots
             .filter_map(|id| self.slots.get(id))
             .map(|slot| format!("{:?} is here: {:?}", slot.attempt.id, slot.stage))

@@ -34,14 +34,15 @@ pub(super) fn store(
     let (task, job) = (slot.attempt.task, slot.template.job.id);
     match ending {
         Ending::Returned { outputs, loaded_names, ran_us } => {
-            store_all(process, task, job, outputs, services).map_or_else(Outcome::NoRoom, |outputs| {
-                Outcome::Returned {
+            store_all(process, task.first_output(), job, outputs, services).map_or_else(
+                Outcome::NoRoom,
+                |outputs| Outcome::Returned {
                     outputs,
                     reach: if loaded_names { Reach::Names } else { slot.reach },
                     ran_us: ran_us.max(1),
                     took_us: slot.delay_us.map(|delay_us| delay_us.saturating_add(took_us)),
-                }
-            })
+                },
+            )
         }
         Ending::Raised { summary, exception, retry } => {
             // With no room for the exception, its summary is more use to the reader than word of a full store.

@@ -5,7 +5,7 @@
 use smallvec::SmallVec;
 
 use super::SlotId;
-use crate::{Map, Output, ResultId};
+use crate::{Map, Output, TaskId};
 
 /// A generation ends at each tick, or when it has this many attempts.
 const GENERATION: usize = 1024;
@@ -14,13 +14,13 @@ pub(super) type Outputs = SmallVec<[Output; 1]>;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Recent {
-    newer: Map<SlotId, (ResultId, Outputs)>,
-    older: Map<SlotId, (ResultId, Outputs)>,
+    newer: Map<SlotId, (TaskId, Outputs)>,
+    older: Map<SlotId, (TaskId, Outputs)>,
 }
 
 impl Recent {
     /// Notes the end of a task's attempt, with its outputs if they may be followed.
-    pub fn note(&mut self, id: SlotId, task: ResultId, outputs: Option<&Outputs>) {
+    pub fn note(&mut self, id: SlotId, task: TaskId, outputs: Option<&Outputs>) {
         if self.newer.len() >= GENERATION {
             self.age();
         }
@@ -29,7 +29,7 @@ impl Recent {
         }
     }
 
-    pub fn take(&mut self, id: SlotId) -> Option<(ResultId, Outputs)> {
+    pub fn take(&mut self, id: SlotId) -> Option<(TaskId, Outputs)> {
         self.newer.remove(&id).or_else(|| self.older.remove(&id))
     }
 

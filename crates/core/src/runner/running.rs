@@ -9,7 +9,7 @@ use super::Runner;
 use super::demand::Activity;
 use crate::context::Context;
 use crate::reads::ReadId;
-use crate::{Caller, ProcessId, Rank, Reach, RequestId, ResultId, Seq, Time};
+use crate::{Caller, ProcessId, Rank, Reach, RequestId, ResultId, TaskSeq, Time};
 
 /// What a task has been blocked on for this long is hurried, and again after each longer pause.
 const HURRY_AFTER: Duration = Duration::from_millis(100);
@@ -17,7 +17,7 @@ const HURRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 impl Runner {
     /// Notes a call that a process makes, and returns the new task's depth.
-    pub fn on_submit(&mut self, process: ProcessId, task: Seq, caller: Caller) -> u16 {
+    pub fn on_submit(&mut self, process: ProcessId, task: TaskSeq, caller: Caller) -> u16 {
         let Some(worker) = self.pool.get_mut(process) else { return 0 };
         let Some(parent) = worker.running() else { return 1 };
         if caller == Caller::Task {

@@ -13,7 +13,7 @@ use crate::store::Taker;
 use crate::vocabulary::require;
 use crate::{
     Attempt, AttemptId, Body, CopyId, Input, Location, NodeId, Outcome, Output, ProcessId, Reach, ResultId,
-    Template, Time, View, Violation,
+    TaskId, Template, Time, View, Violation,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -134,18 +134,17 @@ impl Slot {
     }
 
     /// Takes the leader's outputs as inputs. That fails if one of them has already left the store.
-    pub fn meet(&mut self, leader: ResultId, outputs: &[Output], services: &mut Services) -> Leader {
+    pub fn meet(&mut self, leader: TaskId, outputs: &[Output], services: &mut Services) -> Leader {
         if self.pin_followed(leader, outputs, services).is_some() { Leader::Met } else { Leader::Failed }
     }
 
-    fn pin_followed(&mut self, leader: ResultId, outputs: &[Output], services: &mut Services) -> Option<()> {
+    fn pin_followed(&mut self, leader: TaskId, outputs: &[Output], services: &mut Services) -> Option<()> {
         for (input, view) in self.attempt.inputs.iter().zip(&mut self.views) {
             let &Input::Followed(index) = input else { continue };
             *view = Some(match outputs.get(index as usize)?.body {
                 Body::Inline(ref bytes) => View::Inline(bytes.clone()),
                 Body::Stored { checksum, .. } => {
-                    let copy =
-                        CopyId { result: leader.owner.result(leader.seq.nth(index as usize)), checksum };
+                    let copy = CopyId { result: leader.output(index as usize), checksum };
                     match self.stage {
                         // Its worker goes straight on with the bytes that it has just written, wherever they are.
                         Stage::Assigned(_) => services.store.view_in_place(copy)?,

@@ -4,7 +4,7 @@ use super::Runner;
 use super::slot::{Slot, Stage};
 use super::worker::{State, Worker};
 use crate::memoirs::{Calendar, Stint};
-use crate::{AttemptStage, Ending, Label, ProcessId, ResultId, Span, SpanEnd};
+use crate::{AttemptStage, Ending, Label, ProcessId, Span, SpanEnd, TaskId};
 
 impl Runner {
     pub fn running_name(&self, process: ProcessId) -> Option<String> {
@@ -20,7 +20,7 @@ impl Runner {
         })
     }
 
-    pub fn stage_of(&self, task: ResultId, calendar: Calendar) -> Option<AttemptStage> {
+    pub fn stage_of(&self, task: TaskId, calendar: Calendar) -> Option<AttemptStage> {
         let id = self.slots.find(|_, slot| slot.attempt.task == task).into_iter().max()?;
         Some(match self.slots.get(id)?.stage {
             Stage::Following => AttemptStage::Following,

@@ -13,7 +13,7 @@ use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::{
     Argument, Assignment, Defined, Definition, Effect, Extent, Input, Job, NodeId, Payload, ProcessId, Reply,
-    RequestId, ResultId, Sealed, Seq, Template, Time,
+    RequestId, ResultId, Sealed, TaskSeq, Template, Time,
 };
 
 /// A new worker's tasks are taken to be this long, and no longer task counts for more than ten times it.
@@ -35,7 +35,7 @@ pub(super) struct Worker {
     /// When to hurry what those reads wait for.
     pub hurry_at: Time,
     /// The tasks that the running task has submitted.
-    pub children: Vec<Seq>,
+    pub children: Vec<TaskSeq>,
     /// How many of its line it has finished since it was doomed.
     pub finished_late: usize,
     pub is_revoking: bool,

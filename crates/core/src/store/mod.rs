@@ -44,8 +44,8 @@ use crate::runner::SlotId;
 use crate::vocabulary::check_size;
 use crate::{
     AttemptId, Blob, CopyId, DiskError, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId,
-    OwnerId, ProcessId, RequestId, ResultId, Round, Seq, Shelved, Sizes, StoreFull, Time, TransferId,
-    Upstream, Usage, View, Wanted,
+    OwnerId, ProcessId, RequestId, ResultId, Round, Shelved, Sizes, StoreFull, TaskId, TaskSeq, Time,
+    TransferId, Upstream, Usage, View, Wanted,
 };
 
 /// Who wants a copy pinned on this node.
@@ -68,7 +68,7 @@ pub(crate) enum Taker {
     },
     /// A local owner, whose task has an output that waits for this input.
     StandIn {
-        task: ResultId,
+        task: TaskId,
         attempt: AttemptId,
     },
     /// A local owner, which will read the recipes in it.
@@ -96,7 +96,7 @@ impl Taker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Keeping {
     /// It could not be rebuilt, and is not ready until it is kept.
-    Output { task: Seq, attempt: AttemptId },
+    Output { task: TaskSeq, attempt: AttemptId },
     /// So that its recipe can go.
     Cut { size: u64 },
     /// It was kept already, but that copy was damaged.
@@ -517,7 +517,7 @@ mod tests {
     use super::*;
     use crate::fixtures::at_ms;
     use crate::timing::{SUSPECT_AFTER, TICK};
-    use crate::{Checksum, Incarnation, Member, Peer, Time};
+    use crate::{Checksum, Incarnation, Member, Peer, Seq, Time};
 
     #[test]
     fn a_download_that_has_just_begun_is_not_reported_though_its_source_crawls() {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, Cancellation, CopyId, Extent, Failure, Job, NodeId, OwnerId, ProcessId, Refusal, RequestId,
-    ResultId, Sealed, Seq, Site, SiteId, StoreFull, Template, TemplateId, View, Warning,
+    ResultId, Sealed, Seq, Site, SiteId, StoreFull, TaskId, TaskSeq, Template, TemplateId, View, Warning,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -89,8 +89,8 @@ pub struct Wanter {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Call {
-    /// The first of `template.returns` unused numbers. The process holds each of those results once.
-    pub seq: Seq,
+    /// Its outputs take `template.returns` unused numbers. The process holds each of those results once.
+    pub seq: TaskSeq,
     pub template: TemplateId,
     pub site: SiteId,
     /// Only Python reads it.
@@ -166,7 +166,7 @@ pub struct Printed {
     pub pid: u32,
     pub task: String,
     /// That of the task, unless none was running.
-    pub id: Option<ResultId>,
+    pub id: Option<TaskId>,
     pub to_stderr: bool,
     /// Whether the driver shows it. Its node logs it in any case.
     pub to_driver: bool,
@@ -240,7 +240,7 @@ pub enum Got {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Assignment {
     pub turn: u64,
-    pub task: ResultId,
+    pub task: TaskId,
     pub template: TemplateId,
     pub args: Blob,
     /// One for each of the call's inputs.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checksum, Exit, Failure, JobId, NodeId, Resources, ResultId};
+use crate::{Checksum, Exit, Failure, JobId, NodeId, Resources, ResultId, TaskId};
 
 /// Microseconds since 1970, by the clock of the node that says so. It is only ever shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -67,7 +67,7 @@ pub enum Condition {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recipe {
-    pub task: ResultId,
+    pub task: TaskId,
     pub name: String,
     pub needs: Resources,
     /// The first few.

@@ -24,7 +24,7 @@ id! {
     ProcessId(u32)
 }
 id! {
-    /// A result's number, chosen by its owner. A task is named by that of its first result.
+    /// A result's number, chosen by its owner.
     Seq(u64)
 }
 id! {
@@ -93,6 +93,10 @@ impl OwnerId {
     pub fn result(self, seq: Seq) -> ResultId {
         ResultId { owner: self, seq }
     }
+
+    pub fn task(self, seq: TaskSeq) -> TaskId {
+        TaskId { owner: self, seq }
+    }
 }
 
 /// What a handle names.
@@ -103,16 +107,63 @@ pub struct ResultId {
 }
 
 impl Seq {
-    /// The number of a task's `index`th result.
+    /// The number that comes `index` after this one.
     pub fn nth(self, index: usize) -> Self {
         Self(self.0 + index as u64)
     }
 }
 
-impl ResultId {
-    /// The name of the exception that this task raises. No process chooses so high a number.
-    pub fn exception(self) -> Self {
-        self.owner.result(Seq(self.seq.0 | 1 << 62))
+/// A task's number among its owner's. It is that of its first output, and the others follow on from there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskSeq(Seq);
+
+impl TaskSeq {
+    pub const fn of_first_output(first: Seq) -> Self {
+        Self(first)
+    }
+
+    /// The task whose `index`th output this is.
+    pub fn of_output(output: Seq, index: u32) -> Self {
+        Self(Seq(output.0 - u64::from(index)))
+    }
+
+    pub const fn first_output(self) -> Seq {
+        self.0
+    }
+
+    pub fn output(self, index: usize) -> Seq {
+        self.0.nth(index)
+    }
+
+    /// Which of the task's outputs this is. It must be one of them.
+    pub fn index_of(self, output: Seq) -> u32 {
+        (output.0 - self.0.0) as u32
+    }
+}
+
+/// One call of a remote function, however often it runs. It prints as its first output does.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    pub owner: OwnerId,
+    pub seq: TaskSeq,
+}
+
+impl TaskId {
+    pub const fn of_first_output(first: ResultId) -> Self {
+        Self { owner: first.owner, seq: TaskSeq::of_first_output(first.seq) }
+    }
+
+    pub fn first_output(self) -> ResultId {
+        self.owner.result(self.seq.first_output())
+    }
+
+    pub fn output(self, index: usize) -> ResultId {
+        self.owner.result(self.seq.output(index))
+    }
+
+    /// The name of the exception that it raises. No process chooses so high a number.
+    pub fn exception(self) -> ResultId {
+        self.owner.result(Seq(self.seq.first_output().0 | 1 << 62))
     }
 }
 
@@ -165,6 +216,18 @@ impl FromStr for ResultId {
 impl fmt::Debug for ResultId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:x}.{}#{}", self.owner.node.0, self.owner.process.0, self.seq.0)
+    }
+}
+
+impl fmt::Display for TaskId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(&self.first_output(), f)
+    }
+}
+
+impl fmt::Debug for TaskId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Debug::fmt(&self.first_output(), f)
     }
 }
 

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, Dossier, JobId, Moment, Newest, OwnerId, Printed, ProcessId, ResultId, Seq, Site, Window,
+    Checksum, Dossier, JobId, Moment, Newest, OwnerId, Printed, ProcessId, ResultId, Seq, Site, TaskId,
+    Window,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +28,7 @@ pub enum Question {
     /// What the node has of a result, given the task and the value that its owner has named.
     Presence {
         result: ResultId,
-        task: ResultId,
+        task: TaskId,
         checksum: Option<Checksum>,
     },
     Uses(ResultId, Cursor),
@@ -199,7 +200,7 @@ pub struct Effort {
 /// One attempt's time on a worker, as the worker's node saw it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
-    pub task: ResultId,
+    pub task: TaskId,
     pub label: Arc<Label>,
     pub process: ProcessId,
     pub began: Moment,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::{
     Advice, Answer, Attempt, Body, DISK_BYTES, FromHead, Horizon, Input, JobDemand, Load, Location, Member,
-    Message, Need, Outcome, Output, Resources, RosterUpdate, Template, UNIT,
+    Message, Need, Outcome, Output, Resources, RosterUpdate, TaskId, Template, UNIT,
 };
 
 /// The most CPUs that a node may offer. They are multiplied by weights and by times.
@@ -53,7 +53,9 @@ impl Message {
                 exception.check_limits()
             }
             Self::Located { answer: Answer::Failed(failure), .. } => require(
-                failure.exception().is_none_or(|exception| exception == failure.result.exception()),
+                failure
+                    .exception()
+                    .is_none_or(|exception| exception == TaskId::of_first_output(failure.result).exception()),
                 "the exception of another task",
             ),
             Self::Located { result, answer: Answer::Stored(location), .. } => {
@@ -138,7 +140,7 @@ impl Resources {
 
 impl Attempt {
     fn check_limits(&self) -> Result<(), Violation> {
-        require(self.task.seq.0 < 1 << 63, "a task's number out of range")?;
+        require(self.task.seq.first_output().0 < 1 << 63, "a task's number out of range")?;
         require(self.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
         self.inputs.iter().try_for_each(|input| match input {
             Input::Inline(_) => Ok(()),

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, NodeId, OwnerId, Peer, Printed,
-    ProbeStamp, ResultId, Round, StoreFull, Template, TemplateId, Wanter, Warning,
+    ProbeStamp, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Wanter, Warning,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -182,7 +182,7 @@ pub enum Answer {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attempt {
     pub id: AttemptId,
-    pub task: ResultId,
+    pub task: TaskId,
     pub template: TemplateId,
     pub args: Blob,
     pub inputs: Vec<Input>,
@@ -256,11 +256,11 @@ pub enum Outcome {
 
 impl Outcome {
     /// The values that the attempt made, each with the result that it is for.
-    pub(crate) fn values(&self, task: ResultId) -> impl Iterator<Item = (ResultId, &Output)> {
+    pub(crate) fn values(&self, task: TaskId) -> impl Iterator<Item = (ResultId, &Output)> {
         let (first, values) = match self {
-            Self::Returned { outputs, .. } => (task, &outputs[..]),
+            Self::Returned { outputs, .. } => (task.first_output(), &outputs[..]),
             Self::Raised { exception: Some(it), .. } => (task.exception(), std::slice::from_ref(&**it)),
-            _ => (task, &[][..]),
+            _ => (task.first_output(), &[][..]),
         };
         values.iter().enumerate().map(move |(index, value)| (first.owner.result(first.seq.nth(index)), value))
     }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tenure_core::{
-    Condition, Dossier, Inquiry, NodeId, OwnerId, Presence, ProcessId, Question, ResultId, Sketch, Step, Use,
+    Condition, Dossier, Inquiry, NodeId, OwnerId, Presence, ProcessId, Question, ResultId, Sketch, Step,
+    TaskId, Use,
 };
 use tenure_link::DialError;
 
@@ -61,7 +62,8 @@ impl<'a> Evidence<'a> {
         let mut dossiers = survey
             .interview([home].into(), async |node| node.ask::<Box<Dossier>>(Question::Dossier(result)).await);
         let dossier = dossiers.remove(&home);
-        let (mut nodes, mut task, mut checksum) = (BTreeSet::from([home]), result, None);
+        let (mut nodes, mut task, mut checksum) =
+            (BTreeSet::from([home]), TaskId::of_first_output(result), None);
         if let Some((dossier, sketch)) = dossier.as_ref().and_then(|it| Some((it, it.lineage.first()?))) {
             nodes.extend(&dossier.holding.listed);
             if let Condition::Stored { checksum: value, copies, .. } = &sketch.condition {

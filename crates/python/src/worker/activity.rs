@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use tenure_core::{Caller, Printed, ResultId, Template};
+use tenure_core::{Caller, Printed, TaskId, Template};
 
 use crate::channel::Mailbox;
 use crate::output::Lines;
@@ -26,14 +26,14 @@ pub struct Activity {
 /// It exists from an assignment's claim until its ending is decided. Only then can it be interrupted.
 pub struct Running {
     turn: u64,
-    task: ResultId,
+    task: TaskId,
     template: Arc<Template>,
     pub was_interrupted: bool,
     pub loaded_names: bool,
 }
 
 impl Activity {
-    pub fn begin(&self, turn: u64, task: ResultId, template: Arc<Template>) {
+    pub fn begin(&self, turn: u64, task: TaskId, template: Arc<Template>) {
         TURN.set(Some(turn));
         *self.running.lock() =
             Some(Running { turn, task, template, was_interrupted: false, loaded_names: false });
@@ -43,7 +43,7 @@ impl Activity {
         self.running.lock().take().expect("a task was begun")
     }
 
-    pub fn running(&self) -> Option<(ResultId, Arc<Template>)> {
+    pub fn running(&self) -> Option<(TaskId, Arc<Template>)> {
         self.running.lock().as_ref().map(|running| (running.task, Arc::clone(&running.template)))
     }
 
@@ -82,14 +82,14 @@ impl Activity {
     }
 
     /// What a task printed without ending the line.
-    pub fn unfinished_lines(&self, id: ResultId, task: &str) -> impl Iterator<Item = Printed> {
+    pub fn unfinished_lines(&self, id: TaskId, task: &str) -> impl Iterator<Item = Printed> {
         [false, true].into_iter().filter_map(move |to_stderr| {
             let text = self.lines.finish(to_stderr)?;
             Some(self.printed(task, Some(id), text, to_stderr))
         })
     }
 
-    fn printed(&self, task: &str, id: Option<ResultId>, text: String, to_stderr: bool) -> Printed {
+    fn printed(&self, task: &str, id: Option<TaskId>, text: String, to_stderr: bool) -> Printed {
         let to_driver = self.is_shown.load(Ordering::Relaxed);
         Printed { pid: std::process::id(), task: task.to_owned(), id, to_stderr, to_driver, text }
     }

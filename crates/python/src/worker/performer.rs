@@ -9,7 +9,7 @@ use pyo3::exceptions::PySystemExit;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use smallvec::SmallVec;
-use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Request, ResultId, StoreFull, View};
+use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Request, StoreFull, TaskId, View};
 
 use super::FolderWatch;
 use super::function::{Function, LargeFunctions};
@@ -117,9 +117,9 @@ impl<'a> Performer<'a> {
         Ok(sources.filter(|sources| sources.len() == wanted))
     }
 
-    fn remember(&mut self, turn: u64, task: ResultId, ending: &Ending) {
+    fn remember(&mut self, turn: u64, task: TaskId, ending: &Ending) {
         if let Some(outputs) = ending.followable() {
-            let results = (0..).map(|index| task.owner.result(task.seq.nth(index)));
+            let results = (0..).map(|index| task.output(index));
             let views = outputs.iter().zip(results).map(|(output, result)| output.view(result)).collect();
             self.previous = Some(Previous { turn, views });
         }

@@ -126,7 +126,7 @@ impl Oracle {
         if were_apart(hold.process, result.owner, hold.since, env) {
             return Some(Exemption::HolderCutOff);
         }
-        let tasks = self.history.life(hold.process).ran.iter().filter_map(|&task| self.call(task));
+        let tasks = self.history.life(hold.process).ran.iter().filter_map(|&task| self.call_of(task));
         let mut bringers =
             tasks.filter(|call| self.with_all_inside(call.handles(), |_| true).contains(&result));
         bringers.find_map(|call| {

@@ -44,8 +44,8 @@ impl Oracle {
             ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
             return Ok(());
         }
-        let origin = self.call(failure.result).map_or(failure.result, |call| call.id);
-        let is_origin = |result| self.call(result).map_or(result, |call| call.id) == origin;
+        let origin = self.call(failure.result).map_or(failure.result, |call| call.id.first_output());
+        let is_origin = |result| self.call(result).map_or(result, |call| call.id.first_output()) == origin;
         let mut verdict = Err(violation!(ErrorsHaveCause, read.results[0], "{failure:?} is no ancestor's"));
         for &result in read.results.iter().filter(|&&result| self.lineage(result).into_iter().any(is_origin))
         {
@@ -163,12 +163,12 @@ impl Oracle {
         back.is_some_and(|back| back.max(deaf_until) >= env.ago(SILENCE_WINDOW))
     }
 
-    /// Whether a task may fail for want of the owner of this ancestor. Only another job is ever told
-    /// that a living driver is dead.
-    fn may_be_lost_to(&self, task: ResultId, ancestor: ResultId) -> bool {
+    /// Whether the task of this output may fail for want of the owner of this ancestor. Only another job is
+    /// ever told that a living driver is dead.
+    fn may_be_lost_to(&self, output: ResultId, ancestor: ResultId) -> bool {
         let (owner, made) = (ancestor.owner, self.results[&ancestor].announced.unwrap_or_default());
         let is_foreign = |result: ResultId| self.history.life(result.owner).job.driver() != owner.node;
-        let may_be_told = || !is_driver(owner) || self.lineage(task).into_iter().any(is_foreign);
+        let may_be_told = || !is_driver(owner) || self.lineage(output).into_iter().any(is_foreign);
         self.history.is_dead(owner) || self.was_outlawed(owner, made) && may_be_told()
     }
 
@@ -199,7 +199,8 @@ impl Oracle {
     fn is_spent(&self, call: &Call) -> bool {
         let fate = call.fate.get();
         let raises = if call.task.retry_exceptions { self.raises(call) } else { 0 };
-        let least = if self.results[&call.id].handed_out.is_some() { REBUILD_RETRIES } else { 0 };
+        let least =
+            if self.results[&call.id.first_output()].handed_out.is_some() { REBUILD_RETRIES } else { 0 };
         call.task.max_retries.is_some_and(|most| fate.deaths + raises > most.max(least))
     }
 
@@ -222,7 +223,7 @@ impl Oracle {
     }
 
     fn has_differed(&self, call: &Call) -> bool {
-        let values = &self.results[&call.id].values;
+        let values = &self.results[&call.id.first_output()].values;
         values.iter().any(|value| value.digest != values[0].digest)
     }
 
@@ -237,7 +238,7 @@ impl Oracle {
     /// The fates of the task and of those that called it, where a cancellation reaches from there to the
     /// task.
     fn cancellations(&self, call: &Call) -> impl Iterator<Item = Fate> {
-        let parent = |call: &Call| self.call(call.parent?);
+        let parent = |call: &Call| self.call_of(call.parent?);
         let ancestors = std::iter::successors(parent(call), move |call| parent(call)).map(|it| it.fate.get());
         let own = Some(call.fate.get()).filter(|fate| fate.cancelled);
         own.into_iter().chain(ancestors.filter(|fate| fate.cancelled_recursively))
@@ -258,9 +259,16 @@ impl Oracle {
     /// Promise 5, at the end: a task has run unless it was cancelled, its owner died or an input failed.
     pub fn check_all_ran(&self, env: &Env) -> Checked {
         for call in self.calls.iter().filter(|call| call.runs.get() == 0) {
-            let exemption =
-                self.lineage(call.id).into_iter().find_map(|result| self.why_never_ran(call, result));
-            ensure!(env.exemptions.grant(exemption, call.id), RunsWithOneValue, call.id, "it never ran");
+            let exemption = self
+                .lineage(call.id.first_output())
+                .into_iter()
+                .find_map(|result| self.why_never_ran(call, result));
+            ensure!(
+                env.exemptions.grant(exemption, call.id),
+                RunsWithOneValue,
+                call.id.first_output(),
+                "it never ran"
+            );
         }
         Ok(())
     }
@@ -271,11 +279,11 @@ impl Oracle {
         let is_lost = if result.owner == owner && !is_driver(owner) {
             self.history.is_lost(owner) || self.history.life(owner).is_inherited && entry.announced.is_none()
         } else {
-            self.may_be_lost_to(task.id, result)
+            self.may_be_lost_to(task.id.first_output(), result)
         };
         // These nodes may have had to store it, to run a task or to keep a value, with no message to show for
         // it.
-        let hosts: Vec<_> = self.lineage(task.id).iter().map(|it| it.owner).collect();
+        let hosts: Vec<_> = self.lineage(task.id.first_output()).iter().map(|it| it.owner).collect();
         let is_too_large =
             |host: &OwnerId| entry.values.iter().any(|it| it.size > self.history.store_bytes[&host.node]);
         let is_maker = |condition: &dyn Fn(&Call) -> bool| entry.call.as_deref().is_some_and(condition);

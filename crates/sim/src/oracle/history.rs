@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{Incarnation, JobId, Member, NodeId, OwnerId, ResultId, Time, Verdict};
+use tenure_core::{Incarnation, JobId, Member, NodeId, OwnerId, ResultId, TaskId, Time, Verdict};
 
 use super::Exemption;
 use crate::env::Env;
@@ -36,7 +36,7 @@ pub struct Life {
     pub was_false_start: bool,
     /// When its node learnt of its death.
     pub mourned: Option<Time>,
-    pub ran: Vec<ResultId>,
+    pub ran: Vec<TaskId>,
     /// For each `Done` that its node has yet to hear, how many of those tasks had ended when it was said.
     pub unheard_dones: VecDeque<usize>,
     /// How many of those tasks its node knows to have ended.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_core::{OwnerId, ResultId};
+use tenure_core::{OwnerId, ResultId, TaskId};
 
 use super::{Exemption, Oracle};
 use crate::driver_of;
@@ -24,7 +24,7 @@ impl Oracle {
             ensure!(
                 is_allowed,
                 NoFalseDeath,
-                last_task,
+                last_task.map(TaskId::first_output),
                 "{worker:?}, which ran this last, is killed for no reason"
             );
         }
@@ -58,7 +58,7 @@ impl Oracle {
         // The node goes by the first task whose end it has not heard of, and the worker may have gone on
         // since.
         let mut tasks =
-            life.ran[life.ends_heard.min(life.ran.len())..].iter().filter_map(|&task| self.call(task));
+            life.ran[life.ends_heard.min(life.ran.len())..].iter().filter_map(|&task| self.call_of(task));
         Exemption::first_of([
             (Exemption::KilledForMemory, death == Death::OutOfMemory),
             (Exemption::NodeDeclaredDead, self.history.outlawed_until(worker.node) >= Some(life.born)),

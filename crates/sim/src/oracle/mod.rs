@@ -25,7 +25,7 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
     AttemptId, Blob, Cancellation, Cause, Checksum, Cover, Digest, Ending, Got, JobId, Message, NodeId,
-    Outcome, OwnerId, Request, RequestId, ResultId, Time,
+    Outcome, OwnerId, Request, RequestId, ResultId, TaskId, Time,
 };
 
 pub use self::exemptions::{Exemption, Exemptions};
@@ -42,7 +42,7 @@ use crate::violation::{Checked, ensure};
 
 pub struct Submission {
     /// The task that makes the call, unless some other thread does.
-    pub parent: Option<ResultId>,
+    pub parent: Option<TaskId>,
     pub task: Arc<Task>,
     pub inputs: Vec<ResultId>,
     pub carried: Vec<ResultId>,
@@ -52,9 +52,9 @@ pub struct Submission {
 /// A task that was submitted, and what has become of its runs.
 #[derive(Debug)]
 pub struct Call {
-    pub id: ResultId,
+    pub id: TaskId,
     pub job: JobId,
-    parent: Option<ResultId>,
+    parent: Option<TaskId>,
     pub task: Arc<Task>,
     pub inputs: Vec<ResultId>,
     pub carried: Vec<ResultId>,
@@ -74,7 +74,7 @@ impl Call {
     }
 
     fn outputs(&self) -> impl Iterator<Item = ResultId> {
-        (0..self.task.outputs.len()).map(|index| self.id.owner.result(self.id.seq.nth(index)))
+        (0..self.task.outputs.len()).map(|index| self.id.output(index))
     }
 }
 
@@ -132,10 +132,10 @@ pub struct Oracle {
     /// When each node last had word of each result from its owner.
     located: FxHashMap<(NodeId, ResultId), Time>,
     /// The task of each attempt that a node has sent to another.
-    attempts: FxHashMap<(NodeId, AttemptId), ResultId>,
+    attempts: FxHashMap<(NodeId, AttemptId), TaskId>,
     calls: Vec<Rc<Call>>,
     /// The task that each busy worker is running.
-    running: FxHashMap<OwnerId, ResultId>,
+    running: FxHashMap<OwnerId, TaskId>,
     /// The holds that each node has been refused by another.
     refusals: FxHashSet<(NodeId, ResultId)>,
     to_check_after_poll: Vec<ResultId>,
@@ -143,7 +143,7 @@ pub struct Oracle {
     /// effects.
     done_since_poll: Vec<OwnerId>,
     audited_at: Time,
-    ended_since_audit: Vec<ResultId>,
+    ended_since_audit: Vec<TaskId>,
     garbage: FxHashMap<ResultId, Garbage>,
     waits: Waits,
 }
@@ -153,15 +153,19 @@ impl Oracle {
         self.results.get(&result)?.call.as_ref()
     }
 
-    fn update(&self, result: ResultId, change: impl FnOnce(&mut Fate)) {
-        if let Some(call) = self.call(result) {
+    fn call_of(&self, task: TaskId) -> Option<&Rc<Call>> {
+        self.call(task.first_output())
+    }
+
+    fn update(&self, task: TaskId, change: impl FnOnce(&mut Fate)) {
+        if let Some(call) = self.call_of(task) {
             let mut fate = call.fate.get();
             change(&mut fate);
             call.fate.set(fate);
         }
     }
 
-    pub fn submitted(&mut self, id: ResultId, submission: Submission, env: &mut Env) {
+    pub fn submitted(&mut self, id: TaskId, submission: Submission, env: &mut Env) {
         let Submission { parent, task, inputs, carried, names_known } = submission;
         let (job, runs, fate) = (self.history.life(id.owner).job, Cell::default(), Cell::default());
         let raised_after_being_told = RefCell::default();
@@ -197,7 +201,8 @@ impl Oracle {
         let (first, count) = match request {
             Request::Put { seq, .. } => (*seq, 1),
             Request::Submit(call, _) => {
-                (call.seq, self.call(process.result(call.seq)).expect("it was submitted").task.outputs.len())
+                let submitted = self.call_of(process.task(call.seq)).expect("it was submitted");
+                (call.seq.first_output(), submitted.task.outputs.len())
             }
             Request::Create { .. } => return self.active_at = now,
             Request::Done(_) => return self.done_since_poll.push(process),
@@ -226,14 +231,14 @@ impl Oracle {
     pub fn sent(&mut self, to: NodeId, messages: &[Message]) {
         for message in messages {
             if let Message::Run(attempt) = message {
-                self.call(attempt.task).expect("it was submitted").runners.borrow_mut().push(to);
+                self.call_of(attempt.task).expect("it was submitted").runners.borrow_mut().push(to);
                 self.update(attempt.task, |fate| fate.is_following = attempt.follows.is_some());
             }
         }
     }
 
-    pub fn started(&mut self, task: ResultId, worker: OwnerId, env: &mut Env) -> Rc<Call> {
-        let call = self.call(task).expect("only what was submitted runs").clone();
+    pub fn started(&mut self, task: TaskId, worker: OwnerId, env: &mut Env) -> Rc<Call> {
+        let call = self.call_of(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
         self.update(task, |fate| {
@@ -247,20 +252,20 @@ impl Oracle {
         call
     }
 
-    fn stopped(&mut self, task: ResultId, worker: OwnerId, now: Time) {
+    fn stopped(&mut self, task: TaskId, worker: OwnerId, now: Time) {
         self.running.remove(&worker);
         self.waits.note_run(task, worker.node);
         self.ended_since_audit.push(task);
         self.active_at = now;
     }
 
-    pub fn ended(&mut self, task: ResultId, worker: OwnerId, ending: &Ending, env: &Env) {
+    pub fn ended(&mut self, task: TaskId, worker: OwnerId, ending: &Ending, env: &Env) {
         self.stopped(task, worker, env.now());
         match ending {
             Ending::Raised { .. } => {
                 self.update(task, |fate| fate.raises += 1);
                 let told = self.history.life(worker).misled_about.clone();
-                self.call(task).expect("it ran").raised_after_being_told.borrow_mut().push(told);
+                self.call_of(task).expect("it ran").raised_after_being_told.borrow_mut().push(told);
             }
             Ending::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
             Ending::Returned { .. } | Ending::Abandoned => {}
@@ -268,18 +273,19 @@ impl Oracle {
     }
 
     pub fn cancelled(&mut self, result: ResultId, Cancellation { force, recursive }: Cancellation) {
-        self.update(result, |fate| {
+        let Some(call) = self.call(result) else { return };
+        self.update(call.id, |fate| {
             fate.cancelled = true;
             fate.cancelled_recursively |= recursive;
             fate.cancelled_by_force |= force;
         });
     }
 
-    pub fn missed(&mut self, task: ResultId, given: ResultId) {
+    pub fn missed(&mut self, task: TaskId, given: ResultId) {
         self.update(task, |fate| fate.missed = Some(given));
     }
 
-    pub fn died(&mut self, process: OwnerId, death: Death, task: Option<ResultId>, env: &mut Env) -> Checked {
+    pub fn died(&mut self, process: OwnerId, death: Death, task: Option<TaskId>, env: &mut Env) -> Checked {
         if death == Death::Retired {
             self.check_unneeded(process, env)?;
         }

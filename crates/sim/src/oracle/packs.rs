@@ -3,16 +3,16 @@
 //! Their format is the core's affair. But a fake call's arguments name it, so they can be searched for.
 
 use rustc_hash::FxHashMap;
-use tenure_core::{Blob, Checksum, ResultId};
+use tenure_core::{Blob, Checksum, TaskId};
 
 use crate::process::args;
 use crate::violation::{Checked, ensure};
 
 #[derive(Default)]
 pub struct Packs {
-    all: FxHashMap<Checksum, (Blob, Vec<ResultId>)>,
-    tasks: FxHashMap<[u8; 8], ResultId>,
-    recipes: FxHashMap<ResultId, Recipe>,
+    all: FxHashMap<Checksum, (Blob, Vec<TaskId>)>,
+    tasks: FxHashMap<[u8; 8], TaskId>,
+    recipes: FxHashMap<TaskId, Recipe>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ enum Recipe {
 }
 
 impl Packs {
-    pub fn submitted(&mut self, task: ResultId) {
+    pub fn submitted(&mut self, task: TaskId) {
         self.tasks.insert(args(task), task);
     }
 
@@ -35,7 +35,7 @@ impl Packs {
             ensure!(
                 matches!(was, None | Some(Recipe::ReadBack)),
                 PackedOnce,
-                task,
+                task.first_output(),
                 "its recipe is in two packs"
             );
         }
@@ -53,7 +53,7 @@ impl Packs {
         self.mark(pack, Recipe::Lost);
     }
 
-    pub fn is_lost(&self, task: ResultId) -> bool {
+    pub fn is_lost(&self, task: TaskId) -> bool {
         self.recipes.get(&task) == Some(&Recipe::Lost)
     }
 

@@ -32,7 +32,7 @@ impl Oracle {
         ensure!(
             env.exemptions.grant(exemption, (node, rebuilt)),
             NoNeedlessRebuild,
-            again.map(|call| call.id),
+            again.map(|call| call.id.first_output()),
             "{node:?} rebuilds, though nothing has gone wrong with any of its results"
         );
         Ok(())

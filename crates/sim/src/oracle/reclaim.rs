@@ -61,7 +61,7 @@ impl Oracle {
     fn referenced(&mut self, pending: &[Rc<Call>]) -> FxHashSet<ResultId> {
         let ended = std::mem::take(&mut self.ended_since_audit);
         let ran = self.running.values();
-        let tasks = pending.iter().chain(ran.chain(&ended).filter_map(|&task| self.call(task)));
+        let tasks = pending.iter().chain(ran.chain(&ended).filter_map(|&task| self.call_of(task)));
         let of_tasks: Vec<_> = tasks.flat_map(|call| call.handles().chain(call.outputs())).collect();
         let roots = self.holds.held_since(self.audited_at).chain(of_tasks.iter().copied());
         let mut referenced = self.with_all_inside(roots, |result| self.was_owned_at(result, self.audited_at));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{CATCH_UP, HEAD_SILENCE, VERDICT_AFTER};
-use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Time, UNIT};
+use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, TaskId, Time, UNIT};
 
 use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
@@ -29,7 +29,7 @@ const BROKEN_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Waits {
-    ready_since: FxHashMap<ResultId, Time>,
+    ready_since: FxHashMap<TaskId, Time>,
     /// What each node's running tasks leave free, and since when that has been so.
     free: FxHashMap<NodeId, (Resources, Time)>,
     /// When each submitter was last seen to avoid each runner.
@@ -38,7 +38,7 @@ pub(super) struct Waits {
 
 impl Waits {
     /// A task has started or ended on this node.
-    pub fn note_run(&mut self, task: ResultId, node: NodeId) {
+    pub fn note_run(&mut self, task: TaskId, node: NodeId) {
         self.ready_since.remove(&task);
         self.free.remove(&node);
     }
@@ -58,7 +58,7 @@ impl Oracle {
         let overdue = self.waits.ready_since.iter().filter(|(_, since)| now - **since >= WAIT_LIMIT);
         for (&task, &since) in overdue {
             env.coverage.count("audit: of a task that has long been ready");
-            let call = self.call(task).expect("it was submitted");
+            let call = self.call_of(task).expect("it was submitted");
             for node in self.idle_nodes(call, machines, now) {
                 let exemption = self
                     .why_task_waits(call, node, machines, transfers, env)
@@ -67,7 +67,7 @@ impl Oracle {
                 ensure!(
                     env.exemptions.grant(exemption, task),
                     NoStarvation,
-                    task,
+                    task.first_output(),
                     "it has been ready for {waited:?}, and {node:?} has room for its {needs:?}"
                 );
             }
@@ -113,7 +113,7 @@ impl Oracle {
         let mut free = plan.nodes[machine.slot].resources.clone();
         let is_open = free.cpu > 0 && machine.restart_after.is_none() && self.history.has_joined(machine.id);
         for (task, is_blocked) in machine.processes.values().filter_map(|process| process.running_task()) {
-            let needs = &self.call(task).expect("it is running").task.needs;
+            let needs = &self.call_of(task).expect("it is running").task.needs;
             free.cpu = free.cpu.saturating_sub(if is_blocked { 0 } else { needs.cpu });
             for (name, amount) in &needs.named {
                 free.named.entry(name.clone()).and_modify(|left| *left = left.saturating_sub(*amount));
@@ -171,7 +171,7 @@ impl Oracle {
             && call.runners.borrow().iter().filter(|&&node| !machines.is_running(node)).count() > 1;
         let follows_second_attempt =
             call.fate.get().is_following && makers.iter().any(|it| it.runners.borrow().len() > 1);
-        let remakes_input = |(worker, &task): (&OwnerId, &ResultId)| {
+        let remakes_input = |(worker, &task): (&OwnerId, &TaskId)| {
             runners.contains(&worker.node) && makers.iter().any(|maker| maker.id == task)
         };
         Exemption::first_of([
@@ -199,7 +199,7 @@ impl Oracle {
         env: &Env,
     ) -> Option<Exemption> {
         let (owner, (free, idle_since)) = (call.id.owner.node, &self.waits.free[&idle]);
-        let waiting = self.waits.ready_since.keys().filter_map(|&task| self.call(task));
+        let waiting = self.waits.ready_since.keys().filter_map(|&task| self.call_of(task));
         let mut there =
             waiting.filter(|it| it.runners.borrow().last() == Some(&idle) || it.id.owner.node == idle);
         let is_withheld = |other: &Rc<Call>| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tenure_core::{
     Blob, Call, Caller, Cover, Ending, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId,
-    ResultId, Sealed, Seq, SiteId, Template, TemplateId, View,
+    ResultId, Sealed, Seq, SiteId, TaskId, Template, TemplateId, View,
 };
 
 use super::Scene;
@@ -90,18 +90,18 @@ impl Client {
 
     pub fn submit(&mut self, submission: Submission, scene: &mut Scene) -> Vec<Handle> {
         let returns = submission.task.outputs.len();
-        let first = self.name(returns);
+        let task = TaskId::of_first_output(self.name(returns));
         let template = self.define(&submission, scene.env);
         let (inputs, carried) = (submission.inputs.clone(), submission.carried.clone());
         let caller = if submission.parent.is_some() { Caller::Task } else { Caller::Other };
-        scene.oracle.submitted(first, submission, scene.env);
+        scene.oracle.submitted(task, submission, scene.env);
         self.send(
             Request::Submit(
                 Call {
-                    seq: first.seq,
+                    seq: task.seq,
                     template,
                     site: SiteId::default(),
-                    args: args(first).into(),
+                    args: args(task).into(),
                     inputs,
                     carried,
                 },
@@ -113,7 +113,7 @@ impl Client {
             self.defined.remove(&template);
             self.send(Request::Undefine(template), scene.env);
         }
-        (0..returns).map(|index| self.adopt(self.id.result(first.seq.nth(index)), false, scene)).collect()
+        (0..returns).map(|index| self.adopt(task.output(index), false, scene)).collect()
     }
 
     fn define(&mut self, submission: &Submission, env: &mut Env) -> TemplateId {
@@ -258,6 +258,6 @@ impl Client {
 }
 
 /// A call's arguments only name it. The oracle remembers the rest.
-pub fn args(task: ResultId) -> [u8; 8] {
+pub fn args(task: TaskId) -> [u8; 8] {
     FxBuildHasher.hash_one(task).to_le_bytes()
 }

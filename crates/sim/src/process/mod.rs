@@ -10,7 +10,7 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request, Warning};
+use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request, TaskId, Warning};
 
 use self::client::Client;
 pub use self::client::args;
@@ -95,7 +95,7 @@ impl Process {
     }
 
     /// The task that it is running, and whether that is blocked in a read.
-    pub fn running_task(&self) -> Option<(tenure_core::ResultId, bool)> {
+    pub fn running_task(&self) -> Option<(TaskId, bool)> {
         let run = self.worker.running()?;
         Some((run.task, self.threads.get(&run.thread)?.is_reading()))
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashSet;
-use tenure_core::{Argument, Assignment, Cover, Ending, Reply, Request, ResultId, Sealed, TemplateId, View};
+use tenure_core::{Argument, Assignment, Cover, Ending, Reply, Request, Sealed, TaskId, TemplateId, View};
 
 use super::client::{Client, args};
 use super::thread::Thread;
@@ -13,7 +13,7 @@ use crate::violation::{Checked, ensure};
 #[derive(Clone, Copy)]
 pub struct Run {
     pub turn: u64,
-    pub task: ResultId,
+    pub task: TaskId,
     pub thread: ThreadId,
 }
 
@@ -38,7 +38,7 @@ impl Worker {
 
     pub fn done(&mut self, outputs: &[Sealed]) {
         let Run { turn, task, .. } = self.running.take().expect("a task was running");
-        let results = (0..).map(|index| task.owner.result(task.seq.nth(index)));
+        let results = (0..).map(|index| task.output(index));
         self.previous =
             (turn, outputs.iter().zip(results).map(|(output, result)| output.view(result)).collect());
     }
@@ -105,14 +105,19 @@ impl Worker {
         let task = assignment.task;
         let call = scene.oracle.started(task, client.id, scene.env);
         let is_as_called = *assignment.args == args(task) && views.len() == call.inputs.len();
-        ensure!(is_as_called, ShellContract, task, "{assignment:?} is not what was submitted");
+        ensure!(is_as_called, ShellContract, task.first_output(), "{assignment:?} is not what was submitted");
         ensure!(
             self.templates.contains(&assignment.template),
             ShellContract,
-            task,
+            task.first_output(),
             "its template is unknown"
         );
-        ensure!(call.job == client.job.id, ShellContract, task, "it runs on another job's worker");
+        ensure!(
+            call.job == client.job.id,
+            ShellContract,
+            task.first_output(),
+            "it runs on another job's worker"
+        );
 
         let mut handles = client.unpack(&call.carried, Cover::Attempt, true, scene);
         let (mut inputs, mut pinned) = (Vec::new(), Vec::new());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tenure_core::{
     CopyId, DiskOp, Effect, Event, Extent, Incarnation, Job, Moment, Node, NodeConfig, NodeId, OwnerId,
-    ProcessId, Profile, Reply, ResultId, Time,
+    ProcessId, Profile, Reply, ResultId, TaskId, Time,
 };
 
 use super::disk::Disk;
@@ -314,7 +314,7 @@ impl Machines {
         self.get(result.owner.node).is_some_and(|machine| machine.core.is_held(result))
     }
 
-    pub fn is_pending(&self, task: ResultId) -> bool {
+    pub fn is_pending(&self, task: TaskId) -> bool {
         self.get(task.owner.node).is_some_and(|machine| machine.core.is_pending(task))
     }
 

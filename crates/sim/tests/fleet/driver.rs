@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    Blob, Call, Caller, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, Template,
-    TemplateId, Time, UNIT,
+    Blob, Call, Caller, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, TaskSeq,
+    Template, TemplateId, Time, UNIT,
 };
 
 use crate::worker::{Program, Run, decode, encode};
@@ -62,7 +62,14 @@ impl Driver {
             let length = mean_length.mul_f64(0.5 + rng.f64());
             let args = encode([world.now.micros, length.as_micros() as u64]).into();
             let (template, site) = (TemplateId(self.node.0.into()), SiteId::default());
-            let call = Call { seq, template, site, args, inputs: Vec::new(), carried: Vec::new() };
+            let call = Call {
+                seq: TaskSeq::of_first_output(seq),
+                template,
+                site,
+                args,
+                inputs: Vec::new(),
+                carried: Vec::new(),
+            };
             let result = OwnerId { node: self.node, process: ProcessId::DRIVER }.result(seq);
             world.request(self.node, Request::Submit(call, Caller::Other));
             world.request(self.node, Request::Release(vec![result]));

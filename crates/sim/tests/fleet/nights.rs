@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tenure_core::{
     Blob, Call, Caller, Job, JobId, NodeId, OwnerId, ProcessId, Request, RequestId, Resources, ResultId, Seq,
-    SiteId, Template, TemplateId, Time, UNIT,
+    SiteId, TaskSeq, Template, TemplateId, Time, UNIT,
 };
 
 use crate::costs::Costs;
@@ -298,7 +298,8 @@ impl Night {
         (self.next, self.work) = (seq.nth(1), self.work + length);
         let (template, site) = (template_id(function, self.driver.node), SiteId::default());
         let args = encode([length.as_micros() as u64, bytes]).into();
-        let call = Call { seq, template, site, args, inputs, carried: Vec::new() };
+        let call =
+            Call { seq: TaskSeq::of_first_output(seq), template, site, args, inputs, carried: Vec::new() };
         self.requests.push(Request::Submit(call, Caller::Other));
         self.driver.result(seq)
     }

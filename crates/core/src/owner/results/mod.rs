@@ -14,7 +14,7 @@ use super::seq_map::SeqMap;
 use super::timers::Timers;
 use crate::context::Services;
 use crate::timing::PARK_AFTER;
-use crate::{JobId, OwnerId, ResultId, Seq};
+use crate::{JobId, OwnerId, ResultId, Seq, TaskSeq};
 use retained::Retained;
 use values::CopyIndex;
 
@@ -43,7 +43,7 @@ pub(super) struct Swept {
     /// Whether its entry went too.
     pub is_gone: bool,
     /// The task on which it no longer depends.
-    pub task: Option<Seq>,
+    pub task: Option<TaskSeq>,
 }
 
 impl Results {
@@ -86,8 +86,8 @@ impl Results {
     }
 
     /// The task that can make this result.
-    pub fn task_of(&self, seq: Seq) -> Option<Seq> {
-        Some(Seq(seq.0 - u64::from(self.get(seq)?.output?)))
+    pub fn task_of(&self, seq: Seq) -> Option<TaskSeq> {
+        Some(TaskSeq::of_output(seq, self.get(seq)?.output?))
     }
 
     // Holding

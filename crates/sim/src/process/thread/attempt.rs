@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tenure_core::{Blob, CARRIED_BYTES, Ending, Extent, ResultId, StoreFull, Time};
+use tenure_core::{Blob, CARRIED_BYTES, Ending, Extent, ResultId, StoreFull, TaskId, Time};
 
 use super::row::Row;
 use crate::oracle::{Call, Value};
@@ -20,7 +20,7 @@ pub enum Abort {
 }
 
 pub struct Attempt {
-    pub id: ResultId,
+    pub id: TaskId,
     /// How many times the task had started before.
     pub earlier_runs: u32,
     pub loaded_names: bool,
@@ -33,7 +33,7 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(id: ResultId, call: &Call, inputs: Vec<Rc<Value>>, began: Time) -> Self {
+    pub fn new(id: TaskId, call: &Call, inputs: Vec<Rc<Value>>, began: Time) -> Self {
         let (earlier_runs, task) = (call.runs.get() - 1, call.task.clone());
         Self {
             id,
@@ -53,7 +53,7 @@ impl Attempt {
         while self.abort.is_none()
             && let Some(contents) = self.task.outputs.get(self.outputs.len())
         {
-            let result = self.id.owner.result(self.id.seq.nth(self.outputs.len()));
+            let result = self.id.output(self.outputs.len());
             let (inner, inputs) = (row.results(&contents.inner), self.inputs.clone());
             let value =
                 Value::new(result, contents.size, inner, inputs, self.task.nature, &mut scene.env.rng);

@@ -8,7 +8,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_core::{Cancellation, Cover, Extent, Request, RequestId, ResultId, Sealed, Time};
+use tenure_core::{Cancellation, Cover, Extent, Request, RequestId, ResultId, Sealed, TaskId, Time};
 
 use self::attempt::{Abort, Attempt};
 use self::questions::{Keep, Question};
@@ -83,7 +83,7 @@ impl Thread {
     }
 
     pub fn task(
-        id: ResultId,
+        id: TaskId,
         call: &Call,
         inputs: Vec<Rc<Value>>,
         handles: Vec<Handle>,

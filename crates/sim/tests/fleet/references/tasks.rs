@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustc_hash::FxBuildHasher;
 use tenure_core::{
     Blob, Call, Cover, INLINE_BYTES, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources, ResultId,
-    Seq, SiteId, Template, TemplateId, UNIT,
+    Seq, SiteId, TaskSeq, Template, TemplateId, UNIT,
 };
 
 use super::{NODES, OWNER};
@@ -57,7 +57,14 @@ impl Caller {
         let submit = |ResultId { seq, .. }| {
             let (args, carried) = (encode([task as u64, loan.first, loan.count]).into(), loan.of(DRIVER));
             Request::Submit(
-                Call { seq, template: id, site: SiteId::default(), args, inputs: Vec::new(), carried },
+                Call {
+                    seq: TaskSeq::of_first_output(seq),
+                    template: id,
+                    site: SiteId::default(),
+                    args,
+                    inputs: Vec::new(),
+                    carried,
+                },
                 tenure_core::Caller::Task,
             )
         };
