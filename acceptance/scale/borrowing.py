@@ -31,7 +31,7 @@ def loans(options):
     """One driver owns 2 million results. Each is held by three nodes, and read by one of them."""
     count, figures = options.results, {}
     with joined(options) as fleet:
-        pins = fleet.pins()
+        pins, lives = fleet.pins(), fleet.incarnations()
         tenure.get([make.options(**pin).remote(0) for pin in pins])
         with phase("create", fleet, figures):
             handles = []
@@ -60,7 +60,7 @@ def loans(options):
         with phase("reclaim", fleet, figures):
             del keepers
             figures["leaked_results"] = fleet.leaked_results(120)
-        return figures
+        return figures | {"declared_dead": len(lives - fleet.incarnations())}
 
 
 @contextlib.contextmanager

@@ -24,7 +24,7 @@ def night(options):
         fleet.nodes_cpu_s()  # so that its imports are not counted
         time.sleep(max(1, options.start_at - time.time()))
         victims = fleet.cluster.nodes[: options.kill] if fleet.cluster else []
-        lives, nodes_before, driver_before = incarnations(fleet), fleet.nodes_cpu_s(), time.process_time()
+        lives, nodes_before, driver_before = fleet.incarnations(), fleet.nodes_cpu_s(), time.process_time()
 
         with Pace(fleet, tasks // 2, lambda: victims and kill_all(victims)) as pace:
             started_at, start = time.time(), time.perf_counter()
@@ -44,7 +44,7 @@ def night(options):
             "tasks_per_s": pace.rates,
             "leaked_results": fleet.leaked_results(),
             "rebuilt": fleet.own_line()["tasks_rebuilt_total"],
-            "declared_dead": len(lives - incarnations(fleet)),
+            "declared_dead": len(lives - fleet.incarnations()),
         }
 
 
@@ -57,10 +57,6 @@ def expected_answer(plan: risk.Night, options) -> list[int]:
     if kept:
         kept.write_text(json.dumps(answer))
     return answer
-
-
-def incarnations(fleet: Fleet) -> set[tuple[str, int]]:
-    return {(node["id"], node["incarnation"]) for node in fleet.runners()}
 
 
 class Pace(threading.Thread):

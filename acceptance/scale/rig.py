@@ -30,6 +30,10 @@ class Fleet:
     def runners(self) -> list[dict]:
         return [node for node in self.status() if node["alive"] and node["cpus"] > 0]
 
+    def incarnations(self) -> set[tuple[str, int]]:
+        """Of the live runners. One that is missing later has been declared dead."""
+        return {(node["id"], node["incarnation"]) for node in self.runners()}
+
     def pins(self) -> list[dict]:
         """For each node, the options that place a task there."""
         return [pin(node) for node in self.runners()]
