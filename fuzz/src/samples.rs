@@ -66,7 +66,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
             "visit",
             vec![b"GET /key/api/logs?job=a%20b HTTP/1.1\r\nAuthorization: Bearer key\r\n\r\n".to_vec()],
         ),
-        ("bulk", vec![framed(&request, &[]), framed(&bulk::Response::Chunk(1), b"bytes")]),
+        ("bulk", vec![framed(&Some(request), &[]), framed(&bulk::Response::Chunk(1), b"bytes")]),
         ("requests", vec![channel(&requests())]),
         ("replies", vec![channel(&replies())]),
         ("packets", vec![encode(&Fork(ProcessId(1))), encode(&ended)]),
@@ -128,7 +128,7 @@ fn failure() -> Arc<Failure> {
 }
 
 fn greetings() -> Vec<Vec<u8>> {
-    let control = Purpose::Control { from: peer(), to: peer().incarnation, generation: 1 };
+    let control = Purpose::Control { from: peer(), to: peer().incarnation, generation: 1, is_relayed: false };
     let purposes = [Purpose::Head, control, Purpose::Bulk(NODE), Purpose::Tunnel(peer().address)];
     let answer = framed(&(versions(), greeting::Answer::Err(Rebuff::Dead)), &[]);
     purposes.iter().map(|purpose| framed(&(versions(), purpose), &[])).chain([answer]).collect()

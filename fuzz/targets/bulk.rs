@@ -6,7 +6,7 @@ use tenure_link::bulk::{Request, Response};
 
 libfuzzer_sys::fuzz_target!(|stream: &[u8]| {
     for body in frames(stream) {
-        decode::<Request>(body);
+        decode::<Option<Request>>(body);
         decode::<Response>(body);
     }
 });

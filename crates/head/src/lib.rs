@@ -1,8 +1,9 @@
 //! The shell round the head's core. It decides nothing about nodes: it carries their messages, dials
 //! those that the core asks about, saves the roster, and finds out whether this is the head that leads.
 //!
-//! The core has a thread to itself, which waits only for the disk or etcd. Connections, probes and
-//! tunnels are tasks on other threads, so no node, however slow, holds up another.
+//! The core has a thread to itself, which waits only for the disk or etcd. Connections are tasks on other threads, so
+//! no node, however slow, holds up another. Handshakes, probes, tunnels and the dashboard have threads of their own,
+//! which bounds their CPU and keeps them out of the heartbeats' queue.
 
 mod etcd;
 mod folder;
@@ -22,12 +23,13 @@ pub use etcd::{Endpoints, EndpointsError, EtcdError, EtcdOptions, decode_answer}
 pub use records::decode_records;
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::{BindError, Credentials, Listener, serve_as_head};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 use crate::lobby::Lobby;
 use crate::office::Office;
 
+/// Members' connections have this many, and so have new callers.
 const NETWORK_THREADS: usize = 2;
 
 #[derive(Debug)]
@@ -72,23 +74,25 @@ pub struct HeadServer {
 impl HeadServer {
     pub fn start(options: HeadOptions) -> Result<Self, StartError> {
         let HeadOptions { host, port, keeping, credentials } = options;
-        let mut builder = Builder::new_multi_thread();
-        let runtime =
-            builder.worker_threads(NETWORK_THREADS).thread_name("tenure-head-io").enable_all().build()?;
+        let (runtime, callers) = (start_runtime("tenure-head-io")?, start_runtime("tenure-callers")?);
         let listener = {
-            let _within = runtime.enter();
+            let _within = callers.enter();
             Listener::bind(host, port)?
         };
         let address = listener.address();
         let office = Office::open(keeping, port, address)?;
-        let lobby = Arc::<Lobby>::default();
+        let lobby = Arc::new(Lobby::new(callers.handle().clone()));
         let (calls, tunnels) = (lobby.clone(), lobby.clone());
         let dashboard = Dashboard::new(Cluster { heads: address.into(), credentials: credentials.clone() });
         let browse = move |socket| dashboard.clone().serve(socket);
-        runtime.spawn(serve_as_head(
+        let members = runtime.handle().clone();
+        callers.spawn(serve_as_head(
             listener,
             credentials.clone(),
-            move |call| calls.clone().serve(call),
+            move |call| {
+                members.spawn(calls.clone().serve(call));
+                async {}
+            },
             move |address| tunnels.has_member_at(address),
             browse,
         ));
@@ -97,7 +101,7 @@ impl HeadServer {
         let ended = Arc::<OnceLock<()>>::default();
         let end = EndSignal(ended.clone());
         let thread = thread::Builder::new().name("tenure-head".into()).spawn(move || {
-            let _end = end;
+            let (_end, _callers) = (end, callers);
             runtime.block_on(async {
                 tokio::select! {
                     biased;
@@ -118,6 +122,10 @@ impl HeadServer {
         let ended = self.ended.clone();
         move || *ended.wait()
     }
+}
+
+fn start_runtime(name: &str) -> io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(NETWORK_THREADS).thread_name(name).enable_all().build()
 }
 
 struct EndSignal(Arc<OnceLock<()>>);

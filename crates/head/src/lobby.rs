@@ -9,6 +9,7 @@ use rustc_hash::FxHashSet;
 use tenure_core::election::STRANDED_AFTER;
 use tenure_core::{ConnectionId, HeadEvent};
 use tenure_link::NodeCall;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::debug;
@@ -21,8 +22,9 @@ const QUEUE_MESSAGES: usize = 4096;
 
 type Post = mpsc::Sender<Inbound>;
 
-#[derive(Default)]
 pub(crate) struct Lobby {
+    /// The runtime that does handshakes, and all else that must not delay a heartbeat.
+    pub(crate) callers: Handle,
     /// The way to the latest term's loop. It is closed if that term is over.
     post: watch::Sender<Option<Post>>,
     /// How many have waited too long for it to be chance.
@@ -33,6 +35,11 @@ pub(crate) struct Lobby {
 }
 
 impl Lobby {
+    pub(crate) fn new(callers: Handle) -> Self {
+        let (post, stranded, connections_made, members) = Default::default();
+        Self { callers, post, stranded, connections_made, members }
+    }
+
     /// Lets every call through, for as long as `post` is open.
     pub(crate) fn open(&self, post: Post) {
         self.post.send_replace(Some(post));
@@ -107,7 +114,8 @@ mod tests {
     #[tokio::test]
     async fn a_call_is_not_taken_by_a_head_whose_loop_is_stuck() {
         let credentials = Credentials::new(&Secret::new("secret"), PythonVersion { major: 3, minor: 11 });
-        let (lobby, listener) = (Arc::<Lobby>::default(), Listener::bind([127, 0, 0, 1].into(), 0).unwrap());
+        let (lobby, listener) =
+            (Arc::new(Lobby::new(Handle::current())), Listener::bind([127, 0, 0, 1].into(), 0).unwrap());
         let (post, mut inbox) = mpsc::channel(8);
         lobby.open(post);
         let heads = listener.address().into();

@@ -14,6 +14,7 @@ use tenure_core::{
     RosterRecord, Time,
 };
 use tenure_link::{ArrearsGauge, Credentials, is_gone};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 use tracing::{error, info};
@@ -68,20 +69,23 @@ impl Shell {
     pub(crate) async fn run(mut self, lobby: &Lobby) -> Result<Infallible, Deposed> {
         lobby.open(self.post.clone());
         lobby.set_members(self.core.addresses());
-        let (mut arrived, mut effects, mut arrears) = (Vec::new(), Vec::new(), ArrearsGauge::default());
+        let (mut arrived, mut effects) = (Vec::new(), Vec::new());
+        // A member that is waiting for its handshake is not silent either.
+        let mut gauges = [Handle::current(), lobby.callers.clone()].map(ArrearsGauge::new);
         loop {
             for inbound in arrived.drain(..) {
                 self.take(inbound);
                 // A fleet's `Hello`s make a long turn, which must not look like a stuck one.
                 self.go_on()?;
             }
-            self.core.note_arrears(self.now(), arrears.measure(Instant::now().into_std()));
+            let [members, callers] = gauges.each_mut().map(|gauge| gauge.measure(Instant::now().into_std()));
+            self.core.note_arrears(self.now(), members.max(callers));
             let next_poll = self.core.poll(self.now(), &mut effects);
             self.go_on()?;
             if effects.iter().any(|effect| matches!(effect, HeadEffect::Save(_))) {
                 lobby.set_members(self.core.addresses());
             }
-            effects.drain(..).try_for_each(|effect| self.carry_out(effect))?;
+            effects.drain(..).try_for_each(|effect| self.carry_out(effect, lobby))?;
             let until_poll = Duration::from_micros(next_poll.micros).saturating_sub(self.started.elapsed());
             let _ = timeout(until_poll, self.inbox.recv_many(&mut arrived, INBOX_EVENTS)).await;
         }
@@ -116,7 +120,7 @@ impl Shell {
         }
     }
 
-    fn carry_out(&mut self, effect: HeadEffect) -> Result<(), Deposed> {
+    fn carry_out(&mut self, effect: HeadEffect, lobby: &Lobby) -> Result<(), Deposed> {
         match effect {
             HeadEffect::Save(members) => {
                 self.term.append(&members.iter().cloned().map(RosterRecord::Line).collect::<Vec<_>>())?;
@@ -128,7 +132,7 @@ impl Shell {
                     self.connections.remove(&connection);
                 }
             }
-            HeadEffect::Probe(peer) => self.probe(peer),
+            HeadEffect::Probe(peer) => self.probe(peer, &lobby.callers),
             HeadEffect::Close(connection, why) => {
                 if self.connections.remove(&connection).is_some() {
                     error!("closing the connection to a caller that broke the protocol: {why}");
@@ -138,10 +142,10 @@ impl Shell {
         Ok(())
     }
 
-    fn probe(&mut self, peer: Peer) {
+    fn probe(&mut self, peer: Peer, runtime: &Handle) {
         if self.probing.insert(peer.incarnation) {
             let (post, credentials) = (self.post.clone(), self.credentials.clone());
-            tokio::spawn(async move {
+            runtime.spawn(async move {
                 let gone = is_gone(peer, &credentials).await;
                 let _ = post.send(Inbound::Probed { node: peer.incarnation, gone }).await;
             });

@@ -35,6 +35,8 @@ pub enum DialError {
     Refused,
     #[error("{0}; check the address, the network and any firewall")]
     Unreachable(io::Error),
+    #[error("{0}; raise the limit on file descriptors (`ulimit -Hn`, or LimitNOFILE in a systemd unit)")]
+    OutOfDescriptors(io::Error),
     #[error("it does not answer; it may be paused or overloaded")]
     Silent,
     #[error("the connection broke: {0}")]
@@ -85,6 +87,10 @@ pub(crate) async fn connect(address: SocketAddr) -> Result<TcpStream, DialError>
         Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => return Err(DialError::Refused),
         Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => {
             return Err(DialError::Broke(error));
+        }
+        // A relay would need a descriptor too.
+        Ok(Err(error)) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
+            return Err(DialError::OutOfDescriptors(error));
         }
         Ok(Err(error)) => return Err(DialError::Unreachable(error)),
         Err(elapsed) => return Err(DialError::Unreachable(elapsed.into())),

@@ -20,6 +20,8 @@ pub enum Purpose {
         from: Peer,
         to: Incarnation,
         generation: u64,
+        /// The called node cannot see this for itself, and its kernel then vouches only for the way to the relay.
+        is_relayed: bool,
     },
     Bulk(NodeId),
     /// Join this connection to a new one to that address, and pass bytes unread.

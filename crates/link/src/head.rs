@@ -2,8 +2,11 @@
 //!
 //! Nothing is numbered or resent here: when a connection breaks, the two cores start again at `Hello`.
 
+use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -12,25 +15,29 @@ use tenure_core::{Event, FromHead, ToHead};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
-use tracing::debug;
+use tokio::time::{sleep, timeout};
+use tracing::{debug, warn};
 
+use crate::budget::{Budget, HeadCall};
 use crate::dial::DialError;
 use crate::greeting::{Purpose, Rebuff};
+use crate::heartbeats::{self, ThreadState};
 use crate::inbox::{Inbound, Post};
 use crate::listener::Call;
+use crate::policy::Backoff;
 use crate::search::Search;
+use crate::throttle::Throttle;
 use crate::wire::{Gauge, Turn, Wire};
 use crate::{Credentials, Heads, Listener, frame, tunnel};
 
 /// The largest frame is a whole roster.
 pub(crate) const GAUGE: Gauge = Gauge { frame_limit_bytes: 64 << 20, buffer_bytes: 4096 };
-/// A whole fleet calls at once when it loses its head, and one that is put out only calls again.
-const PORCH_PLACES: usize = 8192;
 const QUEUE_MESSAGES: usize = 256;
 /// How often a connection that takes no more bytes looks whether it is still wanted.
 const STUCK_RECHECK: Duration = Duration::from_millis(200);
 const PAUSE_BEFORE_REDIAL: Duration = Duration::from_millis(10);
+/// How long a caller for which there is no room has to ask its question.
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot connect to the head at {heads}: {cause}")]
@@ -44,6 +51,7 @@ pub(crate) struct Caller {
     pub(crate) credentials: Credentials,
     pub(crate) heads: Heads,
     pub(crate) post: Post,
+    pub(crate) node_loop: ThreadState,
 }
 
 /// Makes a connection whenever the node has none, until the sender of `stop` is dropped.
@@ -56,6 +64,8 @@ pub(crate) async fn stay_connected(
     // A silent head never answers a goodbye, so the search for the next does not wait for one.
     let mut goodbyes = JoinSet::new();
     let mut successor = None;
+    // A head that takes calls and then says nothing is full or overloaded.
+    let mut backoff = Backoff::for_dials();
     loop {
         let wire = match successor.take() {
             Some(wire) => wire,
@@ -65,26 +75,51 @@ pub(crate) async fn stay_connected(
                 wire = find_leader(&caller) => wire,
             },
         };
-        let (sender, outgoing) = mpsc::channel::<ToHead>(QUEUE_MESSAGES);
-        is_late.send_replace(false);
-        caller.post.send(Inbound::HeadConnected(sender)).await;
         while goodbyes.try_join_next().is_some() {}
-        let deliver = |word| {
+        is_late.send_replace(false);
+        let has_spoken = AtomicBool::new(false);
+        let on_word = || {
+            has_spoken.store(true, Ordering::Relaxed);
             is_late.send_if_modified(std::mem::take);
-            caller.post.event(Event::FromHead(word))
         };
         let seeking = find_successor(wire.far_end(), is_late.subscribe(), &caller);
         tokio::select! {
             biased;
-            ending = converse(wire, outgoing, deliver) => {
+            ending = talk_to_head(wire, &caller, on_word) => {
                 match ending {
                     Ok(open) => goodbyes.extend(open.map(Wire::close)),
                     Err(error) => debug!("the connection to the head broke: {error}"),
                 }
-                sleep(PAUSE_BEFORE_REDIAL).await;
+                if has_spoken.load(Ordering::Relaxed) { backoff.reset() } else { backoff.lengthen() }
+                tokio::select! {
+                    _ = &mut stop => return drop(goodbyes.join_all().await),
+                    () = sleep(PAUSE_BEFORE_REDIAL + backoff.pause()) => {}
+                }
             }
             wire = seeking => successor = Some(wire),
         }
+    }
+}
+
+/// Returns the wire if it is for this end to close it.
+async fn talk_to_head(wire: Wire, caller: &Caller, on_word: impl Fn()) -> io::Result<Option<Wire>> {
+    let wire = settle(wire)?;
+    let socket = Arc::new(wire.duplicate_socket()?);
+    let ((sender, from_loop), (to_wire, outgoing)) =
+        (mpsc::channel(QUEUE_MESSAGES), mpsc::channel(QUEUE_MESSAGES));
+    caller.post.send(Inbound::HeadConnected(sender, Arc::downgrade(&socket))).await;
+    let deliver = |word| {
+        on_word();
+        caller.post.event(Event::FromHead(word))
+    };
+    let forwarding = async {
+        heartbeats::forward(from_loop, to_wire, || caller.node_loop.is_busy()).await;
+        pending().await
+    };
+    tokio::select! {
+        biased;
+        never = forwarding => never,
+        ending = converse(wire, outgoing, deliver) => ending,
     }
 }
 
@@ -131,34 +166,39 @@ pub async fn serve_as_head<Serving, Browsing>(
     Browsing: Future<Output = ()> + Send + 'static,
     Serving: Future<Output = ()> + Send + 'static,
 {
+    let budget = Budget::for_head();
+    let shared = budget.clone();
     let answer = move |call: Call| {
-        let (serve, is_member) = (serve.clone(), is_member.clone());
+        let (serve, is_member, budget) = (serve.clone(), is_member.clone(), shared.clone());
         async move {
             match call.purpose {
-                Purpose::Head => serve(NodeCall(call)).await,
+                Purpose::Head => serve(NodeCall { call, descriptor: budget.count_head_call() }).await,
                 Purpose::Tunnel(to) => {
                     let is_member = is_member(to);
-                    tunnel::relay(call, to, is_member).await
+                    tunnel::relay(call, to, is_member, &budget).await
                 }
                 _ => call.rebuff(Rebuff::SomebodyElse).await,
             }
         }
     };
-    listener.serve(credentials, PORCH_PLACES, answer, browse).await;
+    listener.serve(credentials, budget, answer, browse).await;
 }
 
 /// The head's end of a proven connection, whose caller waits to hear whether this head leads.
-pub struct NodeCall(Call);
+pub struct NodeCall {
+    call: Call,
+    descriptor: HeadCall,
+}
 
 impl NodeCall {
     /// Returns when the caller has given up, or has found the leader elsewhere.
     pub async fn abandoned(&mut self) {
-        self.0.abandoned().await;
+        self.call.abandoned().await;
     }
 
     /// Says that this head stands by.
     pub async fn decline(self) {
-        self.0.rebuff(Rebuff::StandsBy).await;
+        self.call.rebuff(Rebuff::StandsBy).await;
     }
 
     /// Takes the call, and carries messages both ways, until the node closes or `outgoing` does.
@@ -167,20 +207,46 @@ impl NodeCall {
         outgoing: mpsc::Receiver<FromHead>,
         deliver: impl Fn(ToHead) -> Delivery,
     ) -> io::Result<()> {
-        if let Some(open) = converse(self.0.accept(), outgoing, deliver).await? {
+        let mut wire = settle(self.call.accept())?;
+        if !self.descriptor.may_join {
+            let question = expect_question(&mut wire).await?;
+            deliver(question).await;
+        }
+        if let Some(open) = converse(wire, outgoing, deliver).await? {
             open.close().await;
         }
         Ok(())
     }
 }
 
+/// The first message of a caller for which there is no room, unless it wants to join.
+async fn expect_question(wire: &mut Wire) -> io::Result<ToHead> {
+    static WARNINGS: Throttle = Throttle::new();
+    let (message, _) = frame::decode(&timeout(QUESTION_TIMEOUT, wire.expect_frame()).await??)?;
+    if !matches!(message, ToHead::Hello(_)) {
+        return Ok(message);
+    }
+    if WARNINGS.allows() {
+        warn!(
+            "turning new members away for want of file descriptors; \
+             raise the hard limit (`ulimit -Hn`, or LimitNOFILE in a systemd unit)"
+        );
+    }
+    Err(io::Error::other("there is no room for another member"))
+}
+
+fn settle(wire: Wire) -> io::Result<Wire> {
+    let wire = wire.settle(GAUGE)?;
+    wire.go_first()?;
+    Ok(wire)
+}
+
 /// Returns the wire if it is for this end to close it.
 async fn converse<In: DeserializeOwned, Delivery: Future<Output = ()>>(
-    wire: Wire,
+    mut wire: Wire,
     mut outgoing: mpsc::Receiver<impl Serialize>,
     deliver: impl Fn(In) -> Delivery,
 ) -> io::Result<Option<Wire>> {
-    let mut wire = wire.settle(GAUGE)?;
     loop {
         tokio::select! {
             biased;

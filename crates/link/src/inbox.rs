@@ -5,6 +5,8 @@
 //! node with thousands of downloads would serve nobody else until it had heard of them all.
 
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::sync::Weak;
 
 use tenure_core::{Event, Incarnation, Inquiry, Peer, ToHead, TransferId, Wanted};
 use tokio::sync::mpsc;
@@ -28,7 +30,8 @@ pub(crate) enum Inbound {
     },
     UploadWanted(TransferId, Wanted, Grants),
     /// The way to write travels with the news, so nothing meant for an older connection gets onto it.
-    HeadConnected(mpsc::Sender<ToHead>),
+    /// So does the socket, to ask the kernel about.
+    HeadConnected(mpsc::Sender<ToHead>, Weak<OwnedFd>),
     HeadMissed(HeadError),
     Inquiry(Inquiry, Inquirer),
 }

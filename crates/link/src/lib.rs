@@ -4,30 +4,36 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | A proven, framed connection | `secret`, `credentials`, `transport`, [`frame`], `wire`, [`greeting`] |
-//! | Making and taking them | `dial`, `route`, `search`, `listener`, `tunnel` |
-//! | What they carry | [`control`] messages, [`bulk`] bytes, an `inquiry`, talk with the `head`, and its `roster` |
+//! | Making and taking them | `dial`, `route`, `search`, `listener`, `tunnel`, `budget` |
+//! | Deciding when to | [`policy`], with what `delivery` learns from the kernel |
+//! | What they carry | [`control`] messages, [`bulk`] bytes, an `inquiry`, talk with the `head`, `heartbeats`, and its `roster` |
 //! | A node's end of it all | [`Network`] |
 
 mod address;
 mod alarm;
 mod arrears;
+mod budget;
 pub mod bulk;
 pub mod control;
 mod credentials;
+mod delivery;
 mod departed;
 mod dial;
 pub mod frame;
 pub mod greeting;
 mod head;
+mod heartbeats;
 mod inbox;
 mod inquiry;
 mod listener;
 mod network;
+pub mod policy;
 mod read_ahead;
 mod roster;
 mod route;
 mod search;
 mod secret;
+mod throttle;
 mod transport;
 mod tunnel;
 mod wire;

@@ -17,7 +17,9 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tracing::{debug, warn};
 
+use crate::budget::Budget;
 use crate::greeting::{self, Answer, Greeting, Purpose, Rebuff};
+use crate::throttle::Throttle;
 use crate::transport::{self, Transport};
 use crate::wire::Wire;
 use crate::{Credentials, DialError, Heads, Versions};
@@ -83,7 +85,7 @@ impl Listener {
     pub(crate) async fn serve<Answering, Browsing>(
         self,
         credentials: Credentials,
-        porch_places: usize,
+        budget: Arc<Budget>,
         answer: impl Fn(Call) -> Answering + Clone + Send + 'static,
         browse: impl Fn(TcpStream) -> Browsing + Clone + Send + 'static,
     ) where
@@ -91,18 +93,26 @@ impl Listener {
         Answering: Future<Output = ()> + Send + 'static,
     {
         let mut porch = VecDeque::<JoinHandle<()>>::new();
+        let warnings = Throttle::new();
         loop {
             let (socket, from) = match self.socket.accept().await {
                 Ok(caller) => caller,
                 Err(error) => {
-                    warn!("cannot take a connection: {error}; {}", remedy(&error));
+                    if warnings.allows() {
+                        warn!("cannot take a connection: {error}; {}", remedy(&error));
+                    }
                     porch.drain(..porch.len().div_ceil(2)).for_each(|caller| caller.abort());
                     sleep(PAUSE_AFTER_ERROR).await;
                     continue;
                 }
             };
             porch.retain(|caller| !caller.is_finished());
-            porch.drain(..porch.len().saturating_sub(porch_places - 1)).for_each(|caller| caller.abort());
+            let excess = (porch.len() + 1).saturating_sub(budget.porch_places());
+            for caller in porch.drain(..excess) {
+                caller.abort();
+                // Its descriptor is closed only once its task has ended.
+                let _ = caller.await;
+            }
             let (credentials, answer, browse) = (credentials.clone(), answer.clone(), browse.clone());
             let receive = async move {
                 let mut first = [0];

@@ -5,7 +5,8 @@
 //! off that thread. No method here waits, so the loop must yield to its runtime for links to move.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,16 +21,19 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
+use crate::budget::Budget;
 use crate::bulk::{Downloads, Grants, Uploader};
 use crate::control::Links;
 use crate::departed::Departed;
 use crate::greeting::{Purpose, Rebuff};
+use crate::heartbeats::ThreadState;
 use crate::inbox::{self, Inbound, Inbox, Post};
 use crate::listener::Call;
 use crate::route::Router;
-use crate::{BindError, Credentials, HeadError, Heads, Inquirer, Listener, Permit, head, inquiry, tunnel};
+use crate::{
+    BindError, Credentials, HeadError, Heads, Inquirer, Listener, Permit, delivery, head, inquiry, tunnel,
+};
 
-const PORCH_PLACES: usize = 512;
 /// How long a stopping node waits for its goodbyes to go out.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -74,6 +78,9 @@ struct HeadLine {
     inbox: Inbox,
     _thread: Background,
     sender: Option<mpsc::Sender<ToHead>>,
+    socket: Weak<OwnedFd>,
+    /// Whether the connection has been kept through a silence, and the head has not spoken since.
+    is_on_last_chance: bool,
     is_late: watch::Sender<bool>,
     trouble: Option<String>,
     ever_connected: bool,
@@ -101,11 +108,14 @@ impl Network {
 
         let (post, inbox) = inbox::channel();
         let (uploader, calls) = (Uploader::new(arena.clone(), post.clone()), post.clone());
-        let answer = move |call| answer(call, id, uploader.clone(), calls.clone());
-        background.handle().spawn(listener.serve(credentials.clone(), PORCH_PLACES, answer, |_| async {}));
+        let budget = Budget::for_node();
+        let shared = budget.clone();
+        let answer = move |call| answer(call, id, uploader.clone(), calls.clone(), shared.clone());
+        background.handle().spawn(listener.serve(credentials.clone(), budget, answer, |_| async {}));
 
         let head = HeadLine::open(credentials.clone(), heads.clone())?;
-        let router = Arc::new(Router::new(credentials, heads, post));
+        let router = Arc::new(Router::new(advertised, credentials, heads, post));
+        background.handle().spawn(router.clone().keep_time());
         Ok(Self {
             id,
             address,
@@ -147,6 +157,21 @@ impl Network {
         self.head.is_late.send_replace(true);
     }
 
+    /// The head has been silent too long. Returns whether the connection is kept, in which case the core must be told
+    /// that it is a new one. Otherwise the head is dialled again.
+    ///
+    /// If the kernel delivers, the head is slow or paused, and a whole fleet's handshakes would not help it. The other
+    /// heads are being called meanwhile. A proxy may have lost the connection, so it is kept only once for each silence.
+    pub fn keep_or_redial_head(&mut self) -> bool {
+        let HeadLine { sender, socket, is_on_last_chance, .. } = &mut self.head;
+        let is_delivering = sender.is_some() && socket.upgrade().is_some_and(delivery::is_delivering);
+        let is_kept = !std::mem::replace(is_on_last_chance, true) && is_delivering;
+        if !is_kept {
+            self.redial_head();
+        }
+        is_kept
+    }
+
     pub fn redial_head(&mut self) {
         self.head.sender = None;
     }
@@ -154,6 +179,11 @@ impl Network {
     /// Why the last dial to the head failed, unless one has succeeded since.
     pub fn head_trouble(&self) -> Option<String> {
         self.head.trouble.clone()
+    }
+
+    /// How long this node has kept a dial waiting for its turn. That time is not the peer's silence.
+    pub fn dial_delay(&self) -> Duration {
+        self.router.dial_delay()
     }
 
     pub fn download(&mut self, download: Download) {
@@ -239,11 +269,13 @@ impl Network {
                 self.uploads.insert(transfer, grants);
                 Event::UploadWanted(transfer, wanted)
             }
-            Inbound::HeadConnected(sender) => self.head.connected(sender),
+            Inbound::HeadConnected(sender, socket) => self.head.connected(sender, socket),
             Inbound::HeadMissed(error) => return self.head.missed(error),
         };
-        if let Event::Downloaded(transfer, _) = event {
-            self.downloads.end(transfer);
+        match event {
+            Event::Downloaded(transfer, _) => self.downloads.end(transfer),
+            Event::FromHead(_) => self.head.is_on_last_chance = false,
+            _ => {}
         }
         Some(Notice::Event(event))
     }
@@ -253,12 +285,14 @@ impl HeadLine {
     fn open(credentials: Credentials, heads: Heads) -> Result<Self, BindError> {
         let (thread, (post, inbox)) = (Background::start("tenure-pulse", 1)?, inbox::channel());
         let ((_stop, stopped), is_late) = (oneshot::channel(), watch::Sender::default());
-        let caller = head::Caller { credentials, heads, post };
+        let caller = head::Caller { credentials, heads, post, node_loop: ThreadState::of_this_thread() };
         let task = thread.handle().spawn(head::stay_connected(caller, is_late.clone(), stopped));
         Ok(Self {
             inbox,
             _thread: thread,
             sender: None,
+            socket: Weak::new(),
+            is_on_last_chance: false,
             is_late,
             trouble: None,
             ever_connected: false,
@@ -267,11 +301,11 @@ impl HeadLine {
         })
     }
 
-    fn connected(&mut self, sender: mpsc::Sender<ToHead>) -> Event {
+    fn connected(&mut self, sender: mpsc::Sender<ToHead>, socket: Weak<OwnedFd>) -> Event {
         if self.trouble.take().is_some() {
             info!("reached the head");
         }
-        self.sender = Some(sender);
+        (self.sender, self.socket, self.is_on_last_chance) = (Some(sender), socket, false);
         self.ever_connected = true;
         Event::HeadConnected
     }
@@ -290,9 +324,9 @@ impl HeadLine {
     }
 }
 
-async fn answer(call: Call, us: NodeId, uploader: Uploader, post: Post) {
+async fn answer(call: Call, us: NodeId, uploader: Uploader, post: Post, budget: Arc<Budget>) {
     match call.purpose {
-        Purpose::Control { from, to, generation } if to.node == us => {
+        Purpose::Control { from, to, generation, .. } if to.node == us => {
             post.send(Inbound::ControlCall { call: Box::new(call), from, to, generation }).await;
         }
         Purpose::Bulk(node) if node == us => uploader.serve(call.accept()).await,
@@ -301,7 +335,7 @@ async fn answer(call: Call, us: NodeId, uploader: Uploader, post: Post) {
         Purpose::Tunnel(to) => {
             let (permit, is_member) = oneshot::channel();
             post.send(Inbound::TunnelWanted(to, Permit(permit))).await;
-            tunnel::relay(call, to, is_member.await.unwrap_or(false)).await
+            tunnel::relay(call, to, is_member.await.unwrap_or(false), &budget).await
         }
         Purpose::Head => call.rebuff(Rebuff::NotAHead).await,
         Purpose::Control { .. } | Purpose::Bulk(_) | Purpose::Probe(_) | Purpose::Inquiry(_) => {

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::dial::{self, DialError};
 use crate::greeting::Purpose;
+use crate::policy::Backoff;
 use crate::wire::Wire;
 use crate::{Credentials, Heads};
 
@@ -29,7 +30,7 @@ pub(crate) struct Search {
 
 struct Candidate {
     name: String,
-    pause: Duration,
+    backoff: Backoff,
     /// Its latest, since the search last reported one.
     failure: Option<DialError>,
 }
@@ -40,8 +41,11 @@ impl Search {
     }
 
     pub(crate) fn begin_except(except: Option<SocketAddr>, heads: &Heads, credentials: &Credentials) -> Self {
-        let candidate =
-            |name: &str| Candidate { name: name.to_owned(), pause: Duration::ZERO, failure: None };
+        let candidate = |name: &str| Candidate {
+            name: name.to_owned(),
+            backoff: Backoff::new(SHORTEST_PAUSE, LONGEST_PAUSE),
+            failure: None,
+        };
         let heads = heads.iter().map(candidate).collect();
         let mut search = Self { credentials: credentials.clone(), heads, except, dials: JoinSet::new() };
         (0..search.heads.len()).for_each(|index| search.dial(index));
@@ -58,7 +62,7 @@ impl Search {
                 Ok(wire) => return Ok(wire),
                 Err(error) => head.failure = Some(error),
             }
-            head.pause = (2 * head.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+            head.backoff.lengthen();
             self.dial(index);
         }
         let failures = self.heads.iter_mut().filter_map(|head| head.failure.take());
@@ -68,9 +72,8 @@ impl Search {
     }
 
     fn dial(&mut self, index: usize) {
-        let Candidate { name, pause, .. } = &self.heads[index];
-        // A whole fleet loses its head at the same moment, and should not come back in step.
-        let pause = pause.mul_f32(0.5 + fastrand::f32() / 2.0);
+        let Candidate { name, backoff, .. } = &self.heads[index];
+        let pause = backoff.pause();
         let dial = dial_named(name.clone(), self.except, Purpose::Head, self.credentials.clone());
         self.dials.spawn(async move {
             if !pause.is_zero() {

@@ -21,6 +21,8 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 
 /// The last band of the kernel's queues for an interface, in those disciplines that have bands.
 const TC_PRIO_BULK: u32 = 2;
+/// The first band.
+const TC_PRIO_INTERACTIVE: u32 = 6;
 
 pub(crate) enum Transport {
     Direct(ReadAhead),
@@ -55,9 +57,18 @@ impl Transport {
     }
 
     pub(crate) fn give_way(&self) -> io::Result<()> {
+        SockRef::from(self.socket()).set_priority(TC_PRIO_BULK)
+    }
+
+    pub(crate) fn go_first(&self) -> io::Result<()> {
+        SockRef::from(self.socket()).set_priority(TC_PRIO_INTERACTIVE)
+    }
+
+    /// A tunnel's goes only as far as the relay.
+    pub(crate) fn socket(&self) -> &TcpStream {
         match self {
-            Self::Direct(direct) => SockRef::from(&direct.socket).set_priority(TC_PRIO_BULK),
-            Self::Tunnel(outer) => outer.get_ref().0.give_way(),
+            Self::Direct(direct) => &direct.socket,
+            Self::Tunnel(outer) => outer.get_ref().0.socket(),
         }
     }
 

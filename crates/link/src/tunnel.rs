@@ -9,6 +9,7 @@ use tokio::io::copy_bidirectional_with_sizes;
 use tokio::sync::{Semaphore, oneshot};
 use tracing::debug;
 
+use crate::budget::Budget;
 use crate::dial;
 use crate::greeting::Rebuff;
 use crate::listener::Call;
@@ -38,10 +39,11 @@ pub(crate) async fn enter(accepted: Wire) -> std::io::Result<Transport> {
 }
 
 /// The relay's end. It lasts until either node closes.
-pub(crate) async fn relay(call: Call, to: SocketAddr, is_member: bool) {
+pub(crate) async fn relay(call: Call, to: SocketAddr, is_member: bool, budget: &Budget) {
     if !is_member || !may_reach(call.caller().map(|caller| caller.ip()), to.ip()) {
         return call.rebuff(Rebuff::NotAMember).await;
     }
+    let Some(_descriptors) = budget.take_tunnel() else { return call.rebuff(Rebuff::NoWayThrough).await };
     let dialling = async {
         let _place = ONWARD_DIALS.try_acquire().ok()?;
         dial::connect(to).await.ok()

@@ -6,6 +6,7 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice, Write};
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -16,8 +17,8 @@ use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsStream;
 
-use crate::frame;
 use crate::transport::Transport;
+use crate::{delivery, frame};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -82,6 +83,21 @@ impl Wire {
     /// Lets this machine's other packets, heartbeats among them, leave ahead of this wire's.
     pub(crate) fn give_way(&self) -> io::Result<()> {
         self.stream.get_ref().0.give_way()
+    }
+
+    /// Lets this wire's packets leave ahead of this machine's others.
+    pub(crate) fn go_first(&self) -> io::Result<()> {
+        self.stream.get_ref().0.go_first()
+    }
+
+    /// Whether what is sent is known to reach the other machine. Through a tunnel, the kernel cannot know.
+    pub(crate) fn is_delivering(&self) -> bool {
+        !self.is_tunnelled() && delivery::is_delivering(self.stream.get_ref().0.socket())
+    }
+
+    /// Another descriptor for its socket, which stays open for as long as that does.
+    pub(crate) fn duplicate_socket(&self) -> io::Result<OwnedFd> {
+        self.stream.get_ref().0.socket().as_fd().try_clone_to_owned()
     }
 
     /// `None` through a tunnel, or once it has broken.

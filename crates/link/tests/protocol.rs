@@ -23,7 +23,7 @@ fn pins() -> String {
     pins.add::<Message>("message");
     pins.add::<ToHead>("to-head");
     pins.add::<FromHead>("from-head");
-    pins.add::<bulk::Request>("bulk-request");
+    pins.add::<Option<bulk::Request>>("bulk-request");
     pins.add::<bulk::Response>("bulk-response");
     pins.add::<Inquiry>("inquiry");
     pins.add::<Report>("report");

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use tenure_core::{Effect, Event, Inquiry, Node, NodeConfig, NodeId, ProcessId, Reply, Report, Time};
 use tenure_link::{ArrearsGauge, Heads, Inquirer, Network, NetworkOptions, Notice};
 use tenure_store::Arena;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::alarm::Alarm;
@@ -118,7 +119,7 @@ impl Shell {
             patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
             notice: None,
             caught_up: Instant::now(),
-            arrears: ArrearsGauge::default(),
+            arrears: ArrearsGauge::new(Handle::current()),
             events: Vec::new(),
             inquiries: VecDeque::new(),
             effects: Vec::new(),
@@ -188,7 +189,8 @@ impl Shell {
                 }
             }
         }
-        self.core.note_arrears(self.time(now), self.arrears.measure(now) + (now - self.caught_up));
+        let unread_for = self.arrears.measure(now) + (now - self.caught_up);
+        self.core.note_arrears(self.time(now), unread_for.max(self.network.dial_delay()));
         Ok(())
     }
 
@@ -243,7 +245,11 @@ impl Shell {
             }
             Effect::ToHead(message) => self.network.to_head(message),
             Effect::SeekHead => self.network.seek_head(),
-            Effect::RedialHead => self.network.redial_head(),
+            Effect::RedialHead => {
+                if self.network.keep_or_redial_head() {
+                    self.events.push(Event::HeadConnected);
+                }
+            }
             Effect::RefuseHead(why) => {
                 tracing::error!("closing the connection to a head that broke the protocol: {why}");
                 self.network.redial_head();

@@ -1,7 +1,7 @@
 //! One connection to a source, opened on demand, with many requests in flight on it.
 //!
-//! Every piece that enters a lane leaves it within a few seconds of the source's last sign of life. A
-//! connection that fails is replaced, round a cut if need be, and its pieces resume where they stopped.
+//! A connection whose path fails is replaced, round a cut if need be, and its pieces resume where they stopped. One
+//! whose source is only slow is kept. Either way, every piece leaves the lane soon after the source's last sign of life.
 
 use std::io;
 use std::sync::Arc;
@@ -10,20 +10,21 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tenure_core::{DownloadError, Peer};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until};
 use tracing::debug;
 
 use super::download::Piece;
-use super::{GAUGE, IDLE, Request, Response, WINDOW_REQUESTS};
+use super::{GAUGE, Request, Response, WINDOW_REQUESTS};
 use crate::alarm::Alarm;
 use crate::frame::{self, Violation};
 use crate::greeting::Purpose;
+use crate::policy::{Backoff, IdleTimeout, PATIENCE_WHILE_DELIVERING, Priority};
 use crate::route::Router;
 use crate::wire::{Turn, Wire};
 
-/// A source that is working says so several times within this.
-const SILENCE: Duration = Duration::from_secs(2);
-const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A source that is working says so more often than this. After each such silence the lane sends something, since the
+/// kernel finds out about a failed path only by sending.
+const SILENCE: Duration = Duration::from_secs(1);
 /// After this long a tunnel takes no more requests, so that the direct path is tried again.
 const TUNNEL_LIFE: Duration = Duration::from_secs(10);
 
@@ -33,11 +34,24 @@ pub(super) struct Lane {
     queue: mpsc::UnboundedReceiver<Piece>,
     asked: FxHashMap<u64, Piece>,
     next_number: u64,
+    /// Each connection that brings no answer lengthens it.
+    backoff: Backoff,
+    next_dial: Instant,
+    idle: IdleTimeout,
 }
 
 impl Lane {
     pub(super) fn new(source: Peer, router: Arc<Router>, queue: mpsc::UnboundedReceiver<Piece>) -> Self {
-        Self { source, router, queue, asked: FxHashMap::default(), next_number: 0 }
+        Self {
+            source,
+            router,
+            queue,
+            asked: FxHashMap::default(),
+            next_number: 0,
+            backoff: Backoff::for_dials(),
+            next_dial: Instant::now(),
+            idle: IdleTimeout::default(),
+        }
     }
 
     pub(super) async fn run(mut self) {
@@ -45,17 +59,28 @@ impl Lane {
             self.admit(piece);
             while !self.asked.is_empty() {
                 let mut answered = false;
-                if let Err(error) = Box::pin(self.use_connection(&mut answered)).await {
+                let outcome = Box::pin(self.use_connection(&mut answered)).await;
+                if answered {
+                    self.backoff.reset();
+                }
+                if let Err(error) = outcome {
                     debug!(source = %self.source.address, "a bulk connection failed: {error}");
                     if !answered {
-                        self.asked.clear();
-                        while self.queue.try_recv().is_ok() {}
+                        self.give_up();
                     }
                 }
                 self.asked.retain(|_, piece| piece.is_wanted());
             }
             self.asked.shrink_to_fit();
         }
+    }
+
+    /// Breaks every download that is in the lane.
+    fn give_up(&mut self) {
+        self.asked.clear();
+        while self.queue.try_recv().is_ok() {}
+        self.backoff.lengthen();
+        self.next_dial = Instant::now() + self.backoff.pause();
     }
 
     fn admit(&mut self, piece: Piece) -> Request {
@@ -67,17 +92,18 @@ impl Lane {
 
     /// Makes a connection, and uses it until it fails or is no longer needed.
     async fn use_connection(&mut self, answered: &mut bool) -> io::Result<()> {
-        let mut wire = self.dial().await?;
+        let Some(mut wire) = self.dial().await? else { return Ok(()) };
         let retire_at = wire.is_tunnelled().then(|| Instant::now() + TUNNEL_LIFE);
         let mut busy_since = Instant::now();
+        let mut probed = busy_since;
         let mut alarm = Alarm::new();
         loop {
             let retiring = retire_at.is_some_and(|at| at <= Instant::now());
             if retiring && self.asked.is_empty() {
                 break;
             }
-            let patience = if self.asked.is_empty() { IDLE } else { SILENCE };
-            let deadline = |wire: &Wire| wire.last_read().max(busy_since) + patience;
+            let patience = if self.asked.is_empty() { self.idle.get() } else { SILENCE };
+            let deadline = |wire: &Wire| wire.last_read().max(busy_since).max(probed) + patience;
             let wake_at = deadline(&wire);
             tokio::select! {
                 biased;
@@ -85,7 +111,7 @@ impl Lane {
                     if self.asked.is_empty() {
                         busy_since = Instant::now();
                     }
-                    wire.queue(&self.admit(piece));
+                    wire.queue(&Some(self.admit(piece)));
                 }
                 turn = wire.turn() => match turn? {
                     Turn::Frame(body) => {
@@ -101,9 +127,11 @@ impl Lane {
                         continue;
                     }
                     if self.asked.is_empty() {
+                        self.idle.on_closed(Instant::now());
                         break;
                     }
-                    return Err(io::ErrorKind::TimedOut.into());
+                    probe(&mut wire, busy_since, probed)?;
+                    probed = Instant::now();
                 }
             }
         }
@@ -111,14 +139,24 @@ impl Lane {
         Ok(())
     }
 
-    /// A new connection, with a request queued on it for all that is outstanding, oldest first.
-    async fn dial(&self) -> io::Result<Wire> {
-        let reaching = self.router.clone().reach(self.source, Purpose::Bulk(self.source.incarnation.node));
-        let mut wire = timeout(DIAL_TIMEOUT, reaching).await?.map_err(io::Error::other)?.settle(GAUGE)?;
+    /// A new connection, with a request queued on it for all that is outstanding, oldest first. `None` if nothing is
+    /// wanted any more when its turn comes.
+    async fn dial(&mut self) -> io::Result<Option<Wire>> {
+        let priority = if self.backoff.pause().is_zero() { Priority::First } else { Priority::Retry };
+        if priority == Priority::Retry {
+            sleep_until(self.next_dial).await;
+        }
+        let permit = self.router.clone().wait_for_turn(self.source, priority).await;
+        if self.queue.is_empty() && !self.asked.values().any(Piece::is_wanted) {
+            return Ok(None);
+        }
+        let dialled = permit.dial(Purpose::Bulk(self.source.incarnation.node)).await;
+        let mut wire = dialled.map_err(io::Error::other)?.settle(GAUGE)?;
+        self.idle.on_opened(Instant::now());
         let mut requests: Vec<_> = self.asked.iter().map(|(&number, piece)| piece.request(number)).collect();
         requests.sort_by_key(|request| request.number);
-        requests.iter().for_each(|request| wire.queue(request));
-        Ok(wire)
+        requests.iter().for_each(|request| wire.queue(&Some(request)));
+        Ok(Some(wire))
     }
 
     fn on_response(&mut self, body: &[u8]) -> Result<(), Violation> {
@@ -140,4 +178,15 @@ impl Lane {
         self.asked.remove(&number).ok_or(UNASKED)?.end(outcome);
         Ok(())
     }
+}
+
+/// Tests the path to a silent source, unless the last test has failed or the silence is too long.
+fn probe(wire: &mut Wire, busy_since: Instant, probed: Instant) -> io::Result<()> {
+    let silent_since = wire.last_read().max(busy_since);
+    if probed > silent_since && (!wire.is_delivering() || probed - silent_since >= PATIENCE_WHILE_DELIVERING)
+    {
+        return Err(io::ErrorKind::TimedOut.into());
+    }
+    wire.queue(&None::<Request>);
+    Ok(())
 }

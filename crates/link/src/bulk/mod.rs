@@ -9,7 +9,6 @@ mod lane;
 mod upload;
 
 use std::sync::Arc;
-use std::time::Duration;
 use std::{array, io};
 
 use rustc_hash::FxHashMap;
@@ -31,12 +30,10 @@ const CHUNK_BYTES: usize = 128 * 1024;
 const GAUGE: Gauge = Gauge { frame_limit_bytes: CHUNK_BYTES + 64, buffer_bytes: CHUNK_BYTES };
 /// The most requests that may be unanswered on one connection.
 const WINDOW_REQUESTS: usize = 4096;
-/// A downloader closes a connection that has been idle this long.
-const IDLE: Duration = Duration::from_secs(30);
 /// One stream is as fast as one core can encrypt, so a large copy takes several.
 const WIDE_LANES: usize = 4;
 
-/// Asks for `len` bytes of a copy, from `at`.
+/// Asks for `len` bytes of a copy, from `at`. A downloader sends `Option<Request>`, where `None` only tests the path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub number: u64,

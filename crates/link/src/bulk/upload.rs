@@ -16,10 +16,11 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::{debug, warn};
 
-use super::{CHUNK_BYTES, GAUGE, IDLE, Request, Response, WINDOW_REQUESTS};
+use super::{CHUNK_BYTES, GAUGE, Request, Response, WINDOW_REQUESTS};
 use crate::alarm::Alarm;
 use crate::frame::{self, Violation};
 use crate::inbox::{Inbound, Post};
+use crate::policy::LONGEST_IDLE;
 use crate::wire::{Turn, Wire};
 
 /// How often a downloader is reassured while the core holds its requests back.
@@ -84,7 +85,7 @@ impl Session {
             self.fill(&mut wire);
             let deadline = match wire.blocked_since() {
                 Some(since) => since + STALL,
-                None if self.waiting.is_empty() => reassured + 2 * IDLE,
+                None if self.waiting.is_empty() => reassured + 2 * LONGEST_IDLE,
                 None => reassured + REASSURE,
             };
             tokio::select! {
@@ -95,7 +96,9 @@ impl Session {
                         if self.waiting.is_empty() {
                             reassured = Instant::now();
                         }
-                        self.on_request(frame::decode(&body)?.0).await?;
+                        if let (Some(request), _) = frame::decode(&body)? {
+                            self.on_request(request).await?;
+                        }
                     }
                     Turn::Drained => reassured = Instant::now(),
                     Turn::Closed => return Ok(()),

@@ -1,7 +1,7 @@
 //! The task behind one link: it keeps a connection under the ledger while there is something to say.
 //!
-//! The ledger makes any change of connection safe, so all that is decided here is timing: when to
-//! acknowledge, to dial, to give up on a path, and to close.
+//! The ledger makes any change of connection safe, so all that is left is timing. When to acknowledge is decided
+//! here, and when to dial and to close by [`crate::policy`].
 
 use std::future::pending;
 use std::io;
@@ -17,11 +17,12 @@ use tracing::{debug, warn};
 
 use super::{Ledger, SEGMENT_BYTES, batch};
 use crate::alarm::Alarm;
-use crate::dial::{self, DialError};
+use crate::dial::DialError;
 use crate::frame::{self, Violation};
 use crate::greeting::Purpose;
 use crate::listener::Call;
-use crate::route::Router;
+use crate::policy::{IdleTimeout, Path, Reason, Redials};
+use crate::route::{DialPermit, Router};
 use crate::wire::{Gauge, Turn, Wire};
 
 const GAUGE: Gauge = Gauge { frame_limit_bytes: SEGMENT_BYTES + 64, buffer_bytes: 32 * 1024 };
@@ -30,16 +31,6 @@ const GAUGE: Gauge = Gauge { frame_limit_bytes: SEGMENT_BYTES + 64, buffer_bytes
 /// pause between pings, so a peer that is being watched is never woken for one.
 const ACK_DELAY: Duration = Duration::from_millis(400);
 const ACK_BYTES: usize = 1 << 20;
-/// With no acknowledgement for this long, a new connection beats TCP's back-off on the old.
-const STALL: Duration = Duration::from_secs(1);
-/// A peer that has been slow to acknowledge is given longer, since a whole fleet's handshakes would slow it more.
-const LONGEST_STALL: Duration = Duration::from_secs(4);
-/// Each dial that brings no acknowledgement doubles the pause before the next.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// How often a link that goes round a cut tries the direct path.
-const DIRECT_RETRY: Duration = Duration::from_secs(3);
-const IDLE: Duration = Duration::from_secs(60);
 
 pub(super) enum Command {
     Send(Bytes),
@@ -56,17 +47,33 @@ struct Rank {
 struct Connection {
     wire: Wire,
     rank: Rank,
+    /// The peer dialled it through a relay.
+    is_relayed: bool,
 }
 
-struct Dial {
-    outcome: Pin<Box<dyn Future<Output = Result<Wire, DialError>> + Send>>,
-    rank: Rank,
+impl Connection {
+    fn is_delivering(&self) -> bool {
+        !self.is_relayed && self.wire.is_delivering()
+    }
 }
 
-#[derive(Clone, Copy)]
-enum Path {
-    Any,
-    Direct,
+type Pending<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+
+enum Dial {
+    /// It has cost nothing yet, so it is dropped if the link recovers meanwhile.
+    Queued {
+        turn: Pending<DialPermit>,
+        reason: Reason,
+    },
+    Running {
+        outcome: Pending<Result<Wire, DialError>>,
+        rank: Rank,
+    },
+}
+
+enum DialStep {
+    Permitted(DialPermit, Reason),
+    Ended(Result<Wire, DialError>, Rank),
 }
 
 pub(super) struct Link {
@@ -78,17 +85,10 @@ pub(super) struct Link {
     dial: Option<Dial>,
     /// The highest that either end is known to have used.
     generation: u64,
-    pause: Duration,
-    last_dial_ended: Instant,
-    /// The last acknowledgement or new connection, or when there began to be something to acknowledge.
-    last_progress: Instant,
-    /// The same, leaving out new connections.
-    waiting_since: Instant,
-    stall: Duration,
+    redials: Redials,
+    idle: IdleTimeout,
     last_used: Instant,
     ack_due: Option<Instant>,
-    /// The connection broke. The peer may only have moved to another, so a dial asks whether it lives.
-    broke: bool,
 }
 
 impl Link {
@@ -102,14 +102,10 @@ impl Link {
             connection: None,
             dial: None,
             generation: 0,
-            pause: Duration::ZERO,
-            last_dial_ended: now,
-            last_progress: now,
-            waiting_since: now,
-            stall: STALL,
+            redials: Redials::new(now),
+            idle: IdleTimeout::default(),
             last_used: now,
             ack_due: None,
-            broke: false,
         }
     }
 
@@ -126,7 +122,10 @@ impl Link {
                     None => closing = true,
                 },
                 turn = next_turn(&mut self.connection) => self.on_turn(turn).await,
-                (outcome, rank) = dialled(&mut self.dial) => self.on_dialled(outcome, rank).await,
+                step = next_step(&mut self.dial) => match step {
+                    DialStep::Permitted(permit, reason) => self.start_dial(permit, reason),
+                    DialStep::Ended(outcome, rank) => self.on_dialled(outcome, rank).await,
+                },
                 // Last, so that after a pause of this process, what has arrived is read before it is missed.
                 () = alarm.at(deadline) => self.on_alarm(),
             }
@@ -142,9 +141,7 @@ impl Link {
         match command {
             Command::Send(batch) => {
                 self.last_used = Instant::now();
-                if !self.ledger.awaits_ack() {
-                    (self.last_progress, self.waiting_since) = (self.last_used, self.last_used);
-                }
+                self.redials.on_sent(self.last_used);
                 self.ledger.push(batch);
                 if self.connection.is_none() {
                     self.dial_if_due(self.last_used);
@@ -152,7 +149,9 @@ impl Link {
             }
             Command::Answer { call, generation } => {
                 self.generation = self.generation.max(generation);
-                self.adopt(call.accept(), Rank { generation, dialler: self.peer.incarnation.node });
+                let is_relayed = matches!(call.purpose, Purpose::Control { is_relayed: true, .. });
+                let rank = Rank { generation, dialler: self.peer.incarnation.node };
+                self.adopt(Connection { wire: call.accept(), rank, is_relayed });
             }
         }
     }
@@ -182,13 +181,14 @@ impl Link {
         let outcome = match turn {
             Ok(Turn::Frame(body)) => self.on_frame(body).await,
             Ok(Turn::Drained) => Ok(()),
-            Ok(Turn::Closed) => return self.connection = None,
+            Ok(Turn::Closed) => return drop(self.take_idle_connection()),
             Err(error) => Err(error),
         };
         if let Err(error) = outcome {
             debug!(peer = %self.peer.address, "a link's connection broke: {error}");
             self.connection = None;
-            self.broke = true;
+            self.redials.on_broke();
+            self.dial.take_if(|dial| matches!(dial, Dial::Queued { .. }));
             self.dial_if_due(Instant::now());
         }
     }
@@ -202,10 +202,8 @@ impl Link {
         };
         self.last_used = Instant::now();
         if self.ledger.acked() > acked {
-            let lateness = (self.last_used - self.waiting_since).saturating_sub(ACK_DELAY);
-            self.stall = (STALL + 3 * lateness).min(LONGEST_STALL);
-            (self.last_progress, self.waiting_since) = (self.last_used, self.last_used);
-            self.pause = Duration::ZERO;
+            self.redials.on_acked(self.ledger.awaits_ack(), self.last_used);
+            self.dial.take_if(|dial| matches!(dial, Dial::Queued { reason: Reason::Stalled, .. }));
         }
         if let Some(messages) = batch {
             self.router
@@ -225,32 +223,26 @@ impl Link {
         why.into()
     }
 
-    fn start_dial(&mut self, path: Path) {
+    fn start_dial(&mut self, permit: DialPermit, reason: Reason) {
         self.generation = self.generation.saturating_add(1);
-        let (peer, router, generation) = (self.peer, self.router.clone(), self.generation);
-        let purpose = Purpose::Control { from: self.us, to: peer.incarnation, generation };
-        self.dial = Some(Dial {
+        let generation = self.generation;
+        let purpose =
+            Purpose::Control { from: self.us, to: self.peer.incarnation, generation, is_relayed: false };
+        self.dial = Some(Dial::Running {
             rank: Rank { generation, dialler: self.us.incarnation.node },
-            outcome: match path {
-                Path::Any if self.pause.is_zero() => Box::pin(router.reach(peer, purpose)),
-                Path::Any => Box::pin(router.reach_again(peer, purpose)),
-                Path::Direct => {
-                    Box::pin(async move { dial::direct(peer.address, purpose, &router.credentials).await })
-                }
+            outcome: match reason {
+                Reason::Unconnected(_) | Reason::Stalled => Box::pin(permit.dial(purpose)),
+                Reason::LeaveTunnel => Box::pin(permit.dial_directly(purpose)),
             },
         });
     }
 
     async fn on_dialled(&mut self, outcome: Result<Wire, DialError>, rank: Rank) {
-        self.broke = false;
-        self.last_dial_ended = Instant::now();
-        self.pause = (2 * self.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.redials.on_dial_ended(matches!(outcome, Err(DialError::Broke(_))), Instant::now());
         match outcome {
-            Ok(wire) => self.adopt(wire, rank),
+            Ok(wire) => self.adopt(Connection { wire, rank, is_relayed: false }),
             Err(error) => {
                 debug!(peer = %self.peer.address, "cannot open a link: {error}");
-                // A busy peer drops calls too. A dying one refuses the next.
-                self.broke = matches!(error, DialError::Broke(_)) && self.connection.is_none();
                 if error.shows_absence() {
                     self.router.post.event(Event::LinkBroke(self.peer.incarnation)).await;
                 }
@@ -258,48 +250,46 @@ impl Link {
         }
     }
 
-    fn adopt(&mut self, wire: Wire, rank: Rank) {
+    fn adopt(&mut self, Connection { wire, rank, is_relayed }: Connection) {
         if self.connection.as_ref().is_some_and(|current| current.rank > rank) {
             return;
         }
+        let path = if wire.is_tunnelled() { Path::Tunnel } else { Path::Direct };
         match wire.settle(GAUGE) {
-            Ok(wire) => self.connection = Some(Connection { wire, rank }),
+            Ok(wire) => self.connection = Some(Connection { wire, rank, is_relayed }),
             Err(error) => return debug!(peer = %self.peer.address, "cannot use a connection: {error}"),
         }
-        self.dial.take_if(|dial| dial.rank < rank);
-        self.broke = false;
+        self.dial.take_if(|dial| !matches!(dial, Dial::Running { rank: ours, .. } if *ours >= rank));
         self.ledger.rewind();
-        self.last_progress = Instant::now();
-        self.last_used = self.last_progress;
+        self.last_used = Instant::now();
+        self.redials.on_connected(path, self.last_used);
+        self.idle.on_opened(self.last_used);
     }
 
-    fn next_dial(&self) -> Option<(Instant, Path)> {
-        if self.dial.is_some() {
-            return None;
-        }
-        let rested = self.last_dial_ended + self.pause;
-        let Some(connection) = &self.connection else {
-            return (self.broke || self.ledger.awaits_ack()).then_some((rested, Path::Any));
-        };
-        let stalled =
-            self.ledger.awaits_ack().then(|| (rested.max(self.last_progress + self.stall), Path::Any));
-        let healed =
-            connection.wire.is_tunnelled().then(|| (self.last_dial_ended + DIRECT_RETRY, Path::Direct));
-        stalled.into_iter().chain(healed).min_by_key(|&(at, _)| at)
+    fn take_idle_connection(&mut self) -> Option<Connection> {
+        self.redials.on_closed();
+        self.idle.on_closed(Instant::now());
+        self.dial.take_if(|dial| matches!(dial, Dial::Queued { .. }));
+        self.connection.take()
     }
 
     fn dial_if_due(&mut self, now: Instant) {
-        if let Some((_, path)) = self.next_dial().filter(|&(at, _)| at <= now) {
-            self.start_dial(path);
+        let is_delivering = || self.connection.as_ref().is_some_and(Connection::is_delivering);
+        if self.dial.is_none()
+            && let Some(reason) = self.redials.poll(is_delivering, now)
+        {
+            let turn = Box::pin(self.router.clone().wait_for_turn(self.peer, reason.priority()));
+            self.dial = Some(Dial::Queued { turn, reason });
         }
     }
 
     fn idle_at(&self) -> Option<Instant> {
-        (self.connection.is_some() && !self.ledger.awaits_ack()).then(|| self.last_used + IDLE)
+        (self.connection.is_some() && !self.ledger.awaits_ack()).then(|| self.last_used + self.idle.get())
     }
 
     fn deadline(&self) -> Option<Instant> {
-        [self.ack_due, self.idle_at(), self.next_dial().map(|(at, _)| at)].into_iter().flatten().min()
+        let dial_at = self.redials.deadline().filter(|_| self.dial.is_none());
+        [self.ack_due, self.idle_at(), dial_at].into_iter().flatten().min()
     }
 
     fn on_alarm(&mut self) {
@@ -308,7 +298,7 @@ impl Link {
             self.acknowledge();
         }
         if self.idle_at().is_some_and(|idle| idle <= now)
-            && let Some(connection) = self.connection.take()
+            && let Some(connection) = self.take_idle_connection()
         {
             tokio::spawn(connection.wire.close());
         }
@@ -323,9 +313,12 @@ async fn next_turn(connection: &mut Option<Connection>) -> io::Result<Turn> {
     }
 }
 
-async fn dialled(slot: &mut Option<Dial>) -> (Result<Wire, DialError>, Rank) {
-    let Some(dial) = slot else { return pending().await };
-    let ended = (dial.outcome.as_mut().await, dial.rank);
-    *slot = None;
-    ended
+async fn next_step(dial: &mut Option<Dial>) -> DialStep {
+    let step = match dial {
+        None => pending().await,
+        Some(Dial::Queued { turn, reason }) => DialStep::Permitted(turn.await, *reason),
+        Some(Dial::Running { outcome, rank }) => DialStep::Ended(outcome.await, *rank),
+    };
+    *dial = None;
+    step
 }
