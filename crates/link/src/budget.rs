@@ -28,15 +28,14 @@ pub(crate) struct Budget {
 impl Budget {
     /// A whole fleet calls at once when it loses its head, and one that is put out only calls again.
     pub(crate) fn for_head() -> Arc<Self> {
-        Self::new(256, 8192)
+        Self::new(descriptor_limit(), 256, 8192)
     }
 
     pub(crate) fn for_node() -> Arc<Self> {
-        Self::new(1024, 512)
+        Self::new(descriptor_limit(), 1024, 512)
     }
 
-    fn new(most_tunnels: usize, most_porch_places: usize) -> Arc<Self> {
-        let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    fn new(limit: usize, most_tunnels: usize, most_porch_places: usize) -> Arc<Self> {
         let tunnels = most_tunnels.min(limit / 16);
         Arc::new(Self {
             tunnels: Semaphore::new(tunnels),
@@ -65,6 +64,10 @@ impl Budget {
     }
 }
 
+fn descriptor_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// The descriptor of one proven call to the head, counted until this is dropped.
 pub(crate) struct HeadCall {
     budget: Arc<Budget>,
@@ -75,5 +78,23 @@ pub(crate) struct HeadCall {
 impl Drop for HeadCall {
     fn drop(&mut self) {
         self.budget.head_calls.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn members_get_most_descriptors_and_never_all() {
+        for limit in [256, 4096, 65_536] {
+            let budget = Budget::new(limit, 256, 8192);
+            let calls = std::iter::repeat_with(|| budget.clone().count_head_call());
+            let mut members: Vec<_> = calls.take_while(|call| call.may_join).collect();
+            let others = budget.porch_places() + 2 * budget.tunnels.available_permits() + OWN_FILES;
+            assert!(members.len() > limit / 2 && members.len() + others < limit);
+            members.pop();
+            assert!(budget.count_head_call().may_join);
+        }
     }
 }

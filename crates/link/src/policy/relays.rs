@@ -4,11 +4,11 @@
 //! dials are slow. Each machine is searched for by one dial and one relay at a time, and the other dials to it use what
 //! that one finds. Tries that find nothing are limited in rate, and so is every use of the head.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tenure_core::{NodeId, Peer};
+use tenure_core::Peer;
 use tokio::time::Instant;
 
 use super::{Backoff, Congestion};
@@ -44,7 +44,7 @@ pub struct Relays {
 struct Search {
     stage: Stage,
     /// In this round, which ends with the head.
-    failed: Vec<NodeId>,
+    failed: Vec<SocketAddr>,
     between_rounds: Backoff,
     updated: Instant,
 }
@@ -122,7 +122,7 @@ impl Relays {
             }
             *search = Search { stage: Stage::Found(relay), ..Search::new(now) };
         } else if let Relay::Node(node) = relay {
-            search.failed.extend(Some(node.incarnation.node).filter(|node| !search.failed.contains(node)));
+            search.failed.extend((!search.failed.contains(&node.address)).then_some(node.address));
             search.stage = Stage::Resting { until: now };
         } else {
             search.failed.clear();
@@ -143,9 +143,11 @@ impl Search {
         if self.failed.len() >= NODES_TRIED {
             return Relay::Head;
         }
-        let is_untried = |node: NodeId| node != target.incarnation.node && !self.failed.contains(&node);
+        let is_untried = |node: &Peer| {
+            node.incarnation.node != target.incarnation.node && !self.failed.contains(&node.address)
+        };
         let (elsewhere, at_either_end): (Vec<_>, Vec<_>) = (nodes.iter().copied())
-            .filter(|node| is_untried(node.incarnation.node))
+            .filter(is_untried)
             .partition(|node| ![us, target.address.ip()].contains(&node.address.ip()));
         fastrand::choice(elsewhere)
             .or_else(|| fastrand::choice(at_either_end))
@@ -179,7 +181,7 @@ impl TokenBucket {
 
 #[cfg(test)]
 mod tests {
-    use tenure_core::Incarnation;
+    use tenure_core::{Incarnation, NodeId};
 
     use super::*;
 

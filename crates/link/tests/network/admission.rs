@@ -65,6 +65,22 @@ async fn a_node_finds_the_live_head_and_keeps_coming_back() {
 }
 
 #[tokio::test]
+async fn the_connection_to_a_silent_head_is_kept_once_if_the_kernel_delivers() {
+    let proxy = Proxy::to(start_head()).await;
+    let mut node = Node::start_with(proxy.address.into(), member());
+    assert_eq!(node.event().await, Event::HeadConnected);
+    for _ in 0..2 {
+        node.effect(|network| assert!(network.keep_or_redial_head()));
+        node.effect(|network| network.to_head(ToHead::Status));
+        assert_eq!(node.event().await, Event::FromHead(ACK));
+    }
+    assert_eq!(proxy.accepted(), 1);
+    node.effect(|network| assert!(network.keep_or_redial_head() && !network.keep_or_redial_head()));
+    assert_eq!(node.event().await, Event::HeadConnected);
+    assert_eq!(proxy.accepted(), 2);
+}
+
+#[tokio::test]
 async fn a_node_whose_head_is_late_calls_only_the_others_and_changes_to_one_that_answers() {
     if !can_drop_dials() {
         return;

@@ -1,10 +1,11 @@
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tenure_core::{Event, Incarnation, Message, NodeId, Peer, Resources, Warning};
 use tenure_link::greeting::Rebuff;
+use tenure_link::policy::PATIENCE_WHILE_DELIVERING;
 use tenure_link::{DialError, Interview, Listener, Notice, serve_as_head};
 use tokio::net::TcpListener;
 
@@ -74,6 +75,20 @@ async fn a_connection_that_falls_silent_is_replaced() {
         assert_eq!(b.received().await, numbered(number));
         proxy.inflict(Fault::Silence);
     }
+}
+
+#[tokio::test]
+async fn a_peer_that_is_only_slow_is_not_dialled_again() {
+    let (a, mut b) = (Node::start(), Node::start());
+    let proxy = Proxy::to(b.peer.address).await;
+    a.send(proxy.fronting(b.peer), numbered(0));
+    b.received().await;
+    // The proxy's kernel still acknowledges, as a paused process's does.
+    proxy.inflict(Fault::Silence);
+    a.send(proxy.fronting(b.peer), numbered(1));
+    let began = Instant::now();
+    assert_eq!(b.received().await, numbered(1));
+    assert!(began.elapsed() > PATIENCE_WHILE_DELIVERING / 2);
 }
 
 #[tokio::test]
