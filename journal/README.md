@@ -12,6 +12,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
 | [protocol-violations](protocol-violations.md) | Check each message as it enters the core, fence the sender, and pin every message's bytes. |
 | [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
+| [dials](dials.md) | Keep lateness from adding load: when to dial, dial again, relay and close. |
 
 | Memory | |
 |---|---|

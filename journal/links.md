@@ -35,6 +35,7 @@ that silent peers do not delay the first word to a live one. One run each:
 So the storm now ends, but it still begins. That machine made 29,000 tunnels in 50 s, which we take to be for downloads: they go
 round after 0.3 s and are not bounded, though going round cannot help when the fault is at either end. That is the next thing to try. With
 26 nodes a machine, on an earlier build, it did not happen. The relay's bound has no test of its own.
+[dials](dials.md) has what replaced these rules.
 
 ## Measured
 

@@ -56,3 +56,4 @@ their node has a session to itself, and the same run had none and took 81 s.
 
 A node still dials the head again after 2 s without an answer, and a peer after 1 to 4 s, even if the kernel has delivered
 everything and a new connection cannot help. Asking the kernel (`TCP_USER_TIMEOUT`) would remove those storms at their source.
+That has since been [done](dials.md).

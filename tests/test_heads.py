@@ -1,7 +1,9 @@
 """Standby heads, etcd, and heads that come back with less than they knew."""
 
+import contextlib
 import os
 import shutil
+import socket
 import subprocess
 
 import pytest
@@ -134,6 +136,18 @@ def test_too_few_file_descriptors_are_an_error_that_says_what_to_do(tmp_path):
     head = Program(["prlimit", "--nofile=64", program("tenure"), "head", "--port=0"], tmp_path / "head")
     assert head.exit_code() == 1
     assert "LimitNOFILE" in head.stderr
+
+
+def test_callers_that_say_nothing_cannot_use_up_the_descriptors_of_a_head(tmp_path):
+    host, port = own_loopback(), free_port()
+    arguments = ["head", f"--host={host}", f"--port={port}", f"--dir={tmp_path / 'roster'}"]
+    head = Program(["prlimit", "--nofile=256", program("tenure"), *arguments], tmp_path / "head")
+    eventually(lambda: command("status", f"--address={host}:{port}").returncode == 0, "the head to answer")
+    with contextlib.ExitStack() as callers:
+        for _ in range(600):
+            callers.enter_context(socket.create_connection((host, port)))
+        assert members(f"{host}:{port}") == []
+    assert "Too many open files" not in head.stderr
 
 
 def test_a_head_reaches_an_etcd_that_wants_certificates(etcd_installed, tmp_path):

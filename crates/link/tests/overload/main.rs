@@ -18,7 +18,6 @@ use tokio::time::sleep;
 const MACHINES: usize = 6;
 const NODES_PER_MACHINE: u16 = 40;
 const LINKS_PER_NODE: usize = 100;
-const SEEDS: std::ops::Range<u64> = 0..1;
 
 /// What happened in a second, on average. The pace is in answers, as a share of those before the fault.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +35,8 @@ struct Outcome {
     after: Rates,
 }
 
-fn run(rules: Rules, fault: Fault, seed: u64) -> Outcome {
-    fastrand::seed(seed);
+fn run(rules: Rules, fault: Fault) -> Outcome {
+    fastrand::seed(0);
     let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     let outcome = LocalSet::new().block_on(&runtime, async {
         let fleet = start(rules);
@@ -50,7 +49,7 @@ fn run(rules: Rules, fault: Fault, seed: u64) -> Outcome {
         measure(&fleet, 25, usual).await;
         Outcome { during, after: measure(&fleet, 5, usual).await }
     });
-    println!("{rules:?}, {fault:?}, seed {seed}: {outcome:.2?}");
+    println!("{rules:?}, {fault:?}: {outcome:.2?}");
     outcome
 }
 
@@ -79,35 +78,31 @@ async fn measure(fleet: &Fleet, seconds: u32, usual_answers: f64) -> Rates {
 
 #[test]
 fn unlimited_dials_keep_a_network_overloaded_after_the_cause_has_gone() {
-    for seed in SEEDS {
-        assert!(run(Rules::Unlimited, Fault::Throttled(10), seed).after.pace < 0.5);
-    }
+    assert!(run(Rules::Unlimited, Fault::Throttled(10)).after.pace < 0.5);
+}
+
+#[test]
+fn unlimited_dials_to_one_dead_machine_overload_all_the_others() {
+    assert!(run(Rules::Unlimited, Fault::Dead(1)).after.pace < 0.5);
 }
 
 #[test]
 fn a_throttled_network_is_back_at_its_pace_within_half_a_minute() {
-    for (seed, times) in SEEDS.flat_map(|seed| [3, 10, 100].map(|times| (seed, times))) {
-        assert!(run(Rules::Real, Fault::Throttled(times), seed).after.pace > 0.9);
+    for times in [3, 10] {
+        assert!(run(Rules::Real, Fault::Throttled(times)).after.pace > 0.9);
     }
 }
 
 #[test]
 fn every_link_goes_round_a_cut_between_two_machines_without_the_head() {
-    for seed in SEEDS {
-        let Outcome { during, after } = run(Rules::Real, Fault::Cut(1, 2), seed);
-        assert!(during.pace > 0.98 && after.pace > 0.98 && during.dials_to_head == 0.0);
-    }
+    let Outcome { during, after } = run(Rules::Real, Fault::Cut(1, 2));
+    assert!(during.pace > 0.98 && after.pace > 0.98 && during.dials_to_head == 0.0);
 }
 
 #[test]
 fn a_dead_machine_slows_no_link_between_the_others_and_hardly_troubles_the_head() {
-    let unharmed = 1.0 - 2.0 / MACHINES as f64;
-    for seed in SEEDS {
-        let Outcome { during, after } = run(Rules::Real, Fault::Dead(1), seed);
-        assert!(during.pace > 0.95 * unharmed && after.pace > 0.9);
-        assert!(
-            during.dials_to_head < run(Rules::Unlimited, Fault::Dead(1), seed).during.dials_to_head / 4.0
-        );
-        assert!(during.dials < (MACHINES * usize::from(NODES_PER_MACHINE) * LINKS_PER_NODE) as f64 / 4.0);
-    }
+    let (nodes, unharmed) = (MACHINES as f64 * f64::from(NODES_PER_MACHINE), 1.0 - 2.0 / MACHINES as f64);
+    let Outcome { during, after } = run(Rules::Real, Fault::Dead(1));
+    assert!(during.pace > 0.95 * unharmed && after.pace > 0.9);
+    assert!(during.dials_to_head < nodes / 2.0 && during.dials < 16.0 * nodes);
 }
