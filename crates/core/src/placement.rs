@@ -4,12 +4,13 @@
 
 use std::sync::Arc;
 
+use crate::cluster::Membership;
 use crate::context::Context;
 use crate::lanes::{Ended, Lanes, Outstanding};
 use crate::policy::{Scheduler, Ticket, WithoutWorkers};
 use crate::{
-    Attempt, AttemptId, Defined, Definition, Exit, Load, Map, Message, NodeId, Outcome, OwnerId, Profile,
-    ResultId, Set, Sizes, Template, Time, Warning,
+    Attempt, AttemptId, Defined, Definition, Effect, Exit, Load, Map, Message, NodeId, Outcome, OwnerId,
+    Profile, ResultId, Set, Sizes, Template, Time, ToHead, Warning,
 };
 
 #[derive(Clone, Debug)]
@@ -32,6 +33,7 @@ impl Placement {
 
     pub fn can_follow(&self, node: NodeId, leader: AttemptId, template: &Template) -> bool {
         !template.spread
+            && self.policy.may_extend_lanes_on(node)
             && self.outstanding.get(&node).is_some_and(|lanes| lanes.can_follow(leader, template))
     }
 
@@ -53,13 +55,11 @@ impl Placement {
         if let Some(leader) = attempt.follows {
             lanes.follow(leader, attempt.id, attempt.task, template.id);
         } else {
-            let is_charged = self.policy.is_charged(template);
-            lanes.start(attempt.id, attempt.task, template.clone(), is_charged, is_second, cx.now);
-            let (must_wait, served) = self.policy.on_lane_started(node, template, cx.now);
-            if must_wait {
+            let demand = self.policy.on_lane_started(node, template, cx.now);
+            lanes.start(attempt.id, attempt.task, template.clone(), demand, is_second, cx.now);
+            if self.policy.is_oversubscribed(node) {
                 lanes.note_queued(attempt.id);
             }
-            served.into_iter().for_each(|(cpu_us, claim)| cx.send(node, Message::Served { cpu_us, claim }));
         }
         let definition = self.defined.entry(node).or_default().add(template);
         if definition != Definition::Known {
@@ -113,13 +113,12 @@ impl Placement {
         self.outstanding.iter().filter(move |(_, lanes)| has_attempts(lanes)).map(|(&node, _)| node)
     }
 
-    /// It looks at every attempt, so it is for rare occasions.
-    pub fn attempts_of(&self, task: ResultId) -> Vec<(NodeId, AttemptId)> {
-        let all = self
-            .outstanding
-            .iter()
-            .flat_map(|(&node, lanes)| lanes.attempts().into_iter().map(move |each| (node, each)));
-        all.filter(|(_, (_, of))| *of == task).map(|(node, (attempt, _))| (node, attempt)).collect()
+    /// Every outstanding attempt, with its runner and its task. There may be many, so it is for rare
+    /// occasions.
+    pub fn attempts(&self) -> impl Iterator<Item = (NodeId, AttemptId, ResultId)> {
+        self.outstanding.iter().flat_map(|(&node, lanes)| {
+            lanes.attempts().into_iter().map(move |(attempt, task)| (node, attempt, task))
+        })
     }
 
     /// No worker could start for a task on `node`. Returns whether a sound node fits it, or one that is expected back.
@@ -165,9 +164,7 @@ impl Placement {
         if self.policy.has_excuse(node) {
             self.outstanding.entry(node).and_modify(|lanes| lanes.progressed = cx.now);
         }
-        if let Some((cpu_us, claim)) = self.policy.on_load(node, reported) {
-            cx.send(node, Message::Served { cpu_us, claim });
-        }
+        self.policy.on_load(node, reported);
     }
 
     /// Forgets a node, and returns the attempts that it will never end.
@@ -192,9 +189,13 @@ impl Placement {
 
     // Clocks
 
-    /// Call it before each round of choosing.
-    pub fn advance(&mut self, now: Time) {
-        self.policy.advance(&self.outstanding, now);
+    /// Tells the head what this node's jobs could use, if that has changed. Call it after each round of choosing.
+    /// Says when to be called again.
+    pub fn report_demand(&mut self, membership: &Membership, cx: &mut Context) -> Option<Time> {
+        let mut report = |demand| cx.effects.push(Effect::ToHead(ToHead::Demand(demand)));
+        self.policy.review_jobs(&self.outstanding, membership.head_vouches(cx.now), &mut report, cx.now);
+        self.policy.update_demand(cx.now);
+        membership.is_welcomed().then(|| self.policy.report_demand(report, cx.now))?
     }
 
     /// Recalls work that has waited while a CPU is free elsewhere. Says when to be called again.
@@ -207,9 +208,6 @@ impl Placement {
     /// `is_waiting` tells a ticket from a stale one.
     pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
         self.policy.review_broken(cx.now);
-        for (node, cpu) in self.policy.review_homes(&self.outstanding) {
-            cx.send(node, Message::Recall { cpu });
-        }
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
             cx.send(template.job.driver, Message::Warn(warning));

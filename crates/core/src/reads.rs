@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use crate::context::{Services, Signal};
 use crate::locator::Asker;
+use crate::owner::send_acknowledgements;
 use crate::store::{Taker, Unavailable};
 use crate::timing::CONFIRM_OWNERS_EVERY;
 use crate::{
-    Answer, Cause, Extent, Failure, Got, Map, Need, OwnerId, ProcessId, Refusal, Reply, RequestId, ResultId,
-    Sizes, Time, View,
+    Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Map, Need, OwnerId, ProcessId, Refusal, Reply,
+    RequestId, ResultId, Sizes, Time, View,
 };
 
 /// A read that has just put a question to another node outlasts its timeout by this much. Otherwise
@@ -23,14 +24,14 @@ const ROUND_TRIP: Duration = Duration::from_millis(20);
 /// This many of a long read's results are hurried at a time.
 const HURRIED: usize = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ReadId {
     pub process: ProcessId,
     pub request: RequestId,
 }
 
 /// One result of one read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Item {
     pub read: ReadId,
     index: u32,
@@ -64,7 +65,7 @@ struct Read {
 #[derive(Clone, Debug)]
 enum Progress {
     Locating,
-    Fetching,
+    Fetching(Checksum),
     /// A `wait` keeps no view.
     Ready(Option<View>),
 }
@@ -92,14 +93,17 @@ impl Reads {
         let witnesses = may_outlast_owner.then(Map::default);
         let mut read = Read { mode, items, short: enough, not_before: services.cx.now, witnesses };
         let mut unknown = Vec::new();
-        for (index, result) in (0..).zip(results) {
+        for (index, result) in (0..).zip(results.iter().copied()) {
             let item = Item { read: id, index };
             read.items.push((result, Progress::Locating));
             match known(result, mode.need(), services).map(|answer| read.on_answer(item, answer, services)) {
                 // A loop of `wait`s would otherwise look at every result each time.
                 Some(Ok(())) if read.short == 0 => break,
                 Some(Ok(())) => {}
-                Some(Err(failure)) => return read.answer(id, Some(failure), services),
+                Some(Err(failure)) => {
+                    send_acknowledgements(results[read.items.len()..].iter().copied(), &mut services.cx);
+                    return read.answer(id, Some(failure), services);
+                }
                 None => unknown.push((item, result)),
             }
         }
@@ -229,7 +233,7 @@ impl Read {
             Answer::Failed(failure) => Err(failure),
             Answer::Refused(refusal) => Err(refusal.into_failure(*result)),
             Answer::Stored(location) => {
-                *progress = Progress::Fetching;
+                *progress = Progress::Fetching(location.copy.checksum);
                 let extent = services.store.acquire(&location, Taker::Read(item), &mut services.cx);
                 if extent.is_none() {
                     self.note_witness(item);
@@ -247,8 +251,13 @@ impl Read {
         services: &mut Services,
     ) -> Result<(), Arc<Failure>> {
         let (result, progress) = &mut self.items[item.index as usize];
+        let &mut Progress::Fetching(checksum) = progress else {
+            unreachable!("{result:?} was not being fetched")
+        };
         let outcome = match extent {
-            Ok(extent) if self.mode == Mode::Get => Ok(Some(View::Mapped(extent))),
+            Ok(extent) if self.mode == Mode::Get => {
+                Ok(Some(View::of(CopyId { result: *result, checksum }, extent)))
+            }
             Ok(extent) => {
                 services.store.unpin(extent);
                 Ok(None)
@@ -292,6 +301,9 @@ impl Read {
                 Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }
             }
             (Mode::Get, failure) => {
+                if failure.is_some() {
+                    send_acknowledgements(self.items.iter().map(|(result, _)| *result), &mut services.cx);
+                }
                 self.abandon(id, services);
                 Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
             }
@@ -312,7 +324,7 @@ impl Read {
         let pins = &mut services.processes.account(process).pins;
         let views = self.items.into_iter().map(|(result, progress)| {
             let Progress::Ready(Some(view)) = progress else { unreachable!("{result:?} is not ready") };
-            if let View::Mapped(extent) = view {
+            if let Some(extent) = view.extent() {
                 pins.add(extent);
             }
             view
@@ -331,8 +343,8 @@ impl Read {
                         Asker::Read(Item { read: id, index }),
                     );
                 }
-                Progress::Ready(Some(View::Mapped(extent))) => services.store.unpin(extent),
-                Progress::Fetching | Progress::Ready(_) => {}
+                Progress::Ready(Some(view)) => services.store.unpin_view(&view),
+                Progress::Fetching(_) | Progress::Ready(None) => {}
             }
         }
     }

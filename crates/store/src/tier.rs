@@ -8,6 +8,7 @@ use std::io;
 use std::{ptr, slice};
 
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::retry_on_intr;
 use rustix::mm::ProtFlags;
 use tenure_core::BLOCK_BYTES;
 
@@ -34,13 +35,15 @@ impl Tier {
         // write to bytes while they are being read.
         unsafe { slice::from_raw_parts(self.mapping.at(offset, len), len) }
     }
+}
 
-    pub(crate) fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
-        if len > 0 {
-            fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len)?;
-        }
-        Ok(())
+pub(crate) fn punch_hole(file: &File, offset: u64, len: u64) -> io::Result<()> {
+    if len > 0 {
+        retry_on_intr(|| {
+            fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len)
+        })?;
     }
+    Ok(())
 }
 
 /// A second, writable mapping of a tier whose file is as long as the mapping.
@@ -52,8 +55,8 @@ impl Writable {
         Mapping::new(&tier.file, tier.mapping.len(), ProtFlags::READ | ProtFlags::WRITE).map(Self)
     }
 
-    /// See journal/filling-the-store.md.
-    pub(crate) fn copy_in(&self, offset: u64, bytes: &[u8]) {
+    /// Returns the copy. See journal/filling-the-store.md.
+    pub(crate) fn copy_in(&self, offset: u64, bytes: &[u8]) -> &[u8] {
         let (start, end) = (self.0.at(offset, bytes.len()), offset + bytes.len() as u64);
         // The first block is left to small pages, so that a store that holds little takes little.
         for block in (offset.max(1).next_multiple_of(BLOCK_BYTES)..end).step_by(BLOCK_BYTES as usize) {
@@ -67,8 +70,11 @@ impl Writable {
             unsafe { self.0.at(probe, 1).read_volatile() };
             probe = (probe + 1).next_multiple_of(FAULT_AROUND_BYTES);
         }
-        // SAFETY: the range is within the writable mapping. No reference into that mapping is ever made,
-        // so `bytes` cannot overlap it, and the core gives an unsealed extent to one writer only.
-        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), start, bytes.len()) }
+        // SAFETY: the range is within the writable mapping. The core gives an unsealed extent to one writer
+        // only, which writes each byte once, so nothing refers to the range yet, or changes it afterwards.
+        unsafe {
+            ptr::copy_nonoverlapping(bytes.as_ptr(), start, bytes.len());
+            slice::from_raw_parts(start, bytes.len())
+        }
     }
 }

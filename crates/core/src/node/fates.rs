@@ -9,7 +9,9 @@ use crate::cluster::Overdue;
 use crate::context::Services;
 use crate::owner::Departure;
 use crate::runner::Doom;
-use crate::{Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, ProcessId, Verdict};
+use crate::{
+    Advice, Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, ProcessId, Verdict,
+};
 
 impl Node {
     // Suspicion
@@ -79,6 +81,9 @@ impl Node {
             return self.membership.refuse(why, &mut self.services.cx);
         }
         self.membership.on_message(&message, &mut self.services.cx);
+        if let FromHead::Advice(advice) = message {
+            return self.on_advice(advice);
+        }
         if message == FromHead::Drain {
             return self.runner.drain(&mut self.services);
         }
@@ -93,6 +98,15 @@ impl Node {
         // If this node is dead, its workers go before they can be told of anybody else's death.
         news.sort_by_key(|member| member.peer.incarnation.node != self.services.cx.me.node);
         news.into_iter().for_each(|member| self.learn(member));
+    }
+
+    fn on_advice(&mut self, advice: Advice) {
+        let Services { cx, placement, .. } = &mut self.services;
+        match advice {
+            Advice::Allocation(update) => placement.policy.on_allocation(update),
+            Advice::IdleNodes(job, nodes) => placement.policy.on_idle_nodes(job, nodes),
+            Advice::Weights(weights) => self.runner.set_weights(&weights, cx.now),
+        }
     }
 
     pub(super) fn learn(&mut self, news: Member) {
@@ -177,6 +191,7 @@ impl Node {
             borrows.ask_again(node, cx);
         }
         locator.ask_again(cx);
+        placement.policy.report_again();
         self.membership.on_reborn(cx);
     }
 
@@ -186,7 +201,7 @@ impl Node {
         services.cx.suspicion.forget(node);
         services.cx.drop_unsent(node);
         services.hubs.forget(node);
-        self.prints.forget(node);
+        services.prints.forget(node);
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
         self.owners.on_lost(node, departure, services);
@@ -207,21 +222,32 @@ impl Node {
     }
 
     pub(super) fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
-        self.dispossess(process);
+        if self.owners.of_running(process).is_some() {
+            self.dispossess(process);
+        }
         let Services { cx, borrows, processes, store, .. } = &mut self.services;
         processes.close(process, borrows, store, cx);
         self.runner.on_exited(process, exit, claimed, &mut self.services);
     }
 
     pub(super) fn kill(&mut self, process: ProcessId, doom: Doom) {
-        if self.runner.kill(process, doom, &mut self.services) {
-            self.dispossess(process);
+        let was_alive = self.runner.kill(process, doom, &mut self.services);
+        match doom {
+            Doom::Stopped if was_alive => {
+                self.reads.forget(process, &mut self.services);
+                self.owners.inherit(process);
+            }
+            Doom::Stopped => {}
+            // This ends an inherited table too. Its tasks may hold the handle that the worker was too late for.
+            Doom::Unwanted | Doom::TooLate(_) | Doom::OutOfMemory => self.dispossess(process),
         }
     }
 
+    /// Ends the workers of these jobs, and the tables that were inherited from them.
     fn kill_workers(&mut self, mut is_of: impl FnMut(NodeId) -> bool) {
         let workers: Vec<_> = self.runner.workers().filter(|(_, job)| is_of(*job)).collect();
         workers.into_iter().for_each(|(process, _)| self.kill(process, Doom::Unwanted));
+        self.owners.close_inherited(|owner| is_of(owner.job()), &mut self.services);
     }
 
     /// What a process owns ends as soon as it is as good as dead. What it can still touch waits for its exit.

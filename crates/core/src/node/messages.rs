@@ -69,6 +69,13 @@ impl Node {
                     owner.cancel(result.seq, how, services);
                 }
             }
+            Message::Acknowledge(results) => {
+                for result in results {
+                    if let Some(owner) = self.owners.get_mut(result.owner) {
+                        owner.acknowledge(result.seq);
+                    }
+                }
+            }
             Message::Hurry { result, rank } => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.hurry(result.seq, rank, services);
@@ -85,10 +92,8 @@ impl Node {
             Message::Promote { attempt, rank } => {
                 self.runner.on_promote(slot(attempt), rank, services.cx.now)
             }
-            Message::Served { cpu_us, claim } => self.runner.on_served(from, cpu_us, claim),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.on_load(from, load, &mut services.cx),
-            Message::Cooled => services.placement.policy.on_cooled(from),
 
             // Copies
             Message::Copied(copy) => self.on_copied(from, copy),
@@ -105,13 +110,14 @@ impl Node {
             Message::Denied(round, copies) => services.store.on_denied(round, copies),
             Message::OwnerGone(gone) => {
                 services.store.free_owners(|owner| owner == gone);
+                services.borrows.on_owner_gone(gone, &mut services.cx);
                 self.runner.on_owner_gone(gone, services);
             }
 
             // What workers ask of their driver
             Message::Want(wanter, key) => self.tell_driver(Reply::Wanted(wanter, key)),
             Message::Supply(Wanter { worker, request }, blob) => {
-                if self.owners.get(worker).is_some() {
+                if self.owners.get(worker).is_some_and(|owner| !owner.is_inherited()) {
                     services.cx.reply(worker.process, Reply::Supplied { request, blob });
                 }
             }
@@ -131,7 +137,7 @@ impl Node {
             Message::Pong => self.on_pong(from),
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
             Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
-            Message::PrintsReceived { bytes } => self.prints.on_confirmed(from, bytes),
+            Message::PrintsReceived { bytes } => services.prints.on_confirmed(from, bytes, &mut services.cx),
             Message::Warn(warning) => self.tell_driver(Reply::Warn(warning)),
         }
     }

@@ -38,8 +38,8 @@ use crate::runner::Runner;
 use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::{
-    Effect, Event, Extent, Incarnation, Message, NodeId, Peer, ProcessId, Profile, Remains, ResultId, Sizes,
-    Time, ToHead, Usage,
+    CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
+    Remains, ResultId, Sizes, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -64,7 +64,6 @@ pub struct Node {
     services: Services,
     owners: Owners,
     reads: Reads,
-    prints: Prints,
     runner: Runner,
     membership: Membership,
     admission: Admission,
@@ -85,6 +84,7 @@ impl Node {
             hubs: Hubs::new(neighbourhood),
             locator: Locator::default(),
             placement: Placement::new(id),
+            prints: Prints::default(),
             processes: Processes::default(),
             store: Store::new(profile.store_bytes),
             trees: Trees::new(address.ip()),
@@ -94,12 +94,12 @@ impl Node {
         if profile.has_driver {
             owners.open(ProcessId::DRIVER, id);
             services.processes.open(ProcessId::DRIVER);
+            services.placement.policy.add_driver(JobId(id), now);
         }
         Self {
             services,
             owners,
             reads: Reads::default(),
-            prints: Prints::default(),
             runner: Runner::new(profile.resources.clone()),
             membership: Membership::new(address, profile),
             admission: Admission::default(),
@@ -116,13 +116,16 @@ impl Node {
             return;
         }
         self.has_had_events |= !matches!(event, Event::FromHead(_));
-        let Services { cx, store, .. } = &mut self.services;
+        let Services { cx, placement, store, .. } = &mut self.services;
         cx.now = now;
         match event {
             Event::Received { from, to, messages } => self.on_received(from, to, messages),
             Event::LinkBroke(peer) => self.on_link_broke(peer),
             Event::Unreadable(from) => self.on_unreadable(from),
-            Event::HeadConnected => self.membership.on_connected(cx),
+            Event::HeadConnected => {
+                self.membership.on_connected(cx);
+                placement.policy.report_again();
+            }
             Event::FromHead(message) => self.on_head_message(message),
             Event::Request(process, request) => self.on_request(process, request),
             Event::Spawned(process) => self.on_spawned(process),
@@ -139,7 +142,7 @@ impl Node {
                 store.unpin(extent);
                 self.on_pack_read(copy, bytes);
             }
-            Event::DiskDone { ok } => store.on_disk_done(ok, cx),
+            Event::DiskDone(result) => store.on_disk_done(result, cx),
         }
         self.route_signals();
     }
@@ -243,6 +246,30 @@ impl Node {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
     }
 
+    /// Whether this node still serves the table of a worker that it killed to stop one task.
+    pub fn has_inherited(&self, owner: OwnerId) -> bool {
+        self.owners.get(owner).is_some_and(|owner| owner.is_inherited())
+    }
+
+    /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.
+    pub fn is_pending(&self, task: ResultId) -> bool {
+        self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
+    }
+
+    /// Whether this node takes that one for slow or unreliable, and so sends it little work.
+    pub fn is_avoiding(&self, node: NodeId) -> bool {
+        self.services.placement.policy.is_avoiding(node)
+    }
+
+    /// Whether that node is among those that this one has been allocated for the job, or has borrowed.
+    pub fn may_use(&self, job: JobId, node: NodeId) -> bool {
+        self.services.placement.policy.is_in_scope(job, node)
+    }
+
+    pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
+        self.services.store.copies_in_memory()
+    }
+
     /// Cross-checks every index, and panics if two disagree. It is slow.
     pub fn validate(&self) {
         self.owners.validate();
@@ -262,6 +289,7 @@ impl Node {
         self.owners.work(WORK_BUDGET, &mut self.services);
         self.route_signals();
         self.place_tasks();
+        let report = self.services.placement.report_demand(&self.membership, &mut self.services.cx);
         let recall = self.services.placement.rebalance(&mut self.services.cx);
         let expiry = self.reads.poll(&mut self.services);
         self.services.store.poll(&mut self.services.cx);
@@ -278,11 +306,13 @@ impl Node {
         }
         // A tick that can wait comes with the next heartbeat, and so needs no waking of its own.
         let tick = self.ticked + if self.needs_ticks() { TICK } else { HEARTBEAT + TICK };
-        [recall, expiry, dispatch, self.membership.next_beat()].into_iter().flatten().fold(tick, Time::min)
+        [report, recall, expiry, dispatch, self.membership.next_beat()]
+            .into_iter()
+            .flatten()
+            .fold(tick, Time::min)
     }
 
     fn place_tasks(&mut self) {
-        self.services.placement.advance(self.services.cx.now);
         let links = |ticket: &Ticket| {
             self.owners.of(ticket.owner).map_or(0, |owner| owner.links_behind(ticket.task.0))
         };

@@ -27,6 +27,7 @@ impl Node {
                 Signal::Answered { process, request } => {
                     self.runner.on_answered(process, request, &services.cx)
                 }
+                Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),
                 Signal::CancelChildren { process, children, how } => {
                     if let Some(owner) = self.owners.of(process) {
@@ -94,7 +95,7 @@ impl Node {
 
     fn on_created(&mut self, process: ProcessId, request: RequestId, extent: Result<Extent, StoreFull>) {
         let services = &mut self.services;
-        if self.owners.of(process).is_none() {
+        if self.owners.of_running(process).is_none() {
             return services.store.unpin_if_acquired(extent);
         }
         services.processes.account(process).drafts.extend(&extent);

@@ -24,6 +24,8 @@ pub(super) struct Entry {
     pub inner: Option<Box<Inner>>,
     /// About how many bytes of recipe would go if it were kept.
     pub lineage_bytes: u32,
+    /// About how many bytes of kept values, such as arguments, its recipe and its inner handles lead to.
+    pub kept_bytes: u32,
     pub site: SiteId,
 }
 
@@ -67,8 +69,17 @@ pub(super) struct Inner {
     /// Other owners'. They are held while `is_holding`.
     pub borrowed: Vec<ResultId>,
     pub is_holding: bool,
-    /// Whether it is known for good that no other owner's result can be reached from here.
-    pub is_self_contained: bool,
+    pub search: Search,
+}
+
+/// What the last search from a value for other owners' results found, so that the next need not repeat it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Search {
+    NotMade,
+    /// None can be reached from here, and that is final.
+    SelfContained,
+    /// This result can be reached from here. It was unfinished, or had another owner's handle inside.
+    StoppedAt(crate::Seq),
 }
 
 impl Stored {
@@ -95,6 +106,7 @@ impl Entry {
             is_seen: false,
             inner: None,
             lineage_bytes: 0,
+            kept_bytes: 0,
             site,
         }
     }

@@ -9,7 +9,7 @@ use super::books::Books;
 use super::ending::RunEnd;
 use super::entry::{Stage, Value};
 use super::tasks::Phase;
-use super::{ending, securing, starting};
+use super::{ending, exceptions, securing, starting, unread};
 use crate::context::Services;
 use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
@@ -29,26 +29,26 @@ const NO_WORKER_RETRIES: u32 = 3;
 /// A handle that is refused this often was not lost in a gap: it is gone.
 const TOO_LATE_LIMIT: u8 = 3;
 
-/// Fails the task if this was its last chance. Otherwise it is left to run again.
+/// Counts the setback, and returns the task's failure if this was its last chance.
 pub(super) fn on_setback(
     books: &mut Books,
     seq: Seq,
     runner: NodeId,
     outcome: Outcome,
     services: &mut Services,
-) {
+) -> Option<Arc<Failure>> {
     let template = &books.tasks.task(seq).template;
     if let Outcome::NoWorker(exit) = outcome
         && services.placement.can_do_better(template, runner, exit, &mut services.cx)
     {
-        return;
+        return None;
     }
     if let Outcome::NoRoom(StoreFull { size, capacity, .. }) = outcome
         && size > capacity
         && services.placement.policy.has_store_for(template, size)
     {
         books.tasks.run(seq).store_bytes = size;
-        return;
+        return None;
     }
     let max_retries = template.max_retries;
     let run = books.tasks.run(seq);
@@ -56,11 +56,11 @@ pub(super) fn on_setback(
     let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
     let times = run.failures + 1;
     let (cause, count, limit) = match outcome {
-        Outcome::Raised { exception, retry: true } => {
-            (Cause::Raised(exception), &mut run.failures, max_retries)
+        Outcome::Raised { summary, retry: true, .. } => {
+            (Cause::Raised { summary, exception: None }, &mut run.failures, max_retries)
         }
-        Outcome::Raised { exception, retry: false } => {
-            (Cause::Raised(exception), &mut run.times_raised, least)
+        Outcome::Raised { summary, retry: false, .. } => {
+            (Cause::Raised { summary, exception: None }, &mut run.times_raised, least)
         }
         Outcome::WorkerDied(exit) => (Cause::WorkerDied { times, exit }, &mut run.failures, max_retries),
         Outcome::NoWorker(exit) => (Cause::NoWorker(exit), &mut run.times_no_worker, NO_WORKER_RETRIES),
@@ -73,14 +73,14 @@ pub(super) fn on_setback(
             }
             (Cause::StoreFull(full), &mut run.times_no_room, limit)
         }
-        Outcome::TooLate(handle) => return on_too_late(books, seq, handle, services),
-        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return,
+        Outcome::TooLate(handle) => {
+            on_too_late(books, seq, handle, services);
+            return None;
+        }
+        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return None,
     };
     *count += 1;
-    if *count > limit {
-        let failure = failure(books, seq, runner, cause);
-        fail(books, seq, failure, services);
-    }
+    (*count > limit).then(|| failure(books, seq, runner, cause))
 }
 
 pub(super) fn on_too_late(books: &mut Books, seq: Seq, handle: ResultId, services: &mut Services) {
@@ -96,8 +96,15 @@ pub(super) fn fail(books: &mut Books, seq: Seq, failure: Arc<Failure>, services:
     stop(books, seq, failure, Stop::IfQueued, services);
 }
 
+/// Ends a run with the failure of one of its inputs.
+pub(super) fn inherit(books: &mut Books, seq: Seq, failure: Arc<Failure>, services: &mut Services) {
+    unread::on_inherited(books, seq, &failure, &mut services.cx);
+    fail(books, seq, failure, services);
+}
+
 /// Cancels the task that makes a result. Does nothing if it has finished, even if it is being rebuilt.
 pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation, services: &mut Services) {
+    unread::acknowledge(books, result);
     let how = Stop::Cancel(cancellation);
     let seq = match books.results.get(result).map(|entry| &entry.value) {
         // It no longer depends on its task, but a cancellation says which that was.
@@ -117,7 +124,8 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
         }
         // It may have been cancelled already, and have taken no notice.
         None if cancellation.force && task.is_covering() => {
-            for (node, attempt) in services.placement.attempts_of(books.results.owner.result(seq)) {
+            let task = books.results.owner.result(seq);
+            for (node, attempt, _) in services.placement.attempts().filter(|&(.., of)| of == task) {
                 services.cx.send(node, Message::Stop { attempt, how });
             }
         }
@@ -127,11 +135,13 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
 
 fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
     securing::undo(books, seq, services);
+    unread::on_failed(books, seq, &failure, services);
     for result in books.tasks.task(seq).outputs(seq) {
         match books.results.get_mut(result) {
             Some(entry) if entry.stage == Stage::Pending => {
                 (entry.stage, entry.value, entry.output) =
                     (Stage::Finished(None), Value::Failed(failure.clone()), None);
+                exceptions::attach(books, result, &failure, services);
                 books.tasks.lose_dependent(seq, &mut books.results);
                 books.waiters.wake(result);
             }
@@ -141,6 +151,7 @@ fn stop(books: &mut Books, seq: Seq, failure: Arc<Failure>, how: Stop, services:
             _ => {}
         }
     }
+    exceptions::cover(books, seq, &failure, services);
     services.cx.note(books.results.owner.result(seq), Happening::Failed);
     ending::end_run(books, seq, RunEnd::Failed(how), services);
 }

@@ -87,7 +87,7 @@ pub(super) fn restart(books: &mut Books, seq: Seq) {
 pub(super) fn advance(books: &mut Books, seq: Seq, services: &mut Services) {
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     match readiness(books, seq, from as usize, None, services) {
-        Readiness::Failed(failure) => failing::fail(books, seq, failure, services),
+        Readiness::Failed(failure) => failing::inherit(books, seq, failure, services),
         Readiness::Ready => enqueue(books, seq, services),
         Readiness::Missing { input } => {
             books.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
@@ -144,7 +144,7 @@ fn enqueue(books: &mut Books, seq: Seq, services: &mut Services) {
         owner: books.results.owner.process,
         store_bytes: task.store_bytes(),
     };
-    services.placement.policy.enqueue(ticket, &task.template);
+    services.placement.policy.enqueue(ticket, &task.template, services.cx.now);
     books.tasks.run(seq).phase = Phase::Ready;
 }
 
@@ -161,7 +161,7 @@ pub(super) fn on_located(
     books.tasks.run(seq).borrowed.insert(input, Some(answer));
     let Phase::Waiting { input: awaited } = phase else { return };
     if let Some(failure) = failure {
-        failing::fail(books, seq, failure, services);
+        failing::inherit(books, seq, failure, services);
     } else if books.tasks.task(seq).inputs()[awaited as usize] == input {
         books.stirred.push_back(seq);
     }
@@ -175,14 +175,14 @@ pub(super) fn place(books: &mut Books, seq: Seq, best: NodeId, services: &mut Se
     if !matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
         return restart(books, seq);
     }
-    let sources = near(books, seq);
+    let (bytes, sources) = near(books, seq);
     let task = books.tasks.task(seq);
-    let node = services.placement.policy.choose(best, &task.template, task.store_bytes(), &sources);
+    let node = services.placement.policy.choose(best, &task.template, task.store_bytes(), (bytes, &sources));
     send(books, seq, node, None, services);
     extend_lane(books, seq, services);
     for companion in companions(books, seq) {
         let is_worth_it = books.tasks.phase(companion) == Some(Phase::Ready)
-            && near(books, companion).is_empty()
+            && near(books, companion).1.is_empty()
             && books.tasks.task(companion).store_bytes() == 0
             && services.placement.policy.can_overfill(node, &books.tasks.task(companion).template)
             && matches!(readiness(books, companion, 0, None, services), Readiness::Ready);
@@ -216,7 +216,7 @@ fn follow(books: &mut Books, leader: Seq, seq: Seq, services: &mut Services) -> 
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
         && task.store_bytes() == 0
-        && ahead.handles().iter().all(|handle| handle.owner == books.results.owner)
+        && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
     if can_follow {
@@ -239,7 +239,7 @@ fn readiness(books: &Books, seq: Seq, from: usize, leader: Option<Seq>, services
             Some(_) => return Readiness::Missing { input: index },
             None => match task.run.as_ref().and_then(|run| run.borrowed.get(&input)?.as_ref()) {
                 // The answer may be old, and the handles inside a dead owner's value may have been freed.
-                Some(_) if services.cx.roster.is_dead(input.owner.node) => {
+                Some(_) if services.borrows.is_owner_lost(input) => {
                     Some(Refusal::OwnerLost.into_failure(input))
                 }
                 Some(answer) => failure_of(answer, input),
@@ -279,8 +279,8 @@ fn ask_for(books: &mut Books, seq: Seq, index: usize, services: &mut Services) {
     }
 }
 
-/// The nodes that have the task's largest input, of those that few nodes have.
-fn near(books: &Books, seq: Seq) -> SmallVec<[NodeId; 2]> {
+/// The size of the task's largest input, of those that few nodes have, and those nodes.
+fn near(books: &Books, seq: Seq) -> (u64, SmallVec<[NodeId; 2]>) {
     let task = books.tasks.get(seq).expect("it has a run");
     let places = task.inputs().iter().filter_map(|&input| match books.results.own(input) {
         Some(entry) => entry.stored().map(|stored| (stored.size, &stored.copies[..])),
@@ -291,7 +291,7 @@ fn near(books: &Books, seq: Seq) -> SmallVec<[NodeId; 2]> {
     });
     let worth_going_to =
         places.filter(|(size, nodes)| *size >= WORTH_GOING_TO_BYTES && nodes.len() <= FEW_COPIES);
-    worth_going_to.max_by_key(|(size, _)| *size).map(|(_, nodes)| nodes.into()).unwrap_or_default()
+    worth_going_to.max_by_key(|(size, _)| *size).map(|(size, nodes)| (size, nodes.into())).unwrap_or_default()
 }
 
 fn send(
@@ -345,9 +345,11 @@ fn send(
 }
 
 fn is_sole_reader(books: &Books, leader: Seq, follower: &Task) -> bool {
+    let mut inputs = SmallVec::<[_; SMALL_FAN_IN]>::from_slice(follower.inputs());
+    inputs.sort_unstable();
     let mut outputs = books.tasks.get(leader).into_iter().flat_map(|task| task.outputs(leader));
     outputs.all(|output| {
-        let is_read = follower.inputs().contains(&books.results.owner.result(output));
+        let is_read = inputs.binary_search(&books.results.owner.result(output)).is_ok();
         books.results.get(output).is_none_or(|entry| entry.holds == u32::from(is_read))
     })
 }

@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use super::books::{Books, Tally};
+use super::creator::Creator;
 use super::entry::{Entry, Stage, Stored, Value};
 use super::estates::Estate;
 use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, starting};
+use super::{copies, ending, failing, hedging, lineage, packs, starting, unread};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::{Keeping, Unavailable};
@@ -28,6 +29,7 @@ const LINKS_COUNTED: usize = 256;
 #[derive(Clone, Debug)]
 pub(crate) struct Owner {
     books: Books,
+    creator: Creator,
     holders: Holders,
     /// No result has a number this high.
     next_seq: Seq,
@@ -39,6 +41,7 @@ impl Owner {
     pub(super) fn new(id: OwnerId, job: NodeId, recipe_budget_bytes: u64) -> Self {
         Self {
             books: Books::new(id, job, recipe_budget_bytes),
+            creator: Creator::new(id.process),
             holders: Holders::default(),
             next_seq: Seq(0),
             lapsed_below: Seq(0),
@@ -51,13 +54,19 @@ impl Owner {
         self.books.sites.add(site);
     }
 
+    pub fn on_defined(&mut self, template: &Template) {
+        self.books.tasks.on_defined(template);
+    }
+
     pub fn submit(&mut self, call: Call, template: Arc<Template>, depth: u16, services: &mut Services) {
         let (seq, site, returns, books) = (call.seq, call.site, template.returns, &mut self.books);
         books.sites.progress(site).submitted += 1;
         services.cx.note(books.results.owner.result(seq), Happening::Submitted { site, returns });
         books.tasks.insert(call, template, depth, &mut books.results);
-        (0..returns)
-            .for_each(|index| books.results.insert(seq.nth(index as usize), Entry::new(Some(index), site)));
+        for index in 0..returns {
+            books.results.insert(seq.nth(index as usize), Entry::new(Some(index), site));
+            self.creator.add_handle(seq.nth(index as usize));
+        }
         books.tasks.begin_run(seq, RunKind::First, &mut books.results, services);
         starting::advance(books, seq, services);
         self.next_seq = self.next_seq.max(seq.nth(returns as usize));
@@ -68,7 +77,7 @@ impl Owner {
         let value = match sealed.payload {
             Payload::Bytes(bytes) => Value::Inline(bytes),
             Payload::Written(extent) => {
-                services.store.insert(results.copy(seq, sealed.checksum), extent, results.job);
+                services.store.insert_kept(results.copy(seq, sealed.checksum), extent, results.job);
                 Value::Stored(Stored::kept_on(results.owner.node, sealed.checksum, extent.len))
             }
         };
@@ -76,6 +85,7 @@ impl Owner {
         services.cx.note(results.owner.result(seq), Happening::Put(site));
         results.set(seq, value, &mut services.cx);
         results.contain(seq, &sealed.inner, services);
+        self.creator.add_handle(seq);
         self.next_seq = self.next_seq.max(seq.nth(1));
     }
 
@@ -84,12 +94,19 @@ impl Owner {
         let is_held = self.is_held(seq);
         if is_held {
             self.books.results.hold(seq);
+            self.creator.add_handle(seq);
         }
         is_held
     }
 
     pub fn release(&mut self, seq: Seq) {
         self.books.results.release(seq);
+        self.creator.remove_handle(seq);
+    }
+
+    /// The worker is being killed, and the table carries on as if it had dropped all its handles.
+    pub(super) fn inherit(&mut self) {
+        self.creator.stop().for_each(|seq| self.books.results.release(seq));
     }
 
     /// Cancels the task that makes this result.
@@ -102,6 +119,11 @@ impl Owner {
     pub fn list(&mut self, node: NodeId, seq: Seq) -> Result<(), Refusal> {
         let is_listed = self.holders.list(node, seq, &mut self.books.results);
         if is_listed { Ok(()) } else { Err(self.refusal(seq)) }
+    }
+
+    /// The result's failure, if it has one or comes to, needs no report.
+    pub fn acknowledge(&mut self, seq: Seq) {
+        unread::acknowledge(&mut self.books, seq);
     }
 
     pub fn unlist(&mut self, node: NodeId, seq: Seq) {
@@ -298,6 +320,7 @@ impl Owner {
 
     /// Tells all who need to know that the process has died.
     pub(super) fn die(mut self, services: &mut Services) -> Estate {
+        std::mem::take(&mut self.books.unread).report_all(self.books.results.job, services);
         let Books { results, tasks, waiters, attempts_outstanding, sites, .. } = &mut self.books;
         let Context { memoirs, roster, .. } = &mut services.cx;
         memoirs.retired.add(sites.rows(results.job), |job| roster.peer(job).is_some());
@@ -307,7 +330,7 @@ impl Owner {
                 services.cx.send(runner, Message::Settled(attempt));
             }
         }
-        let mut nodes: Set<_> = results.nodes_with_copies().collect();
+        let mut nodes: Set<_> = results.nodes_with_copies().chain(self.holders.listed_nodes()).collect();
         if tasks.len() > 0 {
             nodes.extend(services.placement.on_owner_gone(results.owner));
         }
@@ -337,6 +360,7 @@ impl Owner {
             starting::advance(books, task, services);
         } else if let Some(swept) = books.results.sweep(services) {
             books.waiters.refuse(swept.seq, &books.results, Refusal::Freed, &mut services.cx);
+            books.unread.on_released(swept.seq, books.results.job, services);
             self.holders.pass_on_dormancy(swept.seq, &books.results, &mut services.cx);
             let what = if swept.is_gone { Happening::Forgotten } else { Happening::Released };
             services.cx.note(books.results.owner.result(swept.seq), what);
@@ -372,8 +396,24 @@ impl Owner {
         self.books.results.is_held(seq)
     }
 
+    pub fn is_pending(&self, task: Seq) -> bool {
+        self.books.tasks.phase(task).is_some()
+    }
+
+    pub(super) fn inputs_of(&self, task: Seq) -> &[ResultId] {
+        self.books.tasks.get(task).map_or(&[], |task| task.inputs())
+    }
+
     pub fn lists_copy(&self, copy: CopyId, node: NodeId) -> bool {
         copies::is_listed(&self.books, copy, node)
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        matches!(self.creator, Creator::Stopped)
+    }
+
+    pub fn job(&self) -> NodeId {
+        self.books.results.job
     }
 
     pub fn is_empty(&self) -> bool {
@@ -417,13 +457,14 @@ impl Owner {
 
     pub(super) fn sizes(&self) -> Sizes {
         let mut sizes = self.holders.sizes();
-        let Books { results, tasks, waiters, stand_ins, packs, .. } = &self.books;
+        let Books { results, tasks, waiters, stand_ins, packs, unread, .. } = &self.books;
         sizes.extend([
             ("results", results.len()),
             ("tasks", tasks.len()),
             ("waiters", waiters.len()),
             ("stand-ins", stand_ins.len()),
             ("packs", packs.len()),
+            ("failures", unread.len()),
         ]);
         sizes
     }

@@ -87,6 +87,13 @@ impl Dispatch {
         hopeless
     }
 
+    /// The CPU that smaller tasks could use, while a task that needs more waits for a long one to end.
+    pub fn backfill(&self, slots: &Slots, pool: &Pool) -> u64 {
+        let is_backfilling =
+            slots.queue.len() > 0 && self.reservation.as_ref().is_some_and(|it| !it.is_holding());
+        if is_backfilling { pool.offer.cpu.saturating_sub(pool.in_use.cpu) } else { 0 }
+    }
+
     /// Whether the clock may change what becomes of the queue. It cannot while one job's attempts only wait for its
     /// running tasks to end.
     pub fn needs_ticks(&self, slots: &Slots, pool: &Pool) -> bool {

@@ -13,7 +13,7 @@ use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::{
     Argument, Assignment, Defined, Definition, Effect, Extent, Input, Job, NodeId, Payload, ProcessId, Reply,
-    RequestId, ResultId, Sealed, Seq, Template, Time, View,
+    RequestId, ResultId, Sealed, Seq, Template, Time,
 };
 
 /// A new worker's tasks are taken to be this long, and no longer task counts for more than ten times it.
@@ -67,8 +67,10 @@ pub(super) enum State {
 /// Why a node kills one of its workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Doom {
-    /// Its job or its task is over, or its node has been declared dead.
+    /// Its job is over, or its node has been declared dead.
     Unwanted,
+    /// Its running task must end. That is no fault of its earlier tasks, so the node inherits its table.
+    Stopped,
     /// It would have found that this handle had been freed.
     TooLate(ResultId),
     OutOfMemory,
@@ -141,7 +143,7 @@ impl Worker {
             Turn { number: self.next_turn, slot: id, previous: SmallVec::new(), pins: SmallVec::new() };
         let inputs = slot.attempt.inputs.iter().zip(&slot.views).map(|pair| match pair {
             (_, Some(view)) => {
-                if let &View::Mapped(extent) = view {
+                if let Some(extent) = view.extent() {
                     turn.pin(self.id, extent, services);
                 }
                 Argument::View(view.clone())

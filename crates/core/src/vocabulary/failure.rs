@@ -1,5 +1,7 @@
 //! Why a result has no value. A dependent task fails with the very same failure. And why one has none yet.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, NodeId, OwnerId, Resources, ResultId};
@@ -17,11 +19,19 @@ pub struct Failure {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Cause {
-    /// The task raised this exception. Only Python reads it.
-    Raised(Blob),
+    /// The task raised an exception.
+    Raised {
+        /// All of a small exception that has no handles inside, and an abridged form of any other. Only Python reads it.
+        summary: Blob,
+        /// The result whose value is the whole exception. Every result that has this failure holds it.
+        exception: Option<ResultId>,
+    },
     OwnerLost,
     Freed,
-    Nondeterministic,
+    /// A rebuild's digest differed. If the value has this type in it, the two may have been equal even so.
+    Nondeterministic {
+        opaque_type: Option<Box<str>>,
+    },
     /// A value with no recipe failed its checksum, and there is no other copy.
     Corrupt,
     /// Its worker died this many times, the last of them so.
@@ -59,18 +69,40 @@ pub struct StoreFull {
     pub largest: Vec<(OwnerId, u64)>,
 }
 
-/// Why a task, named here, is waiting for a node. It is for the job's driver to show.
+/// What a job's driver is to tell its user.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Warning {
-    /// No live node fits it.
+    /// This task waits, because no live node fits it.
     Unplaceable { task: String, needs: Resources },
     /// None that fits it can start a worker, but one that has left is expected back. The last to try ended so.
     NoWorkers { task: String, node: NodeId, exit: Exit },
+    /// A task failed, and nobody read the error while they could.
+    UnreadFailure(Arc<Failure>),
+    /// So many lines of output, or warnings, were dropped because the driver was too far behind.
+    OutputDropped { lines: u64 },
+}
+
+impl Warning {
+    /// About how much memory it takes, apart from its own size.
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Unplaceable { task, .. } | Self::NoWorkers { task, .. } => task.len(),
+            Self::UnreadFailure(failure) => match &failure.cause {
+                Cause::Raised { summary, .. } => size_of::<Failure>() + summary.len(),
+                _ => size_of::<Failure>(),
+            },
+            Self::OutputDropped { .. } => 0,
+        }
+    }
 }
 
 impl Failure {
     /// A failure that the result's own node is the place of, and no task the cause.
     pub fn of(result: ResultId, cause: Cause) -> Self {
         Self { result, task: None, node: result.owner.node, cause }
+    }
+
+    pub fn exception(&self) -> Option<ResultId> {
+        if let Cause::Raised { exception, .. } = self.cause { exception } else { None }
     }
 }

@@ -62,20 +62,11 @@ pub enum Message {
         attempt: AttemptId,
         rank: Rank,
     },
-    /// The sender's driver has had this much CPU on other nodes since it last sent work here, in `UNIT`s times
-    /// microseconds. It is said only to a node where it must queue behind others.
-    Served {
-        cpu_us: u64,
-        /// Its weight, divided among the nodes on which it is prepared to queue.
-        claim: u64,
-    },
     /// Hand back this much CPU's worth of attempts that have not started.
     Recall {
         cpu: u64,
     },
     Load(Load),
-    /// To a driver: its job has no worker here any more.
-    Cooled,
 
     // An owner and a store
     Copied(CopyId),
@@ -93,7 +84,8 @@ pub enum Message {
     /// The sender has these copies. Those that are not listed come back in `Denied`.
     Audit(Round, Vec<CopyId>),
     Denied(Round, Vec<CopyId>),
-    /// The owner's process has died, and its node has not.
+    /// The owner's process has died, and its node has not. It goes to the nodes with its copies, attempts or
+    /// loans.
     OwnerGone(OwnerId),
 
     // A worker's node and its job's driver
@@ -127,6 +119,8 @@ pub enum Message {
         bytes: u64,
     },
     Warn(Warning),
+    /// To these results' owner: somebody has been given an error for them, so their failures need no report.
+    Acknowledge(Vec<ResultId>),
 }
 
 /// A download whose source is far slower than its reader's other sources.
@@ -151,9 +145,8 @@ pub struct Load {
     pub fetching: u64,
     /// One of its attempts found too little of a named resource there, and that has not changed since.
     pub lacks_named: bool,
-    /// The sum of the claims of the jobs that queue there, or zero if there is no contest. It is a sample of
-    /// how much weight competes for each node of the fleet.
-    pub rivalry: u64,
+    /// How much is free only because the attempts that are queued need more than that.
+    pub backfill: u64,
 }
 
 /// Why an owner's node will not list a holder or locate a result.
@@ -239,7 +232,9 @@ pub enum Outcome {
         took_us: Option<u32>,
     },
     Raised {
-        exception: Blob,
+        summary: Blob,
+        /// The value of [`ResultId::exception`], unless the summary says it all or there was no room for it.
+        exception: Option<Box<Output>>,
         retry: bool,
     },
     WorkerDied(Exit),
@@ -252,6 +247,18 @@ pub enum Outcome {
     InputMissing,
     /// Its worker was killed so that it would not see that a handle had been freed.
     TooLate(ResultId),
+}
+
+impl Outcome {
+    /// The values that the attempt made, each with the result that it is for.
+    pub(crate) fn values(&self, task: ResultId) -> impl Iterator<Item = (ResultId, &Output)> {
+        let (first, values) = match self {
+            Self::Returned { outputs, .. } => (task, &outputs[..]),
+            Self::Raised { exception: Some(it), .. } => (task.exception(), std::slice::from_ref(&**it)),
+            _ => (task, &[][..]),
+        };
+        values.iter().enumerate().map(move |(index, value)| (first.owner.result(first.seq.nth(index)), value))
+    }
 }
 
 /// What a task could have read, which decides what it takes to run it again.
@@ -269,6 +276,8 @@ pub enum Reach {
 pub struct Output {
     pub body: Body,
     pub digest: Digest,
+    /// As in [`Sealed`](crate::Sealed).
+    pub opaque_type: Option<Box<str>>,
     /// The runner holds these until `Settled`.
     pub inner: Vec<ResultId>,
 }

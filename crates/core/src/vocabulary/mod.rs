@@ -1,6 +1,7 @@
 //! The words that the core shares with the shell, the simulator and clients. Data, and the few rules
 //! that a process must apply just as its node does.
 
+mod allocation;
 mod channel;
 mod dossier;
 mod effect;
@@ -10,9 +11,12 @@ mod inquiry;
 mod limits;
 mod membership;
 mod message;
+mod site_table;
 mod task;
 mod value;
+mod window;
 
+pub use allocation::*;
 pub use channel::*;
 pub use dossier::*;
 pub use effect::*;
@@ -22,5 +26,7 @@ pub use inquiry::*;
 pub use limits::*;
 pub use membership::*;
 pub use message::*;
+pub use site_table::*;
 pub use task::*;
 pub use value::*;
+pub use window::*;

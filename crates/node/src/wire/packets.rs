@@ -12,9 +12,10 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tenure_core::{Exit, ProcessId};
+use tenure_store::reserve_standard_streams;
 
 const PACKET_BYTES: usize = 32;
-const ATTACHMENT_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
+const ATTACHMENT_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
 
 /// Asks for a worker. It comes with the arena's descriptors and the pass, and ends in one [`Report::Ended`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,13 +23,14 @@ pub struct Fork(pub ProcessId);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
-    /// Comes with the node's end of the worker's channel, its turnstile, and its pidfd.
+    /// Comes with the node's end of the worker's channel, its turnstile, its pidfd, and its crash log.
     Forked { process: ProcessId, pid: u32 },
     /// The worker is dead, or could not be forked.
     Ended { process: ProcessId, exit: Exit },
 }
 
 pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
+    reserve_standard_streams();
     Ok(socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
 }
 
@@ -47,6 +49,7 @@ pub fn receive<T: DeserializeOwned>(socket: impl AsFd) -> io::Result<(T, Vec<Own
     let mut bytes = [0; PACKET_BYTES];
     let mut space = [MaybeUninit::uninit(); ATTACHMENT_BYTES];
     let mut attachments = RecvAncillaryBuffer::new(&mut space);
+    reserve_standard_streams();
     let received = retry_on_intr(|| {
         recvmsg(&socket, &mut [IoSliceMut::new(&mut bytes)], &mut attachments, RecvFlags::CMSG_CLOEXEC)
     })?;

@@ -26,13 +26,6 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Whether nothing is planned to go wrong. A drain is not something going wrong.
-    pub(crate) fn is_calm(&self) -> bool {
-        let Pace { failed_spawns, broken_transfers, corrupt_transfers, corrupt_spills, .. } = self.pace;
-        self.faults.iter().all(|(_, fault)| matches!(fault, Fault::Drain { .. }))
-            && [failed_spawns, broken_transfers, corrupt_transfers, corrupt_spills] == [0.0; 4]
-    }
-
     /// How long the head remembers the dead. In half of the runs it is so short that the faults strike while
     /// they are being forgotten. Not so if the head loses its folder: a node that it admits before any
     /// other has told it the horizon is then rightly, and safely, made to join again.
@@ -133,6 +126,12 @@ pub enum Fault {
     /// Every connection of the node is reset, and is made again.
     Reconnect(Slot),
     FillDisk(Slot, Duration),
+    /// The disk damages about half of the values that are on it now, in use or not.
+    DamageDisk(Slot),
+    /// Every read and write of the disk fails for this long.
+    FailDisk(Slot, Duration),
+    /// The next read of the disk returns wrong bytes, though the right ones are there.
+    Misread(Slot),
     /// A shortage that passes, in which any worker may seem the largest.
     MemoryLow(Slot),
     /// One of the node's workers takes more and more memory, until it dies.
@@ -183,10 +182,14 @@ impl Fault {
             | Self::Swamp { span, .. }
             | Self::Cut { span, .. }
             | Self::FillDisk(_, span)
+            | Self::FailDisk(_, span)
             | Self::Slow { span, .. } => span,
-            Self::CrashWorker(_) | Self::Reconnect(_) | Self::MemoryLow(_) | Self::Leak { .. } => {
-                Duration::ZERO
-            }
+            Self::CrashWorker(_)
+            | Self::DamageDisk(_)
+            | Self::Misread(_)
+            | Self::Reconnect(_)
+            | Self::MemoryLow(_)
+            | Self::Leak { .. } => Duration::ZERO,
         }
     }
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tenure_core::{
-    Blob, Call, Caller, Cover, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId, ResultId,
-    Sealed, Seq, SiteId, Template, TemplateId, View,
+    Blob, Call, Caller, Cover, Ending, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId,
+    ResultId, Sealed, Seq, SiteId, Template, TemplateId, View,
 };
 
 use super::Scene;
@@ -63,6 +63,11 @@ impl Client {
 
     pub fn send(&mut self, request: Request, env: &mut Env) {
         self.push(Event::Request(self.id.process, request), env);
+    }
+
+    pub fn done(&mut self, ending: Ending, scene: &mut Scene) {
+        scene.oracle.history.life_mut(self.id).said_done();
+        self.send(Request::Done(ending), scene.env);
     }
 
     pub fn ask(&mut self, request: impl FnOnce(RequestId) -> Request, env: &mut Env) -> RequestId {
@@ -162,7 +167,25 @@ impl Client {
         }
     }
 
-    /// Reads a value, and adds its extent to `views` if it is mapped.
+    /// Loads the values that are on disk, and says whether all were readable. If not, it ends every pin.
+    pub fn load(&mut self, views: &[View], scene: &mut Scene) -> Checked<bool> {
+        let mut are_readable = true;
+        for view in views {
+            let View::Spilled(spilled) = view else { continue };
+            let (copy, extent) = **spilled;
+            if scene.store.read(extent, copy.checksum, scene.env)?.is_err() {
+                scene.env.coverage.count("process: found a value unreadable");
+                self.send(Request::Unreadable(copy), scene.env);
+                are_readable = false;
+            }
+        }
+        if !are_readable {
+            self.send(Request::Unpin(views.iter().filter_map(View::extent).collect()), scene.env);
+        }
+        Ok(are_readable)
+    }
+
+    /// Reads a value that is in memory or has been [loaded](Self::load), and adds its extent to `views` if it is mapped.
     pub fn read(
         &mut self,
         result: ResultId,
@@ -172,6 +195,10 @@ impl Client {
     ) -> Checked<Rc<Value>> {
         let checksum = match *view {
             View::Inline(ref blob) => Value::checksum_in(blob),
+            View::Spilled(ref spilled) => {
+                self.send(Request::Unpin(vec![spilled.1]), scene.env);
+                spilled.0.checksum
+            }
             View::Mapped(extent) => {
                 let bytes = scene.store.lock(extent).map_err(|broken| broken.about(result))?;
                 self.locked.push(extent);
@@ -211,7 +238,13 @@ impl Client {
                 Payload::Written(extent)
             },
         );
-        Sealed { payload, checksum: value.checksum, digest: value.digest, inner: value.inner.clone() }
+        Sealed {
+            payload,
+            checksum: value.checksum,
+            digest: value.digest,
+            opaque_type: None,
+            inner: value.inner.clone(),
+        }
     }
 
     pub fn unmap_all(&mut self, store: &mut Store) {

@@ -13,7 +13,7 @@ use tenure_core::{
 use super::disk::Disk;
 use super::inbox::Inbox;
 use super::memory::Memory;
-use super::store::{Bytes, Store};
+use super::store::Store;
 use crate::agenda::{Action, Alarm};
 use crate::env::Env;
 use crate::oracle::Oracle;
@@ -41,6 +41,8 @@ pub struct Machine {
     pub inbox: Inbox<Incarnation, Event>,
     /// A worker stays until the core has been told that it exited.
     pub processes: BTreeMap<ProcessId, Process>,
+    /// The workers whose tables it serves, though it has killed them.
+    inherited: Vec<OwnerId>,
     /// Set once it is told to drain.
     pub restart_after: Option<Duration>,
     /// No two clocks agree.
@@ -83,6 +85,7 @@ impl Machine {
             memory: Memory::new(id, env.now()),
             inbox: Inbox::default(),
             processes: BTreeMap::new(),
+            inherited: Vec::new(),
             restart_after: None,
             clock_offset,
             alarm,
@@ -160,7 +163,7 @@ impl Machine {
     ) -> Checked {
         let id = OwnerId { node: self.id, process };
         ensure!(!oracle.history.knows(id), ShellContract, None, "{id:?} is spawned twice");
-        oracle.history.born(id, job.driver);
+        oracle.history.born(id, job.driver, env.now());
         self.processes.insert(process, Process::new(id, job));
         oracle.history.most_workers = oracle.history.most_workers.max(self.workers().count());
         let fails = env.chance(env.pace.failed_spawns);
@@ -176,8 +179,8 @@ impl Machine {
         }
     }
 
-    pub fn read(&mut self, copy: CopyId, extent: Extent, env: &mut Env, oracle: &mut Oracle) {
-        let is_intact = self.store.peek(extent) == Some(Bytes::Value(copy.checksum));
+    pub fn read(&mut self, copy: CopyId, extent: Extent, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let is_intact = self.store.read(extent, copy.checksum, env)?.is_ok();
         self.answers.push_back(Event::Read(
             copy,
             extent,
@@ -185,6 +188,7 @@ impl Machine {
         ));
         env.soon(env.pace.poll, Action::Answers(self.id));
         env.coverage.count("pack: read");
+        Ok(())
     }
 
     pub fn report_answers(&mut self, env: &mut Env) {
@@ -201,14 +205,20 @@ impl Machine {
 
     /// The worker takes a moment to die, in which it may still write. What is posted to it after this, it
     /// never reads.
-    pub fn kill(&mut self, process: ProcessId, death: Death, env: &mut Env, oracle: &mut Oracle) -> Checked {
+    pub fn kill(&mut self, process: ProcessId, death: Death, env: &mut Env) {
         let id = OwnerId { node: self.id, process };
         if let Some(worker) = self.processes.get_mut(&process) {
             worker.deafen();
             env.soon(env.pace.channel, Action::Die(id, death));
-            oracle.doomed(id, env)?;
+            if self.core.has_inherited(id) {
+                self.inherited.push(id);
+            }
         }
-        Ok(())
+    }
+
+    pub fn report_closed_tables(&mut self, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        let mut closed = self.inherited.extract_if(.., |owner| !self.core.has_inherited(*owner));
+        closed.try_for_each(|owner| oracle.closed_inherited(owner, env))
     }
 
     /// The next thing that a process said, or else the news of its death.
@@ -221,6 +231,8 @@ impl Machine {
                 self.processes.remove(&id.process);
                 oracle.history.mourned(id, env.now());
             }
+            // A node does not listen to a worker that it is killing, though it may go on serving its table.
+            Event::Request(..) if self.core.has_inherited(id) => {}
             Event::Request(_, request) => oracle.heard(id, request, env.now()),
             _ => {}
         }
@@ -279,6 +291,7 @@ impl Machines {
                 .with_process(process, env, oracle, |process, scene| process.die(Death::WithNode, scene))?;
             oracle.history.mourned(OwnerId { node, process }, env.now());
         }
+        machine.inherited.iter().for_each(|&owner| oracle.lost_inherited_with_node(owner, env.now()));
         self.all[node.0 as usize - 1] = State::Stopped(machine.slot, manner);
         Ok(())
     }
@@ -299,6 +312,10 @@ impl Machines {
 
     pub fn is_held(&self, result: ResultId) -> bool {
         self.get(result.owner.node).is_some_and(|machine| machine.core.is_held(result))
+    }
+
+    pub fn is_pending(&self, task: ResultId) -> bool {
+        self.get(task.owner.node).is_some_and(|machine| machine.core.is_pending(task))
     }
 
     pub fn is_running(&self, node: NodeId) -> bool {

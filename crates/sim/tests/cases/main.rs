@@ -4,11 +4,14 @@
 mod arrears;
 mod background;
 mod broken;
+mod busy;
 mod covers;
+mod disks;
 mod drains;
 mod found;
 mod headless;
 mod hubs;
+mod inherited;
 mod laggards;
 mod memory;
 mod packs;

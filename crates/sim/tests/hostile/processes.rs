@@ -146,14 +146,17 @@ impl Worker {
 }
 
 fn ending(returns: u32, rng: &mut Rng) -> Ending {
-    if returns > 1000 || rng.u8(..5) == 0 {
-        return Ending::Raised { exception: [].into(), retry: rng.bool() };
-    }
-    let output = |_| Sealed {
+    let (is_raised, retry) = (returns > 1000 || rng.u8(..5) == 0, rng.bool());
+    let is_value = rng.bool();
+    let mut output = |_| Sealed {
         payload: Payload::Bytes(vec![0; if rng.bool() { 1 } else { 2000 }].into()),
         checksum: Checksum(rng.u64(..2)),
         digest: Digest(rng.u64(..2)),
+        opaque_type: None,
         inner: Vec::new(),
     };
+    if is_raised {
+        return Ending::Raised { summary: [].into(), exception: is_value.then(|| output(0)), retry };
+    }
     Ending::Returned { outputs: (0..returns).map(output).collect(), loaded_names: false, ran_us: 1 }
 }

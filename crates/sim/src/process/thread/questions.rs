@@ -27,6 +27,8 @@ pub enum Keep {
 #[derive(Debug)]
 pub enum Question {
     Get(Vec<Handle>, Keep),
+    /// The exception of a failed result that the thread still holds.
+    Exception(ResultId),
     Wait {
         results: Vec<ResultId>,
         enough: usize,
@@ -61,6 +63,7 @@ impl Thread {
     }
 
     pub(super) fn create(&mut self, size: u64, question: Question, client: &mut Client, env: &mut Env) {
+        self.asked_for_room = env.now();
         self.questions.push((client.ask(|request| Request::Create { request, size }, env), question));
     }
 
@@ -127,6 +130,10 @@ impl Thread {
             (Question::Get(handles, keep), Reply::Got { got, .. }) => {
                 let asked = scene.oracle.answered(client.id, request, &got, scene.env)?;
                 match got {
+                    Got::Values(views) if !client.load(&views, scene)? => {
+                        let timeout = (keep == Keep::Nothing).then_some(Duration::ZERO);
+                        self.get(handles, timeout, client, scene)
+                    }
                     Got::Values(views) => self.got(&handles, &views, keep, client, scene)?,
                     Got::Failed(failure) => {
                         let given = handles.iter().find(|it| it.was_given && it.result == failure.result);
@@ -135,11 +142,18 @@ impl Thread {
                             .into_iter()
                             .for_each(|(task, it)| scene.oracle.missed(task, it.result));
                         self.abort(Abort::Raised);
+                        if let Some(exception) = failure.exception() {
+                            let get = |request| Request::Get { request, results: vec![exception] };
+                            self.questions.push((client.ask(get, scene.env), Question::Exception(exception)));
+                        }
                     }
                     Got::Expired => {
                         ensure!(may_expire, ShellContract, asked, "a read expired unasked");
                     }
                 }
+            }
+            (Question::Exception(exception), Reply::Got { got, .. }) => {
+                self.got_exception(exception, got, client, scene)?
             }
             (Question::Wait { results, enough }, Reply::Waited { ready, .. }) => {
                 let is_sound = ready.is_sorted_by(|a, b| a < b) && (may_expire || ready.len() >= enough);
@@ -180,7 +194,7 @@ impl Thread {
         let mut pinned = Vec::new();
         for (handle, view) in handles.iter().zip(views) {
             let value = client.read(handle.result, view, &mut pinned, scene)?;
-            scene.oracle.hand_out(&value)?;
+            scene.oracle.hand_out(&value, scene.env)?;
             let cover = Cover::Value(handle.result);
             if cover.must_wait(client.id, value.inner.iter().copied()) {
                 self.hold(value.inner.clone(), cover, keep, client, scene.env);
@@ -192,6 +206,26 @@ impl Thread {
         match keep {
             Keep::All => self.views.extend(pinned),
             Keep::Nothing => client.unpin(pinned, scene),
+        }
+        Ok(())
+    }
+
+    fn got_exception(
+        &mut self,
+        exception: ResultId,
+        got: Got,
+        client: &mut Client,
+        scene: &mut Scene,
+    ) -> Checked {
+        let Got::Values(views) = got else {
+            return scene.oracle.missed_exception(client.id, exception, &got, scene.env);
+        };
+        scene.env.coverage.count("get: exception");
+        let mut pinned = Vec::new();
+        let value = client.read(exception, &views[0], &mut pinned, scene)?;
+        client.unpin(pinned, scene);
+        if !value.inner.is_empty() {
+            self.hold(value.inner.clone(), Cover::Value(exception), Keep::Nothing, client, scene.env);
         }
         Ok(())
     }
@@ -212,7 +246,9 @@ impl Thread {
     ) -> Checked {
         match room {
             Ok(extent) => client.begin_write(extent, scene.store)?,
-            Err(ref full) => scene.oracle.no_room(None, client.id.node, full)?,
+            Err(ref full) => {
+                scene.oracle.no_room(None, client.id.node, full, self.asked_for_room, scene.env)?
+            }
         }
         match (question, room) {
             (Question::RoomForPut(value), Ok(extent)) => self.put(&value, Some(extent), client, scene),
