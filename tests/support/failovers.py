@@ -123,6 +123,48 @@ def outage(fault: str, target: str) -> str:
     return f"{len(rounds)} rounds; takeovers after {takeovers}"
 
 
+@tenure.remote
+def make(trace: Trace, seed: int) -> np.ndarray:
+    trace.note("made")
+    return noise(seed, MIB)
+
+
+def minority(side: str, cut_s: float) -> str:
+    """The head's machine, which also has a node, is cut off. With `every_head`, so are all heads and etcd."""
+    site = Site(heads=1, has_etcd=False) if side == "sole_head" else Site()
+    head, trace = site.heads[0] if side == "sole_head" else site.leading_head(), Trace(scratch())
+    majority = site.lives()
+    site.start_node("companion", site.hosts[head])
+    eventually(lambda: site.lives() > majority, "the node beside the head to join")
+    results = [make.options(**node.pin).remote(trace, seed) for seed, node in enumerate(site.nodes)]
+    lent = [get(lend.options(**node.pin).remote(seed))[1] for seed, node in enumerate(site.nodes)]
+    finish(*results)
+    with load() as rounds:
+        heal = site.unplug(*(site.heads + site.etcd if side == "every_head" else [head]))
+        time.sleep(cut_s)
+        assert rounds[-1] > time.monotonic() - OUTAGE_S / 2, "the job stood still"
+        heal()
+        time.sleep(SETTLING_S)
+    assert site.lives() >= majority
+    expected = [digest(noise(seed, MIB)) for seed in range(len(site.nodes))]
+    assert [digest(value) for value in get(results + lent)] == 2 * expected
+    assert trace.count("made") == len(results)
+    return f"{len(rounds)} rounds; {len(site.logged('a node is dead'))} verdicts"
+
+
+def cut_from_one_node() -> str:
+    """Its peers reach it on the head's behalf. Once it stops answering them too, the verdict is on time."""
+    site = Site(heads=1, has_etcd=False)
+    lives, node = site.lives(), site.nodes[0]
+    with load():
+        site.cut(node, [site.hosts[site.heads[0]]])
+        time.sleep(OUTAGE_S)
+        assert site.lives() == lives
+        node.pause()
+        eventually(lambda: site.lives() < lives, "a verdict", OWNER_LOST_LIMIT_S)
+    return ""
+
+
 @tenure.remote(max_retries=0)
 def read_when_told(trace: Trace, handles: list) -> float:
     """A worker may give up on an owner by itself, but what it returns counts only after the verdict."""

@@ -41,14 +41,15 @@ def ask_etcd(url: str, path: str, **request) -> dict:
 class Site:
     """This process is its driver, on the hub."""
 
-    def __init__(self, heads: int = 3, nodes: int = 3):
+    def __init__(self, heads: int = 3, nodes: int = 3, has_etcd: bool = True):
         self.network = Network()
         self.hosts: dict[Machine, Host] = {}
-        self.etcd = self._start_etcd()
-        self.etcd_leader()
+        self.etcd = self._start_etcd() if has_etcd else []
+        if has_etcd:
+            self.etcd_leader()
         self.heads = [self._start_head(f"head{number}") for number in range(heads)]
         self.address = ",".join(f"{self.hosts[head].address}:{HEAD_PORT}" for head in self.heads)
-        self.nodes = [self._start_node(f"n{number}") for number in range(nodes)]
+        self.nodes = [self.start_node(f"n{number}", self.network.add_host()) for number in range(nodes)]
         tenure.init(address=self.address)
         eventually(lambda: len(self.lives()) == nodes + 1, "every node to join")
 
@@ -114,11 +115,12 @@ class Site:
 
     def _start_head(self, name: str) -> Machine:
         host, urls = self.network.add_host(), ",".join(map(self._url, self.etcd))
-        return self._start(name, host, program("tenure"), "head", f"--host={host.address}", f"--etcd={urls}")
+        keeps_roster = f"--etcd={urls}" if urls else f"--dir={scratch() / name}"
+        return self._start(name, host, program("tenure"), "head", f"--host={host.address}", keeps_roster)
 
-    def _start_node(self, name: str) -> Machine:
+    def start_node(self, name: str, host: Host) -> Machine:
         return self._start(
-            name, self.network.add_host(), program("tenure"), "node", f"--address={self.address}",
+            name, host, program("tenure"), "node", f"--address={self.address}",
             f"--dir={scratch() / name}", "--cpus=2", f"--store-memory={256 * MIB}",
             f"--resources={json.dumps({name: 1000})}",
         )  # fmt: skip

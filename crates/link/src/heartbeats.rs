@@ -86,7 +86,7 @@ mod tests {
     use super::*;
 
     fn heartbeat(span: Duration) -> ToHead {
-        ToHead::Heartbeat { span, usage: Usage::default(), strangers: Vec::new() }
+        ToHead::Heartbeat { span, usage: Usage::default(), strangers: Vec::new(), unreachable: Vec::new() }
     }
 
     /// The spans that reach the head during one turn of the loop, with the heartbeat that ends it.

@@ -171,7 +171,7 @@ fn finish_work(world: &mut World) -> Checked {
             return Ok(());
         }
         let now = world.env.now();
-        if now - world.oracle.progress_at.max(began) > STALL_LIMIT || now - began > WORK_LIMIT {
+        if has_stalled(began, STALL_LIMIT, world) || now - began > WORK_LIMIT {
             let processes = world.machines.running().flat_map(|machine| machine.processes.values());
             let (results, waits): (Vec<_>, Vec<_>) = processes.flat_map(Process::describe).unzip();
             return Err(violation!(
@@ -184,6 +184,14 @@ fn finish_work(world: &mut World) -> Checked {
     }
 }
 
+/// Work that needs a verdict waits while the head is in a minority.
+fn has_stalled(began: Time, limit: Duration, world: &World) -> bool {
+    let env = &world.env;
+    let awaits_quorum = env.troubles.minority_until() > env.ago(limit);
+    env.now() - world.oracle.progress_at.max(began) > limit
+        && !env.exemptions.grant(awaits_quorum.then_some(Exemption::JobAwaitsQuorum), ())
+}
+
 fn tidy_up(world: &mut World) -> Checked {
     let began = world.env.now();
     loop {
@@ -191,8 +199,9 @@ fn tidy_up(world: &mut World) -> Checked {
             break;
         }
         let idle = world.env.now() - world.oracle.progress_at.max(began);
-        for (node, mess) in leftovers(world).filter(|_| idle >= TIDY_LIMIT) {
-            let may_be_loans = idle < TIDY_LIMIT + LOAN_LIMIT && world.oracle.may_keep_loans(node);
+        for (node, mess) in leftovers(world).filter(|_| has_stalled(began, TIDY_LIMIT, world)) {
+            let may_be_loans =
+                !has_stalled(began, TIDY_LIMIT + LOAN_LIMIT, world) && world.oracle.may_keep_loans(node);
             let exemption = may_be_loans.then_some(Exemption::LoansOfSilentDriver);
             ensure!(world.env.exemptions.grant(exemption, node), NoLeftovers, None, "{mess}");
         }

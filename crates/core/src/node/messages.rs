@@ -3,8 +3,8 @@
 use super::Node;
 use crate::runner::SlotId;
 use crate::{
-    Answer, AttemptId, CopyId, Incarnation, Member, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
-    Reply, ResultId, Round, Violation, Wanter,
+    Answer, AttemptId, CopyId, Incarnation, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal, Reply,
+    ResultId, Round, Violation, Wanter,
 };
 
 impl Node {
@@ -41,7 +41,7 @@ impl Node {
         }
         match self.check_peer(&from) {
             // The head's news may be on its way. A newer incarnation proves the verdict on the older.
-            Ok(()) => self.learn(Member { peer: from, profile: None, verdict: None }),
+            Ok(()) => self.learn_from_peer(from),
             Err(why) => self.fence(from, why),
         }
         self.is_alive(from.incarnation)
@@ -99,6 +99,7 @@ impl Node {
             Message::Copied(copy) => self.on_copied(from, copy),
             Message::Dropped(copy) => self.on_dropped(from, copy),
             Message::Free(copy) => self.on_free(from, copy),
+            Message::Park(copies) => services.store.park_unused(copies, &mut services.cx),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
             Message::Crawling(crawl) => {
                 if let Some(owner) = self.owners.get_mut(crawl.copy.result.owner) {
@@ -124,7 +125,7 @@ impl Node {
 
             // Membership and draining
             Message::Rejoined(peers) => {
-                peers.into_iter().for_each(|peer| self.learn(Member { peer, profile: None, verdict: None }));
+                peers.into_iter().for_each(|peer| self.learn_from_peer(peer));
             }
             Message::Draining => services.placement.on_draining(from, &services.cx),
             Message::Parting => services.cx.send(from, Message::Farewell),
@@ -135,6 +136,8 @@ impl Node {
 
             Message::Ping => services.cx.send(from, Message::Pong),
             Message::Pong => self.on_pong(from),
+            Message::Probe(stamp) => services.cx.send(from, Message::ProbeAck(stamp)),
+            Message::ProbeAck(stamp) => self.membership.on_probe_ack(from, stamp, &mut services.cx),
             Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
             Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
             Message::PrintsReceived { bytes } => services.prints.on_confirmed(from, bytes, &mut services.cx),

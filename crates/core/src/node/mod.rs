@@ -8,12 +8,14 @@
 //! | `signals` | what one part has to tell another |
 //! | `fates` | suspicions, verdicts, and deaths of processes |
 //! | `presumption` | reads that give up on an owner without a verdict |
+//! | `parking` | memory that silent peers hold without a verdict |
 //! | `inquiries` | what people ask |
 
 mod admission;
 mod fates;
 mod inquiries;
 mod messages;
+mod parking;
 mod presumption;
 mod requests;
 mod signals;
@@ -23,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::admission::Admission;
+use self::parking::Parking;
 use self::presumption::Bearings;
 use crate::borrows::Borrows;
 use crate::cluster::Membership;
@@ -69,6 +72,7 @@ pub struct Node {
     admission: Admission,
     bearings: Bearings,
     ticked: Time,
+    parking: Parking,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     has_had_events: bool,
     is_drained: bool,
@@ -105,6 +109,7 @@ impl Node {
             admission: Admission::default(),
             bearings: Bearings::default(),
             ticked: now,
+            parking: Parking::default(),
             has_had_events: false,
             is_drained: false,
             has_left: false,
@@ -331,6 +336,7 @@ impl Node {
         let gap = now - std::mem::replace(&mut self.ticked, now);
         self.has_had_events = false;
         self.watch_peers(gap);
+        self.park_for_silent_peers();
         self.owners.tick(&mut self.services);
         let Services { cx, borrows, placement, store, trees, .. } = &mut self.services;
         borrows.flush(cx);

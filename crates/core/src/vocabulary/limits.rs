@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::{
     Advice, Answer, Attempt, Body, DISK_BYTES, FromHead, Horizon, Input, JobDemand, Load, Location, Member,
-    Message, Need, Outcome, Output, Resources, Template, UNIT,
+    Message, Need, Outcome, Output, Resources, RosterUpdate, Template, UNIT,
 };
 
 /// The most CPUs that a node may offer. They are multiplied by weights and by times.
@@ -76,12 +76,13 @@ impl Message {
 impl FromHead {
     pub fn check_limits(&self) -> Result<(), Violation> {
         match self {
-            Self::Welcome(lines) | Self::News(lines) => lines.iter().try_for_each(Member::check_limits),
+            Self::Update(RosterUpdate { lines, horizon, .. }) => {
+                Horizon::LIMIT.check_number(horizon.0).and(lines.iter().try_for_each(Member::check_limits))
+            }
             Self::Advice(Advice::Allocation(update)) => {
                 check_shares(update.grants.iter().map(|(_, cpu)| cpu))
             }
             Self::Advice(Advice::Weights(weights)) => check_shares(weights.iter().map(|(_, cpu)| cpu)),
-            Self::Horizon(horizon) => Horizon::LIMIT.check_number(horizon.0),
             _ => Ok(()),
         }
     }

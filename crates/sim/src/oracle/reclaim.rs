@@ -104,12 +104,14 @@ impl Oracle {
         sites.push(Site::Head);
         let is_stranger =
             |node, other| node != other && self.history.introduced(node, other).is_none_or(is_recent);
-        let needs_head = |&node: &NodeId| {
-            !machines.is_running(node)
-                || self.history.outlawed_until(node).is_some()
-                || nodes.iter().any(|&other| is_stranger(node, other))
-        };
-        let awaits_head = nodes.iter().any(needs_head) && is_recent(env.troubles.hindered_until(&sites));
+        let is_dead =
+            |&node: &NodeId| !machines.is_running(node) || self.history.outlawed_until(node).is_some();
+        let headless_until = env.troubles.hindered_until(&sites).max(env.troubles.minority_until());
+        let has_strangers = nodes.iter().any(|&node| nodes.iter().any(|&other| is_stranger(node, other)));
+        // What only silent nodes hold stays held without a verdict, but must have left memory.
+        let may_stay = copies.is_empty() || self.is_held_through_another_owner(result);
+        let awaits_head =
+            (has_strangers || may_stay && nodes.iter().any(is_dead)) && is_recent(headless_until);
         let awaits_disk =
             copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
         Exemption::first_of([
@@ -120,14 +122,27 @@ impl Oracle {
         ])
     }
 
-    /// The nodes that owned, held or were sent the result, or a value that contains it.
-    pub(super) fn nodes_that_had(&self, result: ResultId) -> FxHashSet<NodeId> {
+    /// Whether another process has a value or a task with the result inside, or a dead owner's task has. Whoever holds
+    /// it for those is alive, so nobody can tell that only silent nodes need it.
+    fn is_held_through_another_owner(&self, result: ResultId) -> bool {
+        let outers = self.with_containers(result);
+        let mut tasks =
+            self.calls.iter().filter(|call| call.handles().any(|handle| outers.contains(&handle)));
+        outers.iter().any(|outer| outer.owner != result.owner)
+            || tasks.any(|call| call.id.owner != result.owner || self.history.is_dead(result.owner))
+    }
+
+    fn with_containers(&self, result: ResultId) -> FxHashSet<ResultId> {
         let contains = |&outer: &ResultId| self.with_all_inside([outer], |_| true).contains(&result);
         let containers = self.results.iter().filter(|&(&outer, it)| {
             it.values.iter().any(|it| !it.inner.is_empty()) || self.exceptions_behind(outer).next().is_some()
         });
-        let outers: FxHashSet<_> =
-            containers.map(|(&outer, _)| outer).filter(contains).chain([result]).collect();
+        containers.map(|(&outer, _)| outer).filter(contains).chain([result]).collect()
+    }
+
+    /// The nodes that owned, held or were sent the result, or a value that contains it.
+    pub(super) fn nodes_that_had(&self, result: ResultId) -> FxHashSet<NodeId> {
+        let outers = self.with_containers(result);
         let mut nodes: FxHashSet<_> = outers.iter().map(|outer| outer.owner.node).collect();
         let holds = outers.iter().flat_map(|&outer| self.holds.ever_on(outer));
         let holders: FxHashSet<_> = holds.map(|hold| hold.process).collect();

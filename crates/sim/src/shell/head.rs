@@ -3,12 +3,14 @@
 //! A node has at most one connection. One that ends loses whatever was still on its way to the node.
 
 use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_core::timing::VERDICT_AFTER;
 use tenure_core::{
-    ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, NodeId, Origin,
-    Peer, RosterRecord, Time, ToHead,
+    ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, NodeId,
+    Origin, Peer, RosterRecord, RosterUpdate, Time, ToHead,
 };
 
 use super::Machines;
@@ -17,8 +19,11 @@ use crate::agenda::{Action, Alarm};
 use crate::env::Env;
 use crate::oracle::Oracle;
 use crate::plan::{Folder, Manner};
-use crate::troubles::Site;
+use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure, violation};
+
+/// The head shares the machine of slot 0.
+pub const HEAD_HOST: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 0));
 
 const REDIAL: Duration = Duration::from_millis(250);
 
@@ -70,7 +75,8 @@ impl HeadServer {
         env.rng.shuffle(&mut saved);
         let has_run = std::mem::replace(&mut self.has_ever_run, true);
         let origin = if has_run { Origin::Successor(saved) } else { Origin::Founder };
-        let core = self.core.insert(Head::new(HeadConfig { origin, remembrance }, env.now()));
+        let core =
+            self.core.insert(Head::new(HeadConfig { origin, host: HEAD_HOST, remembrance }, env.now()));
         env.recordings.iter_mut().for_each(|it| it.add_head(core));
         self.alarm.hasten(env.now(), &mut env.agenda, Action::PollHead);
         self.reset_all(env);
@@ -168,6 +174,7 @@ impl HeadServer {
         let mut effects = Vec::new();
         let next = core.poll(env.now(), &mut effects).max(Time { micros: env.now().micros + 1 });
         self.alarm.set(next, &mut env.agenda, Action::PollHead);
+        let withholds_verdicts = core.withholds_verdicts();
         for effect in effects {
             env.note(Site::Head, format_args!("-> {effect:?}"));
             match effect {
@@ -194,11 +201,43 @@ impl HeadServer {
                 }
             }
         }
+        if withholds_verdicts {
+            if env.troubles.minority_until() < env.now() {
+                self.check_is_in_minority(machines, env)?;
+            }
+            env.troubles.prolong(Trouble::HeadInMinority, env.now(), next + env.pace.poll);
+        }
         Ok(())
     }
 
+    /// Other checks are lenient while the head withholds its verdicts, so it must have cause to begin.
+    fn check_is_in_minority(&self, machines: &Machines, env: &Env) -> Checked {
+        let is_missing = |peer: &Peer| {
+            let sites = [Site::Head, Site::Node(peer.incarnation.node)];
+            !machines.is_running(peer.incarnation.node)
+                || env.troubles.hindered_until(&sites) > env.ago(VERDICT_AFTER)
+        };
+        let (missing, heard): (Vec<_>, Vec<_>) = self.living().into_iter().partition(is_missing);
+        let is_isolated = missing.len() > 1 && heard.iter().all(|peer| peer.address.ip() == HEAD_HOST);
+        let has_cause = missing.len() > heard.len() || is_isolated;
+        ensure!(has_cause, Progress, None, "the head withholds verdicts, and misses only {missing:?}");
+        Ok(())
+    }
+
+    /// Those that the folder has alive.
+    fn living(&self) -> Vec<Peer> {
+        let mut latest = FxHashMap::<NodeId, (Incarnation, bool, Peer)>::default();
+        for record in &self.folder {
+            if let RosterRecord::Line(Member { peer, verdict, .. }) = record {
+                let line = (peer.incarnation, verdict.is_some(), *peer);
+                latest.entry(peer.incarnation.node).and_modify(|it| *it = line.max(*it)).or_insert(line);
+            }
+        }
+        latest.into_values().filter_map(|(_, is_dead, peer)| (!is_dead).then_some(peer)).collect()
+    }
+
     fn check_none_is_revived(&self, message: &FromHead) -> Checked {
-        let (FromHead::Welcome(lines) | FromHead::News(lines)) = message else { return Ok(()) };
+        let FromHead::Update(RosterUpdate { lines, .. }) = message else { return Ok(()) };
         for line in lines.iter().filter(|line| line.verdict.is_none()) {
             ensure!(
                 !self.buried.contains(&line.peer.incarnation),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_core::{
     Argument, Assignment, CARRIED_BYTES, Checksum, Digest, Ending, Extent, NodeId, OwnerId, Payload, Request,
-    RequestId, Sealed, Time, View,
+    RequestId, Sealed, Time,
 };
 
 /// What a test's tasks do, and what a worker remembers between them.
@@ -55,8 +55,7 @@ impl<P: Program> Worker<P> {
         assert_eq!(assignment.turn, self.turnstile);
         let run = self.program.run(&assignment.args);
         self.pinned.extend(assignment.inputs.iter().filter_map(|input| match input {
-            Argument::View(View::Mapped(extent)) => Some(*extent),
-            Argument::View(View::Inline(_)) => None,
+            Argument::View(view) => view.extent(),
             Argument::Previous(_) => self.last_written,
         }));
         (self.turnstile, self.making) = (self.turnstile + 1, Some((run.output_bytes, run.length)));

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
     ConnectionId, DownloadError, Effect, Event, Exit, Extent, FromHead, Head, HeadConfig, HeadEffect,
     HeadEvent, Incarnation, Input, Member, Message, Moment, Node, NodeConfig, NodeId, Origin, OwnerId, Peer,
-    ProcessId, Profile, Reply, Request, Resources, Time, TransferId, timing,
+    ProcessId, Profile, Reply, Request, Resources, RosterUpdate, Time, ToHead, TransferId, timing,
 };
 
 use crate::costs::{Costs, Network};
@@ -68,6 +68,8 @@ pub struct World<P> {
     has_driver: Vec<bool>,
     /// Each node, with each source of inputs that it has been shown.
     introduced: FxHashSet<(NodeId, NodeId)>,
+    /// The head did not send those, so it must not hear the answers.
+    introductions_unanswered: FxHashMap<NodeId, u32>,
     transfers: Transfers,
     agenda: BTreeMap<Time, Vec<Step>>,
 }
@@ -75,13 +77,21 @@ pub struct World<P> {
 impl<P: Program> World<P> {
     pub fn new() -> Self {
         let (now, tally, cores, has_driver, workers, agenda) = Default::default();
-        let head = Head::new(HeadConfig { origin: Origin::Founder, remembrance: timing::REMEMBRANCE }, now);
+        let head = Head::new(
+            HeadConfig {
+                origin: Origin::Founder,
+                host: [127, 0, 0, 1].into(),
+                remembrance: timing::REMEMBRANCE,
+            },
+            now,
+        );
         Self {
             now,
             tally,
             network: Network::new(Costs::NEGLIGIBLE),
             answered: FxHashSet::default(),
             introduced: FxHashSet::default(),
+            introductions_unanswered: FxHashMap::default(),
             transfers: Transfers::default(),
             recording: None,
             head: (head, now),
@@ -244,7 +254,7 @@ impl<P: Program> World<P> {
 
     fn tell(&mut self, node: NodeId, mut word: FromHead) {
         self.tally.head_messages += 1;
-        if let FromHead::Welcome(lines) | FromHead::News(lines) = &mut word {
+        if let FromHead::Update(RosterUpdate { lines, .. }) = &mut word {
             self.tally.roster_lines += lines.len() as u64;
             let is_shown = |Member { peer, .. }: &Member| {
                 let of = peer.incarnation.node;
@@ -275,6 +285,9 @@ impl<P: Program> World<P> {
             Effect::Upload(upload, extent) => self.upload(node, upload, extent),
             Effect::Abort(download) => {
                 self.after(DELAY, Step::Downloaded(node, download, Err(DownloadError::Broken)))
+            }
+            Effect::ToHead(ToHead::Applied) if self.introductions_unanswered.get(&node) > Some(&0) => {
+                self.introductions_unanswered.entry(node).and_modify(|count| *count -= 1);
             }
             Effect::ToHead(word) => {
                 self.after(DELAY, Step::Head(HeadEvent::Received(ConnectionId(node.0), word)))
@@ -349,7 +362,9 @@ impl<P: Program> World<P> {
         if node != other && self.introduced.insert((node, other)) {
             let peer =
                 Peer { incarnation: Incarnation { node: other, number: 0 }, address: self.address(other) };
-            let news = FromHead::News(vec![Member { peer, profile: None, verdict: None }]);
+            let lines = vec![Member { peer, profile: None, verdict: None }];
+            let news = FromHead::Update(RosterUpdate { lines, ..RosterUpdate::default() });
+            *self.introductions_unanswered.entry(node).or_default() += 1;
             self.after(Duration::ZERO, Step::Node(node, Event::FromHead(news)));
         }
     }

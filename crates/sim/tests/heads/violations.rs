@@ -41,7 +41,13 @@ fn no_incarnation_number_that_a_member_claims_keeps_others_from_joining() {
     for number in edges.into_iter().flat_map(|edge| [edge - 1, edge, edge + 1]) {
         for horizon in [Horizon(0), Horizon(number)] {
             let (mut cluster, [_, _]) = Cluster::of();
-            let hello = Hello { me: line(number), known: Vec::new(), horizon, unheard: Unheard::default() };
+            let hello = Hello {
+                me: line(number),
+                version: None,
+                known: Vec::new(),
+                horizon,
+                unheard: Unheard::default(),
+            };
             cluster.say_and_hang_up(ToHead::Hello(hello));
             cluster.pass(REMEMBRANCE * 2);
             cluster.start_head(cluster.folder.clone());

@@ -104,7 +104,8 @@ impl Target for HeadTarget {
         self.idle();
         self.forger.observe(&self.saved);
         let origin = Origin::Successor(self.saved.clone());
-        self.core = Head::new(HeadConfig { origin, remembrance: REMEMBRANCE }, self.now);
+        self.core =
+            Head::new(HeadConfig { origin, host: [127, 0, 0, 0].into(), remembrance: REMEMBRANCE }, self.now);
         self.idle();
     }
 

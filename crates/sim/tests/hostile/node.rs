@@ -212,7 +212,10 @@ impl Target for NodeTarget {
         self.pass(&[TICK, TICK, HEARTBEAT]);
         let dead =
             self.peers.values().map(|&peer| Member { peer, profile: None, verdict: Some(Verdict::Silent) });
-        self.handle(Event::FromHead(FromHead::News(dead.collect())));
+        self.handle(Event::FromHead(FromHead::Update(tenure_core::RosterUpdate {
+            lines: dead.collect(),
+            ..Default::default()
+        })));
         self.pass(&[TICK, SLACK, DORMANCY]);
         self.core.leave(self.now);
         self.poll();
