@@ -46,6 +46,16 @@ to dial. That is one more reason to keep each job on few nodes.
 - **Idle connections** close after 10 s, where it was 60 s for links and 30 s for downloads. One that is needed again within a minute
   then stays open for twice the gap, up to a minute, so a peer that is used at intervals costs one more dial, not one each time.
 
+## On a real kernel
+
+`fleet.py shuffle --nodes 100` on 4 cores, in a network namespace whose loopback carries 60 Mbit/s and queues 4 MB. One run each,
+beside other work, so we give no times. No live node was declared dead in either.
+
+| | Connections opened | MB sent, for 100 MB of blocks |
+|---|---|---|
+| Before (dd10870) | 44,149 | 218 |
+| After | 18,547 | 192 |
+
 ## Heartbeats
 
 The node's loop makes heartbeats, so a long turn looked like death. Sending them from a timer would hide a loop that is stuck. The

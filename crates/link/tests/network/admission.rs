@@ -1,6 +1,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use tenure_core::timing::HEARTBEAT;
 use tenure_core::{Event, FromHead, Peer, ToHead};
 use tenure_link::{Credentials, DialError, Listener, Notice, is_gone, raise_descriptor_limit, serve_as_head};
 use tokio::io::AsyncWriteExt;
@@ -78,6 +79,21 @@ async fn the_connection_to_a_silent_head_is_kept_once_if_the_kernel_delivers() {
     node.effect(|network| assert!(network.keep_or_redial_head() && !network.keep_or_redial_head()));
     assert_eq!(node.event().await, Event::HeadConnected);
     assert_eq!(proxy.accepted(), 2);
+}
+
+#[tokio::test]
+async fn heartbeats_go_on_while_the_loop_is_busy() {
+    let mut node = Node::start_with(start_head().into(), member());
+    assert_eq!(node.event().await, Event::HeadConnected);
+    node.effect(|network| {
+        let (usage, strangers, unreachable) = Default::default();
+        network.to_head(ToHead::Heartbeat { span: HEARTBEAT, usage, strangers, unreachable });
+        let began = Instant::now();
+        while began.elapsed() < 8 * HEARTBEAT {}
+    });
+    for _ in 0..3 {
+        assert_eq!(node.event().await, Event::FromHead(ACK));
+    }
 }
 
 #[tokio::test]
