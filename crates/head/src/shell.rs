@@ -29,6 +29,7 @@ const INBOX_EVENTS: usize = 4096;
 /// A head that has lost touch with a whole fleet must not dial all of it at once.
 const PROBES_AT_ONCE: usize = 128;
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are events, so a box would save nothing")]
 pub(crate) enum Inbound {
     /// The caller is kept waiting until `taken` is used.
     Opened {
