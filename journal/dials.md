@@ -56,6 +56,9 @@ beside other work, so we give no times. No live node was declared dead in either
 | Before (dd10870) | 44,149 | 218 |
 | After | 18,547 | 192 |
 
+With nodes also allocated to jobs, `nights.py --jobs 100 --scenarios 500 --nodes 128 --cpus 1 --largest-mib 2` peaked at 3,073
+connections and opened 5,220 in all. We did not measure how much of that is due to closing idle ones sooner.
+
 ## Heartbeats
 
 The node's loop makes heartbeats, so a long turn looked like death. Sending them from a timer would hide a loop that is stuck. The
