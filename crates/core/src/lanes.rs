@@ -4,6 +4,7 @@
 //! It runs one attempt at a time, so it takes one place in the window however long it is.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,9 +56,31 @@ pub(crate) struct Lane {
 #[derive(Clone, Debug)]
 pub(crate) struct LaneDemand {
     pub pool: NodePool,
+    pub wants: Wants,
+}
+
+/// What some lanes could use at once.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Wants {
+    pub share: u64,
+    /// The part of that which is CPU.
     pub cpu: u64,
-    /// The part of that which it is worth asking for, given how short the lane is.
+    /// The part of the share that is worth asking for, given how short the lanes are.
     pub worth: u64,
+}
+
+impl AddAssign for Wants {
+    fn add_assign(&mut self, more: Self) {
+        *self =
+            Self { share: self.share + more.share, cpu: self.cpu + more.cpu, worth: self.worth + more.worth };
+    }
+}
+
+impl SubAssign for Wants {
+    fn sub_assign(&mut self, less: Self) {
+        *self =
+            Self { share: self.share - less.share, cpu: self.cpu - less.cpu, worth: self.worth - less.worth };
+    }
 }
 
 /// How long an attempt was at the front of its lane. `None` if the lane had been given up.

@@ -91,7 +91,7 @@ impl Placement {
         }
         self.policy.on_attempt_ended(node, turn, outcome, &self.outstanding, now);
         if let Some(lane) = finished {
-            self.policy.on_lane_ended(node, &lane, ran_us > 0);
+            self.policy.on_lane_ended(node, &lane, ran_us > 0, now);
         }
         Some(ended)
     }
@@ -173,11 +173,11 @@ impl Placement {
     }
 
     /// Forgets a node, and returns the attempts that it will never end.
-    pub fn on_lost(&mut self, node: NodeId) -> Vec<Ended> {
+    pub fn on_lost(&mut self, node: NodeId, now: Time) -> Vec<Ended> {
         self.defined.remove(&node);
         self.draining.remove(&node);
         let lanes = self.outstanding.remove(&node).unwrap_or_default();
-        self.policy.on_lost(node, &lanes);
+        self.policy.on_lost(node, &lanes, now);
         let ended = |(id, task)| Ended { id, task, is_void: true, follower: None, extend: None };
         lanes.attempts().into_iter().map(ended).collect()
     }
@@ -198,8 +198,12 @@ impl Placement {
     /// Says when to be called again.
     pub fn report_demand(&mut self, membership: &Membership, cx: &mut Context) -> Option<Time> {
         let mut report = |demand| cx.effects.push(Effect::ToHead(ToHead::Demand(demand)));
-        self.policy.review_jobs(&self.outstanding, membership.expects_verdicts(cx.now), &mut report, cx.now);
-        self.policy.update_demand(cx.now);
+        self.policy.update_demand(
+            &self.outstanding,
+            membership.expects_verdicts(cx.now),
+            &mut report,
+            cx.now,
+        );
         membership.is_welcomed().then(|| self.policy.report_demand(report, cx.now))?
     }
 

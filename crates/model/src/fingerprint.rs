@@ -60,7 +60,7 @@ fn is_inert(item: &[u8]) -> bool {
     // Only an attempt that follows another reads it, and here none does.
     let is_recent_output = item.starts_with(b"recent:");
     // It only steers tasks, and here each one's place is given.
-    let is_demand = item.starts_with(b"submitting:");
+    let is_demand = item.starts_with(b"claims:");
     // It matters only when four peers are late, and here a node has three at most.
     let is_last_heard = item.starts_with(b"last_heard:");
     item.is_empty() || is_last_heard || is_demand || is_recent_output || is_stirred || is_young_watch

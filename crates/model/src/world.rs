@@ -320,7 +320,7 @@ impl World {
                 let end = self.in_flight.partition_point(|batch| batch.link <= link);
                 self.in_flight.insert(end, Batch { link, messages });
             }
-            Effect::ToHead(ToHead::Applied) => {}
+            Effect::ToHead(ToHead::Applied | ToHead::Demand(_)) => {}
             Effect::ToHead(ToHead::Hello(ref hello)) => self.news.push(News::Back(hello.me.peer.incarnation)),
             Effect::Reply(process, ref reply) => machine.find(process)?.hear(reply.clone()),
             Effect::Kill(process) => machine.find(process)?.doom(),

@@ -21,6 +21,9 @@ use crate::{
 
 const TICK: Duration = Duration::from_millis(250);
 
+/// A new head keeps a request for the status no longer than this, though some members have yet to report.
+const STATUS_WITHIN: Duration = Duration::from_millis(1500);
+
 /// So many nodes a tick are told who is quiet. One that reaches the next head is enough.
 const WITNESSES_PER_TICK: usize = 16;
 
@@ -73,8 +76,8 @@ pub struct Head {
     stage: Stage,
     listeners: BTreeMap<ConnectionId, Incarnation>,
     feeds: Feeds,
-    /// Those who wait for the status.
-    asking: BTreeSet<ConnectionId>,
+    /// Those who wait for the status, and since when.
+    asking: BTreeMap<ConnectionId, Time>,
     bulletin: Bulletin,
     allocator: Allocator,
     /// The connection on which each member last spoke.
@@ -117,7 +120,7 @@ impl Head {
             stage,
             listeners: BTreeMap::new(),
             feeds: Feeds::default(),
-            asking: BTreeSet::new(),
+            asking: BTreeMap::new(),
             bulletin,
             remembrance,
             forget_at: now + remembrance,
@@ -158,7 +161,7 @@ impl Head {
             }
         }
         self.feed(speaks, now);
-        self.answer_status();
+        self.answer_status(now);
         // What the admissions have changed is announced at the next poll.
         let next_round = self.feeds.next_round(self.bulletin.changes().end()).filter(|_| speaks);
         let next_tick = self.allocate(now).map_or(next_tick, |due| due.min(next_tick));
@@ -210,12 +213,12 @@ impl Head {
         match (message, sender) {
             (ToHead::Hello(hello), _) => self.on_hello(connection, hello, now),
             (ToHead::Status, _) => {
-                self.asking.insert(connection);
+                self.asking.entry(connection).or_insert(now);
             }
             (ToHead::Drain(nodes), _) => {
                 let named = self.listeners.iter().filter(|(_, listener)| nodes.contains(&listener.node));
                 self.effects.extend(named.map(|(&to, _)| HeadEffect::Send(to, FromHead::Drain)));
-                self.asking.insert(connection);
+                self.asking.entry(connection).or_insert(now);
             }
             (ToHead::Leave, Some(sender)) => {
                 self.feeds.close(connection);
@@ -245,7 +248,7 @@ impl Head {
                 }
             }
             (ToHead::Demand(demand), Some(sender)) => {
-                if self.note_route(sender, connection) && !self.roster.is_dead(demand.job.driver()) {
+                if self.note_route(sender, connection) && !self.roster.is_dead(demand.claim.job.driver()) {
                     self.allocator.on_demand(sender.node, demand);
                 }
             }
@@ -265,7 +268,9 @@ impl Head {
     /// Sends the allocator's advice, and says when there will be more. A new head first hears from every job, or it
     /// would give the whole fleet to the first.
     fn allocate(&mut self, now: Time) -> Option<Time> {
-        if self.stage < Stage::CaughtUp {
+        if self.stage == Stage::Listening
+            || (self.stage == Stage::Gathering && self.allocator.has_predecessor())
+        {
             return None;
         }
         for (node, advice) in self.allocator.advise(now) {
@@ -382,15 +387,16 @@ impl Head {
         }
     }
 
-    fn answer_status(&mut self) {
+    fn answer_status(&mut self, now: Time) {
         if self.asking.is_empty() || self.stage == Stage::Listening {
             return;
         }
         let has_gathered = || self.attendance.has_everybody_reported() && !self.feeds.has_arrivals();
-        if self.stage == Stage::Gathering && !has_gathered() {
+        let can_wait = self.asking.values().all(|&since| now - since < STATUS_WITHIN);
+        if self.stage == Stage::Gathering && can_wait && !has_gathered() {
             return;
         }
-        for connection in std::mem::take(&mut self.asking) {
+        for connection in std::mem::take(&mut self.asking).into_keys() {
             let with_usage =
                 |line: &Member| (line.clone(), self.attendance.usage(line.peer.incarnation.node));
             let described = self.roster.members().filter(|line| line.profile.is_some());

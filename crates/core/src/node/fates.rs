@@ -106,7 +106,7 @@ impl Node {
         let Services { cx, placement, .. } = &mut self.services;
         match advice {
             Advice::Allocation(update) => placement.policy.on_allocation(update),
-            Advice::IdleNodes(job, nodes) => placement.policy.on_idle_nodes(job, nodes),
+            Advice::IdleNodes(claim, nodes) => placement.policy.on_idle_nodes(&claim, nodes),
             Advice::Weights(weights) => self.runner.set_weights(&weights, cx.now),
         }
     }
@@ -211,7 +211,7 @@ impl Node {
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
         self.owners.on_lost(node, departure, services);
-        for ended in services.placement.on_lost(node) {
+        for ended in services.placement.on_lost(node, services.cx.now) {
             self.owners.prolong_cover(ended.task, services);
             self.owners.on_ended(node, ended, Outcome::HandedBack, services);
         }

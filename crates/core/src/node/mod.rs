@@ -210,7 +210,7 @@ impl Node {
 
     pub fn usage(&self) -> Usage {
         let (mut usage, tally) = (self.services.store.usage(), self.owners.tally());
-        self.runner.report(&mut usage);
+        self.runner.report(&mut usage, self.services.cx.now);
         usage.messages_total = self.services.cx.messages_total;
         usage.draining = self.runner.is_draining().then(|| Remains {
             tasks: self.runner.attempts() as u64,

@@ -144,7 +144,7 @@ fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
         owner: books.results.owner.process,
         store_bytes: task.store_bytes(),
     };
-    services.placement.policy.enqueue(ticket, &task.template, services.cx.now);
+    services.placement.policy.enqueue(ticket, &task.template);
     books.tasks.run(seq).phase = Phase::Ready;
 }
 

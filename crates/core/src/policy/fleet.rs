@@ -1,6 +1,6 @@
-//! The nodes that run tasks, and for each job the order in which they should be given more.
+//! The nodes that run tasks, and for each claim the order in which they should be given more.
 //!
-//! A job's tasks go to the nodes in its *scope*: those that the head has allocated to it, and idle ones that it has
+//! A claim's tasks go to the nodes in its *scope*: those that the head has allocated to it, and idle ones that it has
 //! borrowed. A node with a free CPU comes first, and among those always the same few, so that a small job uses few
 //! nodes. The others follow by how full this node's window on them is. Choosing costs no more as the cluster grows.
 //!
@@ -13,12 +13,9 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 
-use super::allocator::capacity;
+use super::pools::Pools;
 use super::seat::{Request, Seat, Standing, Totals};
-use crate::{JobId, Map, NodeId, NodePool, Profile, Resources, Time, UNIT};
-
-/// Nodes that offer a resource are not allocated if there are no more than this many. Any job may use all of them.
-const RARE: usize = 8;
+use crate::{ClaimId, NodeId, Profile, Resources, Time, UNIT};
 
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
@@ -28,10 +25,10 @@ pub(super) struct Fleet {
     broken: Vec<NodeId>,
     /// Each with when it was last found at fault.
     shunned: BTreeMap<NodeId, Time>,
-    scopes: BTreeMap<JobId, Scope>,
+    scopes: BTreeMap<ClaimId, Scope>,
     /// The nodes that have left every scope while this node had lanes there.
     leaving: BTreeSet<NodeId>,
-    offering: Map<String, Offering>,
+    pools: Pools,
     totals: Totals,
     /// Where the last task that takes turns went.
     turn: NodeId,
@@ -54,14 +51,6 @@ pub(super) enum Access {
     Borrowed,
 }
 
-/// The nodes that offer one named resource, with their sums of that and of CPU.
-#[derive(Clone, Debug, Default)]
-struct Offering {
-    nodes: BTreeSet<NodeId>,
-    amount: u128,
-    cpu: u64,
-}
-
 impl Fleet {
     pub fn new(me: NodeId) -> Self {
         Self {
@@ -71,7 +60,7 @@ impl Fleet {
             shunned: BTreeMap::new(),
             scopes: BTreeMap::new(),
             leaving: BTreeSet::new(),
-            offering: Map::default(),
+            pools: Pools::default(),
             totals: Totals::default(),
             turn: me,
             last_heir: me,
@@ -82,12 +71,7 @@ impl Fleet {
         if !profile.resources.runs_tasks() || self.nodes.contains_key(&node) {
             return;
         }
-        for (name, &amount) in &profile.resources.named {
-            let offering = self.offering.entry(name.clone()).or_default();
-            offering.nodes.insert(node);
-            offering.amount += u128::from(amount);
-            offering.cpu += capacity(&profile.resources);
-        }
+        self.pools.add(node, &profile.resources);
         let seat = Seat::new(profile.clone(), preference(self.me, node), is_suspect);
         self.totals.replace(Totals::default(), seat.totals());
         self.nodes.insert(node, seat);
@@ -102,15 +86,7 @@ impl Fleet {
         self.leaving.remove(&node);
         self.broken.retain(|&other| other != node);
         self.return_borrowed(node);
-        for (name, &amount) in &seat.profile.resources.named {
-            let offering = self.offering.get_mut(name).expect("it was added");
-            offering.nodes.remove(&node);
-            offering.amount -= u128::from(amount);
-            offering.cpu -= capacity(&seat.profile.resources);
-            if offering.nodes.is_empty() {
-                self.offering.remove(name);
-            }
-        }
+        self.pools.remove(node, &seat.profile.resources);
     }
 
     pub fn update(&mut self, node: NodeId, change: impl FnOnce(&mut Seat)) {
@@ -120,8 +96,8 @@ impl Fleet {
         self.totals.replace(totals, seat.totals());
         let after = seat.standing(node);
         if before != after {
-            for job in &seat.jobs {
-                let ranking = &mut self.scopes.get_mut(job).expect("it is a member").by_room;
+            for claim in &seat.claims {
+                let ranking = &mut self.scopes.get_mut(claim).expect("it is a member").by_room;
                 before.inspect(|before| _ = ranking.remove(before));
                 ranking.extend(after);
             }
@@ -131,8 +107,8 @@ impl Fleet {
     // Scopes
 
     /// `None` takes the node out of the job's scope.
-    pub fn set_access(&mut self, job: JobId, node: NodeId, access: Option<Access>) {
-        let members = &mut self.scopes.entry(job).or_default().members;
+    pub fn set_access(&mut self, claim: &ClaimId, node: NodeId, access: Option<Access>) {
+        let members = &mut self.scopes.entry(claim.clone()).or_default().members;
         let before = match access {
             Some(access) => members.insert(node, access),
             None => members.remove(&node),
@@ -143,9 +119,9 @@ impl Fleet {
     }
 
     /// Adds a node to a job's scope for as long as others leave it idle, unless it is there already.
-    pub fn borrow(&mut self, job: JobId, node: NodeId) {
-        if self.nodes.get(&node).is_some_and(|seat| !seat.jobs.contains(&job)) {
-            self.set_access(job, node, Some(Access::Borrowed));
+    pub fn borrow(&mut self, claim: &ClaimId, node: NodeId) {
+        if self.nodes.get(&node).is_some_and(|seat| !seat.claims.contains(claim)) {
+            self.set_access(claim, node, Some(Access::Borrowed));
         }
     }
 
@@ -153,41 +129,41 @@ impl Fleet {
     pub fn return_borrowed(&mut self, node: NodeId) {
         let borrowers =
             self.scopes.iter().filter(|(_, scope)| scope.members.get(&node) == Some(&Access::Borrowed));
-        for job in borrowers.map(|(&job, _)| job).collect::<Vec<_>>() {
-            self.set_access(job, node, None);
+        for claim in borrowers.map(|(claim, _)| claim.clone()).collect::<Vec<_>>() {
+            self.set_access(&claim, node, None);
         }
     }
 
     /// Takes the nodes that a job has borrowed, and is not using, out of its scope.
-    pub fn return_unused(&mut self, job: JobId) {
+    pub fn return_unused(&mut self, claim: &ClaimId) {
         let borrowed =
-            self.scope(job).filter(|(_, access)| *access == Access::Borrowed).map(|(node, _)| node);
+            self.scope(claim).filter(|(_, access)| *access == Access::Borrowed).map(|(node, _)| node);
         for node in borrowed.filter(|node| !self.nodes[node].has_lanes()).collect::<Vec<_>>() {
-            self.set_access(job, node, None);
+            self.set_access(claim, node, None);
         }
     }
 
-    pub fn remove_scope(&mut self, job: JobId) {
-        for (node, _) in self.scope(job).collect::<Vec<_>>() {
-            self.set_access(job, node, None);
+    pub fn remove_scope(&mut self, claim: &ClaimId) {
+        for (node, _) in self.scope(claim).collect::<Vec<_>>() {
+            self.set_access(claim, node, None);
         }
-        self.scopes.remove(&job);
+        self.scopes.remove(claim);
     }
 
-    pub fn scope(&self, job: JobId) -> impl Iterator<Item = (NodeId, Access)> {
+    pub fn scope(&self, claim: &ClaimId) -> impl Iterator<Item = (NodeId, Access)> {
         self.scopes
-            .get(&job)
+            .get(claim)
             .into_iter()
             .flat_map(|scope| &scope.members)
             .map(|(&node, &access)| (node, access))
     }
 
     /// The nodes outside the job's scope that fit these needs and are not known to be busy, in this node's own order.
-    pub fn candidates(&self, job: JobId, needs: &Resources) -> Vec<NodeId> {
+    pub fn candidates(&self, claim: &ClaimId, needs: &Resources) -> Vec<NodeId> {
         let is_candidate = |seat: &Seat| {
             seat.is_well()
                 && !seat.is_contended()
-                && !seat.jobs.contains(&job)
+                && !seat.claims.contains(claim)
                 && seat.profile.resources.can_run(needs)
         };
         let mut nodes: Vec<_> =
@@ -209,18 +185,19 @@ impl Fleet {
     /// Brings a node's seat and its places in the rankings up to date with the scopes' lists of members.
     fn refresh_access(&mut self, node: NodeId) {
         let Some(seat) = self.nodes.get_mut(&node) else { return };
-        let (before, totals, was_in_scope) = (seat.standing(node), seat.totals(), !seat.jobs.is_empty());
+        let (before, totals, was_in_scope) = (seat.standing(node), seat.totals(), !seat.claims.is_empty());
         seat.is_warm &= was_in_scope || seat.has_lanes();
-        let accesses = self.scopes.iter().filter_map(|(&job, scope)| Some((job, *scope.members.get(&node)?)));
+        let accesses =
+            self.scopes.iter().filter_map(|(claim, scope)| Some((claim, *scope.members.get(&node)?)));
         seat.allocated =
             accesses.clone().map(|(_, it)| if let Access::Allocated(cpu) = it { cpu } else { 0 }).sum();
-        seat.jobs = accesses.map(|(job, _)| job).collect();
+        seat.claims = accesses.map(|(claim, _)| claim.clone()).collect();
         self.totals.replace(totals, seat.totals());
-        for (job, Scope { by_room, .. }) in &mut self.scopes {
+        for (claim, Scope { by_room, .. }) in &mut self.scopes {
             before.inspect(|before| _ = by_room.remove(before));
-            by_room.extend(seat.standing(node).filter(|_| seat.jobs.contains(job)));
+            by_room.extend(seat.standing(node).filter(|_| seat.claims.contains(claim)));
         }
-        if !seat.jobs.is_empty() {
+        if !seat.claims.is_empty() {
             self.leaving.remove(&node);
         } else if was_in_scope && seat.has_lanes() {
             self.leaving.insert(node);
@@ -285,8 +262,8 @@ impl Fleet {
 
     // Choosing
 
-    fn ranked(&self, job: JobId) -> impl Iterator<Item = (&Standing, &Seat)> {
-        let ranking = self.scopes.get(&job).into_iter().flat_map(|scope| &scope.by_room);
+    fn ranked(&self, claim: &ClaimId) -> impl Iterator<Item = (&Standing, &Seat)> {
+        let ranking = self.scopes.get(claim).into_iter().flat_map(|scope| &scope.by_room);
         ranking.map(|each| (each, &self.nodes[&each.node]))
     }
 
@@ -305,7 +282,7 @@ impl Fleet {
             let mut sound = self.shunned.keys().copied().filter(|node| !self.nodes[node].is_broken);
             return sound.find(|node| self.nodes[node].has_room(request));
         }
-        if let Some(rare) = self.rare(request.needs) {
+        if let Some(rare) = self.pools.rare(request.needs) {
             let takers = rare.map(|node| (node, &self.nodes[&node])).filter(|(_, seat)| seat.takes(request));
             let best = takers.min_by_key(|&(node, seat)| {
                 (seat.is_short_of(request), !seat.has_cpu_for(request), seat.fill(), node <= self.turn)
@@ -316,7 +293,7 @@ impl Fleet {
             return Some(node);
         }
         let mut open =
-            self.ranked(request.job).take_while(|(each, seat)| each.fill == 0 || seat.has_window(request));
+            self.ranked(request.claim).take_while(|(each, seat)| each.fill == 0 || seat.has_window(request));
         match open.find(|(_, seat)| seat.takes(request) && !seat.is_short_of(request)) {
             Some((each, seat)) if !seat.is_slow => Some(each.node),
             slow => self.best_outside(request).or(slow.map(|(each, _)| each.node)),
@@ -329,7 +306,7 @@ impl Fleet {
         if request.needs.cpu <= UNIT {
             return None;
         }
-        let mut roomy = self.ranked(request.job).take_while(|(each, _)| each.fill == 0);
+        let mut roomy = self.ranked(request.claim).take_while(|(each, _)| each.fill == 0);
         let found = roomy
             .find(|(_, seat)| seat.has_cpu_for(request) && seat.takes(request) && !seat.is_short_of(request));
         found.map(|(each, _)| each.node)
@@ -339,7 +316,7 @@ impl Fleet {
     /// It waits for room there. If it went on to the next, a job with a backlog would soon be on every node.
     fn best_outside(&self, request: Request) -> Option<NodeId> {
         let is_good = |seat: &Seat| seat.fits(request) && !seat.is_slow && !seat.is_short_of(request);
-        if self.ranked(request.job).any(|(_, seat)| is_good(seat)) {
+        if self.ranked(request.claim).any(|(_, seat)| is_good(seat)) {
             return None;
         }
         let fitting = self.nodes.iter().filter(|(_, seat)| seat.is_usable() && seat.fits(request));
@@ -349,8 +326,8 @@ impl Fleet {
 
     /// Whether the task's job may use the node without a special reason.
     pub fn is_in_scope(&self, node: NodeId, request: Request) -> bool {
-        self.nodes.get(&node).is_some_and(|seat| seat.jobs.contains(&request.job))
-            || self.rare(request.needs).is_some()
+        self.nodes.get(&node).is_some_and(|seat| seat.claims.contains(request.claim))
+            || self.pools.rare(request.needs).is_some()
     }
 
     /// Whether the task would start on `node` about as soon as on `best`. Outside its scope, that takes a free CPU.
@@ -387,7 +364,7 @@ impl Fleet {
     /// Whether some live node, which need not have room now, could run such a task.
     pub fn can_run(&self, needs: &Resources, mut is_eligible: impl FnMut(&Seat) -> bool) -> bool {
         let can_run = |seat: &Seat| is_eligible(seat) && seat.profile.resources.can_run(needs);
-        match self.rare(needs) {
+        match self.pools.rare(needs) {
             Some(rare) => rare.map(|node| &self.nodes[&node]).any(can_run),
             None => self.nodes.values().any(can_run),
         }
@@ -397,7 +374,7 @@ impl Fleet {
     pub fn free_cpu(&self, enough: u64) -> u64 {
         let mut total = 0;
         for (_, seat) in
-            self.scopes.keys().flat_map(|&job| self.ranked(job).take_while(|(each, _)| each.fill == 0))
+            self.scopes.keys().flat_map(|claim| self.ranked(claim).take_while(|(each, _)| each.fill == 0))
         {
             total += seat.free_cpu();
             if total >= enough {
@@ -407,15 +384,29 @@ impl Fleet {
         total
     }
 
+    /// Whether a node other than this one, in the task's scope, has the CPU free to start it.
+    pub fn has_free_cpu_for(&self, request: Request, besides: NodeId) -> bool {
+        let is_free = |(node, seat): (NodeId, &Seat)| {
+            node != besides && seat.has_cpu_for(request) && seat.takes(request)
+        };
+        match self.pools.rare(request.needs) {
+            Some(rare) => rare.map(|node| (node, &self.nodes[&node])).any(is_free),
+            None => {
+                let roomy = self.ranked(request.claim).take_while(|(each, _)| each.fill == 0);
+                roomy.map(|(each, seat)| (each.node, seat)).any(is_free)
+            }
+        }
+    }
+
     /// Whether there is a node outside the scopes on which a CPU may be free.
     pub fn may_have_free_cpu_outside(&self) -> bool {
-        self.nodes.values().any(|seat| seat.jobs.is_empty() && seat.is_well() && seat.free_cpu() > 0)
+        self.nodes.values().any(|seat| seat.claims.is_empty() && seat.is_well() && seat.free_cpu() > 0)
     }
 
     /// How many CPUs of other nodes have nothing to run, if only because their tasks wait for inputs.
     pub fn idle_cpus_besides(&self, node: NodeId, enough: usize) -> usize {
-        let roomy = self.scopes.keys().flat_map(|&job| {
-            let others = self.ranked(job).filter(|(each, _)| each.node != node).map(|(_, seat)| seat);
+        let roomy = self.scopes.keys().flat_map(|claim| {
+            let others = self.ranked(claim).filter(|(each, _)| each.node != node).map(|(_, seat)| seat);
             others.take_while(|seat| seat.active() < seat.share()).filter(|seat| !seat.is_slow)
         });
         let idle =
@@ -441,19 +432,8 @@ impl Fleet {
         self.totals.allocated.div_ceil(UNIT).max(1) as usize
     }
 
-    /// The pool that such a task should be allocated nodes of, and the CPU that it counts for there. That is more than it
-    /// needs if its other resources take more of a typical node (its dominant share). `None` if it needs a rare resource.
-    pub fn pool_and_cpu_of(&self, needs: &Resources) -> Option<(NodePool, u64)> {
-        let (mut pool, mut fewest, mut cpu) = (NodePool::All, self.nodes.len() / 2, needs.weight());
-        for (name, &need) in &needs.named {
-            let offering = self.offering.get(name).filter(|offering| !self.is_rare(offering))?;
-            let share = u128::from(need) * u128::from(offering.cpu) / offering.amount.max(1);
-            cpu = cpu.max(share.min(offering.cpu.into()) as u64);
-            if offering.nodes.len() <= fewest {
-                (pool, fewest) = (NodePool::Offering(name.clone()), offering.nodes.len());
-            }
-        }
-        Some((pool, cpu))
+    pub fn pools(&self) -> &Pools {
+        &self.pools
     }
 
     /// What could be recalled from the node.
@@ -471,17 +451,6 @@ impl Fleet {
 
     pub fn seat(&self, node: NodeId) -> Option<&Seat> {
         self.nodes.get(&node)
-    }
-
-    /// The nodes that offer the rarest of the named resources, if it is rare.
-    fn rare(&self, needs: &Resources) -> Option<impl Iterator<Item = NodeId>> {
-        let offers = needs.named.keys().map(|name| self.offering.get(name));
-        let rarest = offers.min_by_key(|offering| offering.map_or(0, |it| it.nodes.len()))?;
-        rarest.is_none_or(|it| self.is_rare(it)).then(|| rarest.into_iter().flat_map(|it| &it.nodes).copied())
-    }
-
-    fn is_rare(&self, offering: &Offering) -> bool {
-        offering.nodes.len() <= RARE && offering.nodes.len() < self.nodes.len()
     }
 }
 

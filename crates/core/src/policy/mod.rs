@@ -9,6 +9,8 @@
 //! | `scheduler` | which task goes to which node, drawing on the files below |
 //! | `ready` | which task goes next |
 //! | `fleet`, `seat` | which node has room for it |
+//! | `claims` | what this node asks of the allocator, drawing on the next three |
+//! | `pools` | which pool of nodes a task belongs in |
 //! | `demand` | how many nodes a job should ask the head for |
 //! | `headless` | how many it may take without a head |
 //! | `recalls` | which queued tasks to take back for a free CPU |
@@ -19,11 +21,13 @@
 
 mod absentees;
 mod allocator;
+mod claims;
 mod demand;
 mod fleet;
 mod headless;
 mod hubs;
 mod paces;
+mod pools;
 mod ready;
 mod recalls;
 mod scheduler;

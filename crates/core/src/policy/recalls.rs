@@ -11,6 +11,9 @@ use crate::{Map, NodeId, Time};
 const FIRST_RECALL_AFTER: Duration = Duration::from_millis(2);
 const LAST_RECALL_AFTER: Duration = Duration::from_secs(1);
 
+/// When none of a node's tasks could use the CPUs that are free, it is looked at again this soon.
+const FUTILE_PAUSE: Duration = Duration::from_millis(20);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Recalls {
     overloaded: Map<NodeId, Backoff>,
@@ -45,7 +48,13 @@ impl Recalls {
         self.overloaded.remove(&node);
     }
 
-    pub fn plan(&mut self, outstanding: &Outstanding, fleet: &mut Fleet, now: Time) -> RecallPlan {
+    pub fn plan(
+        &mut self,
+        outstanding: &Outstanding,
+        fleet: &mut Fleet,
+        can_move: impl Fn(&Fleet, NodeId) -> bool,
+        now: Time,
+    ) -> RecallPlan {
         let (mut plan, has_free_cpu) = (RecallPlan::default(), fleet.free_cpu(1) > 0);
         if outstanding.is_empty()
             || (!has_free_cpu && fleet.leaving().iter().all(|&node| fleet.excess(node) == 0))
@@ -69,7 +78,7 @@ impl Recalls {
                 continue;
             }
             let backoff = self.overloaded.entry(node).or_insert(Backoff::new(now));
-            if now >= backoff.due && (free > 0 || is_leaving) {
+            if now >= backoff.due && (is_leaving || (free > 0 && can_move(fleet, node))) {
                 // A node that is getting on keeps half of its backlog.
                 let is_stuck = !backoff.has_progressed;
                 let cpu = if is_stuck || is_leaving { excess } else { free.clamp(excess / 2, excess) };
@@ -77,6 +86,8 @@ impl Recalls {
                 fleet.update(node, |seat| seat.is_stuck = is_stuck);
                 free = free.saturating_sub(cpu);
                 backoff.note_recall(excess, now);
+            } else if now >= backoff.due && free > 0 {
+                backoff.due = now + FUTILE_PAUSE;
             }
             let due = backoff.due.max(self.next_review);
             plan.wake = Some(plan.wake.map_or(due, |wake| wake.min(due)));

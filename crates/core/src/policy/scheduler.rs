@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::absentees::Absentees;
-use super::demand::{DemandEstimate, demand_of};
-use super::fleet::{Access, Fleet};
-use super::headless::SlowStart;
+use super::claims::Claims;
+use super::demand::wants_of;
+use super::fleet::Fleet;
 use super::paces::{Paces, SCORE_LASTS};
 use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
 use super::recalls::{RecallPlan, Recalls};
@@ -21,8 +21,8 @@ use crate::cluster::Suspicion;
 use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
 use crate::timing::TICK;
 use crate::{
-    AllocationUpdate, JobDemand, JobId, Load, NodeId, Outcome, ProcessId, Profile, Resources, Template, Time,
-    UNIT,
+    AllocationUpdate, ClaimId, DemandReport, JobId, Load, Map, NodeId, NodePool, Outcome, ProcessId, Profile,
+    Resources, Template, Time, UNIT,
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
@@ -31,6 +31,9 @@ const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 
 /// A task leaves its job's scope to run beside an input of this size.
 const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
+
+/// So many of the lanes on a node stand for all of them, since a window can be thousands deep.
+const LANES_SAMPLED: usize = 16;
 
 /// A queue is running out when it has no more than this many tasks for each CPU.
 const LAST_ROUNDS: usize = 16;
@@ -45,8 +48,9 @@ const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct Scheduler {
     ready: Ready,
     fleet: Fleet,
-    /// Workers of several jobs may submit from one node.
-    submitting: BTreeMap<JobId, JobState>,
+    claims: Claims,
+    /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
+    cpu_by_job: Map<JobId, u64>,
     absentees: Absentees,
     paces: Paces,
     stalls: Stalls,
@@ -54,14 +58,6 @@ pub(crate) struct Scheduler {
     next_review: Time,
     next_roll_call: Time,
     forgive_at: Option<Time>,
-}
-
-#[derive(Clone, Debug)]
-struct JobState {
-    /// The CPU that its outstanding lanes need.
-    outstanding_cpu: u64,
-    demand: DemandEstimate,
-    slow_start: SlowStart,
 }
 
 /// The queues that may still have a task to place in this round. The job that has least outstanding for its weight
@@ -84,7 +80,8 @@ impl Scheduler {
         Self {
             ready: Ready::default(),
             fleet: Fleet::new(me),
-            submitting: BTreeMap::new(),
+            claims: Claims::default(),
+            cpu_by_job: Map::default(),
             absentees: Absentees::default(),
             paces: Paces::default(),
             stalls: Stalls::default(),
@@ -97,8 +94,7 @@ impl Scheduler {
 
     // Choosing
 
-    pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>, now: Time) {
-        self.job(template, now);
+    pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>) {
         self.ready.push(ReadyTask { ticket, template: template.clone() });
     }
 
@@ -142,7 +138,8 @@ impl Scheduler {
         store_bytes: u64,
         (bytes, near): (u64, &[NodeId]),
     ) -> NodeId {
-        let request = Request { store_bytes, ..self.request(template) };
+        let claim = self.claim_of(template);
+        let request = Request { store_bytes, ..self.request(template, &claim) };
         if template.spread {
             return self.fleet.take_turn(best, request);
         }
@@ -160,7 +157,8 @@ impl Scheduler {
     /// while plenty of other work is waiting, since no CPU elsewhere will go short.
     pub fn can_overfill(&self, node: NodeId, template: &Template) -> bool {
         let waiting = self.ready.get(QueueId::of(template, 0)).map_or(0, ReadyQueue::len);
-        let request = self.request(template);
+        let claim = self.claim_of(template);
+        let request = self.request(template, &claim);
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
         !template.spread && waiting > 2 * self.fleet.allocated_cpus() && self.fleet.takes(node, doubled)
     }
@@ -175,9 +173,10 @@ impl Scheduler {
     /// Returns what the lane counts for in its job's demand. That must be given back as it is when the lane ends.
     pub fn on_lane_started(&mut self, node: NodeId, template: &Template, now: Time) -> Option<LaneDemand> {
         let demand = self.demand_of(template, 1);
-        let job = self.job(template, now);
-        job.outstanding_cpu += template.needs.weight();
-        demand.iter().for_each(|demand| job.demand.on_lane_started(demand));
+        if let Some(LaneDemand { pool, wants }) = &demand {
+            self.claims.demand(&template.job, pool, now).on_lane_started(*wants);
+        }
+        *self.cpu_by_job.entry(template.job.id).or_default() += template.needs.weight();
         self.fleet.stop_leaving(node);
         self.fleet.update(node, |seat| seat.add_lane(&template.needs));
         demand
@@ -232,8 +231,8 @@ impl Scheduler {
     }
 
     /// `has_run` unless its last attempt was handed back, failed or was lost.
-    pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool) {
-        self.uncount(lane);
+    pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool, now: Time) {
+        self.uncount(lane, now);
         self.fleet.update(node, |seat| seat.remove_lane(&lane.template.needs));
         if has_run {
             self.paces.on_lane(lane.template.id, lane.ran_us, WINDOW_US);
@@ -255,11 +254,11 @@ impl Scheduler {
         self.fleet.remove(node);
     }
 
-    pub fn on_lost(&mut self, node: NodeId, lanes: &Lanes) {
+    pub fn on_lost(&mut self, node: NodeId, lanes: &Lanes, now: Time) {
         self.fleet.remove(node);
         self.paces.forget(node);
         self.recalls.forget(node);
-        lanes.iter().for_each(|lane| self.uncount(lane));
+        lanes.iter().for_each(|lane| self.uncount(lane, now));
     }
 
     /// A node is leaving the fleet, and may only be restarting.
@@ -375,7 +374,7 @@ impl Scheduler {
     }
 
     pub fn is_in_scope(&self, job: JobId, node: NodeId) -> bool {
-        self.fleet.seat(node).is_some_and(|seat| seat.jobs.contains(&job))
+        self.fleet.seat(node).is_some_and(|seat| seat.claims.iter().any(|claim| claim.job == job))
     }
 
     pub fn is_avoiding(&self, node: NodeId) -> bool {
@@ -412,105 +411,77 @@ impl Scheduler {
 
     // Allocation
 
-    /// A driver asks for a node as soon as it joins, so that its first call has somewhere to go.
     pub fn add_driver(&mut self, job: JobId, now: Time) {
-        self.submitting.insert(job, JobState::new(job, true, now));
+        self.claims.add_driver(job, now);
     }
 
-    pub fn on_allocation(&mut self, AllocationUpdate { job, is_complete, grants }: AllocationUpdate) {
-        if !self.submitting.contains_key(&job) {
-            return;
-        }
-        let previous = is_complete.then(|| self.fleet.scope(job)).into_iter().flatten();
-        let mut changes: BTreeMap<_, _> = previous.map(|(node, _)| (node, 0)).collect();
-        changes.extend(grants);
-        for (node, cpu) in changes {
-            self.fleet.set_access(job, node, (cpu > 0).then_some(Access::Allocated(cpu)));
-        }
+    pub fn on_allocation(&mut self, update: AllocationUpdate) {
+        self.claims.on_allocation(update, &mut self.fleet);
     }
 
-    pub fn on_idle_nodes(&mut self, job: JobId, nodes: Vec<NodeId>) {
-        if self.submitting.contains_key(&job) {
-            nodes.into_iter().for_each(|node| self.fleet.borrow(job, node));
-        }
+    pub fn on_idle_nodes(&mut self, claim: &ClaimId, nodes: Vec<NodeId>) {
+        self.claims.on_idle_nodes(claim, nodes, &mut self.fleet);
     }
 
     /// The head may be a new one, or may have forgotten this node.
     pub fn report_again(&mut self) {
-        self.submitting.values_mut().for_each(|job| job.demand.forget_reported());
+        self.claims.report_again();
     }
 
-    /// Call it after each round of choosing.
-    pub fn update_demand(&mut self, now: Time) {
-        for (id, queue) in self.ready.queues() {
-            if let Some((tasks, job)) =
-                self.demand_of(&queue.first().template, queue.len()).zip(self.submitting.get_mut(&id.job))
-            {
-                job.demand.count_ready(&tasks);
-            }
-        }
-        self.submitting.values_mut().for_each(|job| job.demand.update(self.fleet.totals(), now));
-    }
-
-    /// Gives `report` what the head should be told now, and says when to be called again.
-    pub fn report_demand(&mut self, mut report: impl FnMut(JobDemand), now: Time) -> Option<Time> {
-        let wakes = self.submitting.iter_mut().flat_map(|(&job, JobState { demand, .. })| {
-            if demand.report_due(now).is_some_and(|due| due <= now) {
-                let previous = (!demand.has_reported()).then(|| self.fleet.scope(job)).into_iter().flatten();
-                report(JobDemand {
-                    previous: previous.map(|(node, _)| node).collect(),
-                    ..demand.take_report(now)
-                });
-            }
-            demand.report_due(now).into_iter().chain(demand.update_due(now))
-        });
-        wakes.min()
-    }
-
-    /// Notes which jobs have tasks waiting. Gives `report` the last word on those for which this node has stopped submitting.
-    pub fn review_jobs(
+    /// Call it after each round of choosing. Gives `report` the last word on each claim that it gives up.
+    pub fn update_demand(
         &mut self,
         outstanding: &Outstanding,
         has_head: bool,
-        mut report: impl FnMut(JobDemand),
+        report: impl FnMut(DemandReport),
         now: Time,
     ) {
-        if now < self.next_review {
-            return;
-        }
-        self.next_review = now + TICK;
-        let queued_there = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
-        let waiting = (self.ready.queues().map(|(_, queue)| &queue.first().template))
-            .chain(queued_there.flat_map(|(_, lanes)| lanes.iter()).map(|lane| &lane.template));
-        let mut backlogs = BTreeMap::<JobId, Resources>::new();
-        for template in waiting {
-            backlogs.entry(template.job.id).or_insert_with(|| template.needs.clone());
-            if backlogs.len() == self.submitting.len() {
-                break;
+        for (_, queue) in self.ready.queues() {
+            let template = &queue.first().template;
+            if let Some(LaneDemand { pool, wants }) = self.demand_of(template, queue.len()) {
+                self.claims.demand(&template.job, &pool, now).count_ready(wants);
             }
         }
-        for (&job, state) in &mut self.submitting {
-            state.demand.note_backlog(backlogs.get(&job), now);
-            if !has_head {
-                state.grow_without_head(job, &mut self.fleet, now);
-            } else if !backlogs.contains_key(&job) {
-                self.fleet.return_unused(job);
-            }
+        self.claims.update(&self.fleet, now);
+        if now >= self.next_review {
+            self.next_review = now + TICK;
+            self.claims.review(self.backlogs(outstanding), has_head, &mut self.fleet, now);
+            self.claims.withdraw_idle(&mut self.fleet, report, now);
         }
-        self.submitting.retain(|&job, state| {
-            let is_over = state.outstanding_cpu == 0 && state.demand.is_over(now);
-            if is_over {
-                self.fleet.remove_scope(job);
-                report(state.demand.withdrawal());
-            }
-            !is_over
-        });
+    }
+
+    /// Gives `report` what the head should be told now, and says when to be called again.
+    pub fn report_demand(&mut self, report: impl FnMut(DemandReport), now: Time) -> Option<Time> {
+        self.claims.report(&self.fleet, report, now)
+    }
+
+    /// For each claim that has tasks waiting, here or on a runner, needs that are no more than those of any of them.
+    fn backlogs(&self, outstanding: &Outstanding) -> BTreeMap<ClaimId, Resources> {
+        let here = self.ready.queues().map(|(_, queue)| &queue.first().template);
+        let overloaded = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
+        let there = overloaded.flat_map(|(_, lanes)| lanes.iter().take(LANES_SAMPLED)).map(|it| &it.template);
+        let mut backlogs = BTreeMap::<ClaimId, Resources>::new();
+        for Template { job, needs, .. } in here.chain(there).map(Arc::as_ref) {
+            let Some((pool, _)) = self.fleet.pools().classify(needs) else { continue };
+            let least = backlogs.entry(ClaimId { job: job.id, pool }).or_insert_with(|| needs.clone());
+            least.cpu = least.cpu.min(needs.cpu);
+            least.named.iter_mut().for_each(|(name, amount)| *amount = needs.amount(name).min(*amount));
+            least.named.retain(|_, amount| *amount > 0);
+        }
+        backlogs
     }
 
     // Clocks
 
     pub fn plan_recalls(&mut self, outstanding: &Outstanding, now: Time) -> RecallPlan {
-        self.recalls.plan(outstanding, &mut self.fleet, now)
+        // A task that was recalled for a CPU that it cannot use would only lose its place in the queue.
+        let can_move = |fleet: &Fleet, node| {
+            outstanding[&node].iter().take(LANES_SAMPLED).any(|Lane { template, .. }| {
+                let claim = claim_of(template, fleet);
+                fleet.has_free_cpu_for(Request::unqueued(&claim, &template.needs), node)
+            })
+        };
+        self.recalls.plan(outstanding, &mut self.fleet, can_move, now)
     }
 
     /// Returns the tasks whose drivers should be warned that no node fits them. `is_waiting` tells a ticket from a stale one.
@@ -525,27 +496,30 @@ impl Scheduler {
 
     fn turn_of(&self, id: QueueId, queue: &ReadyQueue) -> (Reverse<u64>, Ticket, QueueId) {
         let ReadyTask { ticket, template } = queue.first();
-        let cpu = self.submitting.get(&id.job).map_or(0, |job| job.outstanding_cpu);
+        let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
         (Reverse(cpu.saturating_mul(UNIT) / template.job.weight.max(1)), *ticket, id)
     }
 
-    fn job(&mut self, template: &Template, now: Time) -> &mut JobState {
-        let job = template.job.id;
-        let state = self.submitting.entry(job).or_insert_with(|| JobState::new(job, false, now));
-        state.demand.weight = template.job.weight;
-        state
+    fn claim_of(&self, template: &Template) -> ClaimId {
+        claim_of(template, &self.fleet)
     }
 
     /// What so many lanes that begin with this template count for.
-    fn demand_of(&self, template: &Template, count: usize) -> Option<LaneDemand> {
-        let (pool, cpu) = self.fleet.pool_and_cpu_of(&template.needs)?;
-        Some(demand_of(pool, cpu.saturating_mul(count as u64), self.paces.lane_us(template.id)))
+    fn demand_of(&self, template: &Template, lanes: usize) -> Option<LaneDemand> {
+        let (pool, share) = self.fleet.pools().classify(&template.needs)?;
+        let wants = wants_of(lanes as u64, share, template.needs.cpu, self.paces.lane_us(template.id));
+        Some(LaneDemand { pool, wants })
     }
 
-    fn uncount(&mut self, lane: &Lane) {
-        let job = self.submitting.get_mut(&lane.template.job.id).expect("its lane was counted");
-        job.outstanding_cpu -= lane.template.needs.weight();
-        lane.demand.iter().for_each(|demand| job.demand.on_lane_ended(demand, lane.ran_us));
+    fn uncount(&mut self, Lane { template, demand, ran_us, .. }: &Lane, now: Time) {
+        if let Some(LaneDemand { pool, wants }) = demand {
+            self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, *ran_us);
+        }
+        let cpu = self.cpu_by_job.get_mut(&template.job.id).expect("its lane was counted");
+        *cpu -= template.needs.weight();
+        if *cpu == 0 {
+            self.cpu_by_job.remove(&template.job.id);
+        }
     }
 
     fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
@@ -558,39 +532,19 @@ impl Scheduler {
         self.fleet.best(Request {
             store_bytes: if has_store { ticket.store_bytes } else { 0 },
             inherits_resources: ticket.rank.inherits_resources,
-            ..self.request(template)
+            ..self.request(template, &self.claim_of(template))
         })
     }
 
-    fn request<'a>(&self, template: &'a Template) -> Request<'a> {
+    fn request<'a>(&self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {
         let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
-        Request {
-            job: template.job.id,
-            needs: &template.needs,
-            backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
-            store_bytes: 0,
-            inherits_resources: false,
-        }
+        let backlog_16ths = backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end());
+        Request { backlog_16ths, ..Request::unqueued(claim, &template.needs) }
     }
 }
 
-impl JobState {
-    fn new(job: JobId, is_driver: bool, now: Time) -> Self {
-        Self {
-            outstanding_cpu: 0,
-            demand: DemandEstimate::new(job, is_driver, now),
-            slow_start: SlowStart::default(),
-        }
-    }
-
-    fn grow_without_head(&mut self, job: JobId, fleet: &mut Fleet, now: Time) {
-        let Some(needs) = self.demand.waiting(now) else { return };
-        let borrowed =
-            |fleet: &Fleet| fleet.scope(job).filter(|(_, access)| *access == Access::Borrowed).count();
-        let count = self.slow_start.nodes_to_try(borrowed(fleet), now);
-        if count > 0 {
-            fleet.candidates(job, needs).into_iter().take(count).for_each(|node| fleet.borrow(job, node));
-            self.slow_start.note_borrowed(borrowed(fleet));
-        }
-    }
+/// A task that needs a rare resource has no claim. Its placement never looks at this one.
+fn claim_of(template: &Template, fleet: &Fleet) -> ClaimId {
+    let pool = fleet.pools().classify(&template.needs).map_or(NodePool::Cpu, |(pool, _)| pool);
+    ClaimId { job: template.job.id, pool }
 }

@@ -4,10 +4,8 @@
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-
 use super::allocator::capacity;
-use crate::{JobId, Load, NodeId, Profile, Resources, Time, UNIT};
+use crate::{ClaimId, Load, NodeId, Profile, Resources, Time, UNIT};
 
 /// Windows that differ by less than about a sixteenth count as equally full.
 const FILL_BITS: u32 = 5;
@@ -35,8 +33,8 @@ pub(super) struct Seat {
     pub fell_silent: Option<Time>,
     /// It has ended an attempt whose time was a fair sample.
     pub has_been_timed: bool,
-    /// The jobs that have it in their scopes, and the sum of their shares of it.
-    pub jobs: SmallVec<[JobId; 1]>,
+    /// The claims that have it in their scopes, and the sum of their shares of it.
+    pub claims: Vec<ClaimId>,
     pub allocated: u64,
     /// It has been sent a lane since it came into a scope, so it probably has a worker and popular inputs.
     pub is_warm: bool,
@@ -56,7 +54,7 @@ pub(super) struct Standing {
 /// What one task asks of the fleet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Request<'a> {
-    pub job: JobId,
+    pub claim: &'a ClaimId,
     pub needs: &'a Resources,
     /// The smallest store that will do.
     pub store_bytes: u64,
@@ -76,6 +74,13 @@ pub(super) struct Totals {
     pub blocked: u64,
 }
 
+impl<'a> Request<'a> {
+    /// For a task that is to start at once.
+    pub fn unqueued(claim: &'a ClaimId, needs: &'a Resources) -> Self {
+        Self { claim, needs, store_bytes: 0, inherits_resources: false, backlog_16ths: 0 }
+    }
+}
+
 impl Seat {
     pub fn new(profile: Arc<Profile>, preference: u64, is_suspect: bool) -> Self {
         Self {
@@ -90,7 +95,7 @@ impl Seat {
             is_shunned: false,
             fell_silent: None,
             has_been_timed: false,
-            jobs: SmallVec::new(),
+            claims: Vec::new(),
             allocated: 0,
             is_warm: false,
             preference,
@@ -159,7 +164,7 @@ impl Seat {
         if self.cpus() == 0 {
             return UNIT;
         }
-        let least = match self.jobs.is_empty() {
+        let least = match self.claims.is_empty() {
             true => self.cpus().div_ceil(2),
             false => self.allocated.max(1).next_multiple_of(UNIT).min(self.cpus()),
         };
@@ -173,7 +178,7 @@ impl Seat {
     }
 
     pub fn standing(&self, node: NodeId) -> Option<Standing> {
-        let is_ranked = !self.jobs.is_empty() && self.cpus() > 0 && self.is_usable();
+        let is_ranked = !self.claims.is_empty() && self.cpus() > 0 && self.is_usable();
         is_ranked.then(|| Standing {
             fill: self.fill(),
             is_cold: !self.is_warm,
@@ -204,7 +209,12 @@ impl Seat {
     }
 
     pub fn has_window(&self, request: Request) -> bool {
-        let backlog = if self.has_no_backlog() { 0 } else { self.share() * request.backlog_16ths / 16 };
+        // Tasks that need no CPU get no backlog, or they would fill the window of a node whose CPUs are idle.
+        let backlog = if self.has_no_backlog() || request.needs.cpu < request.needs.weight() {
+            0
+        } else {
+            self.share() * request.backlog_16ths / 16
+        };
         let can_backfill = (1..=self.load.backfill).contains(&request.needs.cpu);
         // Such a task can start though every CPU is busy.
         let needs_no_cpu = request.needs.cpu == 0 && self.cpuless_lanes < self.cpus().div_ceil(UNIT);

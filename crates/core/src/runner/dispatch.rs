@@ -182,7 +182,10 @@ fn next_in_line(
 ) -> Option<SlotId> {
     let worker = pool.get(process).filter(|worker| worker.state == State::Busy && !worker.is_revoking)?;
     let job = worker.job.id;
-    if worker.line.len() >= LINE_LIMIT || !worker.doubts.is_empty() || slots.queue.has_other_than(job) {
+    if worker.line.len() >= LINE_LIMIT
+        || !worker.doubts.is_empty()
+        || slots.queue.must_yield(job, services.cx.now)
+    {
         return None;
     }
     let last = slots.get(worker.line.back()?.slot).filter(|last| last.halt.is_none())?;
@@ -210,7 +213,7 @@ fn take_back_from_long_tasks(slots: &Slots, pool: &mut Pool, services: &mut Serv
     let at_stake = pool.running.iter().filter_map(|&process| {
         let worker = pool.get(process).filter(|worker| worker.has_turns_to_spare() && !worker.is_revoking)?;
         let has_unrelated = worker.line.iter().skip(1).any(|turn| turn.previous.is_empty());
-        let is_in_the_way = has_unrelated || slots.queue.has_other_than(worker.job.id);
+        let is_in_the_way = has_unrelated || slots.queue.must_yield(worker.job.id, services.cx.now);
         (is_in_the_way && worker.state == State::Busy).then_some((worker.since + LONG, process))
     });
     let (overdue, later): (Vec<_>, Vec<_>) = at_stake.partition(|(due, _)| *due <= services.cx.now);

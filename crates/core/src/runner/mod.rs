@@ -253,10 +253,11 @@ impl Runner {
         self.pool.iter().map(|worker| (worker.id, worker.job.id))
     }
 
-    pub fn report(&self, usage: &mut Usage) {
+    pub fn report(&self, usage: &mut Usage, now: Time) {
         usage.resources_in_use = self.pool.in_use.clone();
         usage.resources_in_use.named.retain(|_, amount| *amount > 0);
         usage.idle_cpu = self.slots.demand.idle_cpu();
+        usage.long_tasks = self.pool.held_by_long_tasks(now);
         usage.workers = self.pool.len() as u32;
         usage.attempts_queued = self.slots.queue.len() as u32;
     }

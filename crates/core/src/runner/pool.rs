@@ -19,6 +19,9 @@ const SURPLUS_AFTER: Duration = Duration::from_secs(10);
 /// The rest keep their job's imports warm through a person's pause for thought, and then go too.
 const UNUSED_AFTER: Duration = Duration::from_secs(300);
 
+/// The head counts on a task that has run this long to keep what it holds.
+const LONG_TASK: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Debug)]
 pub(super) struct Pool {
     pub offer: Resources,
@@ -86,6 +89,16 @@ impl Pool {
     /// Whether some task is using a named resource that it has inherited from a blocked one.
     pub fn is_overcommitted(&self) -> bool {
         self.in_use.named.iter().any(|(name, amount)| *amount > self.offer.amount(name))
+    }
+
+    /// What each job's tasks hold, of those that have been running for long enough to be planned around.
+    pub fn held_by_long_tasks(&self, now: Time) -> Vec<(JobId, Resources)> {
+        let is_long = |worker: &Worker| worker.grant.is_some() && now - worker.since >= LONG_TASK;
+        let jobs: BTreeSet<_> =
+            self.iter().filter(|worker| is_long(worker)).map(|worker| worker.job.id).collect();
+        jobs.into_iter()
+            .map(|job| (job, self.held_by(|worker| worker.job.id == job && is_long(worker))))
+            .collect()
     }
 
     fn held_by(&self, is_counted: impl Fn(&Worker) -> bool) -> Resources {

@@ -17,6 +17,9 @@ const ADVANCE_US: u64 = 5_000;
 /// With more jobs than a node keeps workers for, each runs about this long for every process that it starts.
 const QUANTUM_US: u64 = 200_000;
 
+/// How much more CPU time a job of average weight may have had than another, before it must give up a CPU.
+const ALLOWED_LEAD_US: u64 = 100_000;
+
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
@@ -121,8 +124,19 @@ impl Queue {
         self.jobs.iter().any(|(&job, share)| share.heads().any(|(needs, _)| is_wanted(job, needs)))
     }
 
-    pub fn has_other_than(&self, job: JobId) -> bool {
-        self.len > self.jobs.get(&job).map_or(0, |share| share.len)
+    /// Whether another job should have the next CPU that this one frees.
+    ///
+    /// Changing a CPU's job leaves it idle for a round trip to the node. So a job may get a little ahead of those that
+    /// are running here too, but not of one that has no CPU at all.
+    pub fn must_yield(&self, job: JobId, now: Time) -> bool {
+        let own = self.jobs.get(&job);
+        let had = own.map_or(self.floor, |share| share.had_by(now));
+        let is_due = |other: &Share| {
+            let lead = if other.running_cpu > 0 { u128::from(ALLOWED_LEAD_US * UNIT) } else { 0 };
+            other.len > 0 && had >= other.had_by(now) + lead
+        };
+        self.len > own.map_or(0, |share| share.len)
+            && self.jobs.iter().any(|(&id, other)| id != job && is_due(other))
     }
 
     /// Every attempt with its needs and when it joined, each line from its back.

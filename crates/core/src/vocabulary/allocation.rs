@@ -1,48 +1,65 @@
 //! What jobs ask of the head's allocator, and what it answers. All of it is advice: no promise depends on it.
 //!
-//! Amounts are CPU, in [`UNIT`](crate::UNIT)s. A task that takes a larger fraction of a node's memory, or of another
-//! resource, than of its CPUs counts for that fraction of the CPUs.
+//! A *share* of a node is measured in its CPUs, in [`UNIT`](crate::UNIT)s. A task that takes a larger fraction of a
+//! node's memory, or of another resource, than of its CPUs counts for that fraction of the CPUs.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{JobId, NodeId, Resources};
 
-/// A set of nodes that the allocator divides between jobs, separately from any other set.
+/// A set of nodes that the allocator divides between jobs. Pools overlap, and each is divided separately, because
+/// the tasks of different pools mostly compete for different things.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum NodePool {
-    All,
-    /// The nodes that offer this resource, which most do not.
-    Offering(String),
+    /// For ordinary tasks, which need a CPU and fit anywhere.
+    Cpu,
+    /// For tasks that need next to no CPU, and so only a worker.
+    Workers,
+    /// For tasks that are too wide for some nodes: the nodes with at least this much CPU.
+    Wide(u64),
+    /// For tasks that need a resource which some nodes lack, or far more of it than of CPU: the nodes that offer it.
+    Offering(Arc<str>),
 }
 
 impl NodePool {
     pub(crate) fn includes(&self, offer: &Resources) -> bool {
         match self {
-            Self::All => offer.cpu > 0,
-            Self::Offering(name) => offer.named.contains_key(name),
+            Self::Cpu => offer.cpu > 0,
+            Self::Workers => true,
+            Self::Wide(cpu) => offer.cpu >= *cpu,
+            Self::Offering(name) => offer.named.contains_key(&**name),
         }
     }
 }
 
-/// What the tasks that one node submits for one job could use now. It replaces that node's last report on the job.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct JobDemand {
+/// One job's tasks in one pool. Each has its own demand and its own allocation.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClaimId {
     pub job: JobId,
+    pub pool: NodePool,
+}
+
+/// What the tasks that one node submits could use now. It replaces that node's last report on the claim.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DemandReport {
+    pub claim: ClaimId,
     pub weight: u64,
-    /// Empty if the node has stopped submitting for this job, and wants no more updates.
-    pub cpu: BTreeMap<NodePool, u64>,
-    /// The needs of one of its tasks, if it has had tasks waiting for a second or more.
+    /// Zero if the node has stopped submitting such tasks, and wants no more updates.
+    pub share: u64,
+    /// The CPU that the tasks would really use of that share.
+    pub cpu: u64,
+    /// The least that its waiting tasks need, if it has had tasks waiting for a second or more.
     pub waiting: Option<Resources>,
     /// In the first report on a connection, the nodes that it has been using. A new head gives it those again.
     pub previous: Vec<NodeId>,
 }
 
-/// A change to the nodes on which the receiver should run a job's tasks.
+/// A change to the nodes on which the receiver should start tasks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AllocationUpdate {
-    pub job: JobId,
+    pub claim: ClaimId,
     /// Whether every node that is not listed is taken away.
     pub is_complete: bool,
     /// The job's new share of each node, rounded up to whole CPUs. Zero takes the node away.
@@ -53,7 +70,7 @@ pub struct AllocationUpdate {
 pub enum Advice {
     Allocation(AllocationUpdate),
     /// To a submitter whose tasks are waiting: these nodes are idle, and it may use them while they would be.
-    IdleNodes(JobId, Vec<NodeId>),
+    IdleNodes(ClaimId, Vec<NodeId>),
     /// To a runner: the proportions in which it should divide its CPU time.
     Weights(Vec<(JobId, u64)>),
 }

@@ -8,8 +8,8 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::{
-    Advice, Answer, Attempt, Body, DISK_BYTES, FromHead, Horizon, Input, JobDemand, Load, Location, Member,
-    Message, Need, Outcome, Output, Resources, RosterUpdate, TaskId, Template, UNIT,
+    Advice, Answer, Attempt, Body, DISK_BYTES, DemandReport, FromHead, Horizon, Input, Load, Location,
+    Member, Message, Need, Outcome, Output, Resources, RosterUpdate, TaskId, Template, UNIT,
 };
 
 /// The most CPUs that a node may offer. They are multiplied by weights and by times.
@@ -21,8 +21,6 @@ pub const INPUTS_LIMIT: usize = 1 << 20;
 const RETURNS_LIMIT: u32 = 1 << 20;
 /// The most CPU, in [`UNIT`]s, that a job may ask for or be given. It is over three million CPUs.
 pub(crate) const SHARE_LIMIT: u64 = 1 << 35;
-/// The most pools in one report of demand.
-pub(crate) const POOLS_LIMIT: usize = 1 << 10;
 const LOAD_LIMIT: u64 = 1 << 48;
 
 /// How a sender broke the protocol.
@@ -90,10 +88,9 @@ impl FromHead {
     }
 }
 
-impl JobDemand {
+impl DemandReport {
     pub(crate) fn check_limits(&self) -> Result<(), Violation> {
-        require(self.cpu.len() <= POOLS_LIMIT, "too many pools")?;
-        check_shares(self.cpu.values())
+        check_shares([&self.share, &self.cpu].into_iter())
     }
 }
 

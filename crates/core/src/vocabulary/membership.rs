@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Advice, Incarnation, JobDemand, Moment, NodeId, Resources};
+use crate::{Advice, DemandReport, Incarnation, JobId, Moment, NodeId, Resources};
 
 /// An incarnation, and how to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -117,6 +117,8 @@ pub struct Usage {
     pub resources_in_use: Resources,
     /// The CPU that no attempt here is using, queued for or fetching inputs for.
     pub idle_cpu: u64,
+    /// What each job's tasks hold, of those that have been running for a second or more.
+    pub long_tasks: Vec<(JobId, Resources)>,
     pub workers: u32,
     pub attempts_queued: u32,
     /// Of this node's owners: tasks that have ended, and tasks that were started again for a lost value.
@@ -191,7 +193,7 @@ pub enum ToHead {
     Drain(Vec<NodeId>),
     /// This peer broke the protocol, and the sender no longer hears it. A verdict makes it rejoin afresh.
     Fence(Incarnation),
-    Demand(JobDemand),
+    Demand(DemandReport),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -25,21 +25,42 @@ pub(super) fn fair_shares(capacity: u64, asks: &[Ask]) -> Vec<u64> {
     shares
 }
 
+/// The same, but no job gets less than its floor, which it has whatever is decided.
+pub(super) fn fair_shares_above(floors: &[u64], mut capacity: u64, asks: &[Ask]) -> Vec<u64> {
+    let (mut asks, mut fixed) = (asks.to_vec(), vec![0; asks.len()]);
+    loop {
+        let shares = fair_shares(capacity, &asks);
+        let below: Vec<_> = (0..asks.len()).filter(|&job| shares[job] + fixed[job] < floors[job]).collect();
+        if below.is_empty() {
+            return shares.into_iter().zip(fixed).map(|(share, fixed)| share + fixed).collect();
+        }
+        for job in below {
+            (fixed[job], asks[job].demand) = (floors[job], 0);
+            capacity = capacity.saturating_sub(floors[job]);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn shares<const JOBS: usize>(capacity: u64, asks: [(u64, u64); JOBS]) -> Vec<u64> {
-        fair_shares(capacity, &asks.map(|(demand, weight)| Ask { demand, weight }))
+    fn asks<const JOBS: usize>(asks: [(u64, u64); JOBS]) -> [Ask; JOBS] {
+        asks.map(|(demand, weight)| Ask { demand, weight })
     }
 
     #[test]
     fn nobody_gets_more_than_it_asks_for() {
-        assert_eq!(shares(100, [(10, 1), (20, 5)]), [10, 20]);
+        assert_eq!(fair_shares(100, &asks([(10, 1), (20, 5)])), [10, 20]);
     }
 
     #[test]
     fn what_a_modest_job_leaves_is_divided_by_weight() {
-        assert_eq!(shares(100, [(500, 1), (10, 1), (500, 2)]), [30, 10, 60]);
+        assert_eq!(fair_shares(100, &asks([(500, 1), (10, 1), (500, 2)])), [30, 10, 60]);
+    }
+
+    #[test]
+    fn what_one_job_cannot_give_up_is_taken_evenly_from_the_others() {
+        assert_eq!(fair_shares_above(&[70, 20, 0, 0], 100, &asks([(500, 1); 4])), [70, 20, 5, 5]);
     }
 }

@@ -7,43 +7,46 @@
 //! | File | Subject |
 //! |---|---|
 //! | `max_min` | how much each job should have |
-//! | `partition` | on which nodes |
+//! | `partition`, `claim` | on which nodes |
 //! | `submitters` | who asks for it, and is told of it |
+//! | `lending` | nodes that are idle all the same |
 
+mod claim;
+mod lending;
 mod max_min;
 mod partition;
 mod submitters;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use max_min::{Ask, fair_shares};
 use partition::Partition;
 use submitters::Submitters;
 
-use crate::{Advice, JobDemand, JobId, Map, Member, NodeId, NodePool, Profile, Resources, Time, UNIT, Usage};
+use crate::{
+    Advice, ClaimId, DemandReport, JobId, Map, Member, NodeId, NodePool, Profile, Resources, Time, UNIT,
+    Usage,
+};
 
-/// After each rebalancing the allocator pauses this long for each node and job, which bounds its part of the head's time.
+/// After each rebalancing the allocator pauses this long for each node and claim, which bounds its part of the head's time.
 const PAUSE_PER_MEMBER: Duration = Duration::from_micros(20);
 
-/// Each idle node is offered to one waiting submitter this often.
 const LEND_EVERY: Duration = Duration::from_millis(500);
-
-/// A submitter is offered as many idle nodes at a time as it has been allocated, or this many if that is more.
-const FEWEST_OFFERS: usize = 4;
-
-/// A node is idle once so many heartbeats in a row have said so, since it was last offered.
-const IDLE_AFTER_BEATS: u8 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Allocator {
     runners: Map<NodeId, RunnerState>,
-    jobs: BTreeMap<JobId, Submitters>,
+    claims: BTreeMap<ClaimId, Submitters>,
+    /// Only those that have a claim.
     pools: BTreeMap<NodePool, Partition>,
     /// Whether any input has changed since the last rebalancing.
     is_stale: bool,
-    /// The jobs whose submitters, and the runners whose weights, may be out of date.
-    jobs_to_update: BTreeSet<JobId>,
+    /// Whether some job has said that an earlier head gave it nodes.
+    has_predecessor: bool,
+    /// The claims whose submitters, and the runners whose weights, may be out of date.
+    claims_to_update: BTreeSet<ClaimId>,
     runners_to_update: BTreeSet<NodeId>,
     next_rebalance: Time,
     next_lending: Time,
@@ -79,10 +82,16 @@ impl Allocator {
     /// The node has died or left, and with it any job whose driver it had.
     pub fn on_gone(&mut self, node: NodeId) {
         self.remove_runner(node);
-        self.remove_job(JobId::of_driver(node));
-        let jobs: Vec<_> =
-            self.jobs.iter_mut().filter_map(|(&job, it)| it.remove(node).then_some(job)).collect();
-        jobs.into_iter().for_each(|job| self.on_submitters_changed(job));
+        let mut changed = Vec::new();
+        for (claim, submitters) in &mut self.claims {
+            if claim.job.driver() == node {
+                *submitters = Submitters::default();
+            } else if submitters.remove(node).is_none() {
+                continue;
+            }
+            changed.push(claim.clone());
+        }
+        changed.into_iter().for_each(|claim| self.on_submitters_changed(claim));
     }
 
     /// The node has a new connection, so it may have missed some advice.
@@ -91,32 +100,47 @@ impl Allocator {
             runner.told_weights.clear();
             self.runners_to_update.insert(node);
         }
-        self.jobs_to_update
-            .extend(self.jobs.iter_mut().filter_map(|(&job, it)| it.forget_told(node).then_some(job)));
+        let claims =
+            self.claims.iter_mut().filter_map(|(claim, it)| it.forget_told(node).then(|| claim.clone()));
+        self.claims_to_update.extend(claims);
     }
 
     pub fn on_heartbeat(&mut self, node: NodeId, usage: &Usage) {
         if usage.draining.is_some() {
-            self.remove_runner(node);
-        } else if let Some(runner) = self.runners.get_mut(&node) {
-            runner.idle_cpu = usage.idle_cpu.min(runner.profile.resources.cpu);
-            runner.in_use.clone_from(&usage.resources_in_use);
-            runner.idle_beats = if runner.idle_cpu > 0 { runner.idle_beats.saturating_add(1) } else { 0 };
+            return self.remove_runner(node);
+        }
+        let Some(runner) = self.runners.get_mut(&node) else { return };
+        let offer = &runner.profile.resources;
+        runner.idle_cpu = usage.idle_cpu.min(offer.cpu);
+        runner.in_use.clone_from(&usage.resources_in_use);
+        runner.idle_beats = if runner.idle_cpu > 0 { runner.idle_beats.saturating_add(1) } else { 0 };
+        for (pool, partition) in &mut self.pools {
+            let occupied = usage.long_tasks.iter().map(|(job, held)| (*job, share_held(pool, held, offer)));
+            self.is_stale |= partition.set_occupied(node, occupied);
         }
     }
 
-    pub fn on_demand(&mut self, from: NodeId, mut report: JobDemand) {
-        let (job, mut previous) = (report.job, std::mem::take(&mut report.previous));
-        self.jobs.entry(job).or_default().on_demand(from, report);
-        self.on_submitters_changed(job);
+    pub fn on_demand(&mut self, from: NodeId, mut report: DemandReport) {
+        let (claim, mut previous) = (report.claim.clone(), std::mem::take(&mut report.previous));
+        self.has_predecessor |= !previous.is_empty();
+        self.claims.entry(claim.clone()).or_default().on_demand(from, report);
+        self.on_submitters_changed(claim.clone());
         // A task is cheapest on the node that submits it.
         previous.extend(self.runners.contains_key(&from).then_some(from));
-        self.pools.values_mut().for_each(|partition| partition.prefer(job, &previous));
+        if let Some(partition) = self.pools.get_mut(&claim.pool) {
+            partition.prefer(claim.job, &previous);
+        }
+    }
+
+    /// Whether jobs are running on an earlier head's allocation, which should stand until all have reported.
+    pub fn has_predecessor(&self) -> bool {
+        self.has_predecessor
     }
 
     /// When [`Self::advise`] will next have something to do, other than to lend idle nodes.
     pub fn due(&self) -> Option<Time> {
-        let has_news = self.is_stale || !self.jobs_to_update.is_empty() || !self.runners_to_update.is_empty();
+        let has_news =
+            self.is_stale || !self.claims_to_update.is_empty() || !self.runners_to_update.is_empty();
         has_news.then_some(self.next_rebalance)
     }
 
@@ -124,30 +148,31 @@ impl Allocator {
     pub fn advise(&mut self, now: Time) -> Vec<(NodeId, Advice)> {
         let mut advice = Vec::new();
         if self.due().is_some_and(|due| due <= now) {
-            self.next_rebalance = now + PAUSE_PER_MEMBER * (self.runners.len() + self.jobs.len()) as u32;
-            self.rebalance();
+            self.next_rebalance = now + PAUSE_PER_MEMBER * (self.runners.len() + self.claims.len()) as u32;
+            if std::mem::take(&mut self.is_stale) {
+                self.rebalance();
+            }
             self.update_runners(&mut advice);
             self.update_submitters(&mut advice);
         }
         if now >= self.next_lending {
             self.next_lending = now + LEND_EVERY;
-            self.lend_idle_nodes(&mut advice);
+            advice.extend(lending::lend_idle_nodes(&mut self.runners, &mut self.claims, now));
         }
         advice
     }
 
-    fn on_submitters_changed(&mut self, job: JobId) {
-        let submitters = &self.jobs[&job];
+    fn on_submitters_changed(&mut self, claim: ClaimId) {
+        let new = || new_partition(&claim.pool, &self.runners);
+        let (submitters, partition) =
+            (&self.claims[&claim], self.pools.entry(claim.pool.clone()).or_insert_with(new));
         if submitters.is_empty() {
-            return self.remove_job(job);
+            partition.remove_job(claim.job);
+            self.claims.remove(&claim);
+        } else {
+            partition.set_ask(claim.job, submitters.ask());
+            self.claims_to_update.insert(claim);
         }
-        for (pool, ask) in submitters.asks() {
-            if !self.pools.contains_key(pool) {
-                self.pools.insert(pool.clone(), new_partition(pool, &self.runners));
-            }
-            self.pools.get_mut(pool).expect("it was just made").set_ask(job, ask);
-        }
-        self.jobs_to_update.insert(job);
         self.is_stale = true;
     }
 
@@ -158,31 +183,50 @@ impl Allocator {
         }
     }
 
-    fn remove_job(&mut self, job: JobId) {
-        if self.jobs.remove(&job).is_some() {
-            self.pools.values_mut().for_each(|partition| partition.remove_job(job));
-            self.is_stale = true;
-        }
-    }
-
     fn rebalance(&mut self) {
-        if !std::mem::take(&mut self.is_stale) {
-            return;
-        }
-        self.pools.retain(|_, partition| {
+        self.limit_to_fair_cpu();
+        self.pools.retain(|pool, partition| {
             partition.rebalance(|node| self.runners[&node].idle_cpu);
             for (job, node) in partition.take_changes() {
-                self.jobs_to_update.insert(job);
+                self.claims_to_update.insert(ClaimId { job, pool: pool.clone() });
                 self.runners_to_update.insert(node);
             }
-            self.jobs.keys().any(|&job| partition.has_job(job))
+            self.claims.keys().any(|claim| claim.pool == *pool)
         });
+    }
+
+    /// The tasks of every pool use the same CPUs. So a job that is alone in a pool must not have all its nodes, if
+    /// that would give it more than its fair share of CPU.
+    fn limit_to_fair_cpu(&mut self) {
+        let Some(capacity) = self.pools.get(&NodePool::Cpu).map(Partition::capacity) else { return };
+        let mut jobs = BTreeMap::<JobId, Ask>::new();
+        for (claim, submitters) in &self.claims {
+            jobs.entry(claim.job).or_insert(Ask { demand: 0, ..submitters.ask() }).demand += submitters.cpu();
+        }
+        let shares = fair_shares(capacity, &jobs.values().copied().collect::<Vec<_>>());
+        let shares: Map<_, _> =
+            jobs.iter().zip(shares).map(|((&job, ask), fair)| (job, (fair, ask.demand))).collect();
+        for (claim, submitters) in &self.claims {
+            let (fair, wanted) = shares[&claim.job];
+            // The pool of CPUs is fair by itself to a job that uses no other.
+            let is_exempt =
+                submitters.cpu() == 0 || (claim.pool == NodePool::Cpu && submitters.cpu() == wanted);
+            let limit = match fair < wanted && !is_exempt {
+                true => (u128::from(submitters.ask().demand) * u128::from(fair) / u128::from(wanted)) as u64,
+                false => u64::MAX,
+            };
+            self.pools.get_mut(&claim.pool).expect("it has a claim").set_limit(claim.job, limit.max(1));
+        }
     }
 
     fn update_runners(&mut self, advice: &mut Vec<(NodeId, Advice)>) {
         for node in std::mem::take(&mut self.runners_to_update) {
             let Some(runner) = self.runners.get_mut(&node) else { continue };
-            let weights = sums(self.pools.values().flat_map(|partition| partition.weights_on(node)));
+            let mut weights = BTreeMap::<JobId, u64>::new();
+            let using_cpu = self.pools.iter().filter(|(pool, _)| **pool != NodePool::Workers);
+            for (job, weight) in using_cpu.flat_map(|(_, partition)| partition.weights_on(node)) {
+                weights.entry(job).and_modify(|most| *most = weight.max(*most)).or_insert(weight);
+            }
             // A lone job has the whole node whatever its weight, so the runner need not hear of it.
             let weights = if weights.len() > 1 { weights.into_iter().collect() } else { Vec::new() };
             if weights != runner.told_weights {
@@ -193,50 +237,14 @@ impl Allocator {
     }
 
     fn update_submitters(&mut self, advice: &mut Vec<(NodeId, Advice)>) {
-        for job in std::mem::take(&mut self.jobs_to_update) {
-            let Some(submitters) = self.jobs.get_mut(&job) else { continue };
-            let mut allocation = sums(self.pools.values().flat_map(|partition| partition.grants_of(job)));
+        for claim in std::mem::take(&mut self.claims_to_update) {
+            let Some(submitters) = self.claims.get_mut(&claim) else { continue };
             // A submitter needs to know only how many tasks to keep there, and the fractions change far more often.
-            allocation.values_mut().for_each(|cpu| *cpu = cpu.next_multiple_of(UNIT));
-            let updates = submitters.updates(job, &allocation).into_iter();
+            let grants = self.pools[&claim.pool].grants_of(claim.job);
+            let allocation = grants.map(|(node, share)| (node, share.next_multiple_of(UNIT))).collect();
+            let updates = submitters.updates(&claim, &allocation).into_iter();
             advice.extend(updates.map(|(node, update)| (node, Advice::Allocation(update))));
         }
-    }
-
-    /// A node may be idle although it is allocated: its job's driver has stalled, or the job asked for more than it can
-    /// use. And a job's own nodes may be busy with another job's long tasks. Lending covers all such mistakes.
-    fn lend_idle_nodes(&mut self, advice: &mut Vec<(NodeId, Advice)>) {
-        let waiting =
-            self.jobs.iter().flat_map(|(&job, it)| it.waiting().map(move |submitter| (job, submitter)));
-        let mut waiting: Vec<_> = waiting.collect();
-        if waiting.is_empty() {
-            return;
-        }
-        waiting.sort_by_cached_key(|(_, (.., known))| known.values().sum::<u64>());
-        let mut waiting = VecDeque::from(waiting);
-        let mut offers = BTreeMap::<(NodeId, JobId), Vec<NodeId>>::new();
-        for (&node, runner) in self.runners.iter_mut().filter(|(_, it)| it.idle_beats >= IDLE_AFTER_BEATS) {
-            let taker = waiting
-                .iter()
-                .position(|(_, (_, needs, known))| runner.could_start(needs) && !known.contains_key(&node));
-            let Some(taker @ (job, (submitter, _, known))) = taker.and_then(|index| waiting.remove(index))
-            else {
-                continue;
-            };
-            let offered = offers.entry((submitter, job)).or_default();
-            offered.push(node);
-            runner.idle_beats = 0;
-            if offered.len() < known.len().max(FEWEST_OFFERS) {
-                waiting.push_back(taker);
-            }
-        }
-        advice.extend(offers.into_iter().map(|((to, job), nodes)| (to, Advice::IdleNodes(job, nodes))));
-    }
-}
-
-impl RunnerState {
-    fn could_start(&self, needs: &Resources) -> bool {
-        needs.cpu <= self.idle_cpu && self.profile.resources.has_named(needs, &self.in_use)
     }
 }
 
@@ -254,8 +262,14 @@ pub(super) fn capacity(offer: &Resources) -> u64 {
     if offer.cpu > 0 { offer.cpu } else { UNIT }
 }
 
-fn sums<K: Ord>(amounts: impl Iterator<Item = (K, u64)>) -> BTreeMap<K, u64> {
-    let mut sums = BTreeMap::new();
-    amounts.for_each(|(key, amount)| *sums.entry(key).or_default() += amount);
-    sums
+/// The share of a node that these resources amount to, for the tasks of this pool.
+fn share_held(pool: &NodePool, held: &Resources, offer: &Resources) -> u64 {
+    match pool {
+        NodePool::Cpu | NodePool::Wide(_) => held.cpu,
+        NodePool::Workers => 0,
+        NodePool::Offering(name) => {
+            let (held, offered) = (u128::from(held.amount(name)), u128::from(offer.amount(name)));
+            (held.min(offered) * u128::from(capacity(offer)) / offered.max(1)) as u64
+        }
+    }
 }

@@ -1,0 +1,78 @@
+//! One job's standing in one pool: what it should have, what it has, and so whether it takes or gives.
+
+use std::collections::BTreeSet;
+
+use super::max_min::Ask;
+use crate::NodeId;
+
+/// A share may be one part in this many above or below its target.
+pub(super) const TOLERANCE: u64 = 10;
+
+#[derive(Clone, Debug)]
+pub(super) struct Claim {
+    pub ask: Ask,
+    /// The most that it may have, however much is free. See `Allocator::limit_to_fair_cpu`.
+    pub limit: u64,
+    /// What it should have.
+    pub target: u64,
+    /// The sums of its grants' `held` and `occupied`.
+    pub held: u64,
+    pub occupied: u64,
+    pub nodes: BTreeSet<NodeId>,
+    /// Nodes that it has lost, and that may still have its workers and inputs.
+    pub past: BTreeSet<NodeId>,
+}
+
+/// The two steps of a rebalancing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    /// Jobs below their targets take what is free, unused, or beyond the tolerance.
+    UseSurplus,
+    /// Jobs that are still short by more than the tolerance take from any job above its target.
+    RelieveShortage,
+}
+
+impl Claim {
+    pub fn new(ask: Ask) -> Self {
+        let (target, held, occupied, nodes, past) = Default::default();
+        Self { ask, limit: u64::MAX, target, held, occupied, nodes, past }
+    }
+
+    /// Whether it would use more than its fair share.
+    pub fn is_limited(&self) -> bool {
+        self.ask.demand > self.target
+    }
+
+    pub fn wants_more(&self, step: Step) -> bool {
+        match step {
+            Step::UseSurplus => self.held < self.target,
+            Step::RelieveShortage => self.held < self.target - self.target / TOLERANCE,
+        }
+    }
+
+    pub fn can_give(&self, step: Step) -> u64 {
+        match step {
+            Step::UseSurplus if self.held > self.ceiling() => self.held - self.target,
+            // It gives a little more than its surplus, or the taker would collect a sliver from every job.
+            Step::RelieveShortage if self.held > self.target => {
+                self.held - self.target + self.target / (2 * TOLERANCE)
+            }
+            _ => 0,
+        }
+    }
+
+    /// How much of this room it takes: all if it can, so as to leave no sliver, and otherwise a worthwhile part.
+    pub fn portion_of(&self, room: u64) -> u64 {
+        let most = self.ceiling() - self.held;
+        if room <= most { room } else { (self.target - self.held).max(self.target / TOLERANCE).min(most) }
+    }
+
+    /// The job with the least is served first.
+    pub fn fraction_of_target(&self) -> u128 {
+        (u128::from(self.held) << 32) / u128::from(self.target.max(1))
+    }
+
+    fn ceiling(&self) -> u64 {
+        (self.target + self.target / TOLERANCE).min(self.ask.demand.max(self.target))
+    }
+}

@@ -1,0 +1,324 @@
+//! Divides one pool of nodes between jobs, giving each its fair share on few nodes, and moving little.
+//!
+//! Every move costs a job a connection, a worker's start and a copy of its popular inputs. So shares may stray from
+//! fair by a tenth, a job is first given the nodes that it has or had, and it keeps a node until another job wants it.
+//!
+//! What long tasks occupy cannot be moved. It counts toward their job's share, whether or not it was allocated.
+//!
+//! Invariant: what jobs hold of a node, and what is free, add up to its capacity.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use smallvec::SmallVec;
+
+use super::claim::{Claim, Step, TOLERANCE};
+use super::max_min::{Ask, fair_shares, fair_shares_above};
+use crate::{JobId, Map, NodeId, UNIT};
+
+/// A job whose long tasks occupy all its share still gets this much, so that its other tasks are not stuck behind them.
+const BESIDE_LONG_TASKS: u64 = UNIT / 16;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Partition {
+    hosts: Map<NodeId, Host>,
+    claims: Map<JobId, Claim>,
+    capacity: u64,
+    grants_made: u64,
+    /// The grants that have changed since [`Self::take_changes`].
+    changed: BTreeSet<(JobId, NodeId)>,
+}
+
+#[derive(Clone, Debug)]
+struct Host {
+    capacity: u64,
+    free: u64,
+    grants: SmallVec<[Grant; 2]>,
+    /// The value of `grants_made` when a job was last added here.
+    last_granted: u64,
+}
+
+/// `expiring <= occupied <= held`, and `held` is not zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Grant {
+    job: JobId,
+    held: u64,
+    /// The part that the job's long tasks are using.
+    occupied: u64,
+    /// The part of that which it loses as they end. It is not told of this part, so it starts no more tasks in it.
+    expiring: u64,
+}
+
+impl Partition {
+    pub fn add_node(&mut self, node: NodeId, capacity: u64) {
+        self.hosts.entry(node).or_insert_with(|| {
+            self.capacity += capacity;
+            Host { capacity, free: capacity, grants: SmallVec::new(), last_granted: 0 }
+        });
+    }
+
+    pub fn remove_node(&mut self, node: NodeId) {
+        let Some(host) = self.hosts.get(&node) else { return };
+        self.capacity -= host.capacity;
+        host.grants.clone().into_iter().for_each(|grant| self.set(node, Grant::none(grant.job)));
+        self.hosts.remove(&node);
+        self.claims.values_mut().for_each(|claim| _ = claim.past.remove(&node));
+    }
+
+    pub fn capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    pub fn set_ask(&mut self, job: JobId, ask: Ask) {
+        self.claims.entry(job).or_insert_with(|| Claim::new(ask));
+        self.update_claim(job, |claim| claim.ask = ask);
+    }
+
+    pub fn set_limit(&mut self, job: JobId, limit: u64) {
+        self.update_claim(job, |claim| claim.limit = limit);
+    }
+
+    /// Makes the job prefer these nodes, as if it had had them.
+    pub fn prefer(&mut self, job: JobId, nodes: &[NodeId]) {
+        if let Some(claim) = self.claims.get_mut(&job) {
+            claim.past.extend(nodes.iter().filter(|node| !claim.nodes.contains(node)));
+        }
+    }
+
+    pub fn remove_job(&mut self, job: JobId) {
+        let nodes = self.claims.get(&job).map(|claim| claim.nodes.clone()).unwrap_or_default();
+        nodes.into_iter().for_each(|node| self.set(node, Grant::none(job)));
+        self.claims.remove(&job);
+    }
+
+    /// Records how much of a node each job's long tasks occupy. Returns whether that is news.
+    pub fn set_occupied(&mut self, node: NodeId, by_job: impl Iterator<Item = (JobId, u64)>) -> bool {
+        let Some(host) = self.hosts.get(&node) else { return false };
+        let (before, mut left) = (host.grants.clone(), host.capacity);
+        let mut occupied = BTreeMap::new();
+        for (job, amount) in by_job.filter(|(job, amount)| *amount > 0 && self.claims.contains_key(job)) {
+            *occupied.entry(job).or_default() += amount.min(left);
+            left -= amount.min(left);
+        }
+        for grant in &before {
+            let occupied = grant.occupied.min(occupied.get(&grant.job).copied().unwrap_or(0));
+            let expired = grant.expiring.min(grant.occupied - occupied);
+            let (held, expiring) = (grant.held - expired, grant.expiring - expired);
+            self.set(node, Grant { job: grant.job, held, occupied, expiring });
+        }
+        for (&job, &amount) in &occupied {
+            let grant = self.hosts[&node].grant_of(job);
+            let (held, unallocated) = (grant.held.max(amount), amount.saturating_sub(grant.held));
+            self.make_room(node, unallocated, |_, other| if other.job == job { 0 } else { u64::MAX });
+            self.set(node, Grant { job, held, occupied: amount, expiring: grant.expiring + unallocated });
+        }
+        self.hosts[&node].grants != before
+    }
+
+    /// Where the job should start tasks.
+    pub fn grants_of(&self, job: JobId) -> impl Iterator<Item = (NodeId, u64)> {
+        let nodes = self.claims.get(&job).into_iter().flat_map(|claim| &claim.nodes);
+        nodes
+            .map(move |node| (*node, self.hosts[node].grant_of(job).usable()))
+            .filter(|(_, share)| *share > 0)
+    }
+
+    /// How a node should divide its time. A job that asks for less than its fair share counts as if it had the whole
+    /// node. Otherwise a job that makes one call at a time would wait long for each, because it asks for so little.
+    pub fn weights_on(&self, node: NodeId) -> impl Iterator<Item = (JobId, u64)> {
+        self.hosts.get(&node).into_iter().flat_map(|host| {
+            let weight = |it: &Grant| if self.claims[&it.job].is_limited() { it.held } else { host.capacity };
+            host.grants.iter().map(move |grant| (grant.job, weight(grant)))
+        })
+    }
+
+    pub fn take_changes(&mut self) -> BTreeSet<(JobId, NodeId)> {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// `idle_cpu` says how much of a node was idle at its last heartbeat.
+    pub fn rebalance(&mut self, idle_cpu: impl Fn(NodeId) -> u64) {
+        self.set_targets();
+        for step in [Step::UseSurplus, Step::RelieveShortage] {
+            self.grow_on_familiar_nodes(step);
+            self.grow_on_new_nodes(step, &idle_cpu);
+        }
+    }
+
+    fn set_targets(&mut self) {
+        let mut jobs: Vec<_> = self.claims.keys().copied().collect();
+        jobs.sort_unstable();
+        let claims = || jobs.iter().map(|job| &self.claims[job]);
+        let asks: Vec<_> = claims().map(|it| Ask { demand: it.ask.demand.min(it.limit), ..it.ask }).collect();
+        let floor =
+            |it: &Claim| it.occupied + it.ask.demand.saturating_sub(it.occupied).clamp(1, BESIDE_LONG_TASKS);
+        let floors: Vec<_> = claims().map(|it| if it.occupied > 0 { floor(it) } else { 0 }).collect();
+        let shares = fair_shares_above(&floors, self.capacity, &asks);
+
+        // A job reports at once only when its demand doubles. So if there is room, it gets enough to last until then.
+        let headroom = |(it, &share): (&Claim, &u64)| Ask {
+            demand: share.min(it.ask.demand).min(it.limit.saturating_sub(share)),
+            weight: share.max(1),
+        };
+        let spare = self.capacity.saturating_sub(shares.iter().sum());
+        let extras = fair_shares(spare, &claims().zip(&shares).map(headroom).collect::<Vec<_>>());
+
+        let deserved = fair_shares(self.capacity, &asks);
+        for (index, &job) in jobs.iter().enumerate() {
+            self.update_claim(job, |claim| claim.target = shares[index] + extras[index]);
+            if self.claims[&job].occupied > deserved[index] + deserved[index] / TOLERANCE
+                && deserved[index] < asks[index].demand
+            {
+                self.expire_occupied(job);
+            }
+        }
+    }
+
+    /// The job's long tasks alone exceed its share. If it replaced each as it ended, it would stay over for ever.
+    fn expire_occupied(&mut self, job: JobId) {
+        for node in self.claims[&job].nodes.clone() {
+            let grant = self.hosts[&node].grant_of(job);
+            self.set(node, Grant { expiring: grant.occupied, ..grant });
+        }
+    }
+
+    /// The jobs that want more, with the neediest on top.
+    fn takers(&self, step: Step) -> BinaryHeap<Reverse<(u128, JobId)>> {
+        let takers = self.claims.iter().filter(|(_, claim)| claim.wants_more(step));
+        takers.map(|(&job, claim)| Reverse((claim.fraction_of_target(), job))).collect()
+    }
+
+    fn grow_on_familiar_nodes(&mut self, step: Step) {
+        let mut takers = self.takers(step);
+        while let Some(Reverse((_, job))) = takers.pop() {
+            let Claim { nodes, past, .. } = &self.claims[&job];
+            let with_room = nodes.iter().chain(past).copied().filter(|&node| self.room(node, step) > 0);
+            for node in with_room.collect::<Vec<_>>() {
+                if !self.claims[&job].wants_more(step) {
+                    break;
+                }
+                self.take(job, node, step);
+            }
+        }
+    }
+
+    /// The neediest job takes the roomiest node, one node at a time.
+    fn grow_on_new_nodes(&mut self, step: Step, idle_cpu: impl Fn(NodeId) -> u64) {
+        let mut takers = self.takers(step);
+        if takers.is_empty() {
+            return;
+        }
+        // Free capacity is best, since nobody loses it. Among equals, a job loses the node that it has had least use of.
+        let appeal = |this: &Self, node| {
+            let (host, room) = (&this.hosts[&node], this.room(node, step));
+            (room > 0).then(|| (room + host.free + idle_cpu(node), host.last_granted, node))
+        };
+        let mut nodes: BinaryHeap<_> = self.hosts.keys().filter_map(|&node| appeal(self, node)).collect();
+        while let Some(listed @ (.., node)) = nodes.pop() {
+            // Its holders may have given their surplus elsewhere since it was listed.
+            if appeal(self, node) == Some(listed) {
+                let Some(Reverse((_, job))) = takers.pop() else { return };
+                let has_taken = self.take(job, node, step);
+                let claim = &self.claims[&job];
+                takers.extend(claim.wants_more(step).then(|| Reverse((claim.fraction_of_target(), job))));
+                if !has_taken {
+                    continue;
+                }
+            }
+            nodes.extend(appeal(self, node));
+        }
+    }
+
+    fn room(&self, node: NodeId, step: Step) -> u64 {
+        let Some(host) = self.hosts.get(&node) else { return 0 };
+        let givable = |grant: &Grant| self.claims[&grant.job].can_give(step).min(grant.held - grant.occupied);
+        host.free + host.grants.iter().map(givable).sum::<u64>()
+    }
+
+    /// Gives the job some of the node's room, unless that would be a new node for too little. Returns whether it did.
+    fn take(&mut self, job: JobId, node: NodeId, step: Step) -> bool {
+        let (claim, host) = (&self.claims[&job], &self.hosts[&node]);
+        let portion = claim.portion_of(self.room(node, step));
+        // What no job takes is used by those on the node, so it must be too little to matter to them either.
+        let users = host.grants.iter().map(|grant| &self.claims[&grant.job]).filter(|it| it.is_limited());
+        let smallest_target = users.map(|it| it.target).fold(claim.target, u64::min);
+        let is_sliver = portion < (smallest_target / TOLERANCE).min(host.capacity / 2);
+        if portion == 0 || (is_sliver && !claim.nodes.contains(&node)) {
+            return false;
+        }
+        let grant = host.grant_of(job);
+        self.make_room(node, portion, |holder, _| holder.can_give(step));
+        self.set(node, Grant { held: grant.held + portion, ..grant });
+        true
+    }
+
+    /// Frees this much of a node, taking no more from each holder than `can_give` says, and nothing that is occupied.
+    fn make_room(&mut self, node: NodeId, amount: u64, can_give: impl Fn(&Claim, &Grant) -> u64) {
+        for grant in self.hosts[&node].grants.clone() {
+            let lacking = amount.saturating_sub(self.hosts[&node].free);
+            let given =
+                can_give(&self.claims[&grant.job], &grant).min(grant.held - grant.occupied).min(lacking);
+            self.set(node, Grant { held: grant.held - given, ..grant });
+        }
+    }
+
+    /// Replaces a job's grant on a node, and keeps every sum and index in step.
+    fn set(&mut self, node: NodeId, after: Grant) {
+        let (claim, host) = (self.claims.get_mut(&after.job), self.hosts.get_mut(&node));
+        let (claim, host) = claim.zip(host).expect("both are in the pool");
+        let before = host.grant_of(after.job);
+        if before == after {
+            return;
+        }
+        host.free = host.free + before.held - after.held;
+        claim.held = claim.held - before.held + after.held;
+        claim.occupied = claim.occupied - before.occupied + after.occupied;
+        match host.grants.iter().position(|grant| grant.job == after.job) {
+            Some(index) if after.held > 0 => host.grants[index] = after,
+            Some(index) => {
+                host.grants.remove(index);
+                claim.nodes.remove(&node);
+                claim.past.insert(node);
+            }
+            None => {
+                self.grants_made += 1;
+                host.last_granted = self.grants_made;
+                host.grants.push(after);
+                claim.nodes.insert(node);
+                claim.past.remove(&node);
+            }
+        }
+        if (before.held, before.expiring) != (after.held, after.expiring) {
+            self.changed.insert((after.job, node));
+        }
+    }
+
+    /// Whether a job is limited decides its weights, so its nodes must hear when that changes.
+    fn update_claim(&mut self, job: JobId, change: impl FnOnce(&mut Claim)) {
+        let claim = self.claims.get_mut(&job).expect("the job is in the pool");
+        let was_limited = claim.is_limited();
+        change(claim);
+        if claim.is_limited() != was_limited {
+            self.changed.extend(claim.nodes.iter().map(|&node| (job, node)));
+        }
+    }
+}
+
+impl Host {
+    fn grant_of(&self, job: JobId) -> Grant {
+        self.grants.iter().find(|grant| grant.job == job).copied().unwrap_or(Grant::none(job))
+    }
+}
+
+impl Grant {
+    fn none(job: JobId) -> Self {
+        Self { job, held: 0, occupied: 0, expiring: 0 }
+    }
+
+    fn usable(self) -> u64 {
+        self.held - self.expiring
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,118 @@
+use super::*;
+
+const PLENTY: u64 = 1 << 30;
+
+fn job(number: u64) -> JobId {
+    JobId::of_driver(NodeId(1000 + number))
+}
+
+fn fleet(nodes: u64, cpus: u64) -> Partition {
+    let mut partition = Partition::default();
+    (0..nodes).for_each(|node| partition.add_node(NodeId(node), cpus * UNIT));
+    partition
+}
+
+fn ask(partition: &mut Partition, number: u64, demand: u64) {
+    partition.set_ask(job(number), Ask { demand, weight: UNIT });
+    partition.rebalance(|_| 0);
+}
+
+fn nodes_of(partition: &Partition, number: u64) -> BTreeSet<NodeId> {
+    partition.grants_of(job(number)).map(|(node, _)| node).collect()
+}
+
+fn share_of(partition: &Partition, number: u64) -> u64 {
+    partition.grants_of(job(number)).map(|(_, share)| share).sum()
+}
+
+fn occupy(partition: &mut Partition, nodes: impl IntoIterator<Item = NodeId>, number: u64, amount: u64) {
+    for node in nodes {
+        partition.set_occupied(node, [(job(number), amount)].into_iter());
+    }
+    partition.rebalance(|_| 0);
+}
+
+#[test]
+fn a_job_keeps_its_nodes_until_another_wants_them_and_then_gets_the_same_back() {
+    let mut partition = fleet(30, 1);
+    (0..3).for_each(|number| ask(&mut partition, number, PLENTY));
+    let first = nodes_of(&partition, 0);
+    (0..3).for_each(|number| partition.set_ask(job(number), Ask { demand: 1, weight: UNIT }));
+    partition.rebalance(|_| 0);
+    assert_eq!(nodes_of(&partition, 0), first);
+
+    let mut partition = fleet(30, 1);
+    (0..3).for_each(|number| partition.set_ask(job(number), Ask { demand: PLENTY, weight: UNIT }));
+    partition.rebalance(|_| 0);
+    let first = nodes_of(&partition, 0);
+    ask(&mut partition, 0, 1);
+    assert_eq!(nodes_of(&partition, 0).len(), 1);
+    ask(&mut partition, 0, PLENTY);
+    assert_eq!(nodes_of(&partition, 0), first);
+}
+
+#[test]
+fn a_newcomer_is_given_the_nodes_that_long_tasks_do_not_occupy() {
+    let mut partition = fleet(12, 1);
+    ask(&mut partition, 0, 8 * UNIT);
+    occupy(&mut partition, (0..8).map(NodeId), 0, UNIT);
+    ask(&mut partition, 1, PLENTY);
+    ask(&mut partition, 2, PLENTY);
+    for number in [1, 2] {
+        assert!(nodes_of(&partition, number).iter().all(|node| node.0 >= 8));
+        assert!(share_of(&partition, number) > UNIT * 17 / 10);
+    }
+}
+
+#[test]
+fn a_job_whose_long_tasks_exceed_its_share_loses_each_node_as_its_task_ends() {
+    let mut partition = fleet(12, 1);
+    ask(&mut partition, 0, PLENTY);
+    occupy(&mut partition, (0..12).map(NodeId), 0, UNIT);
+    ask(&mut partition, 1, PLENTY);
+    assert_eq!((share_of(&partition, 0), share_of(&partition, 1)), (0, 0));
+    occupy(&mut partition, (0..4).map(NodeId), 0, 0);
+    assert!(share_of(&partition, 1) > UNIT * 39 / 10);
+    occupy(&mut partition, (4..12).map(NodeId), 0, 0);
+    assert!(share_of(&partition, 0).abs_diff(6 * UNIT) < UNIT);
+}
+
+#[test]
+fn whatever_happens_the_sums_agree_and_every_job_ends_near_its_target() {
+    for seed in 0..200 {
+        let mut state = seed * 2 + 1_u64;
+        let mut random = |below: u64| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            (state >> 33) % below
+        };
+        let mut partition = Partition::default();
+        for _ in 0..300 {
+            let (node, job) = (NodeId(random(24)), job(random(12)));
+            match random(10) {
+                0..3 => partition.add_node(node, (1 + random(8)) * UNIT),
+                3 => partition.remove_node(node),
+                4 => partition.remove_job(job),
+                5 => _ = partition.set_occupied(node, [(job, random(4) * UNIT)].into_iter()),
+                _ => partition.set_ask(job, Ask { demand: 1 + random(40 * UNIT), weight: 1 + random(4) }),
+            }
+            partition.rebalance(|_| 0);
+            check(&partition, seed);
+        }
+    }
+}
+
+fn check(partition: &Partition, seed: u64) {
+    for host in partition.hosts.values() {
+        assert_eq!(host.free + host.grants.iter().map(|grant| grant.held).sum::<u64>(), host.capacity);
+        assert!(
+            host.grants.iter().all(|it| it.expiring <= it.occupied && it.occupied <= it.held && it.held > 0)
+        );
+    }
+    let is_overbooked = partition.claims.values().map(|claim| claim.target).sum::<u64>() > partition.capacity;
+    for (&job, claim) in &partition.claims {
+        let grants = || claim.nodes.iter().map(|node| partition.hosts[node].grant_of(job));
+        assert_eq!(claim.held, grants().map(|grant| grant.held).sum::<u64>());
+        assert_eq!(claim.occupied, grants().map(|grant| grant.occupied).sum::<u64>());
+        assert!(is_overbooked || claim.held >= claim.target * 7 / 10, "seed {seed}: {claim:?}");
+    }
+}
