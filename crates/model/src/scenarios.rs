@@ -152,7 +152,8 @@ pub static SCENARIOS: [Scenario; 11] = [
         name: "suspect",
         driver: LEND_X,
         tasks: &[task('f', "bc", "x", KEEP_X)],
-        suspicion: Some(('a', 'b')),
+        // The node that the task is sent to first.
+        suspicion: Some(('a', 'c')),
         sights: &[TwoAttempts],
         ..THREE
     },
