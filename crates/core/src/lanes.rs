@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{AttemptId, Map, NodeId, NodePool, ResultId, Template, TemplateId, Time};
+use crate::{AttemptId, Map, NodeId, NodePool, Outcome, ResultId, Template, TemplateId, Time};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
 const LANE_LIMIT: u32 = 64;
@@ -60,7 +60,8 @@ pub(crate) struct LaneDemand {
     pub worth: u64,
 }
 
-/// How long an attempt was at the front of its lane. `None` if the lane had been given up.
+/// How long an attempt was at the front of its lane while its node ended nothing else. `None` if the lane had been
+/// given up. The earlier part of the wait may have been for a CPU, since a runner does not serve lanes in order.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Turn {
     pub template: TemplateId,
@@ -126,10 +127,12 @@ impl Lanes {
     }
 
     /// Also returns its turn, and the lane if that was the last of it.
-    pub fn end(&mut self, id: AttemptId, ran_us: u32, now: Time) -> Option<(Ended, Turn, Option<Lane>)> {
+    pub fn end(&mut self, id: AttemptId, outcome: &Outcome, now: Time) -> Option<(Ended, Turn, Option<Lane>)> {
+        let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
         let Placed { task, template, lane: first, follower, is_void } = self.attempts.remove(&id)?;
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
-        let turn = Turn { template, lasted: (!lane.is_abandoned).then(|| now - lane.front.1) };
+        let lasted = (!lane.is_abandoned).then(|| now - lane.front.1.max(self.progressed));
+        let turn = Turn { template, lasted };
         if ran_us > 0 {
             self.progressed = now;
         }
@@ -139,14 +142,17 @@ impl Lanes {
         lane.ran_us += u64::from(ran_us);
         let last = self.attempts.get(&lane.last).filter(|_| lane.len == LANE_LIMIT / 2);
         let ended = Ended { id, task, is_void, follower, extend: last.map(|placed| placed.task) };
-        Some((ended, turn, (lane.len == 0).then(|| self.finish(first, now))))
+        // A lane that is handed back had no CPU, so the one that was taken to be behind it has had one all along.
+        let cpu_freed = if *outcome == Outcome::HandedBack { self.progressed } else { now };
+        Some((ended, turn, (lane.len == 0).then(|| self.finish(first, cpu_freed))))
     }
 
-    fn finish(&mut self, lane: AttemptId, now: Time) -> Lane {
+    fn finish(&mut self, lane: AttemptId, cpu_freed: Time) -> Lane {
         if let Some(place) = self.place_in_queue(lane) {
             self.queued.remove(place);
         } else if let Some(next) = self.queued.pop_front() {
-            self.lanes.get_mut(&next).expect("it is queued").front.1 = now;
+            let (_, since) = &mut self.lanes.get_mut(&next).expect("it is queued").front;
+            *since = cpu_freed.max(*since);
         }
         self.lanes.remove(&lane).expect("a lane ends once")
     }

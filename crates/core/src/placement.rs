@@ -83,15 +83,14 @@ impl Placement {
         outcome: &Outcome,
         now: Time,
     ) -> Option<Ended> {
-        let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
         let lanes = self.outstanding.get_mut(&node)?;
-        let (ended, turn, finished) = lanes.end(attempt, ran_us, now)?;
+        let (ended, turn, finished) = lanes.end(attempt, outcome, now)?;
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
         }
         self.policy.on_attempt_ended(node, turn, outcome, &self.outstanding, now);
         if let Some(lane) = finished {
-            self.policy.on_lane_ended(node, &lane, ran_us > 0);
+            self.policy.on_lane_ended(node, &lane, matches!(outcome, Outcome::Returned { ran_us: 1.., .. }));
         }
         Some(ended)
     }

@@ -91,6 +91,13 @@ impl Paces {
         }
     }
 
+    /// An attempt that is no fair sample says nothing against its node, but still shows how long its kind can run.
+    pub fn on_untimed_attempt(&mut self, node: NodeId, template: TemplateId, ran_us: u64) {
+        if let Some(usual) = self.attempts.0.get_mut(&template).filter(|_| !self.scores.contains_key(&node)) {
+            usual.note_run(node, ran_us);
+        }
+    }
+
     /// Takes a node to be slow on other evidence than its attempts' ends.
     pub fn condemn(&mut self, node: NodeId, now: Time) {
         self.scores.insert(node, (SLOW_SCORE, now));

@@ -225,6 +225,9 @@ impl Scheduler {
                         others_are_idle,
                     )
                 });
+                if took_us.is_none() {
+                    self.paces.on_untimed_attempt(node, turn.template, ran_us.into());
+                }
                 self.fleet.on_returned(node, is_slow);
             }
             _ => {}

@@ -46,6 +46,7 @@ impl Record {
 impl Stalls {
     pub fn on_returned(&mut self, turn: Turn, ran_us: u64, now: Time) {
         let Some(lasted) = turn.lasted else { return };
+        let lasted = lasted.max(Duration::from_micros(ran_us));
         let record = self
             .kinds
             .of(turn.template, Record { count: 0, mean_us: 0, peak_us: 0, longest: lasted, last_ended: now });

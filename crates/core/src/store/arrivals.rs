@@ -268,7 +268,7 @@ impl Arrivals {
         match result {
             _ if hops > 0 => {}
             Ok(()) => self.meters.on_delivered(from, rest, cx.now),
-            Err(_) => self.meters.on_broken(from, rest),
+            Err(_) => self.meters.on_broken(from, rest, cx.now),
         }
         if size < WORTH_A_TREE_BYTES {
             // All of a slow hub's readers wait, and none of them is to be taken for slow.

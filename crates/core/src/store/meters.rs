@@ -18,6 +18,9 @@ pub(super) struct Meters {
     busy: BTreeMap<NodeId, Stretch>,
     /// The latest last.
     past: Vec<(NodeId, Rate)>,
+    /// The last source that was left after a long wait, and how long it has been waited for since it last delivered.
+    /// Without that, each of the values that are stranded there would seem only a moment away.
+    fruitless: Option<(NodeId, Duration)>,
 }
 
 /// A time for which a source has had downloads without a break.
@@ -63,6 +66,7 @@ impl Meters {
 
     pub fn on_delivered(&mut self, source: NodeId, bytes: u64, now: Time) {
         let Some(stretch) = self.busy.get_mut(&source) else { return };
+        self.fruitless.take_if(|(node, _)| *node == source);
         stretch.delivered += bytes;
         stretch.owed -= bytes;
         if stretch.owed == 0 {
@@ -73,11 +77,15 @@ impl Meters {
     }
 
     /// These bytes will not come.
-    pub fn on_broken(&mut self, source: NodeId, bytes: u64) {
+    pub fn on_broken(&mut self, source: NodeId, bytes: u64, now: Time) {
         let Some(stretch) = self.busy.get_mut(&source) else { return };
         stretch.owed -= bytes;
         if stretch.owed == 0 {
+            let rate = stretch.rate(now);
             self.busy.remove(&source);
+            if rate.bytes == 0 && rate.took >= HICCUP {
+                self.fruitless = Some((source, self.with_earlier_waits(source, rate).took));
+            }
         }
     }
 
@@ -94,7 +102,7 @@ impl Meters {
                 self.busy.insert(source, Stretch { since: now, delivered: 0, ..stretch });
                 self.remember(source, rate);
             } else if rate.took - HICCUP > allowed(rate.bytes + stretch.owed.min(UNREPORTED_BYTES)) {
-                crawling.push((source, rate));
+                crawling.push((source, self.with_earlier_waits(source, rate)));
             }
         }
         let others = self.past.iter().filter(|(node, _)| crawling.iter().all(|(source, _)| source != node));
@@ -113,6 +121,11 @@ impl Meters {
     pub fn is_far_too_long(&self, wait: Duration, source: NodeId, bytes: u64) -> bool {
         wait >= HICCUP
             && self.usual(source).is_some_and(|usual| wait > usual.time_for(bytes).saturating_mul(FAR_SLOWER))
+    }
+
+    fn with_earlier_waits(&self, source: NodeId, rate: Rate) -> Rate {
+        let earlier = self.fruitless.filter(|(node, _)| *node == source);
+        Rate { took: rate.took + earlier.map_or(Duration::ZERO, |(_, wait)| wait), ..rate }
     }
 
     /// The rate that three in four of the other sources have reached.

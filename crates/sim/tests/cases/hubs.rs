@@ -15,8 +15,8 @@ fn script(awaited: Option<usize>) -> Script {
     let readers = MAKERS + 1..=MAKERS + READERS;
     let mut steps = vec![sleep(2.0)];
     steps.extend((1..=MAKERS).map(|slot| submit(leaf(slot), &[], &[])));
-    // This makes them popular from the first reader on.
-    steps.extend([submit(leaf(1), &[], &values), sleep(1.0)]);
+    // This makes them popular from the first reader on. It must still be running then, or it would no longer count.
+    steps.extend([submit(task_on(1, [sleep(1.5)], value(SMALL, &[])), &[], &values), sleep(1.0)]);
     steps.extend(readers.clone().map(|slot| submit(task_on(slot, [], value(SMALL, &[])), &values, &[])));
     steps.push(awaited.map_or_else(|| Step::Get(readers.map(Pick::At).collect()), get));
     Script::new(MAKERS + READERS, steps)
@@ -29,8 +29,8 @@ fn a_node_gets_them_all_from_its_hub() {
         let hubs = READERS / 2 + 1;
         // So may the driver, which reads every value at the end.
         assert!(report.connections <= (hubs + 1) * MAKERS + (READERS - hubs), "{}", report.connections);
-        // Each value crosses to each of them once, and the driver reads one more.
-        let downloads = ((READERS + 1) * MAKERS + 1) as u64;
+        // Each value crosses to each of them once.
+        let downloads = ((READERS + 1) * MAKERS) as u64;
         saw(report, "download: done", downloads..=downloads);
         saw(report, "download: missing", 0..=0);
     });
