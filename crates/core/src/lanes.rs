@@ -127,7 +127,12 @@ impl Lanes {
     }
 
     /// Also returns its turn, and the lane if that was the last of it.
-    pub fn end(&mut self, id: AttemptId, outcome: &Outcome, now: Time) -> Option<(Ended, Turn, Option<Lane>)> {
+    pub fn end(
+        &mut self,
+        id: AttemptId,
+        outcome: &Outcome,
+        now: Time,
+    ) -> Option<(Ended, Turn, Option<Lane>)> {
         let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
         let Placed { task, template, lane: first, follower, is_void } = self.attempts.remove(&id)?;
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");

@@ -216,6 +216,10 @@ impl Placement {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
             cx.send(template.job.driver, Message::Warn(warning));
         }
+        for (template, size) in self.policy.take_store_warnings() {
+            let warning = Warning::NoStore { task: template.name.clone(), size };
+            cx.send(template.job.driver, Message::Warn(warning));
+        }
     }
 
     pub fn sizes(&self) -> Sizes {

@@ -119,6 +119,11 @@ impl Notices {
                 errors::no_workers(node, exit),
                 EXPECTED_BACK_FOR.as_secs()
             ),
+            Warning::NoStore { task, size } => format!(
+                "task {task} needs room for a value of {size} bytes, and no live node that fits it has so large a \
+                 store. A node that has left may only be restarting, so the task waits for that, for up to {} s.",
+                EXPECTED_BACK_FOR.as_secs()
+            ),
             Warning::OutputDropped { lines } => format!(
                 "{lines} lines of tasks' output were dropped, because this driver could not show them fast enough. \
                  `tenure logs` has the latest."

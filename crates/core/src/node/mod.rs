@@ -266,6 +266,11 @@ impl Node {
         self.services.placement.policy.is_avoiding(node)
     }
 
+    /// Whether this node keeps free resources from other tasks, for one that needs more.
+    pub fn is_saving_up(&self) -> bool {
+        self.runner.is_saving_up()
+    }
+
     /// Whether that node is among those that this one has been allocated for the job, or has borrowed.
     pub fn may_use(&self, job: JobId, node: NodeId) -> bool {
         self.services.placement.policy.is_in_scope(job, node)

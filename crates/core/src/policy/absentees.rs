@@ -39,6 +39,11 @@ impl Absentees {
     /// A task of this job has found no worker, and waits for an absentee. Returns whether that is news.
     pub fn wait(&mut self, job: NodeId, now: Time) -> bool {
         self.pause_until = Some(now + PAUSE_BETWEEN_TRIES);
+        self.should_warn(job)
+    }
+
+    /// A job is told only once that it waits for an absentee.
+    pub fn should_warn(&mut self, job: NodeId) -> bool {
         self.warned.insert(job)
     }
 

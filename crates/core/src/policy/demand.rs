@@ -52,6 +52,8 @@ pub(super) struct DemandEstimate {
     no_progress_since: Option<Time>,
     /// Since when tasks have been waiting without a break, and what one of them needs.
     backlog: Option<(Time, Resources)>,
+    /// A lane has ended without running, since the backlog was last noted.
+    has_had_lane_back: bool,
     /// When the head was last told on this connection, and whether it was told of waiting tasks.
     reported: Option<(Time, bool)>,
 }
@@ -92,6 +94,7 @@ impl DemandEstimate {
             last_busy: now,
             no_progress_since: None,
             backlog: None,
+            has_had_lane_back: false,
             reported: None,
         }
     }
@@ -108,6 +111,7 @@ impl DemandEstimate {
         if ran_us > 0 {
             self.no_progress_since = None;
         }
+        self.has_had_lane_back |= ran_us == 0;
     }
 
     /// Counts some ready tasks toward the next [`Self::update`].
@@ -154,6 +158,10 @@ impl DemandEstimate {
 
     /// Call it on every tick, with the needs of a task that is waiting for a CPU, if there is one.
     pub fn note_backlog(&mut self, needs: Option<&Resources>, now: Time) {
+        // A task that was handed back is in no queue while it asks after its inputs, but it is still waiting.
+        if std::mem::take(&mut self.has_had_lane_back) && needs.is_none() {
+            return;
+        }
         let since = self.backlog.as_ref().map_or(now, |(since, _)| *since);
         self.backlog = needs.map(|needs| (since, needs.clone()));
         if needs.is_some() {

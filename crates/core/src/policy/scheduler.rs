@@ -39,6 +39,9 @@ const LAST_ROUNDS: usize = 16;
 /// whose workers can start nowhere would go round a large cluster for ever.
 const FORGIVE_AFTER: Duration = Duration::from_secs(30);
 
+/// So many of the lanes on a node stand for all of them, since a window can be thousands deep.
+const LANES_SAMPLED: usize = 16;
+
 const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -482,16 +485,7 @@ impl Scheduler {
             return;
         }
         self.next_review = now + TICK;
-        let queued_there = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
-        let waiting = (self.ready.queues().map(|(_, queue)| &queue.first().template))
-            .chain(queued_there.flat_map(|(_, lanes)| lanes.iter()).map(|lane| &lane.template));
-        let mut backlogs = BTreeMap::<JobId, Resources>::new();
-        for template in waiting {
-            backlogs.entry(template.job.id()).or_insert_with(|| template.needs.clone());
-            if backlogs.len() == self.submitting.len() {
-                break;
-            }
-        }
+        let backlogs = self.backlogs(outstanding);
         for (&job, state) in &mut self.submitting {
             state.demand.note_backlog(backlogs.get(&job), now);
             if !has_head {
@@ -510,6 +504,21 @@ impl Scheduler {
         });
     }
 
+    /// For each job that has tasks waiting, here or on a runner, needs that are no more than those of any of them.
+    fn backlogs(&self, outstanding: &Outstanding) -> BTreeMap<JobId, Resources> {
+        let here = self.ready.queues().map(|(_, queue)| &queue.first().template);
+        let overloaded = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
+        let there = overloaded.flat_map(|(_, lanes)| lanes.iter().take(LANES_SAMPLED)).map(|it| &it.template);
+        let mut backlogs = BTreeMap::<JobId, Resources>::new();
+        for Template { job, needs, .. } in here.chain(there).map(Arc::as_ref) {
+            let least = backlogs.entry(job.id()).or_insert_with(|| needs.clone());
+            least.cpu = least.cpu.min(needs.cpu);
+            least.named.iter_mut().for_each(|(name, amount)| *amount = needs.amount(name).min(*amount));
+            least.named.retain(|_, amount| *amount > 0);
+        }
+        backlogs
+    }
+
     // Clocks
 
     pub fn plan_recalls(&mut self, outstanding: &Outstanding, now: Time) -> RecallPlan {
@@ -520,6 +529,20 @@ impl Scheduler {
     pub fn review_ready(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, now: Time) -> Vec<Arc<Template>> {
         self.ready.drop_stale(is_waiting);
         self.ready.take_warnings(now)
+    }
+
+    /// The tasks whose drivers should be warned that only a node which has left has a store of the size that they need.
+    pub fn take_store_warnings(&mut self) -> Vec<(Arc<Template>, u64)> {
+        let firsts = self.ready.queues().map(|(_, queue)| queue.first());
+        let stuck = firsts.filter(|ReadyTask { ticket, template }| {
+            let is_large = |seat: &Seat| seat.profile.store_bytes >= ticket.store_bytes;
+            ticket.store_bytes > 0
+                && self.has_store_for(template, ticket.store_bytes)
+                && !self.fleet.can_run(&template.needs, is_large)
+        });
+        let mut stuck: Vec<_> = stuck.map(|task| (task.template.clone(), task.ticket.store_bytes)).collect();
+        stuck.retain(|(template, _)| self.absentees.should_warn(template.job.driver));
+        stuck
     }
 
     pub fn ready_tasks(&self) -> usize {

@@ -126,7 +126,8 @@ impl Seat {
 
     /// A lane that is fetching leaves room in the window, but its CPU is spoken for.
     pub fn free_cpu(&self) -> u64 {
-        self.cpus().saturating_sub(self.mine.cpu.saturating_sub(self.load.blocked) + self.load.others)
+        let wanted = self.mine.cpu.saturating_sub(self.load.blocked) + self.load.others;
+        self.cpus().saturating_sub(wanted).max(self.load.backfill)
     }
 
     /// The CPU's worth of this node's lanes that must be waiting there.
@@ -136,7 +137,7 @@ impl Seat {
 
     /// Whether other submitters alone would keep it busy.
     pub fn is_contended(&self) -> bool {
-        self.load.others >= self.cpus()
+        self.load.others >= self.cpus() && self.load.backfill == 0
     }
 
     /// Whether work should be moved here from a node that is not.
@@ -184,7 +185,7 @@ impl Seat {
 
     pub fn fill(&self) -> u64 {
         match self.active() * 8 / self.share() {
-            _ if self.free_cpu().max(self.load.backfill) >= UNIT.min(self.cpus()) && !self.is_slow => 0,
+            _ if self.free_cpu() >= UNIT.min(self.cpus()) && !self.is_slow => 0,
             8.. if self.has_no_backlog() => u64::MAX,
             eighths => 1 + coarsen(eighths),
         }

@@ -20,7 +20,7 @@ pub(super) enum Activity {
     None,
     Fetching,
     Active,
-    /// It has started, and waits in `get` or `wait`.
+    /// It has started, and waits in `get` or `wait`. Or it has ended, and its outcome is withheld.
     Blocked,
 }
 
@@ -139,7 +139,8 @@ impl Demand {
 
     /// The CPU that no attempt is using or about to use.
     pub fn idle_cpu(&self) -> u64 {
-        self.cpus.saturating_sub(self.active + self.submitters.values().map(|it| it.fetching).sum::<u64>())
+        let fetching = self.submitters.values().map(|it| it.fetching).sum::<u64>();
+        self.cpus.saturating_sub(self.active + fetching).max(self.backfill)
     }
 
     pub fn has_invitations(&self) -> bool {

@@ -94,6 +94,10 @@ impl Dispatch {
         if is_backfilling { pool.offer.cpu.saturating_sub(pool.in_use.cpu) } else { 0 }
     }
 
+    pub fn is_saving_up(&self) -> bool {
+        self.reservation.as_ref().is_some_and(Reservation::is_holding)
+    }
+
     /// Whether the clock may change what becomes of the queue. It cannot while one job's attempts only wait for its
     /// running tasks to end.
     pub fn needs_ticks(&self, slots: &Slots, pool: &Pool) -> bool {

@@ -202,6 +202,7 @@ impl Runner {
             self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
+        self.slots.report_withheld();
         self.slots.demand.refresh();
         self.slots.recent.age();
         self.pool.surplus(now)
@@ -216,6 +217,11 @@ impl Runner {
     /// Whether some outcome has not been sent yet, so that its owner knows nothing of its outputs.
     pub fn is_withholding(&self) -> bool {
         self.slots.withheld > 0
+    }
+
+    /// Whether it keeps free resources from other tasks, for one that needs more.
+    pub fn is_saving_up(&self) -> bool {
+        self.dispatch.is_saving_up()
     }
 
     /// Whether it has drained, and every outcome has been heard.

@@ -9,11 +9,10 @@ use super::demand::Activity;
 use super::halting::Halt;
 use super::queue::Place;
 use crate::context::Services;
-use crate::store::Taker;
 use crate::vocabulary::require;
 use crate::{
-    Attempt, AttemptId, Body, CopyId, Input, Location, NodeId, Outcome, Output, ProcessId, Reach, ResultId,
-    Template, Time, View, Violation,
+    Attempt, AttemptId, Body, CopyId, Input, NodeId, Outcome, Output, ProcessId, Reach, ResultId, Template,
+    Time, View, Violation,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -122,14 +121,11 @@ impl Slot {
         is_complete
     }
 
-    /// Starts on the inputs that other nodes may be sent here for, though the attempt does not need them yet.
-    /// So too those that come through a hub, which are cheaper together.
+    /// Other nodes may be sent here for its inputs, though the attempt does not need them yet.
     pub fn join_trees(&self, services: &mut Services) {
         for input in &self.attempt.inputs {
-            if let Input::Stored(location @ Location { hops: 1.., .. }) = input
-                && let Some(extent) = services.store.acquire(location, Taker::Nobody, &mut services.cx)
-            {
-                services.store.unpin(extent);
+            if let Input::Stored(location) = input {
+                services.store.offer_to_relay(location, &mut services.cx);
             }
         }
     }

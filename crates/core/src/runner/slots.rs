@@ -170,11 +170,22 @@ impl Slots {
 
     /// This node is now listed for all that the attempt left held.
     pub fn on_listed(&mut self, id: SlotId, services: &mut Services) {
+        self.set_activity(id, Activity::None);
         let slot = self.all.remove(&id).expect("a slot outlasts its gate");
         self.withheld -= 1;
         let Stage::Listing(outcome) = slot.stage else { unreachable!("{id:?} was not waiting to be listed") };
         if slot.halt != Some(Halt::SubmitterGone) {
             services.cx.send(id.submitter, Message::Ended { attempt: id.attempt, outcome: *outcome });
+        }
+    }
+
+    /// A submitter counts an attempt against its window until it has the outcome, or is told that it uses no CPU.
+    /// Most outcomes are withheld only for a round trip, so that is left for the tick.
+    pub fn report_withheld(&mut self) {
+        if self.withheld > 0 {
+            for id in self.find(|_, slot| slot.has_outcome()) {
+                self.set_activity(id, Activity::Blocked);
+            }
         }
     }
 

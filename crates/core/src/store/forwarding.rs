@@ -4,15 +4,36 @@
 //! finished copy than its own, so no cycle of nodes can wait for each other, whoever named their sources.
 //! The part has not been checked yet, but whoever gets it checks the whole.
 //!
-//! A request to a [hub](crate::hubs) starts the download itself.
+//! A request to a hub starts the download itself. So does one for an input that this node has put off fetching.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::arrivals::Arrivals;
-use crate::{Extent, Time, TransferId, Wanted};
+use crate::{CopyId, Extent, Location, Time, TransferId, Wanted};
 
 /// A request may overtake the task that makes this node start its own download, by this much.
 const START_WITHIN: Duration = Duration::from_secs(1);
+
+const DEFERRED_LIMIT: usize = 256;
+
+/// The latest large inputs of attempts that had to wait for others. Their submitters name this node as a relay for
+/// them, even if the attempt is still waiting or has been handed back.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Deferred(VecDeque<Location>);
+
+impl Deferred {
+    pub fn push(&mut self, location: Location) {
+        if self.0.len() == DEFERRED_LIMIT {
+            self.0.pop_front();
+        }
+        self.0.push_back(location);
+    }
+
+    pub fn take(&mut self, copy: CopyId) -> Option<Location> {
+        self.0.remove(self.0.iter().rposition(|location| location.copy == copy)?)
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Forward {

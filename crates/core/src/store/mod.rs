@@ -32,13 +32,14 @@ mod space;
 use arrivals::Arrivals;
 use audit::Audit;
 use copies::Kind;
-use forwarding::{Forward, Prospect};
+use forwarding::{Deferred, Forward, Prospect};
 use handover::Handover;
 use room::{Applicant, Purpose, Room};
 use shelf::{Access, Finished, Lookup, Shelf};
 use smallvec::smallvec;
 
 use crate::context::{Context, Signal};
+use crate::policy::WORTH_A_TREE_BYTES;
 use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::vocabulary::check_size;
@@ -118,6 +119,7 @@ pub(crate) struct Store {
     audit: Audit,
     uploads: Map<TransferId, Extent>,
     forwards: Vec<Forward>,
+    deferred: Deferred,
 }
 
 impl Store {
@@ -130,6 +132,7 @@ impl Store {
             audit: Audit::default(),
             uploads: Map::default(),
             forwards: Vec::new(),
+            deferred: Deferred::default(),
         }
     }
 
@@ -305,16 +308,35 @@ impl Store {
 
     // Transfers and the disk
 
+    /// Makes ready to relay a copy that this node does not need yet.
+    pub fn offer_to_relay(&mut self, location: &Location, cx: &mut Context) {
+        let is_asked_for = || self.forwards.iter().any(|forward| forward.wanted.copy == location.copy);
+        // A tree's inner nodes start at once, and what comes through a hub is cheaper together.
+        if location.hops > 0 || is_asked_for() {
+            self.prefetch(location, cx);
+        } else if location.size >= WORTH_A_TREE_BYTES {
+            self.deferred.push(location.clone());
+        }
+    }
+
+    fn prefetch(&mut self, location: &Location, cx: &mut Context) {
+        if let Some(extent) = self.acquire(location, Taker::Nobody, cx) {
+            self.unpin(extent);
+        }
+    }
+
     pub fn on_upload_wanted(&mut self, transfer: TransferId, wanted: Wanted, cx: &mut Context) {
+        if wanted.hops > 0
+            && !self.has(wanted.copy)
+            && let Some(location) = self.deferred.take(wanted.copy)
+        {
+            self.prefetch(&location, cx);
+        }
         if let Wanted { copy, upstream: Some(Upstream { source, size, job }), .. } = wanted
             && !self.has(copy)
             && check_size(size).is_ok()
         {
-            self.acquire(
-                &Location { copy, size, job, sources: smallvec![source], hops: 0 },
-                Taker::Nobody,
-                cx,
-            );
+            self.prefetch(&Location { copy, size, job, sources: smallvec![source], hops: 0 }, cx);
         }
         self.serve(Forward { transfer, wanted, since: cx.now }, cx);
     }

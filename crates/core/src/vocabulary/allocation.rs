@@ -33,7 +33,7 @@ pub struct JobDemand {
     pub weight: u64,
     /// Empty if the node has stopped submitting for this job, and wants no more updates.
     pub cpu: BTreeMap<NodePool, u64>,
-    /// The needs of one of its tasks, if it has had tasks waiting for a second or more.
+    /// The least that its waiting tasks need, if it has had tasks waiting for a second or more.
     pub waiting: Option<Resources>,
     /// In the first report on a connection, the nodes that it has been using. A new head gives it those again.
     pub previous: Vec<NodeId>,

@@ -80,13 +80,17 @@ pub enum Warning {
     UnreadFailure(Arc<Failure>),
     /// So many lines of output, or warnings, were dropped because the driver was too far behind.
     OutputDropped { lines: u64 },
+    /// None that fits this task has a store that can take a value of this size, but one that has left is expected back.
+    NoStore { task: String, size: u64 },
 }
 
 impl Warning {
     /// About how much memory it takes, apart from its own size.
     pub fn heap_bytes(&self) -> usize {
         match self {
-            Self::Unplaceable { task, .. } | Self::NoWorkers { task, .. } => task.len(),
+            Self::Unplaceable { task, .. } | Self::NoWorkers { task, .. } | Self::NoStore { task, .. } => {
+                task.len()
+            }
             Self::UnreadFailure(failure) => match &failure.cause {
                 Cause::Raised { summary, .. } => size_of::<Failure>() + summary.len(),
                 _ => size_of::<Failure>(),

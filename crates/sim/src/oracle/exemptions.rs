@@ -91,7 +91,6 @@ exemptions! {
     TaskFollowsAttempt,
     NodeAwaitsInputs,
     NodeSavesUp,
-    NodeWithholdsOutcomes,
     NodeAtWorkerLimit,
     NodeNotAllocated,
     NodeAvoided,

@@ -37,6 +37,8 @@ pub struct Life {
     /// When its node learnt of its death.
     pub mourned: Option<Time>,
     pub ran: Vec<ResultId>,
+    /// Those, and the ones that it abandoned for want of an input.
+    pub claimed: Vec<ResultId>,
     /// For each `Done` that its node has yet to hear, how many of those tasks had ended when it was said.
     pub unheard_dones: VecDeque<usize>,
     /// How many of those tasks its node knows to have ended.
@@ -49,7 +51,7 @@ pub struct Life {
 
 impl Life {
     pub fn said_done(&mut self) {
-        self.unheard_dones.push_back(self.ran.len());
+        self.unheard_dones.push_back(self.claimed.len());
     }
 
     pub fn heard_done(&mut self) {
@@ -109,6 +111,7 @@ impl History {
                 was_false_start: false,
                 mourned: None,
                 ran: Vec::new(),
+                claimed: Vec::new(),
                 unheard_dones: VecDeque::new(),
                 ends_heard: 0,
                 misled_about: Vec::new(),

@@ -57,8 +57,7 @@ impl Oracle {
             |process: OwnerId| self.history.is_dead(process) || self.was_outlawed(process, life.born);
         // The node goes by the first task whose end it has not heard of, and the worker may have gone on
         // since.
-        let mut tasks =
-            life.ran[life.ends_heard.min(life.ran.len())..].iter().filter_map(|&task| self.call(task));
+        let mut tasks = life.claimed[life.ends_heard..].iter().filter_map(|&task| self.call(task));
         Exemption::first_of([
             (Exemption::KilledForMemory, death == Death::OutOfMemory),
             (Exemption::NodeDeclaredDead, self.history.outlawed_until(worker.node) >= Some(life.born)),

@@ -122,6 +122,8 @@ pub struct Oracle {
     pub packs: Packs,
     /// Every handle that was pickled outside the runtime.
     pub names: Vec<ResultId>,
+    /// The names that have been loaded, each with the node. It may be listed, though it dies before it has a handle.
+    pub names_loaded: Vec<(NodeId, ResultId)>,
     /// The last time that any thread took a step.
     pub progress_at: Time,
     /// The last time that a task, a read or a view was at work.
@@ -240,11 +242,18 @@ impl Oracle {
             fate.ran_twice_on_a_node |=
                 fate.last_ran_on.replace(worker).is_some_and(|it| it.node == worker.node);
         });
-        self.history.life_mut(worker).ran.push(task);
+        let life = self.history.life_mut(worker);
+        life.ran.push(task);
+        life.claimed.push(task);
         self.note_late_inputs(worker, &call, env);
         self.running.insert(worker, task);
         self.waits.note_run(task, worker.node);
         call
+    }
+
+    /// A worker has claimed a task's turn and given it up. Until its node hears so, it takes the task to be running.
+    pub fn abandoned(&mut self, task: ResultId, worker: OwnerId) {
+        self.history.life_mut(worker).claimed.push(task);
     }
 
     fn stopped(&mut self, task: ResultId, worker: OwnerId, now: Time) {

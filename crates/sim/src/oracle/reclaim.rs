@@ -166,6 +166,9 @@ impl Oracle {
         let sent =
             self.calls.iter().filter(|call| call.runners.borrow().iter().any(|it| silent.contains(it)));
         let had = self.results.keys().copied().filter(was_held).chain(sent.flat_map(|call| call.handles()));
+        let loaded =
+            self.names_loaded.iter().filter(|(by, _)| silent.contains(by)).map(|&(_, result)| result);
+        let had = had.chain(loaded);
         silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
     }
 

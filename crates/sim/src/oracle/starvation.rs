@@ -34,6 +34,8 @@ pub(super) struct Waits {
     free: FxHashMap<NodeId, (Resources, Time)>,
     /// When each submitter was last seen to avoid each runner.
     avoided_at: FxHashMap<(NodeId, NodeId), Time>,
+    /// When each runner was last seen to hold a reservation.
+    saved_up_at: FxHashMap<NodeId, Time>,
 }
 
 impl Waits {
@@ -88,6 +90,9 @@ impl Oracle {
                 Some(free) if self.waits.free.get(&machine.id).is_some_and(|(was, _)| *was == free) => {}
                 Some(free) => drop(self.waits.free.insert(machine.id, (free, now))),
                 None => drop(self.waits.free.remove(&machine.id)),
+            }
+            if machine.core.is_saving_up() {
+                self.waits.saved_up_at.insert(machine.id, now);
             }
             let avoiders = submitters.iter().filter_map(|&node| machines.get(node));
             for avoider in avoiders.filter(|it| it.core.is_avoiding(machine.id)) {
@@ -202,13 +207,7 @@ impl Oracle {
         let waiting = self.waits.ready_since.keys().filter_map(|&task| self.call(task));
         let mut there =
             waiting.filter(|it| it.runners.borrow().last() == Some(&idle) || it.id.owner.node == idle);
-        let is_withheld = |other: &Rc<Call>| {
-            let lenders: Vec<_> = self.lenders(other).into_iter().chain([idle]).collect();
-            let is_unjudged = |&lender: &NodeId| self.may_await_verdict(lender, &[idle], machines, env);
-            other.id.owner.node == owner
-                && other.runs.get() > 0
-                && (self.were_out_of_touch(&lenders, env) || lenders.iter().any(is_unjudged))
-        };
+        let has_saved_up = self.waits.saved_up_at.get(&idle).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
 
         // A node that has done nothing for this long has given no new cause to be avoided.
         let lately = env.ago(AVOIDED_FOR + WAIT_LIMIT);
@@ -226,8 +225,7 @@ impl Oracle {
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
             (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
-            (Exemption::NodeSavesUp, there.clone().any(|other| !free.can_run(&other.task.needs))),
-            (Exemption::NodeWithholdsOutcomes, there.any(is_withheld)),
+            (Exemption::NodeSavesUp, has_saved_up && there.any(|other| !free.can_run(&other.task.needs))),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, had_no_head && !is_allocated),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),

@@ -195,6 +195,10 @@ impl Process {
                 scene.env.coverage.count("driver: warned of a wait for a sound node");
                 Ok(())
             }
+            Reply::Warn(Warning::NoStore { .. }) => {
+                scene.env.coverage.count("driver: warned of a wait for a larger store");
+                Ok(())
+            }
             Reply::Warn(Warning::UnreadFailure(_)) => {
                 scene.env.coverage.count("driver: warned of an unread failure");
                 Ok(())

@@ -91,6 +91,7 @@ impl Worker {
             scene.env.coverage.add("worker: ran ahead", ran_ahead.into());
             return Ok(Some(views));
         }
+        scene.oracle.abandoned(assignment.task, client.id);
         client.done(Ending::Abandoned, scene);
         Ok(None)
     }

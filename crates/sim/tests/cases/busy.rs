@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_core::UNIT;
 use tenure_sim::Report;
-use tenure_sim::plan::{Step, Task};
+use tenure_sim::plan::{Fault, Manner, Step, Task};
 
 use crate::script::*;
 
@@ -60,4 +60,16 @@ fn a_task_does_not_wait_for_the_larger_store_of_a_driver_that_has_left() {
     script.0.nodes[1].store_bytes = 1 << 20;
     script.0.nodes[2].resources.cpu = UNIT;
     script.check(|report| saw(report, "error: store full", 1..=1));
+}
+
+#[test]
+fn a_driver_is_warned_while_its_task_waits_for_the_larger_store_of_a_node_that_has_left() {
+    let large = submit(Task::new([], vec![value(3 << 20, &[])]), &[], &[]);
+    let mut script = Script::new(2, [sleep(3.0), large, get(0)]);
+    script.0.nodes[1].store_bytes = 1 << 20;
+    let crash = Fault::CrashNode { slot: 2, manner: Manner::Plain, restart_after: Duration::from_secs(20) };
+    script.at(2.0, crash).check(|report| {
+        saw(report, "driver: warned of a wait for a larger store", 1..=1);
+        saw(report, "error", 0..=0);
+    });
 }

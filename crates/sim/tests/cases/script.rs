@@ -51,6 +51,17 @@ impl Script {
             assert(&passes(&self.0));
         }
     }
+
+    /// For a fault that can miss its moment. Goes on until as many timings as usual have seen what it should cause.
+    pub fn check_until_seen(mut self, what: &str, least: u64, assert: impl Fn(&Report)) {
+        let seen = (0..2 * TIMINGS).filter(|&seed| {
+            self.0.seed = seed;
+            let report = passes(&self.0);
+            assert(&report);
+            report.coverage.total(what) >= least
+        });
+        assert_eq!(seen.take(TIMINGS as usize).count() as u64, TIMINGS, "too few timings saw {what:?}");
+    }
 }
 
 /// Runs a plan, and tells the story if it breaks a rule.

@@ -46,6 +46,19 @@ fn nor_an_input_that_was_borrowed() {
 }
 
 #[test]
+fn a_relay_whose_own_task_is_not_due_fetches_the_value_when_it_is_asked() {
+    // The first two readers each follow a long task. They fill the driver's openings, so the third is put under one.
+    let reader = |slot, inputs: &[usize]| submit(task_on(slot, [], value(SMALL, &[])), inputs, &[]);
+    let long = |slot| submit(task_on(slot, [sleep(10.0)], value(SMALL, &[])), &[], &[]);
+    let steps =
+        vec![long(5), long(9), reader(5, &[0, 1]), reader(9, &[0, 2]), sleep(0.1), reader(13, &[0]), get(5)];
+    broadcast(steps).check(|report| {
+        saw(report, "download: from an unfinished copy", 1..);
+        saw(report, "download: missing", 0..=0);
+    });
+}
+
+#[test]
 fn submitters_whose_trees_cross_do_not_wait_for_each_other() {
     let parent = |slot, readers: [usize; 3]| {
         let reads = readers.map(|reader| submit(task_on(reader, [], value(SMALL, &[])), &[0], &[]));
@@ -70,9 +83,8 @@ fn only_those_next_to_a_node_that_fails_change_their_source() {
     for fault in [crash(1, Manner::Plain), crash(1, Manner::Silent), pause] {
         for at in [2.05, 2.1, 2.15, 2.2, 2.25, 2.3] {
             let script = broadcast(read_everywhere(0)).at(at, fault);
-            script.check(|report| {
+            script.check_until_seen("download: broken", 1, |report| {
                 assert!(report.widest_fan_out <= 2 * FAN_OUT, "{}", report.widest_fan_out);
-                saw(report, "download: broken", 1..);
             });
         }
     }
@@ -101,5 +113,5 @@ fn the_readers_of_many_that_fail_do_not_all_turn_to_one() {
 fn damage_that_is_forwarded_is_never_read() {
     let mut script = broadcast(read_everywhere(0)).at(20.0, Fault::Reconnect(1));
     (script.0.pace.corrupt_transfers, script.0.pace.broken_transfers) = (0.1, 0.1);
-    script.check(|report| saw(report, "download: corrupt", 1..));
+    script.check_until_seen("download: corrupt", 1, |_| {});
 }

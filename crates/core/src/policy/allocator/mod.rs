@@ -47,6 +47,8 @@ pub(crate) struct Allocator {
     runners_to_update: BTreeSet<NodeId>,
     next_rebalance: Time,
     next_lending: Time,
+    /// When each waiting submitter was last offered a node. They take turns, since one may have no use for the offer.
+    last_offers: Map<(NodeId, JobId), Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -131,7 +133,7 @@ impl Allocator {
         }
         if now >= self.next_lending {
             self.next_lending = now + LEND_EVERY;
-            self.lend_idle_nodes(&mut advice);
+            self.lend_idle_nodes(&mut advice, now);
         }
         advice
     }
@@ -205,14 +207,19 @@ impl Allocator {
 
     /// A node may be idle although it is allocated: its job's driver has stalled, or the job asked for more than it can
     /// use. And a job's own nodes may be busy with another job's long tasks. Lending covers all such mistakes.
-    fn lend_idle_nodes(&mut self, advice: &mut Vec<(NodeId, Advice)>) {
+    fn lend_idle_nodes(&mut self, advice: &mut Vec<(NodeId, Advice)>, now: Time) {
         let waiting =
             self.jobs.iter().flat_map(|(&job, it)| it.waiting().map(move |submitter| (job, submitter)));
         let mut waiting: Vec<_> = waiting.collect();
+        let still_waiting = waiting.iter().map(|&(job, (submitter, ..))| (submitter, job));
+        self.last_offers =
+            still_waiting.filter_map(|key| Some((key, *self.last_offers.get(&key)?))).collect();
         if waiting.is_empty() {
             return;
         }
-        waiting.sort_by_cached_key(|(_, (.., known))| known.values().sum::<u64>());
+        waiting.sort_by_cached_key(|&(job, (submitter, _, known))| {
+            (self.last_offers.get(&(submitter, job)).copied(), known.values().sum::<u64>())
+        });
         let mut waiting = VecDeque::from(waiting);
         let mut offers = BTreeMap::<(NodeId, JobId), Vec<NodeId>>::new();
         for (&node, runner) in self.runners.iter_mut().filter(|(_, it)| it.idle_beats >= IDLE_AFTER_BEATS) {
@@ -230,6 +237,7 @@ impl Allocator {
                 waiting.push_back(taker);
             }
         }
+        self.last_offers.extend(offers.keys().map(|&key| (key, now)));
         advice.extend(offers.into_iter().map(|((to, job), nodes)| (to, Advice::IdleNodes(job, nodes))));
     }
 }

@@ -217,13 +217,9 @@ impl Thread {
             Step::Publish(pick) => self.publish(self.row.result(pick)?, client, scene.env),
             Step::Load(index) if names_known > 0 => {
                 self.attempt().into_iter().for_each(|attempt| attempt.loaded_names = true);
-                self.hold(
-                    vec![scene.oracle.names[names_known - 1 - index % names_known]],
-                    Cover::Name,
-                    Keep::All,
-                    client,
-                    scene.env,
-                );
+                let result = scene.oracle.names[names_known - 1 - index % names_known];
+                scene.oracle.names_loaded.push((client.id.node, result));
+                self.hold(vec![result], Cover::Name, Keep::All, client, scene.env);
             }
             Step::Cancel { pick, force, recursive } => {
                 let result = self.row.result(pick)?;
