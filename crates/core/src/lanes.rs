@@ -108,6 +108,11 @@ impl Lanes {
         Some(self.attempts.get(&attempt)?.task)
     }
 
+    pub fn follower_of(&self, attempt: AttemptId) -> Option<(AttemptId, ResultId)> {
+        let follower = self.attempts.get(&attempt)?.follower?;
+        Some((follower, self.task_of(follower)?))
+    }
+
     pub fn can_follow(&self, leader: AttemptId, template: &Template) -> bool {
         self.attempts.get(&leader).is_some_and(|placed| {
             let lane = &self.lanes[&placed.lane];

@@ -76,6 +76,10 @@ impl Placement {
         self.outstanding.get(&node)?.task_of(attempt)
     }
 
+    pub fn follower_of(&self, node: NodeId, attempt: AttemptId) -> Option<(AttemptId, ResultId)> {
+        self.outstanding.get(&node)?.follower_of(attempt)
+    }
+
     pub fn on_ended(
         &mut self,
         node: NodeId,

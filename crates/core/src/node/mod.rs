@@ -266,6 +266,11 @@ impl Node {
         self.services.placement.policy.is_avoiding(node)
     }
 
+    /// Whether an attempt of the task has been sent to this node, and has not ended.
+    pub fn has_attempt_of(&self, task: ResultId) -> bool {
+        self.runner.explain(task).next().is_some()
+    }
+
     /// Whether this node keeps free resources from other tasks, for one that needs more.
     pub fn is_saving_up(&self) -> bool {
         self.runner.is_saving_up()

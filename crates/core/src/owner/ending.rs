@@ -61,16 +61,21 @@ pub(super) fn on_ended(
     if let Some(follower) = ended.follower.filter(|_| !can_be_followed) {
         // The followers start again now, not when their attempts end: a failed rebuild that they should
         // inherit may have expired by then.
-        for (attempt, task) in services.placement.void(runner, follower) {
-            if books.tasks.phase(task.seq) == Some(Phase::Placed(runner, attempt)) {
-                starting::restart(books, task.seq);
-            }
-        }
+        restart_followers(books, runner, follower, services);
     }
     books.attempts_outstanding -= 1;
     books.tasks.uncover(seq, &mut books.results, services);
     if let Some(last) = ended.extend.filter(|_| can_be_followed) {
         starting::extend_lane(books, last.seq, services);
+    }
+}
+
+/// Gives up on an attempt that follows another, and on all that follow it in turn.
+fn restart_followers(books: &mut Books, runner: NodeId, first: AttemptId, services: &mut Services) {
+    for (attempt, task) in services.placement.void(runner, first) {
+        if books.tasks.phase(task.seq) == Some(Phase::Placed(runner, attempt)) {
+            starting::restart(books, task.seq);
+        }
     }
 }
 
@@ -228,17 +233,25 @@ pub(super) fn commit(books: &mut Books, seq: Seq, are_kept: bool, services: &mut
 /// Stops the attempts that are still out, and counts the run.
 pub(super) fn end_run(books: &mut Books, seq: Seq, end: RunEnd, services: &mut Services) {
     let task = books.tasks.task(seq);
-    let run = task.run.take().expect("it has a run");
+    let (run, site) = (task.run.take().expect("it has a run"), task.site);
     let (how, failed) = match end {
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),
     };
     for (node, attempt) in run.attempts {
         services.cx.send(node, Message::Stop { attempt, how });
+        // If it has started it may run for long yet, and its follower need not wait for a value that is ready.
+        if let Some((follower, task)) = services.placement.follower_of(node, attempt)
+            && matches!(end, RunEnd::Succeeded)
+            && books.tasks.phase(task.seq) == Some(Phase::Placed(node, follower))
+        {
+            services.cx.send(node, Message::Stop { attempt: follower, how });
+            restart_followers(books, node, follower, services);
+        }
     }
     if !run.is_rebuild {
         books.tally += Tally { finished: 1, rebuilt: 0, failed };
-        *books.sites.progress(task.site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
+        *books.sites.progress(site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
     }
     books.tasks.uncover(seq, &mut books.results, services);
 }

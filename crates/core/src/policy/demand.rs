@@ -54,8 +54,8 @@ pub(super) struct DemandEstimate {
     backlog: Option<(Time, Resources)>,
     /// A lane has ended without running, since the backlog was last noted.
     has_had_lane_back: bool,
-    /// When the head was last told on this connection, and whether it was told of waiting tasks.
-    reported: Option<(Time, bool)>,
+    /// When the head was last told on this connection, and what it was told of waiting tasks.
+    reported: Option<(Time, Option<Resources>)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -198,21 +198,24 @@ impl DemandEstimate {
 
     /// When the next report is due, as things stand.
     pub fn report_due(&self, now: Time) -> Option<Time> {
-        let Some((last, was_waiting)) = self.reported else { return Some(now) };
+        let Some((last, ref was_waiting)) = self.reported else { return Some(now) };
         if self.pools.values().any(PoolDemand::has_doubled) {
             return Some(now);
         }
         let has_changed =
             |parts, least| self.pools.values().any(|demand| demand.has_changed_by(parts, least));
-        if has_changed(4, UNIT) || was_waiting != self.waiting(now).is_some() {
+        if has_changed(4, UNIT) || was_waiting.is_some() != self.waiting(now).is_some() {
             return Some(last + self.interval());
+        }
+        if was_waiting.as_ref() != self.waiting(now) {
+            return Some(last + WAITING_AFTER);
         }
         has_changed(8, UNIT / 8).then(|| last + DRIFT_REPORTS_EVERY)
     }
 
     pub fn take_report(&mut self, now: Time) -> JobDemand {
         let waiting = self.waiting(now).cloned();
-        self.reported = Some((now, waiting.is_some()));
+        self.reported = Some((now, waiting.clone()));
         self.pools.retain(|pool, it| *pool == NodePool::All || it.outstanding.cpu > 0 || it.wanted() > 1);
         self.pools.values_mut().for_each(|demand| demand.reported = demand.wanted());
         let cpu = self.pools.iter().take(POOLS_LIMIT).map(|(pool, it)| (pool.clone(), it.reported)).collect();

@@ -315,8 +315,8 @@ impl Fleet {
         if let Some(node) = self.free_for_wide(request) {
             return Some(node);
         }
-        let mut open =
-            self.ranked(request.job).take_while(|(each, seat)| each.fill == 0 || seat.has_window(request));
+        let mut open = (self.ranked(request.job))
+            .take_while(|(each, seat)| each.fill == 0 || seat.backfill() > 0 || seat.has_window(request));
         match open.find(|(_, seat)| seat.takes(request) && !seat.is_short_of(request)) {
             Some((each, seat)) if !seat.is_slow => Some(each.node),
             slow => self.best_outside(request).or(slow.map(|(each, _)| each.node)),

@@ -19,7 +19,7 @@ use super::seat::{Request, Seat};
 use super::stalls::Stalls;
 use crate::cluster::Suspicion;
 use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
-use crate::timing::TICK;
+use crate::timing::{PING_AFTER, TICK};
 use crate::{
     AllocationUpdate, JobDemand, JobId, Load, NodeId, Outcome, ProcessId, Profile, Resources, Template, Time,
     UNIT,
@@ -286,7 +286,7 @@ impl Scheduler {
     }
 
     pub fn on_load(&mut self, node: NodeId, reported: Load) {
-        self.fleet.update(node, |seat| seat.load = reported);
+        self.fleet.update(node, |seat| seat.on_load(reported));
         if self.fleet.is_contended(node) {
             self.fleet.return_borrowed(node);
         }
@@ -296,10 +296,12 @@ impl Scheduler {
     /// many are silent at once, the fault is not theirs.
     pub fn on_suspected(&mut self, node: NodeId, suspicion: &Suspicion, now: Time) {
         let is_alone = suspicion.suspects().nth(self.fleet.most_laggards()).is_none();
+        // A connection that is reset raises suspicion at once, and is usually made again in a moment.
+        let is_silent = suspicion.silence(node, now) >= PING_AFTER;
         let mut before = None;
         self.fleet.update(node, |seat| {
             seat.is_suspect = true;
-            before = is_alone.then(|| seat.fell_silent.replace(now)).flatten();
+            before = (is_alone && is_silent).then(|| seat.fell_silent.replace(now)).flatten();
         });
         // That reaches back beyond a shunning, during which it is seldom waited for.
         if before.is_some_and(|before| now - before < 2 * SCORE_LASTS) {

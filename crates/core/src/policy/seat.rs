@@ -22,6 +22,8 @@ pub(super) struct Seat {
     cpuless_lanes: u64,
     /// As the runner last reported it.
     pub load: Load,
+    /// How much of the backfill in that report this node has taken since.
+    backfill_taken: u64,
     pub is_suspect: bool,
     /// Its workers die as they start, so it gets only the tasks that no other node could run.
     pub is_broken: bool,
@@ -83,6 +85,7 @@ impl Seat {
             mine: Resources::default(),
             cpuless_lanes: 0,
             load: Load::default(),
+            backfill_taken: 0,
             is_suspect,
             is_broken: false,
             is_stuck: false,
@@ -110,13 +113,25 @@ impl Seat {
         self.mine.cpu += needs.weight();
         self.mine.add_named(needs);
         self.cpuless_lanes += u64::from(needs.cpu == 0);
-        self.load.backfill = self.load.backfill.saturating_sub(needs.cpu);
+        if needs.cpu <= self.backfill() {
+            self.backfill_taken += needs.cpu;
+        }
     }
 
     pub fn remove_lane(&mut self, needs: &Resources) {
         self.mine.cpu -= needs.weight();
         self.mine.subtract_named(needs);
         self.cpuless_lanes -= u64::from(needs.cpu == 0);
+        self.backfill_taken = self.backfill_taken.checked_sub(needs.cpu).unwrap_or(self.backfill_taken);
+    }
+
+    pub fn on_load(&mut self, reported: Load) {
+        (self.load, self.backfill_taken) = (reported, 0);
+    }
+
+    /// The CPU that is free though attempts are queued, because those need more.
+    pub fn backfill(&self) -> u64 {
+        self.load.backfill - self.backfill_taken
     }
 
     /// The CPU that this node's lanes there could use now.
@@ -126,8 +141,10 @@ impl Seat {
 
     /// A lane that is fetching leaves room in the window, but its CPU is spoken for.
     pub fn free_cpu(&self) -> u64 {
-        let wanted = self.mine.cpu.saturating_sub(self.load.blocked) + self.load.others;
-        self.cpus().saturating_sub(wanted).max(self.load.backfill)
+        // Lanes that need no CPU have a weight in the window, but must not hide a free CPU.
+        let cpuless = self.cpuless_lanes * Resources::default().weight();
+        let wanted = self.mine.cpu.saturating_sub(self.load.blocked + cpuless) + self.load.others;
+        self.cpus().saturating_sub(wanted).max(self.backfill())
     }
 
     /// The CPU's worth of this node's lanes that must be waiting there.
@@ -186,6 +203,7 @@ impl Seat {
     pub fn fill(&self) -> u64 {
         match self.active() * 8 / self.share() {
             _ if self.free_cpu() >= UNIT.min(self.cpus()) && !self.is_slow => 0,
+            _ if self.backfill() > 0 && !self.is_slow => 1,
             8.. if self.has_no_backlog() => u64::MAX,
             eighths => 1 + coarsen(eighths),
         }
@@ -206,7 +224,7 @@ impl Seat {
 
     pub fn has_window(&self, request: Request) -> bool {
         let backlog = if self.has_no_backlog() { 0 } else { self.share() * request.backlog_16ths / 16 };
-        let can_backfill = (1..=self.load.backfill).contains(&request.needs.cpu);
+        let can_backfill = (1..=self.backfill()).contains(&request.needs.cpu);
         // Such a task can start though every CPU is busy.
         let needs_no_cpu = request.needs.cpu == 0 && self.cpuless_lanes < self.cpus().div_ceil(UNIT);
         self.active() < self.share() + backlog || can_backfill || needs_no_cpu

@@ -52,14 +52,14 @@ impl Demand {
         Self { cpus, submitters, active: 0, backfill: 0, changed, warned, last_invited, shortages }
     }
 
-    pub fn shift(&mut self, node: NodeId, cpu: u64, from: Activity, to: Activity) {
+    pub fn shift(&mut self, node: NodeId, needs: &Resources, from: Activity, to: Activity) {
         let submitter = self.submitters.entry(node).or_default();
         self.active -= submitter.active;
         if let Some(total) = submitter.account(from) {
-            *total -= cpu;
+            *total -= from.amount(needs);
         }
         if let Some(total) = submitter.account(to) {
-            *total += cpu;
+            *total += to.amount(needs);
         }
         self.active += submitter.active;
         self.changed.insert(node);
@@ -149,6 +149,13 @@ impl Demand {
 
     pub fn len(&self) -> usize {
         self.submitters.len()
+    }
+}
+
+impl Activity {
+    /// A submitter is told of its own attempts in the units of its window, and of others' by the CPU that they need.
+    fn amount(self, needs: &Resources) -> u64 {
+        if self == Self::Active { needs.cpu } else { needs.weight() }
     }
 }
 

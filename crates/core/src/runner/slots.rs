@@ -146,10 +146,10 @@ impl Slots {
     }
 
     pub fn set_activity(&mut self, id: SlotId, activity: Activity) {
-        let slot = self.slot(id);
-        let (before, cpu) = (std::mem::replace(&mut slot.activity, activity), slot.template.needs.weight());
+        let slot = self.all.get_mut(&id).expect("it has not ended");
+        let before = std::mem::replace(&mut slot.activity, activity);
         if before != activity {
-            self.demand.shift(id.submitter, cpu, before, activity);
+            self.demand.shift(id.submitter, &slot.template.needs, before, activity);
         }
     }
 

@@ -88,8 +88,6 @@ struct Fate {
     memory_deaths: u32,
     found_no_room: bool,
     ran_twice_on_a_node: bool,
-    /// Its last attempt was sent to follow another.
-    is_following: bool,
     cancelled: bool,
     cancelled_recursively: bool,
     cancelled_by_force: bool,
@@ -229,7 +227,6 @@ impl Oracle {
         for message in messages {
             if let Message::Run(attempt) = message {
                 self.call(attempt.task).expect("it was submitted").runners.borrow_mut().push(to);
-                self.update(attempt.task, |fate| fate.is_following = attempt.follows.is_some());
             }
         }
     }

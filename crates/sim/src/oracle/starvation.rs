@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{CATCH_UP, HEAD_SILENCE, VERDICT_AFTER};
-use tenure_core::{INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, Time, UNIT};
+use tenure_core::{INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, Seq, Time, UNIT};
 
 use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
@@ -26,6 +26,9 @@ const AVOIDED_FOR: Duration = Duration::from_secs(20);
 
 /// A node on which a job's workers failed to start is tried again after this long.
 const BROKEN_FOR: Duration = Duration::from_secs(30);
+
+/// An owner numbers from here its own copies of the inputs that it has borrowed.
+const FIRST_STAND_IN: Seq = Seq(1 << 63);
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -165,22 +168,26 @@ impl Oracle {
 
         let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();
         let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
-        let mut needed = lenders.into_iter().chain(made_on);
-        let is_its_value = |result| {
+        // An attempt is shelved if any thread of its worker gives up on an owner.
+        let held = call.fate.get().last_ran_on.into_iter().flat_map(|worker| self.holds.ever_by(worker));
+        let mut needed = lenders.into_iter().chain(made_on).chain(held.map(|(result, _)| result.owner.node));
+        let runner_has_just_died =
+            !machines.is_running(runners[0]) && self.history.disturbed_at.get(&runners[0]) > Some(&since);
+        let borrows_input = call.inputs.iter().any(|input| input.owner != call.id.owner);
+        let is_its_value = |result: ResultId| {
             result == call.id.exception()
+                || (borrows_input && result.owner == call.id.owner && result.seq >= FIRST_STAND_IN)
                 || call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result)
         };
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
         let tries_dead_nodes = env.troubles.minority_until() > since
             && call.runners.borrow().iter().filter(|&&node| !machines.is_running(node)).count() > 1;
-        let follows_second_attempt =
-            call.fate.get().is_following && makers.iter().any(|it| it.runners.borrow().len() > 1);
-        let remakes_input = |(worker, &task): (&OwnerId, &ResultId)| {
-            runners.contains(&worker.node) && makers.iter().any(|maker| maker.id == task)
-        };
         Exemption::first_of([
-            (Exemption::TaskAwaitsNode, is_unknown || self.were_out_of_touch(&nodes, env)),
+            (
+                Exemption::TaskAwaitsNode,
+                is_unknown || runner_has_just_died || self.were_out_of_touch(&nodes, env),
+            ),
             (Exemption::TaskAwaitsInput, transfers.has_moved(is_its_value, since, machines)),
             (Exemption::TaskAwaitsDisk, hosts.any(|it| it.disk.busy_at(env.now()) > since)),
             (Exemption::TaskAwaitsWorker, runners.iter().any(has_started_worker)),
@@ -189,7 +196,6 @@ impl Oracle {
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
             (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
-            (Exemption::TaskFollowsAttempt, follows_second_attempt || self.running.iter().any(remakes_input)),
         ])
     }
 
@@ -222,10 +228,12 @@ impl Oracle {
                 > env.ago(WAIT_LIMIT + CATCH_UP + HEAD_SILENCE)
         });
         let is_allocated = machines.get(owner).is_some_and(|it| it.core.may_use(JobId(call.job), idle));
+        let was_sent = machines.running().any(|it| it.core.has_attempt_of(call.id));
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
             (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
             (Exemption::NodeSavesUp, has_saved_up && there.any(|other| !free.can_run(&other.task.needs))),
+            (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, had_no_head && !is_allocated),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
