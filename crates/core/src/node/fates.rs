@@ -11,7 +11,7 @@ use crate::owner::Departure;
 use crate::runner::Doom;
 use crate::{
     Advice, Effect, Exit, FromHead, Incarnation, Member, Message, NodeId, Outcome, Peer, ProcessId,
-    RosterUpdate, Verdict,
+    RosterUpdate, ToHead, Verdict,
 };
 
 impl Node {
@@ -105,7 +105,10 @@ impl Node {
     fn on_advice(&mut self, advice: Advice) {
         let Services { cx, placement, .. } = &mut self.services;
         match advice {
-            Advice::Allocation(update) => placement.policy.on_allocation(update),
+            Advice::Allocation(update) => {
+                let withdrawal = placement.policy.on_allocation(update);
+                cx.effects.extend(withdrawal.map(|it| Effect::ToHead(ToHead::Demand(it))));
+            }
             Advice::IdleNodes(job, nodes) => placement.policy.on_idle_nodes(job, nodes),
             Advice::Weights(weights) => self.runner.set_weights(&weights, cx.now),
         }

@@ -42,6 +42,8 @@ impl Node {
         if is_due && !silent.is_empty() {
             self.parking.sweep_at = cx.now + SWEEP_EVERY;
             store.park_owners(|owner| silent.contains(&owner.node), cx);
+            // They may be waiting for one of those peers, and nobody can read them meanwhile.
+            store.park_unused(self.runner.withheld_outputs().collect(), cx);
             self.owners.park_for(&silent, &mut self.services);
         }
         self.parking.silent = silent;

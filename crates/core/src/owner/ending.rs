@@ -14,10 +14,7 @@ use super::{exceptions, failing, hedging, lineage, securing, starting};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
-use crate::{
-    AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, Progress, Reach, ResultId,
-    Seq, Stop,
-};
+use crate::{AttemptId, Body, Cause, Failure, Message, NodeId, Outcome, Output, Progress, Reach, Seq, Stop};
 
 pub(super) enum RunEnd {
     Succeeded,
@@ -106,7 +103,7 @@ fn on_no_outputs(
 
 /// Tells a runner that an owner has no use for what an attempt made.
 pub(super) fn refuse_outputs(runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
-    for copy in copies(ended.task, outcome) {
+    for copy in outcome.copies(ended.task) {
         cx.send(runner, Message::Free(copy));
     }
     settle(runner, ended.id, outcome.values(ended.task).map(|(_, value)| value), cx);
@@ -258,7 +255,7 @@ pub(super) fn end_run(books: &mut Books, seq: Seq, end: RunEnd, services: &mut S
 
 /// Outputs that are not needed may still be copies of the values that stand.
 fn discard(books: &mut Books, runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
-    for copy in copies(ended.task, outcome) {
+    for copy in outcome.copies(ended.task) {
         books.results.add_copy(copy, runner, cx);
         books.waiters.wake(copy.result.seq);
     }
@@ -285,13 +282,6 @@ fn settle<'a>(
     if outputs.any(|output| !output.inner.is_empty()) {
         cx.send(runner, Message::Settled(attempt));
     }
-}
-
-fn copies(task: ResultId, outcome: &Outcome) -> impl Iterator<Item = CopyId> {
-    outcome.values(task).filter_map(|(result, output)| match output.body {
-        Body::Stored { checksum, .. } => Some(CopyId { result, checksum }),
-        Body::Inline(_) => None,
-    })
 }
 
 pub(super) fn value(output: &Output, runner: NodeId) -> Value {

@@ -77,7 +77,11 @@ pub(super) fn on_setback(
             on_too_late(books, seq, handle, services);
             return None;
         }
-        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::InputMissing => return None,
+        Outcome::InputMissing => {
+            run.times_input_missing = run.times_input_missing.saturating_add(1);
+            return None;
+        }
+        Outcome::Returned { .. } | Outcome::HandedBack => return None,
     };
     *count += 1;
     (*count > limit).then(|| failure(books, seq, runner, cause))

@@ -33,6 +33,9 @@ const FOLLOWER_CANDIDATES: usize = 4;
 /// The inputs of a task with no more than this many are worth making on one node.
 const SMALL_FAN_IN: usize = 4;
 
+/// When runners have failed so often to fetch a task's inputs, the fault may be the runner's, and others are tried in turn.
+const MISSES_BEFORE_MOVING: u8 = 4;
+
 enum Readiness {
     Ready,
     Missing { input: usize },
@@ -177,7 +180,10 @@ pub(super) fn place(books: &mut Books, seq: Seq, best: NodeId, services: &mut Se
     }
     let (bytes, sources) = near(books, seq);
     let task = books.tasks.task(seq);
-    let node = services.placement.policy.choose(best, &task.template, task.store_bytes(), (bytes, &sources));
+    let misses = task.run.as_ref().map_or(0, |run| run.times_input_missing);
+    let takes_turns = task.template.spread || misses >= MISSES_BEFORE_MOVING;
+    let policy = &mut services.placement.policy;
+    let node = policy.choose(best, &task.template, task.store_bytes(), (bytes, &sources), takes_turns);
     send(books, seq, node, None, services);
     extend_lane(books, seq, services);
     for companion in companions(books, seq) {

@@ -74,6 +74,7 @@ pub(super) struct Run {
     pub times_raised: u32,
     pub times_no_room: u32,
     pub times_too_late: u8,
+    pub times_input_missing: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
@@ -275,6 +276,7 @@ impl Tasks {
             times_raised: 0,
             times_no_room: 0,
             times_too_late: 0,
+            times_input_missing: 0,
             is_acknowledged: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),

@@ -82,6 +82,11 @@ pub(super) fn demand_of(pool: NodePool, cpu: u64, lane_us: Option<u64>) -> LaneD
     LaneDemand { pool, cpu, worth: cpu * lane_us.unwrap_or(u64::MAX).min(WORKER_START_US) / WORKER_START_US }
 }
 
+/// Tells the head that this node has stopped submitting for the job.
+pub(super) fn withdrawal(job: JobId) -> JobDemand {
+    JobDemand { job, weight: UNIT, cpu: BTreeMap::new(), waiting: None, previous: Vec::new() }
+}
+
 impl DemandEstimate {
     pub fn new(job: JobId, is_driver: bool, now: Time) -> Self {
         Self {
@@ -178,16 +183,6 @@ impl DemandEstimate {
         !self.is_driver && now - self.last_busy >= WITHDRAW_AFTER
     }
 
-    pub fn withdrawal(&self) -> JobDemand {
-        JobDemand {
-            job: self.job,
-            weight: self.weight,
-            cpu: BTreeMap::new(),
-            waiting: None,
-            previous: Vec::new(),
-        }
-    }
-
     pub fn forget_reported(&mut self) {
         self.reported = None;
     }
@@ -219,7 +214,7 @@ impl DemandEstimate {
         self.pools.retain(|pool, it| *pool == NodePool::All || it.outstanding.cpu > 0 || it.wanted() > 1);
         self.pools.values_mut().for_each(|demand| demand.reported = demand.wanted());
         let cpu = self.pools.iter().take(POOLS_LIMIT).map(|(pool, it)| (pool.clone(), it.reported)).collect();
-        JobDemand { cpu, waiting, ..self.withdrawal() }
+        JobDemand { job: self.job, weight: self.weight, cpu, waiting, previous: Vec::new() }
     }
 
     fn interval(&self) -> Duration {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::absentees::Absentees;
-use super::demand::{DemandEstimate, demand_of};
+use super::demand::{DemandEstimate, demand_of, withdrawal};
 use super::fleet::{Access, Fleet};
 use super::headless::SlowStart;
 use super::paces::{Paces, SCORE_LASTS};
@@ -138,15 +138,17 @@ impl Scheduler {
     }
 
     /// Improves on the node from [`Self::next`], given the size of the task's largest input and the nodes that have it.
+    /// A task that `takes_turns` goes to another node each time, if that has a free CPU.
     pub fn choose(
         &mut self,
         best: NodeId,
         template: &Template,
         store_bytes: u64,
         (bytes, near): (u64, &[NodeId]),
+        takes_turns: bool,
     ) -> NodeId {
         let request = Request { store_bytes, ..self.request(template) };
-        if template.spread {
+        if takes_turns {
             return self.fleet.take_turn(best, request);
         }
         let may_use = |node| bytes >= WORTH_LEAVING_FOR_BYTES || self.fleet.is_in_scope(node, request);
@@ -425,9 +427,12 @@ impl Scheduler {
         self.submitting.insert(job, JobState::new(job, true, now));
     }
 
-    pub fn on_allocation(&mut self, AllocationUpdate { job, is_complete, grants }: AllocationUpdate) {
+    /// Returns a withdrawal if this node has stopped submitting for the job. The first may have been lost with a connection,
+    /// and the head would then go on to send only the changes to an allocation that this node has dropped.
+    pub fn on_allocation(&mut self, update: AllocationUpdate) -> Option<JobDemand> {
+        let AllocationUpdate { job, is_complete, grants } = update;
         if !self.submitting.contains_key(&job) {
-            return;
+            return Some(withdrawal(job));
         }
         let previous = is_complete.then(|| self.fleet.scope(job)).into_iter().flatten();
         let mut changes: BTreeMap<_, _> = previous.map(|(node, _)| (node, 0)).collect();
@@ -435,6 +440,7 @@ impl Scheduler {
         for (node, cpu) in changes {
             self.fleet.set_access(job, node, (cpu > 0).then_some(Access::Allocated(cpu)));
         }
+        None
     }
 
     pub fn on_idle_nodes(&mut self, job: JobId, nodes: Vec<NodeId>) {
@@ -500,7 +506,7 @@ impl Scheduler {
             let is_over = state.outstanding_cpu == 0 && state.demand.is_over(now);
             if is_over {
                 self.fleet.remove_scope(job);
-                report(state.demand.withdrawal());
+                report(withdrawal(job));
             }
             !is_over
         });

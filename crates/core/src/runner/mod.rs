@@ -39,6 +39,7 @@ use halting::Halt;
 use pool::Pool;
 use service::Service;
 pub(crate) use slot::SlotId;
+use slot::Stage;
 use slots::Slots;
 pub(crate) use worker::Doom;
 use worker::State;
@@ -47,8 +48,8 @@ use crate::context::{Services, Signal};
 use crate::store::Unavailable;
 use crate::vocabulary::require;
 use crate::{
-    Attempt, Extent, JobId, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId, Sizes,
-    Template, TemplateId, Time, Usage, Violation,
+    Attempt, CopyId, Extent, JobId, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId,
+    Sizes, Template, TemplateId, Time, Usage, Violation,
 };
 
 #[derive(Clone, Debug)]
@@ -217,6 +218,14 @@ impl Runner {
     /// Whether some outcome has not been sent yet, so that its owner knows nothing of its outputs.
     pub fn is_withholding(&self) -> bool {
         self.slots.withheld > 0
+    }
+
+    pub fn withheld_outputs(&self) -> impl Iterator<Item = CopyId> {
+        let withheld = self.slots.find(|_, slot| slot.has_outcome()).into_iter();
+        withheld.filter_map(|id| self.slots.get(id)).flat_map(|slot| match &slot.stage {
+            Stage::Listing(outcome) => outcome.copies(slot.attempt.task),
+            _ => unreachable!("it has its outcome"),
+        })
     }
 
     /// Whether it keeps free resources from other tasks, for one that needs more.

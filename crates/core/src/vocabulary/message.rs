@@ -255,6 +255,14 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// Those of its values that are in its runner's store.
+    pub(crate) fn copies(&self, task: ResultId) -> impl Iterator<Item = CopyId> {
+        self.values(task).filter_map(|(result, output)| match output.body {
+            Body::Stored { checksum, .. } => Some(CopyId { result, checksum }),
+            Body::Inline(_) => None,
+        })
+    }
+
     /// The values that the attempt made, each with the result that it is for.
     pub(crate) fn values(&self, task: ResultId) -> impl Iterator<Item = (ResultId, &Output)> {
         let (first, values) = match self {
