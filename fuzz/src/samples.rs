@@ -12,6 +12,7 @@ use tenure_link::{PythonVersion, Versions, bulk, control};
 use tenure_node::wire::packets::{Fork, Report};
 
 use crate::{channel, framed, roster_record};
+use tenure_core::{JobId, NodeId, ResultId, Seq, TaskId, TaskSeq};
 
 pub const UP_LINE: &[u8] = br#"["Head",{"pid":7,"start_ticks":9,"boot":"b"}]"#;
 
@@ -20,6 +21,7 @@ const ETCD_ANSWER: &[u8] = br#"{"header":{"revision":"7"},"succeeded":true,"resp
 
 const NODE: NodeId = NodeId(0x1234_5678_9abc);
 const RESULT: ResultId = ResultId { owner: OwnerId { node: NODE, process: ProcessId(3) }, seq: Seq(300) };
+const TASK: TaskId = TaskId::of_first_output(RESULT);
 const COPY: CopyId = CopyId { result: RESULT, checksum: Checksum(u64::MAX) };
 const EXTENT: Extent = Extent { offset: 4096, len: 70_000 };
 
@@ -76,7 +78,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
             "visit",
             vec![b"GET /key/api/logs?job=a%20b HTTP/1.1\r\nAuthorization: Bearer key\r\n\r\n".to_vec()],
         ),
-        ("bulk", vec![framed(&request, &[]), framed(&bulk::Response::Chunk(1), b"bytes")]),
+        ("bulk", vec![framed(&Some(request), &[]), framed(&bulk::Response::Chunk(1), b"bytes")]),
         ("requests", vec![channel(&requests())]),
         ("replies", vec![channel(&replies())]),
         ("packets", vec![encode(&Fork(ProcessId(1))), encode(&ended)]),
@@ -122,7 +124,7 @@ fn member() -> Member {
 fn template() -> Arc<Template> {
     Arc::new(Template {
         id: TemplateId(u128::MAX),
-        job: Arc::new(Job { driver: NODE, weight: UNIT, setup: blob() }),
+        job: Arc::new(Job { id: JobId::of_driver(NODE), weight: UNIT, setup: blob() }),
         name: "task".into(),
         code: blob(),
         returns: 1,
@@ -134,11 +136,11 @@ fn template() -> Arc<Template> {
 }
 
 fn failure() -> Arc<Failure> {
-    Arc::new(Failure::of(RESULT, Cause::Raised { summary: blob(), exception: Some(RESULT.exception()) }))
+    Arc::new(Failure::of(RESULT, Cause::Raised { summary: blob(), exception: Some(TASK.exception()) }))
 }
 
 fn greetings() -> Vec<Vec<u8>> {
-    let control = Purpose::Control { from: peer(), to: peer().incarnation, generation: 1 };
+    let control = Purpose::Control { from: peer(), to: peer().incarnation, generation: 1, is_relayed: false };
     let purposes = [Purpose::Head, control, Purpose::Bulk(NODE), Purpose::Tunnel(peer().address)];
     let answer = framed(&(versions(), greeting::Answer::Err(Rebuff::Dead)), &[]);
     purposes.iter().map(|purpose| framed(&(versions(), purpose), &[])).chain([answer]).collect()
@@ -156,7 +158,8 @@ fn segments(batch: &[u8]) -> Vec<u8> {
 }
 
 fn messages() -> Vec<Message> {
-    let location = Location { job: NODE, copy: COPY, size: 9, sources: vec![NODE; 3].into(), hops: 1 };
+    let location =
+        Location { job: JobId::of_driver(NODE), copy: COPY, size: 9, sources: vec![NODE; 3].into(), hops: 1 };
     let output =
         Output { body: Body::Inline(blob()), digest: Digest(1), opaque_type: None, inner: vec![RESULT] };
     let outcome = Outcome::Returned {
@@ -173,7 +176,7 @@ fn messages() -> Vec<Message> {
         Message::Run(Attempt {
             is_sole_reader: true,
             id: AttemptId(1),
-            task: RESULT,
+            task: TASK,
             template: template().id,
             args: blob(),
             inputs: vec![Input::Inline(blob()), Input::Stored(location), Input::Followed(0)],
@@ -187,14 +190,14 @@ fn messages() -> Vec<Message> {
 
 fn logged() -> Logged {
     let (task, text) = ("f".into(), "one\ntwo\n".into());
-    let printed = Printed { pid: 1, task, id: Some(RESULT), to_stderr: false, to_driver: true, text };
-    Logged { at: Moment(1), job: NodeId(1), printed }
+    let printed = Printed { pid: 1, task, id: Some(TASK), to_stderr: false, to_driver: true, text };
+    Logged { at: Moment(1), job: JobId::of_driver(NodeId(1)), printed }
 }
 
 fn requests() -> Vec<Request> {
     let (template, results) = (template(), vec![RESULT; 2]);
     let call = Call {
-        seq: Seq(1),
+        seq: TaskSeq::of_first_output(Seq(1)),
         template: template.id,
         site: SiteId(1),
         args: blob(),
@@ -220,7 +223,7 @@ fn replies() -> Vec<Reply> {
     let inputs = vec![Argument::View(View::Mapped(EXTENT)), Argument::Previous(0)];
     vec![
         Reply::Define(template()),
-        Reply::Run(Assignment { turn: 1, task: RESULT, template: template().id, args: blob(), inputs }),
+        Reply::Run(Assignment { turn: 1, task: TASK, template: template().id, args: blob(), inputs }),
         Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]) },
         Reply::Got { request: RequestId(2), got: Got::Failed(failure()) },
     ]

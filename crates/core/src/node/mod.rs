@@ -42,7 +42,7 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::{
     CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
-    Remains, ResultId, Sizes, Time, ToHead, Usage,
+    Remains, ResultId, Sizes, TaskId, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -96,9 +96,9 @@ impl Node {
         services.placement.on_joined(id, &Arc::new(profile.clone()), &services.cx);
         let mut owners = Owners::new(id, recipe_budget_bytes);
         if profile.has_driver {
-            owners.open(ProcessId::DRIVER, id);
+            owners.open(ProcessId::DRIVER, JobId::of_driver(id));
             services.processes.open(ProcessId::DRIVER);
-            services.placement.policy.add_driver(JobId(id), now);
+            services.placement.policy.add_driver(JobId::of_driver(id), now);
         }
         Self {
             services,
@@ -257,7 +257,7 @@ impl Node {
     }
 
     /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.
-    pub fn is_pending(&self, task: ResultId) -> bool {
+    pub fn is_pending(&self, task: TaskId) -> bool {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
     }
 
@@ -267,8 +267,8 @@ impl Node {
     }
 
     /// Whether an attempt of the task has been sent to this node, and has not ended.
-    pub fn has_attempt_of(&self, task: ResultId) -> bool {
-        self.runner.explain(task).next().is_some()
+    pub fn has_attempt_of(&self, task: TaskId) -> bool {
+        self.runner.explain(task.first_output()).next().is_some()
     }
 
     /// Whether this node keeps free resources from other tasks, for one that needs more.

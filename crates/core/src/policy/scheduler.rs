@@ -319,7 +319,7 @@ impl Scheduler {
         if self.fleet.has_sound_node_for(&template.needs) {
             WithoutWorkers::TryAnotherNode
         } else if self.absentees.can_run(&template.needs) {
-            WithoutWorkers::Wait { warn_driver: self.absentees.wait(template.job.driver, now) }
+            WithoutWorkers::Wait { warn_driver: self.absentees.wait(template.job.id, now) }
         } else {
             WithoutWorkers::NoBetterNode
         }
@@ -519,7 +519,7 @@ impl Scheduler {
         let there = overloaded.flat_map(|(_, lanes)| lanes.iter().take(LANES_SAMPLED)).map(|it| &it.template);
         let mut backlogs = BTreeMap::<JobId, Resources>::new();
         for Template { job, needs, .. } in here.chain(there).map(Arc::as_ref) {
-            let least = backlogs.entry(job.id()).or_insert_with(|| needs.clone());
+            let least = backlogs.entry(job.id).or_insert_with(|| needs.clone());
             least.cpu = least.cpu.min(needs.cpu);
             least.named.iter_mut().for_each(|(name, amount)| *amount = needs.amount(name).min(*amount));
             least.named.retain(|_, amount| *amount > 0);
@@ -549,7 +549,7 @@ impl Scheduler {
                 && !self.fleet.can_run(&template.needs, is_large)
         });
         let mut stuck: Vec<_> = stuck.map(|task| (task.template.clone(), task.ticket.store_bytes)).collect();
-        stuck.retain(|(template, _)| self.absentees.should_warn(template.job.driver));
+        stuck.retain(|(template, _)| self.absentees.should_warn(template.job.id));
         stuck
     }
 
@@ -564,7 +564,7 @@ impl Scheduler {
     }
 
     fn job(&mut self, template: &Template, now: Time) -> &mut JobState {
-        let job = template.job.id();
+        let job = template.job.id;
         let state = self.submitting.entry(job).or_insert_with(|| JobState::new(job, false, now));
         state.demand.weight = template.job.weight;
         state
@@ -577,7 +577,7 @@ impl Scheduler {
     }
 
     fn uncount(&mut self, lane: &Lane) {
-        let job = self.submitting.get_mut(&lane.template.job.id()).expect("its lane was counted");
+        let job = self.submitting.get_mut(&lane.template.job.id).expect("its lane was counted");
         job.outstanding_cpu -= lane.template.needs.weight();
         lane.demand.iter().for_each(|demand| job.demand.on_lane_ended(demand, lane.ran_us));
     }
@@ -599,7 +599,7 @@ impl Scheduler {
     fn request<'a>(&self, template: &'a Template) -> Request<'a> {
         let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
         Request {
-            job: template.job.id(),
+            job: template.job.id,
             needs: &template.needs,
             backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
             store_bytes: 0,

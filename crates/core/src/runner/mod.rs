@@ -259,13 +259,13 @@ impl Runner {
         self.pool.get(process).is_some_and(|worker| matches!(worker.state, State::Doomed(_)))
     }
 
-    pub fn job_of(&self, process: ProcessId) -> Option<NodeId> {
-        Some(self.pool.get(process)?.job.driver)
+    pub fn job_of(&self, process: ProcessId) -> Option<JobId> {
+        Some(self.pool.get(process)?.job.id)
     }
 
     /// The workers, each with its job.
-    pub fn workers(&self) -> impl Iterator<Item = (ProcessId, NodeId)> {
-        self.pool.iter().map(|worker| (worker.id, worker.job.driver))
+    pub fn workers(&self) -> impl Iterator<Item = (ProcessId, JobId)> {
+        self.pool.iter().map(|worker| (worker.id, worker.job.id))
     }
 
     pub fn report(&self, usage: &mut Usage) {
@@ -277,7 +277,7 @@ impl Runner {
     }
 
     pub fn explain(&self, result: ResultId) -> impl Iterator<Item = String> {
-        let slots = self.slots.find(|_, slot| slot.attempt.task == result).into_iter();
+        let slots = self.slots.find(|_, slot| slot.attempt.task.first_output() == result).into_iter();
         slots
             .filter_map(|id| self.slots.get(id))
             .map(|slot| format!("{:?} is here: {:?}", slot.attempt.id, slot.stage))

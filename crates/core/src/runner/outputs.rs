@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use super::slot::Slot;
 use crate::context::Services;
 use crate::{
-    Body, CopyId, Ending, Extent, INLINE_BYTES, NodeId, Outcome, Output, Payload, ProcessId, Reach, ResultId,
+    Body, CopyId, Ending, Extent, INLINE_BYTES, JobId, Outcome, Output, Payload, ProcessId, Reach, ResultId,
     Sealed, StoreFull,
 };
 
@@ -31,17 +31,18 @@ pub(super) fn store(
     took_us: u32,
     services: &mut Services,
 ) -> Outcome {
-    let (task, job) = (slot.attempt.task, slot.template.job.driver);
+    let (task, job) = (slot.attempt.task, slot.template.job.id);
     match ending {
         Ending::Returned { outputs, loaded_names, ran_us } => {
-            store_all(process, task, job, outputs, services).map_or_else(Outcome::NoRoom, |outputs| {
-                Outcome::Returned {
+            store_all(process, task.first_output(), job, outputs, services).map_or_else(
+                Outcome::NoRoom,
+                |outputs| Outcome::Returned {
                     outputs,
                     reach: if loaded_names { Reach::Names } else { slot.reach },
                     ran_us: ran_us.max(1),
                     took_us: slot.delay_us.map(|delay_us| delay_us.saturating_add(took_us)),
-                }
-            })
+                },
+            )
         }
         Ending::Raised { summary, exception, retry } => {
             // With no room for the exception, its summary is more use to the reader than word of a full store.
@@ -57,7 +58,7 @@ pub(super) fn store(
 fn store_all(
     process: ProcessId,
     first: ResultId,
-    job: NodeId,
+    job: JobId,
     sealed: Vec<Sealed>,
     services: &mut Services,
 ) -> Result<SmallVec<[Output; 1]>, StoreFull> {

@@ -11,8 +11,8 @@ use super::queue::Place;
 use crate::context::Services;
 use crate::vocabulary::require;
 use crate::{
-    Attempt, AttemptId, Body, CopyId, Input, NodeId, Outcome, Output, ProcessId, Reach, ResultId, Template,
-    Time, View, Violation,
+    Attempt, AttemptId, Body, CopyId, Input, NodeId, Outcome, Output, ProcessId, Reach, ResultId, TaskId,
+    Template, Time, View, Violation,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -96,8 +96,7 @@ impl Slot {
     /// A follower is run by its leader's worker, on its leader's resources.
     pub fn check_follower(&self, template: &Template) -> Result<(), Violation> {
         require(self.follower.is_none(), "a second follower of one attempt")?;
-        let is_alike =
-            template.job.driver == self.template.job.driver && template.needs == self.template.needs;
+        let is_alike = template.job.id == self.template.job.id && template.needs == self.template.needs;
         require(is_alike, "a follower of another job, or with other needs")
     }
 
@@ -131,18 +130,17 @@ impl Slot {
     }
 
     /// Takes the leader's outputs as inputs. That fails if one of them has already left the store.
-    pub fn meet(&mut self, leader: ResultId, outputs: &[Output], services: &mut Services) -> Leader {
+    pub fn meet(&mut self, leader: TaskId, outputs: &[Output], services: &mut Services) -> Leader {
         if self.pin_followed(leader, outputs, services).is_some() { Leader::Met } else { Leader::Failed }
     }
 
-    fn pin_followed(&mut self, leader: ResultId, outputs: &[Output], services: &mut Services) -> Option<()> {
+    fn pin_followed(&mut self, leader: TaskId, outputs: &[Output], services: &mut Services) -> Option<()> {
         for (input, view) in self.attempt.inputs.iter().zip(&mut self.views) {
             let &Input::Followed(index) = input else { continue };
             *view = Some(match outputs.get(index as usize)?.body {
                 Body::Inline(ref bytes) => View::Inline(bytes.clone()),
                 Body::Stored { checksum, .. } => {
-                    let copy =
-                        CopyId { result: leader.owner.result(leader.seq.nth(index as usize)), checksum };
+                    let copy = CopyId { result: leader.output(index as usize), checksum };
                     match self.stage {
                         // Its worker goes straight on with the bytes that it has just written, wherever they are.
                         Stage::Assigned(_) => services.store.view_in_place(copy)?,

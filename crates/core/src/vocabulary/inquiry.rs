@@ -9,7 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, Dossier, Moment, Newest, NodeId, OwnerId, Printed, ProcessId, ResultId, Seq, Site, Window,
+    Checksum, Dossier, JobId, Moment, Newest, OwnerId, Printed, ProcessId, ResultId, Seq, Site, TaskId,
+    Window,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +28,7 @@ pub enum Question {
     /// What the node has of a result, given the task and the value that its owner has named.
     Presence {
         result: ResultId,
-        task: ResultId,
+        task: TaskId,
         checksum: Option<Checksum>,
     },
     Uses(ResultId, Cursor),
@@ -37,12 +38,12 @@ pub enum Question {
         rows: u32,
     },
     /// Of one job, or of all.
-    Spans(Option<NodeId>, Window),
+    Spans(Option<JobId>, Window),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogQuery {
-    pub job: Option<NodeId>,
+    pub job: Option<JobId>,
     /// A task's name, or its id.
     pub task: Option<String>,
 }
@@ -150,7 +151,7 @@ pub enum UseKind {
 /// The results that one owner made at one site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stock {
-    pub job: NodeId,
+    pub job: JobId,
     pub owner: OwnerId,
     pub site: Option<Arc<Site>>,
     pub volume: Volume,
@@ -175,9 +176,9 @@ pub struct Volume {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
     /// Of the tasks that its processes have submitted, by job and site.
-    pub submitted: Vec<(NodeId, Option<Arc<Site>>, Progress)>,
+    pub submitted: Vec<(JobId, Option<Arc<Site>>, Progress)>,
     /// Of its workers, by job.
-    pub worked: Vec<(NodeId, Effort)>,
+    pub worked: Vec<(JobId, Effort)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,7 +200,7 @@ pub struct Effort {
 /// One attempt's time on a worker, as the worker's node saw it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
-    pub task: ResultId,
+    pub task: TaskId,
     pub label: Arc<Label>,
     pub process: ProcessId,
     pub began: Moment,
@@ -210,7 +211,7 @@ pub struct Span {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
-    pub job: NodeId,
+    pub job: JobId,
     pub name: String,
 }
 
@@ -235,7 +236,7 @@ pub struct Logs {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Logged {
     pub at: Moment,
-    pub job: NodeId,
+    pub job: JobId,
     pub printed: Printed,
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_core::{OwnerId, ResultId};
+use tenure_core::{OwnerId, ResultId, TaskId};
 
 use super::{Exemption, Oracle};
 use crate::driver_of;
@@ -24,7 +24,7 @@ impl Oracle {
             ensure!(
                 is_allowed,
                 NoFalseDeath,
-                last_task,
+                last_task.map(TaskId::first_output),
                 "{worker:?}, which ran this last, is killed for no reason"
             );
         }
@@ -57,11 +57,11 @@ impl Oracle {
             |process: OwnerId| self.history.is_dead(process) || self.was_outlawed(process, life.born);
         // The node goes by the first task whose end it has not heard of, and the worker may have gone on
         // since.
-        let mut tasks = life.claimed[life.ends_heard..].iter().filter_map(|&task| self.call(task));
+        let mut tasks = life.claimed[life.ends_heard..].iter().filter_map(|&task| self.call_of(task));
         Exemption::first_of([
             (Exemption::KilledForMemory, death == Death::OutOfMemory),
             (Exemption::NodeDeclaredDead, self.history.outlawed_until(worker.node) >= Some(life.born)),
-            (Exemption::DriverGone, is_gone(driver_of(life.job))),
+            (Exemption::DriverGone, is_gone(driver_of(life.job.driver()))),
             (Exemption::ForcedCancel, tasks.clone().any(|call| self.may_be_cancelled_by_force(call))),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])

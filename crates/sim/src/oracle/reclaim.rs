@@ -61,7 +61,7 @@ impl Oracle {
     fn referenced(&mut self, pending: &[Rc<Call>]) -> FxHashSet<ResultId> {
         let ended = std::mem::take(&mut self.ended_since_audit);
         let ran = self.running.values();
-        let tasks = pending.iter().chain(ran.chain(&ended).filter_map(|&task| self.call(task)));
+        let tasks = pending.iter().chain(ran.chain(&ended).filter_map(|&task| self.call_of(task)));
         let of_tasks: Vec<_> = tasks.flat_map(|call| call.handles().chain(call.outputs())).collect();
         let roots = self.holds.held_since(self.audited_at).chain(of_tasks.iter().copied());
         let mut referenced = self.with_all_inside(roots, |result| self.was_owned_at(result, self.audited_at));
@@ -114,10 +114,12 @@ impl Oracle {
             (has_strangers || may_stay && nodes.iter().any(is_dead)) && is_recent(headless_until);
         let awaits_disk =
             copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
+        let owners_disk_failed = env.troubles.end_of(|it| it == Trouble::DiskFailing(result.owner.node));
+        let awaits_pack = copies.is_empty() && is_recent(owners_disk_failed);
         Exemption::first_of([
             (Exemption::ReclaimAwaitsNode, awaits_node),
             (Exemption::ReclaimAwaitsHead, awaits_head),
-            (Exemption::ReclaimAwaitsDisk, awaits_disk),
+            (Exemption::ReclaimAwaitsDisk, awaits_disk || awaits_pack),
             (Exemption::BytesInUse, is_recent(self.garbage[&result].in_use_at)),
         ])
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 use tenure_core::{
-    Blob, Call, Cover, INLINE_BYTES, Job, NodeId, OwnerId, ProcessId, Request, Resources, ResultId, Seq,
-    SiteId, Template, TemplateId, UNIT,
+    Blob, Call, Cover, INLINE_BYTES, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources, ResultId,
+    Seq, SiteId, TaskSeq, Template, TemplateId, UNIT,
 };
 
 use super::{NODES, OWNER};
@@ -43,7 +43,7 @@ impl Caller {
     pub fn call(&mut self, task: Task, needs: Resources, times: u64, loan: Loan) -> (Vec<Request>, Loan) {
         let template = Arc::new(Template {
             id: TemplateId(FxBuildHasher.hash_one((task, &needs)).into()),
-            job: Arc::new(Job { driver: OWNER, weight: UNIT, setup: Blob::default() }),
+            job: Arc::new(Job { id: JobId::of_driver(OWNER), weight: UNIT, setup: Blob::default() }),
             name: format!("{task:?}"),
             code: Blob::default(),
             returns: 1,
@@ -57,7 +57,14 @@ impl Caller {
         let submit = |ResultId { seq, .. }| {
             let (args, carried) = (encode([task as u64, loan.first, loan.count]).into(), loan.of(DRIVER));
             Request::Submit(
-                Call { seq, template: id, site: SiteId::default(), args, inputs: Vec::new(), carried },
+                Call {
+                    seq: TaskSeq::of_first_output(seq),
+                    template: id,
+                    site: SiteId::default(),
+                    args,
+                    inputs: Vec::new(),
+                    carried,
+                },
                 tenure_core::Caller::Task,
             )
         };
