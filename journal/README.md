@@ -61,6 +61,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [simulator](simulator.md) | What it checks, what it excuses, the bugs that it found, and those planted for it. |
 | [exemptions](exemptions.md) | Check reclaiming, waiting and kills while jobs run, and name and count every exception. |
+| [outliers](outliers.md) | The rare timings in which a job was slow or a task waited, and what each showed. |
 | [model-check](model-check.md) | The holding protocol in every interleaving. |
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |

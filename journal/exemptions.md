@@ -63,3 +63,5 @@ the old oracle. Three scripts in `cases/covers.rs` pin it. The kill remains only
   of 1,599 seeds failed, most with no such task left by the end of the poll. So the reason may concern any task of that node.
 - Whether a node is being avoided is the submitter's own word. The oracle bounds only for how long that is believed.
 - Conditions are checked against the faults that were injected, and not against the messages that they really delayed.
+
+Most of these have since been fixed. See [outliers](outliers.md).

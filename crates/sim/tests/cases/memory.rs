@@ -37,9 +37,12 @@ fn a_leak_that_outruns_the_readings_costs_one_worker_and_is_named() {
     // Word of the kernel's kill is slow, so readings are taken while the memory is on its way back.
     let mut script = leaking(20 << 30);
     script.0.pace.channel = std::time::Duration::from_millis(100);
-    script.check(|report| {
+    // Its task can be as slow to reach the worker. If it has not begun by the kill, it rightly runs on another.
+    let named = "error: worker died for memory";
+    script.check_until_seen(named, 1, |report| {
         saw(report, "process: killed by the kernel", 1..=1);
         saw(report, "process: killed for memory", ..1);
-        saw(report, "error: worker died for memory", 1..=1);
+        saw(report, "error", ..=report.coverage.total(named).min(1));
+        saw(report, "task: run again", 0..=0);
     });
 }

@@ -1,0 +1,41 @@
+# Rare timings
+
+Scripted cases run with 12 timings each. Some failed whenever a change shifted the random stream, so we ran them with
+200, and read the story of each failure. We did the same with fresh seeds from 80,000,000. Times are simulated.
+
+## Slow nodes
+
+| Failed | Cause | Change |
+|---|---|---|
+| A very slow CPU, 12 of 200 | When a lane was handed back, the submitter restarted the clock of the lane that it took to be behind it. That one had been running all along. And "the longest attempt ever" included waits for a CPU, which doubled the limit. | The clock starts at the node's last progress, and an attempt counts only while its node ended nothing else. |
+| A node that is silent once, 1 of 200 | A follower's node was named as a tree's first relay, but fetched nothing until its leader ended, or never if it was handed back. Its reader lost a second. | The runner remembers such inputs, and fetches one when it is asked for it. |
+| A very slow link, 1 of 200 | Each download that was left for a rebuilt copy forgot its wait. Every later value on that node then seemed a second away, and not worth making again. | The reader adds up its waits for a source that has delivered nothing. |
+| A heavy tail, 1 of 200 | A worker's first attempt is not timed, so a long one was not known as a precedent. | It counts as a precedent, though not against its node. |
+
+Two ideas lost. Going on to the dearer values of a slow source, instead of stopping at the first, took the worst run only
+from 15.3 s to 14.5 s, and is quadratic. Naming an upstream source in every request to a first relay, as for a hub, is less code.
+But a request that overtakes the relay's task then starts a download too, and the case of crossing trees no longer reached
+its situation in 98 of 100 timings. Fetching every follower's inputs at once was not tried: a running total has 64 in a lane.
+
+The cases of hubs were wrong themselves. The task that was to make the values popular had ended before the readers came, and
+its result cost the driver a connection that the bound omitted.
+
+## Tasks that waited beside an idle CPU
+
+| Cause | Change |
+|---|---|
+| The head offered an idle node to the same submitter every time, and that one had no use for it. | Submitters take turns. |
+| A submitter reported the needs of one waiting task, and never again if they changed. | It reports the least needs, and reports a change within a second. |
+| A task that was recalled again and again was in no queue at some ticks, so its job never counted as waiting. | A hand-back continues the wait. |
+| A withdrawal was lost with the head's connection. The head then sent only changes to an allocation that the node had dropped. | A node answers an allocation that it does not want with a withdrawal. |
+| CPU that was free for backfilling was neither lent nor recalled for, and the submitter's count of it only fell. | It counts as free, and returns when the lane ends. |
+| A task that needs no CPU counted for a twentieth of one, which hid a whole free CPU. | It counts only in the window. |
+| Withheld outcomes filled the window. | They are reported as blocked. `NodeWithholdsOutcomes` is gone. |
+| A follower waited for a second attempt at an input that was ready. | It is placed again. `TaskFollowsAttempt` is gone. |
+| A runner that could not fetch an input was sent the task again and again. | After four misses, nodes take turns. |
+| Two resets of a connection had a node shunned. | Only silence counts. |
+
+`NodeSavesUp` now needs a reservation that is holding. One exception is new, `NodeHasLessThanOneCpu`: a recall does not know
+the sizes of the tasks that it takes back, so recalling for a fraction of a CPU would mostly move tasks that cannot use it.
+
+One seed broke promise 3. With no head, the outputs of a withheld outcome stayed in memory. They now move to disk.
