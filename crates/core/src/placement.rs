@@ -76,6 +76,10 @@ impl Placement {
         self.outstanding.get(&node)?.task_of(attempt)
     }
 
+    pub fn follower_of(&self, node: NodeId, attempt: AttemptId) -> Option<(AttemptId, TaskId)> {
+        self.outstanding.get(&node)?.follower_of(attempt)
+    }
+
     pub fn on_ended(
         &mut self,
         node: NodeId,
@@ -83,15 +87,19 @@ impl Placement {
         outcome: &Outcome,
         now: Time,
     ) -> Option<Ended> {
-        let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
         let lanes = self.outstanding.get_mut(&node)?;
-        let (ended, turn, finished) = lanes.end(attempt, ran_us, now)?;
+        let (ended, turn, finished) = lanes.end(attempt, outcome, now)?;
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
         }
         self.policy.on_attempt_ended(node, turn, outcome, &self.outstanding, now);
         if let Some(lane) = finished {
-            self.policy.on_lane_ended(node, &lane, ran_us > 0, now);
+            self.policy.on_lane_ended(
+                node,
+                &lane,
+                matches!(outcome, Outcome::Returned { ran_us: 1.., .. }),
+                now,
+            );
         }
         Some(ended)
     }
@@ -219,6 +227,10 @@ impl Placement {
         self.policy.review_broken(cx.now);
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
+            cx.send(template.job.id.driver(), Message::Warn(warning));
+        }
+        for (template, size) in self.policy.take_store_warnings() {
+            let warning = Warning::NoStore { task: template.name.clone(), size };
             cx.send(template.job.id.driver(), Message::Warn(warning));
         }
     }

@@ -266,6 +266,16 @@ impl Node {
         self.services.placement.policy.is_avoiding(node)
     }
 
+    /// Whether an attempt of the task has been sent to this node, and has not ended.
+    pub fn has_attempt_of(&self, task: TaskId) -> bool {
+        self.runner.explain(task.first_output()).next().is_some()
+    }
+
+    /// Whether this node keeps free resources from other tasks, for one that needs more.
+    pub fn is_saving_up(&self) -> bool {
+        self.runner.is_saving_up()
+    }
+
     /// Whether that node is among those that this one has been allocated for the job, or has borrowed.
     pub fn may_use(&self, job: JobId, node: NodeId) -> bool {
         self.services.placement.policy.is_in_scope(job, node)

@@ -15,8 +15,7 @@ use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
 use crate::{
-    AttemptId, Body, Cause, CopyId, Failure, Message, NodeId, Outcome, Output, Progress, Reach, Seq, Stop,
-    TaskId, TaskSeq,
+    AttemptId, Body, Cause, Failure, Message, NodeId, Outcome, Output, Progress, Reach, Seq, Stop, TaskSeq,
 };
 
 pub(super) enum RunEnd {
@@ -61,16 +60,21 @@ pub(super) fn on_ended(
     if let Some(follower) = ended.follower.filter(|_| !can_be_followed) {
         // The followers start again now, not when their attempts end: a failed rebuild that they should
         // inherit may have expired by then.
-        for (attempt, task) in services.placement.void(runner, follower) {
-            if books.tasks.phase(task.seq) == Some(Phase::Placed(runner, attempt)) {
-                starting::restart(books, task.seq);
-            }
-        }
+        restart_followers(books, runner, follower, services);
     }
     books.attempts_outstanding -= 1;
     books.tasks.uncover(seq, &mut books.results, services);
     if let Some(last) = ended.extend.filter(|_| can_be_followed) {
         starting::extend_lane(books, last.seq, services);
+    }
+}
+
+/// Gives up on an attempt that follows another, and on all that follow it in turn.
+fn restart_followers(books: &mut Books, runner: NodeId, first: AttemptId, services: &mut Services) {
+    for (attempt, task) in services.placement.void(runner, first) {
+        if books.tasks.phase(task.seq) == Some(Phase::Placed(runner, attempt)) {
+            starting::restart(books, task.seq);
+        }
     }
 }
 
@@ -101,7 +105,7 @@ fn on_no_outputs(
 
 /// Tells a runner that an owner has no use for what an attempt made.
 pub(super) fn refuse_outputs(runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
-    for copy in copies(ended.task, outcome) {
+    for copy in outcome.copies(ended.task) {
         cx.send(runner, Message::Free(copy));
     }
     settle(runner, ended.id, outcome.values(ended.task).map(|(_, value)| value), cx);
@@ -228,24 +232,32 @@ pub(super) fn commit(books: &mut Books, seq: TaskSeq, are_kept: bool, services: 
 /// Stops the attempts that are still out, and counts the run.
 pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &mut Services) {
     let task = books.tasks.task(seq);
-    let run = task.run.take().expect("it has a run");
+    let (run, site) = (task.run.take().expect("it has a run"), task.site);
     let (how, failed) = match end {
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),
     };
     for (node, attempt) in run.attempts {
         services.cx.send(node, Message::Stop { attempt, how });
+        // If it has started it may run for long yet, and its follower need not wait for a value that is ready.
+        if let Some((follower, task)) = services.placement.follower_of(node, attempt)
+            && matches!(end, RunEnd::Succeeded)
+            && books.tasks.phase(task.seq) == Some(Phase::Placed(node, follower))
+        {
+            services.cx.send(node, Message::Stop { attempt: follower, how });
+            restart_followers(books, node, follower, services);
+        }
     }
     if !run.is_rebuild {
         books.tally += Tally { finished: 1, rebuilt: 0, failed };
-        *books.sites.progress(task.site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
+        *books.sites.progress(site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
     }
     books.tasks.uncover(seq, &mut books.results, services);
 }
 
 /// Outputs that are not needed may still be copies of the values that stand.
 fn discard(books: &mut Books, runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
-    for copy in copies(ended.task, outcome) {
+    for copy in outcome.copies(ended.task) {
         books.results.add_copy(copy, runner, cx);
         books.waiters.wake(copy.result.seq);
     }
@@ -272,13 +284,6 @@ fn settle<'a>(
     if outputs.any(|output| !output.inner.is_empty()) {
         cx.send(runner, Message::Settled(attempt));
     }
-}
-
-fn copies(task: TaskId, outcome: &Outcome) -> impl Iterator<Item = CopyId> {
-    outcome.values(task).filter_map(|(result, output)| match output.body {
-        Body::Stored { checksum, .. } => Some(CopyId { result, checksum }),
-        Body::Inline(_) => None,
-    })
 }
 
 pub(super) fn value(output: &Output, runner: NodeId) -> Value {

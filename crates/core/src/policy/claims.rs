@@ -41,13 +41,12 @@ impl Claims {
         &mut claim.demand
     }
 
-    pub fn on_allocation(
-        &self,
-        AllocationUpdate { claim, is_complete, grants }: AllocationUpdate,
-        fleet: &mut Fleet,
-    ) {
+    /// Returns a withdrawal if the claim has been given up. The first may have been lost with a connection, and the
+    /// head would then go on to send only the changes to an allocation that this node has dropped.
+    pub fn on_allocation(&self, update: AllocationUpdate, fleet: &mut Fleet) -> Option<DemandReport> {
+        let AllocationUpdate { claim, is_complete, grants } = update;
         if !self.by_id.contains_key(&claim) {
-            return;
+            return Some(withdrawal(claim));
         }
         let previous = is_complete.then(|| fleet.scope(&claim)).into_iter().flatten();
         let mut changes: BTreeMap<_, _> = previous.map(|(node, _)| (node, 0)).collect();
@@ -55,6 +54,7 @@ impl Claims {
         for (node, share) in changes {
             fleet.set_access(&claim, node, (share > 0).then_some(Access::Allocated(share)));
         }
+        None
     }
 
     pub fn on_idle_nodes(&self, claim: &ClaimId, nodes: Vec<NodeId>, fleet: &mut Fleet) {
@@ -110,11 +110,15 @@ impl Claims {
             let is_over = !is_permanent && demand.idle_for(now) >= WITHDRAW_AFTER;
             if is_over {
                 fleet.remove_scope(id);
-                report(DemandReport { share: 0, ..demand.take_report(id.clone(), now) });
+                report(withdrawal(id.clone()));
             }
             !is_over
         });
     }
+}
+
+fn withdrawal(claim: ClaimId) -> DemandReport {
+    DemandReport { claim, weight: 0, share: 0, cpu: 0, waiting: None, previous: Vec::new() }
 }
 
 impl LocalClaim {

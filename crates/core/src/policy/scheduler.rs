@@ -19,7 +19,7 @@ use super::seat::{Request, Seat};
 use super::stalls::Stalls;
 use crate::cluster::Suspicion;
 use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
-use crate::timing::TICK;
+use crate::timing::{PING_AFTER, TICK};
 use crate::{
     AllocationUpdate, ClaimId, DemandReport, JobId, Load, Map, NodeId, NodePool, Outcome, ProcessId, Profile,
     Resources, Template, Time, UNIT,
@@ -32,15 +32,15 @@ const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 /// A task leaves its job's scope to run beside an input of this size.
 const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
 
-/// So many of the lanes on a node stand for all of them, since a window can be thousands deep.
-const LANES_SAMPLED: usize = 16;
-
 /// A queue is running out when it has no more than this many tasks for each CPU.
 const LAST_ROUNDS: usize = 16;
 
 /// Broken nodes are tried again once none has failed for this long. If each had a clock of its own, a job
 /// whose workers can start nowhere would go round a large cluster for ever.
 const FORGIVE_AFTER: Duration = Duration::from_secs(30);
+
+/// So many of the lanes on a node stand for all of them, since a window can be thousands deep.
+const LANES_SAMPLED: usize = 16;
 
 const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 
@@ -131,16 +131,18 @@ impl Scheduler {
     }
 
     /// Improves on the node from [`Self::next`], given the size of the task's largest input and the nodes that have it.
+    /// A task that `takes_turns` goes to another node each time, if that has a free CPU.
     pub fn choose(
         &mut self,
         best: NodeId,
         template: &Template,
         store_bytes: u64,
         (bytes, near): (u64, &[NodeId]),
+        takes_turns: bool,
     ) -> NodeId {
         let claim = self.claim_of(template);
         let request = Request { store_bytes, ..self.request(template, &claim) };
-        if template.spread {
+        if takes_turns {
             return self.fleet.take_turn(best, request);
         }
         let may_use = |node| bytes >= WORTH_LEAVING_FOR_BYTES || self.fleet.is_in_scope(node, request);
@@ -224,6 +226,9 @@ impl Scheduler {
                         others_are_idle,
                     )
                 });
+                if took_us.is_none() {
+                    self.paces.on_untimed_attempt(node, turn.template, ran_us.into());
+                }
                 self.fleet.on_returned(node, is_slow);
             }
             _ => {}
@@ -279,7 +284,7 @@ impl Scheduler {
     }
 
     pub fn on_load(&mut self, node: NodeId, reported: Load) {
-        self.fleet.update(node, |seat| seat.load = reported);
+        self.fleet.update(node, |seat| seat.on_load(reported));
         if self.fleet.is_contended(node) {
             self.fleet.return_borrowed(node);
         }
@@ -289,10 +294,12 @@ impl Scheduler {
     /// many are silent at once, the fault is not theirs.
     pub fn on_suspected(&mut self, node: NodeId, suspicion: &Suspicion, now: Time) {
         let is_alone = suspicion.suspects().nth(self.fleet.most_laggards()).is_none();
+        // A connection that is reset raises suspicion at once, and is usually made again in a moment.
+        let is_silent = suspicion.silence(node, now) >= PING_AFTER;
         let mut before = None;
         self.fleet.update(node, |seat| {
             seat.is_suspect = true;
-            before = is_alone.then(|| seat.fell_silent.replace(now)).flatten();
+            before = (is_alone && is_silent).then(|| seat.fell_silent.replace(now)).flatten();
         });
         // That reaches back beyond a shunning, during which it is seldom waited for.
         if before.is_some_and(|before| now - before < 2 * SCORE_LASTS) {
@@ -415,8 +422,8 @@ impl Scheduler {
         self.claims.add_driver(job, now);
     }
 
-    pub fn on_allocation(&mut self, update: AllocationUpdate) {
-        self.claims.on_allocation(update, &mut self.fleet);
+    pub fn on_allocation(&mut self, update: AllocationUpdate) -> Option<DemandReport> {
+        self.claims.on_allocation(update, &mut self.fleet)
     }
 
     pub fn on_idle_nodes(&mut self, claim: &ClaimId, nodes: Vec<NodeId>) {
@@ -488,6 +495,20 @@ impl Scheduler {
     pub fn review_ready(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, now: Time) -> Vec<Arc<Template>> {
         self.ready.drop_stale(is_waiting);
         self.ready.take_warnings(now)
+    }
+
+    /// The tasks whose drivers should be warned that only a node which has left has a store of the size that they need.
+    pub fn take_store_warnings(&mut self) -> Vec<(Arc<Template>, u64)> {
+        let firsts = self.ready.queues().map(|(_, queue)| queue.first());
+        let stuck = firsts.filter(|ReadyTask { ticket, template }| {
+            let is_large = |seat: &Seat| seat.profile.store_bytes >= ticket.store_bytes;
+            ticket.store_bytes > 0
+                && self.has_store_for(template, ticket.store_bytes)
+                && !self.fleet.can_run(&template.needs, is_large)
+        });
+        let mut stuck: Vec<_> = stuck.map(|task| (task.template.clone(), task.ticket.store_bytes)).collect();
+        stuck.retain(|(template, _)| self.absentees.should_warn(template.job.id));
+        stuck
     }
 
     pub fn ready_tasks(&self) -> usize {

@@ -146,10 +146,10 @@ impl Slots {
     }
 
     pub fn set_activity(&mut self, id: SlotId, activity: Activity) {
-        let slot = self.slot(id);
-        let (before, cpu) = (std::mem::replace(&mut slot.activity, activity), slot.template.needs.weight());
+        let slot = self.all.get_mut(&id).expect("it has not ended");
+        let before = std::mem::replace(&mut slot.activity, activity);
         if before != activity {
-            self.demand.shift(id.submitter, cpu, before, activity);
+            self.demand.shift(id.submitter, &slot.template.needs, before, activity);
         }
     }
 
@@ -170,11 +170,22 @@ impl Slots {
 
     /// This node is now listed for all that the attempt left held.
     pub fn on_listed(&mut self, id: SlotId, services: &mut Services) {
+        self.set_activity(id, Activity::None);
         let slot = self.all.remove(&id).expect("a slot outlasts its gate");
         self.withheld -= 1;
         let Stage::Listing(outcome) = slot.stage else { unreachable!("{id:?} was not waiting to be listed") };
         if slot.halt != Some(Halt::SubmitterGone) {
             services.cx.send(id.submitter, Message::Ended { attempt: id.attempt, outcome: *outcome });
+        }
+    }
+
+    /// A submitter counts an attempt against its window until it has the outcome, or is told that it uses no CPU.
+    /// Most outcomes are withheld only for a round trip, so that is left for the tick.
+    pub fn report_withheld(&mut self) {
+        if self.withheld > 0 {
+            for id in self.find(|_, slot| slot.has_outcome()) {
+                self.set_activity(id, Activity::Blocked);
+            }
         }
     }
 

@@ -114,10 +114,12 @@ impl Oracle {
             (has_strangers || may_stay && nodes.iter().any(is_dead)) && is_recent(headless_until);
         let awaits_disk =
             copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
+        let owners_disk_failed = env.troubles.end_of(|it| it == Trouble::DiskFailing(result.owner.node));
+        let awaits_pack = copies.is_empty() && is_recent(owners_disk_failed);
         Exemption::first_of([
             (Exemption::ReclaimAwaitsNode, awaits_node),
             (Exemption::ReclaimAwaitsHead, awaits_head),
-            (Exemption::ReclaimAwaitsDisk, awaits_disk),
+            (Exemption::ReclaimAwaitsDisk, awaits_disk || awaits_pack),
             (Exemption::BytesInUse, is_recent(self.garbage[&result].in_use_at)),
         ])
     }
@@ -166,6 +168,9 @@ impl Oracle {
         let sent =
             self.calls.iter().filter(|call| call.runners.borrow().iter().any(|it| silent.contains(it)));
         let had = self.results.keys().copied().filter(was_held).chain(sent.flat_map(|call| call.handles()));
+        let loaded =
+            self.names_loaded.iter().filter(|(by, _)| silent.contains(by)).map(|&(_, result)| result);
+        let had = had.chain(loaded);
         silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
     }
 
