@@ -212,8 +212,7 @@ impl Placement {
             &mut report,
             cx.now,
         );
-        (membership.is_welcomed() && !crate::policy::IS_DECENTRALISED)
-            .then(|| self.policy.report_demand(report, cx.now))?
+        membership.is_welcomed().then(|| self.policy.report_demand(report, cx.now))?
     }
 
     /// Recalls work that has waited while a CPU is free elsewhere. Says when to be called again.

@@ -8,7 +8,6 @@ use std::time::Duration;
 use super::demand::DemandEstimate;
 use super::fleet::{Access, Fleet};
 use super::headless::SlowStart;
-use super::rendezvous::NodeWindow;
 use crate::{AllocationUpdate, ClaimId, DemandReport, Job, JobId, NodeId, NodePool, Resources, Time};
 
 /// A claim that has had no tasks for this long is given up.
@@ -25,7 +24,6 @@ pub(super) struct Claims {
 struct LocalClaim {
     demand: DemandEstimate,
     slow_start: SlowStart,
-    window: NodeWindow,
 }
 
 impl Claims {
@@ -97,9 +95,7 @@ impl Claims {
     ) {
         for (id, claim) in &mut self.by_id {
             claim.demand.note_backlog(backlogs.remove(id), now);
-            if super::IS_DECENTRALISED {
-                claim.window.adjust(id, claim.demand.wanted(), claim.demand.weight, fleet, now);
-            } else if !has_head {
+            if !has_head {
                 claim.grow_without_head(id, fleet, now);
             } else if !claim.demand.has_backlog() {
                 fleet.return_unused(id);
@@ -127,11 +123,7 @@ fn withdrawal(claim: ClaimId) -> DemandReport {
 
 impl LocalClaim {
     fn new(is_driver: bool, now: Time) -> Self {
-        Self {
-            demand: DemandEstimate::new(is_driver, now),
-            slow_start: SlowStart::default(),
-            window: NodeWindow::default(),
-        }
+        Self { demand: DemandEstimate::new(is_driver, now), slow_start: SlowStart::default() }
     }
 
     fn grow_without_head(&mut self, id: &ClaimId, fleet: &mut Fleet, now: Time) {

@@ -195,7 +195,7 @@ impl DemandEstimate {
     }
 
     /// Never zero, so that even an idle job has a node for its next call.
-    pub fn wanted(&self) -> u64 {
+    fn wanted(&self) -> u64 {
         self.peaks[0].max(self.peaks[1]).max(1)
     }
 

@@ -172,16 +172,6 @@ impl Fleet {
         nodes
     }
 
-    pub fn len(&self) -> usize {
-        self.nodes.len()
-    }
-
-    pub fn in_own_order(&self) -> Vec<NodeId> {
-        let mut nodes: Vec<_> = self.nodes.keys().copied().collect();
-        nodes.sort_by_cached_key(|node| self.nodes[node].preference);
-        nodes
-    }
-
     /// The nodes that should be rid of what this node has queued there.
     pub fn leaving(&self) -> &BTreeSet<NodeId> {
         &self.leaving

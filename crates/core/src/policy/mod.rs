@@ -30,14 +30,10 @@ mod paces;
 mod pools;
 mod ready;
 mod recalls;
-mod rendezvous;
 mod scheduler;
 mod seat;
 mod stalls;
 mod trees;
-
-/// Whether jobs size their own sets of nodes, and the head allocates none. It is here to compare the two designs.
-pub(crate) const IS_DECENTRALISED: bool = option_env!("TENURE_DECENTRALISED").is_some();
 
 pub(crate) use allocator::Allocator;
 pub(crate) use hubs::Hubs;
