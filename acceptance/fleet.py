@@ -37,9 +37,12 @@ def main() -> None:
     parser.add_argument("--cpus", type=int, default=1, help="of each node")
     parser.add_argument("--seed", type=int, default=int(time.time()), help="default: new data each time")
     parser.add_argument(
-        "--seconds", type=float, default=20, help="idle, crowd, shares, witness: how long to measure"
+        "--seconds",
+        type=float,
+        default=20,
+        help="idle, crowd, shares, witness, steady, surge: how long to measure",
     )
-    parser.add_argument("--scenarios", type=int, default=6400, help="night: about 27 tasks each")
+    parser.add_argument("--scenarios", type=int, default=6400, help="night, steady: about 27 tasks each")
     parser.add_argument("--task-ms", type=float, default=10, help="night, shares: a task's length")
     parser.add_argument("--largest-mib", type=int, default=200, help="night, spread")
     parser.add_argument(
@@ -47,10 +50,13 @@ def main() -> None:
     )
     parser.add_argument("--answers", type=Path, help="night: a folder in which to keep the expected answers")
     parser.add_argument(
-        "--start-at", type=float, default=0, help="night: wait until this Unix time, to meet a fault"
+        "--start-at",
+        type=float,
+        default=0,
+        help="night, steady, surge: wait until this Unix time, to meet a fault",
     )
-    parser.add_argument("--drivers", type=int, default=300, help="crowd, shares")
-    parser.add_argument("--rate", type=float, default=30_000, help="crowd: tasks a second, in all")
+    parser.add_argument("--drivers", type=int, default=300, help="crowd, shares, steady, surge")
+    parser.add_argument("--rate", type=float, default=30_000, help="crowd, surge: tasks a second, in all")
     parser.add_argument("--results", type=int, default=2_000_000, help="loans")
     options = parser.parse_args()
     if options.list or not options.name:
