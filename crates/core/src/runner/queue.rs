@@ -18,7 +18,7 @@ const ADVANCE_US: u64 = 5_000;
 const QUANTUM_US: u64 = 200_000;
 
 /// How much more CPU time a job of average weight may have had than another, before it must give up a CPU.
-const ALLOWED_LEAD_US: u64 = 100_000;
+const ALLOWED_LEAD_US: u64 = 200_000;
 
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
@@ -127,16 +127,17 @@ impl Queue {
     /// Whether another job should have the next CPU that this one frees.
     ///
     /// Changing a CPU's job leaves it idle for a round trip to the node. So a job may get a little ahead of those that
-    /// are running here too, but not of one that has no CPU at all.
+    /// are running here too, though not of one that has no CPU at all. And only the job that is furthest ahead yields
+    /// at once, since one CPU is usually enough.
     pub fn must_yield(&self, job: JobId, now: Time) -> bool {
-        let own = self.jobs.get(&job);
-        let had = own.map_or(self.floor, |share| share.had_by(now));
-        let is_due = |other: &Share| {
-            let lead = if other.running_cpu > 0 { u128::from(ALLOWED_LEAD_US * UNIT) } else { 0 };
-            other.len > 0 && had >= other.had_by(now) + lead
-        };
-        self.len > own.map_or(0, |share| share.len)
-            && self.jobs.iter().any(|(&id, other)| id != job && is_due(other))
+        let Some(own) = self.jobs.get(&job).filter(|own| own.len < self.len) else { return false };
+        let (had, lead) = (own.had_by(now), u128::from(ALLOWED_LEAD_US * UNIT));
+        let others = || self.jobs.iter().filter(|(id, _)| **id != job).map(|(_, other)| other);
+        let is_furthest_ahead = others().all(|other| other.running_cpu == 0 || other.had_by(now) <= had);
+        let grace = if is_furthest_ahead { 0 } else { lead };
+        let is_due =
+            |other: &Share| had >= other.had_by(now) + grace + if other.running_cpu > 0 { lead } else { 0 };
+        others().any(|other| other.len > 0 && is_due(other))
     }
 
     /// Every attempt with its needs and when it joined, each line from its back.

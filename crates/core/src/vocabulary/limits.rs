@@ -64,8 +64,8 @@ impl Message {
                 Err(Violation("an answer without the value that was asked for"))
             }
             Self::Adopt(location) => location.check_limits(),
-            Self::Load(Load { others, blocked, fetching, .. }) => require(
-                [others, blocked, fetching].into_iter().all(|&amount| amount <= LOAD_LIMIT),
+            Self::Load(Load { others, blocked, fetching, backfill, .. }) => require(
+                [others, blocked, fetching, backfill].into_iter().all(|&amount| amount <= LOAD_LIMIT),
                 "a load out of range",
             ),
             _ => Ok(()),

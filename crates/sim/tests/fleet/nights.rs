@@ -45,6 +45,7 @@ struct Figures {
     workers_started: f64,
     moved_mib: f64,
     head_messages_per_node_s: f64,
+    late_assignments_per_task: f64,
 }
 
 const SMALL: Case = Case {
@@ -62,6 +63,13 @@ const TARGET: Case = Case { jobs: 300, nodes: 2000, scenarios: 110_000, slowdown
 #[test]
 fn what_a_night_costs_a_node_does_not_grow_with_the_number_of_jobs() {
     check(SMALL);
+}
+
+#[test]
+fn jobs_that_share_nodes_seldom_leave_a_worker_waiting() {
+    let figures = measure(Case { jobs: 48, nodes: 8, cpus: 8, scenarios: 8_000, ..SMALL });
+    println!("{figures:.2?}");
+    assert!(figures.late_assignments_per_task < 0.2, "{figures:?}");
 }
 
 #[test]
@@ -144,6 +152,8 @@ fn measure(case: Case) -> Figures {
     let (seconds, nodes) = ((world.now - began).as_secs_f64(), case.nodes as f64);
     Figures {
         share_of_limit: work.as_secs_f64() / nodes / case.cpus as f64 / seconds,
+        late_assignments_per_task: world.tally.late_assignments as f64
+            / world.tally.started.values().sum::<u64>() as f64,
         links: world.tally.links.len() as f64 / nodes,
         workers_started: world.tally.forks as f64 / nodes,
         moved_mib: (world.tally.moved_bytes >> 20) as f64 / nodes,

@@ -45,6 +45,10 @@ impl<P: Program> Worker<P> {
         Self { program: P::new(id), line, turnstile, making, pinned, last_written }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.making.is_none()
+    }
+
     pub fn assign(&mut self, assignment: Assignment) {
         self.line.push_back(assignment);
     }

@@ -48,6 +48,8 @@ pub struct Tally {
     pub links: FxHashSet<(NodeId, NodeId)>,
     pub forks: u64,
     pub moved_bytes: u64,
+    /// Tasks that reached a worker only after it had run out, which leaves a real CPU idle for a round trip.
+    pub late_assignments: u64,
     pub head_messages: u64,
     pub roster_lines: u64,
     pub verdicts: u64,
@@ -303,6 +305,7 @@ impl<P: Program> World<P> {
                 self.after(Duration::ZERO, Step::Finish(OwnerId { node, process }, Some(extent)));
             }
             Effect::Reply(process, Reply::Run(assignment)) => {
+                self.tally.late_assignments += u64::from(self.worker(node, process).is_idle());
                 self.worker(node, process).assign(assignment);
                 self.start_task(OwnerId { node, process });
             }
