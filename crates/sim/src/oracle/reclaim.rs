@@ -149,6 +149,7 @@ impl Oracle {
         let holds = outers.iter().flat_map(|&outer| self.holds.ever_on(outer));
         let holders: FxHashSet<_> = holds.map(|hold| hold.process).collect();
         nodes.extend(holders.iter().map(|holder| holder.node));
+        nodes.extend(self.names_loaded.iter().filter(|(_, name)| outers.contains(name)).map(|&(by, _)| by));
         for call in &self.calls {
             // What a dead owner had borrowed is held until every attempt of its tasks has ended.
             let is_orphan = holders.contains(&call.id.owner) && self.history.is_dead(call.id.owner);
