@@ -54,6 +54,14 @@ fn a_driver_that_is_behind_and_has_no_head_still_gives_up_on_a_dead_owner() {
 }
 
 #[test]
+fn a_driver_that_is_too_far_behind_to_count_silence_still_gives_up_in_time() {
+    reading_from_the_dead()
+        .at(2.0, NO_HEAD)
+        .at(2.0, swamp(DRIVER, 5))
+        .check(|report| saw(report, "error: owner lost", 1..=1));
+}
+
+#[test]
 fn a_driver_that_is_behind_and_has_no_head_asks_a_quiet_owner_before_it_gives_up() {
     let lend = [submit(task_on(1, [sleep(30.0)], value(SMALL, &[])), &[], &[]), publish(0), sleep(40.0)];
     Script::new(1, [sleep(1.0), Step::Load(0), sleep(4.0), get(0), release(0)])
