@@ -73,6 +73,18 @@ def test_runtime_env_sets_variables_for_one_job_only(cluster):
     assert get(read.remote()) is None
 
 
+def test_shutdown_closes_the_store_without_the_garbage_collector(script):
+    driver = script("""
+        import gc, os, tenure
+        gc.disable()
+        tenure.init(num_cpus=1)
+        tenure.shutdown()
+        files = [os.path.realpath(file) for file in os.scandir("/proc/self/fd")]
+        assert not [file for file in files if "tenure-store" in file or "tenure.spill" in file]
+    """)
+    driver.succeed()
+
+
 def test_init_works_again_after_shutdown_and_nothing_piles_up():
     def one_life():
         tenure.init(num_cpus=1)

@@ -106,17 +106,16 @@ class Differences:
 class Mismatches:
     """The driver's side. It mentions each version of a package once, however many nodes have it."""
 
-    def __init__(self, installed: Inventory, is_sent: Callable[[str], bool]) -> None:
+    def __init__(self, installed: Inventory) -> None:
         self._installed = installed.distributions
-        self._is_sent = is_sent
         self._mentioned: set[tuple[str, str]] = set()
 
-    def warning_for(self, key: str) -> str | None:
+    def warning_for(self, key: str, is_sent: Callable[[str], bool]) -> str | None:
         host, interpreter, differences, imported = json.loads(key.removeprefix(REPORT_PREFIX))
         in_use = {
             (name, version)
             for module, (name, version) in differences.items()
-            if (module in imported or module in sys.modules) and not self._is_sent(module)
+            if (module in imported or module in sys.modules) and not is_sent(module)
         }
         if not (new := sorted(in_use - self._mentioned)):
             return None

@@ -37,6 +37,8 @@ current: "Sender | None" = None
 
 
 class Sender:
+    """Keep it out of reference cycles, or its client holds the store open after `shutdown`."""
+
     def __init__(self, client: Client, env: RuntimeEnv, installed: packages.Inventory) -> None:
         self._client = client
         # These names, and the modules in these folders, are left to `runtime_env`.
@@ -49,7 +51,7 @@ class Sender:
         self._names: set[str] = set()
         self._frozen: set[str] = set()
         self._reloads = reloads.Reloads()
-        self._mismatches = packages.Mismatches(installed, self._is_sent)
+        self._mismatches = packages.Mismatches(installed)
         for archive in env.archives():
             self._offer(archive)
         client.offer("names", b"[]")
@@ -153,7 +155,7 @@ class Sender:
         while (key := self._client.next_wanted()) is not None:
             if not key.startswith(packages.REPORT_PREFIX):
                 self._serve_module(key)
-            elif (warning := self._mismatches.warning_for(key)) is not None:
+            elif (warning := self._mismatches.warning_for(key, self._is_sent)) is not None:
                 _warn(warning)
 
     def _serve_module(self, key: str) -> None:
