@@ -124,7 +124,7 @@ def task():
     while not os.path.exists("{damaged}"):
         time.sleep(0.01)
     return vars(desk).setdefault("REMEMBERED", desk.words())
-report(run(task))
+report(run(task, max_retries=0))
 """
     driver = start_job(site, "module", script)
     assert site.watch(started.exists, 60)
@@ -165,10 +165,93 @@ def test_damage_is_repaired_where_the_kernel_refuses_to_watch_files(site):
     assert driver.read() == ["right"] * 3, driver.output()
 
 
-def test_task_that_overwrites_a_sent_file_is_told_so(site):
+READ_WORD = "report(run(lambda: open('desk/word.txt').read() if os.path.exists('desk/word.txt') else None))"
+
+
+@pytest.mark.parametrize(
+    ("change", "after"),
+    [
+        ("open('desk/word.txt', 'a').write('!')", "right!"),
+        ("(open('draft', 'w').write('new'), os.replace('draft', 'desk/word.txt'))", "new"),
+        ("os.remove(os.path.abspath('desk/word.txt'))", None),
+        ("(open('desk/word.txt', 'a').close(), os.system('printf new > desk/word.txt'))", "new"),
+        ("__import__('shutil').rmtree('output')", "right"),
+        ("os.rename('output', 'old')", "right"),
+        ("(os.utime('desk'), __import__('tempfile').TemporaryFile(dir='desk').close())", "right"),
+    ],
+)
+def test_task_may_change_a_data_file_of_its_working_dir_for_its_own_job(site, change, after):
     site.add_nodes()
-    driver = start_job(site, "working_dir", "report(run(lambda: open('desk/word.txt', 'w').close()))")
-    assert driver.read() == "error" and "desk/word.txt was changed" in driver.finish()
+    site.write("home/job/output/day/1.csv")
+    end_worker = "run(os._exit, 1, max_retries=0)"
+    script = f"report(run(lambda: bool([{change}]))); {READ_WORD}; {end_worker}; {READ_WORD}"
+    driver = start_job(site, "working_dir", script)
+    assert [driver.read() for _ in range(3)] == [True, after, after], driver.output()
+    assert "was changed" not in driver.finish()
+    assert start_job(site, "working_dir", READ_WORD).read() == "right"
+
+
+def test_task_that_overwrites_its_jobs_code_is_refused_at_the_open(site):
+    site.add_nodes()
+    driver = start_job(site, "working_dir", "report(run(lambda: open('desk/late.py', 'w').close()))")
+    assert driver.read() == "error"
+    assert "PermissionError" in (output := driver.finish()) and "desk/late.py" in output
+
+
+@pytest.mark.parametrize(
+    ("write", "outcome"),
+    [("open('desk/word.txt', 'w').write('new')", "done"), ("os.system('echo > desk/word.txt')", "named")],
+    ids=["python", "subprocess"],
+)
+def test_tasks_that_overwrite_a_sent_file_cost_others_no_retry_and_no_handle(site, write, outcome):
+    site.add_nodes(cpus=2)
+    script = f"""
+@tenure.remote(max_retries=0)
+def bystander():
+    open("{site.root}/started", "w").close()
+    while not os.path.exists("{site.root}/written"):
+        time.sleep(0.01)
+    return 1
+def write():
+    {write}
+    return "done"
+def outcome_of(ref):
+    try:
+        return tenure.get(ref, timeout=60)
+    except OSError as error:
+        return "named" if "desk/word.txt was changed" in str(error) else str(error)
+handles = tenure.get([tenure.remote(lambda: [tenure.put(5)]).remote() for _ in range(8)])
+waiting = bystander.remote()
+while not os.path.exists("{site.root}/started"):
+    time.sleep(0.01)
+report(outcome_of(tenure.remote(write).remote()))
+open("{site.root}/written", "w").close()
+report([outcome_of(waiting), *(outcome_of(ref) for (ref,) in handles)])
+"""
+    driver = start_job(site, "working_dir", script)
+    assert driver.read() == outcome, driver.output()
+    assert driver.read() == [1] + [5] * 8, driver.output()
+
+
+def test_task_that_writes_nothing_outlasts_more_damage_than_a_suspect_would(site):
+    (node,) = site.add_nodes()
+    runs = site.root / "runs"
+    runs.mkdir()
+    script = f"""
+def task():
+    os.mkdir(run := "{runs}/" + str(len(os.listdir("{runs}"))))
+    while not os.listdir(run):
+        time.sleep(0.01)
+    return open("desk/word.txt").read()
+report(run(task, max_retries=0, timeout=80))
+"""
+    driver = start_job(site, "working_dir", script)
+    for run in range(9):
+        assert site.watch((runs / str(run)).exists, 30), driver.output()
+        if run < 8:
+            DAMAGE["data"](node.folder / "tenure.code")
+        (runs / str(run) / "end").touch()
+    assert driver.read() == "right", driver.output()
 
 
 def test_file_that_a_task_adds_to_its_working_dir_is_seen_by_its_job_alone(site):

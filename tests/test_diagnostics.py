@@ -38,12 +38,32 @@ def test_failure_of_a_task_that_nobody_reads_is_reported(site):
         "read(tenure.remote(lambda: finish(fail.remote()) and None).remote()); time.sleep(2)",
         "finish(tenure.remote(os._exit).options(max_retries=0).remote(1))",
         "list(tenure.as_completed([fail.remote()]))",
+        "kept = tenure.get(tenure.remote(lambda: [fail.remote()]).remote()); finish(*kept)",
     ],
 )
 def test_an_unread_failure_is_reported_once(script, program):
     driver = script(f"{FAILING}\n    {program}")
     driver.succeed()
     assert driver.stderr.count(UNREAD) == 1
+
+
+@pytest.mark.parametrize(
+    ("ending", "reports"),
+    [
+        ("tenure.wait(tenure.get(outer))", 1),
+        ("pass", 1),
+        ("outcome(lambda: tenure.get(tenure.get(outer)))", 0),
+    ],
+)
+def test_a_failed_child_that_the_driver_holds_until_it_leaves_is_reported_unless_read(site, ending, reports):
+    site.add_nodes(2)
+    driver = site.start(f"""
+        fail = tenure.remote(lambda: 1 / 0)
+        outer = tenure.remote(lambda: tenure.wait([fail.remote()])[0]).remote()
+        tenure.wait([outer])
+        {ending}
+        """)
+    assert driver.finish().count(UNREAD) == reports
 
 
 def test_the_failure_of_a_task_whose_handle_was_dropped_is_reported_while_the_job_runs(script):

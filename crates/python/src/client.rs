@@ -2,6 +2,7 @@
 
 use std::os::fd::{IntoRawFd, RawFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
@@ -25,6 +26,9 @@ use crate::template::{Code, Options, Template};
 use crate::value::Encoded;
 use crate::worker::Activity;
 use crate::{errors, insight, reads};
+
+/// How long a driver that is leaving waits for other nodes to report unread failures.
+const LAST_WARNINGS_PATIENCE: Duration = Duration::from_secs(1);
 
 #[pyclass(frozen, module = "tenure._native")]
 pub struct Client {
@@ -93,7 +97,15 @@ impl Client {
 
     fn close(&self, py: Python<'_>) {
         if let Role::Driver(embedded) = &self.role {
-            py.detach(|| embedded.stop());
+            let channel = &self.session.channel;
+            py.detach(|| {
+                if channel.is_open() {
+                    let request = channel.new_request();
+                    channel.post(Request::CollectUnread(request));
+                    drop(channel.receive(Topic::Answer(request), Some(LAST_WARNINGS_PATIENCE)));
+                }
+                embedded.stop();
+            });
         }
     }
 

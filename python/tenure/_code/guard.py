@@ -1,7 +1,8 @@
 """Keeps a worker's unpacked parcels right for as long as it lives.
 
-**A task starts with the files that the driver sent, and its outcome counts only if they stayed so.** The
-kernel says when to look (`FolderWatch`). Source and bytecode are also verified each time that they are read.
+**A task starts with the files that the driver sent, and its outcome counts only if they stayed so**, apart
+from those in the working directory that the job's own tasks have written (`writes`). The kernel says when to
+look (`FolderWatch`). Source and bytecode are also verified each time that they are read.
 """
 
 import contextlib
@@ -17,6 +18,8 @@ from collections.abc import Callable
 from types import CodeType
 from typing import Any, TypeVar
 
+from tenure import _task_errors
+from tenure._code import writes
 from tenure._code.parcels import Parcel
 from tenure._code.unpacked import Unpacked, WorkingDir
 from tenure._native import Client, FolderWatch, checksum
@@ -31,6 +34,8 @@ class Guard:
         self._client = client
         self._copies: list[Unpacked] = []
         self._working_dir: str | None = None
+        self._write_activity: object = None
+        """As it was when the files were last found right."""
         self.watch = FolderWatch(self._on_change)
         sys.path_hooks.insert(0, self._finder_for)
 
@@ -40,6 +45,7 @@ class Guard:
     def enter_working_dir(self, parcel: Parcel, job_key: str) -> str:
         copy = _with_retries(lambda: WorkingDir(parcel, self._client, job_key))
         self._working_dir = self._guard(copy).folder
+        writes.watch(copy.folder, copy.release)
         os.chdir(self._working_dir)
         return self._working_dir
 
@@ -52,6 +58,7 @@ class Guard:
     def _guard(self, copy: Unpacked) -> Unpacked:
         _with_retries(lambda: self._watch(copy))
         self._copies.append(copy)
+        self._write_activity = self._write_activity or writes.write_activity()
         return copy
 
     def _watch(self, copy: Unpacked) -> None:
@@ -59,40 +66,54 @@ class Guard:
         copy.repair()
         copy.changed.clear()
         for folder in copy.folders:
-            self.watch.add(os.path.join(copy.folder, folder))
+            if os.path.isdir(path := os.path.join(copy.folder, folder)):  # A task may have removed it.
+                self.watch.add(path)
         copy.repair()  # The kernel does not report what happened before the watch began.
         if copy.changed:  # A repair may have made new folders, which are not watched.
             raise OSError(f"Something keeps changing the files in {copy.folder}.")
 
-    def _on_change(self, task_was_running: bool, opened: set[str] | None) -> None:
+    def _on_change(self, task_was_running: bool, opened: set[str] | None) -> tuple[bytes, bool] | None:
+        """If the task's outcome must not count: an error that says why, and whether the task is a suspect."""
         if opened is not None and all(copy.is_unchanged(opened) for copy in self._copies):
-            return
+            return None
+        is_suspect = writes.write_activity() != self._write_activity
+        changed = self._repair()
+        if changed and task_was_running:
+            return _report(changed[0]), is_suspect
+        if changed:
+            importlib.invalidate_caches()
+            if self._working_dir is not None and not _has_cwd():
+                os.chdir(self._working_dir)
+        self._write_activity = writes.write_activity()
+        return None
+
+    def _repair(self) -> list[str]:
+        """Returns the files that have not been right all along."""
         changed: list[str] = []
         for copy in self._copies:
             _with_retries(copy.repair)
             if copy.changed:
                 changed += copy.changed
                 _with_retries(functools.partial(self._watch, copy))
-        if not changed:
-            return
-        if task_was_running:
-            print(
-                f"tenure: the job's file {min(changed)} was changed or deleted on {os.uname().nodename} "
-                "while this task ran. It has been restored, and this worker ends. If tasks write to it, have "
-                "them write elsewhere, or leave it out with .gitignore or runtime_env['excludes'].",
-                file=sys.stderr,
-            )
-            # Running the task again here is not enough, since a module may have kept what it read.
-            raise SystemExit(1)
-        importlib.invalidate_caches()
-        if self._working_dir is not None and not _has_cwd():
-            os.chdir(self._working_dir)
+        return sorted(changed)
 
     def _finder_for(self, path: str) -> machinery.FileFinder:
         """A hook for `sys.path_hooks`."""
         if (copy := self._copy_at(path)) is None or not os.path.isdir(path):
             raise ImportError(f"{path} is not a folder of a parcel")
         return _finder(path, copy)
+
+
+def _report(name: str) -> bytes:
+    """Prints what happened, and returns it as the summary of an exception."""
+    text = (
+        f"The job's file {name} was changed or deleted on {os.uname().nodename} while this task ran, so the "
+        "run does not count. The file has been restored. If tasks write to it, have them write elsewhere, or "
+        "leave it out with .gitignore or runtime_env['excludes']. Native code or a subprocess may change a "
+        "file in working_dir if the task first calls open(path, 'a').close()."
+    )
+    print(f"tenure: {text}", file=sys.stderr)
+    return _task_errors.pack(OSError(text))[0]
 
 
 def _with_retries(action: Callable[[], T]) -> T:

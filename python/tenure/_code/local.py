@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import importlib.util
 import json
 import os
 import sys
@@ -13,7 +14,7 @@ from tenure import _native
 from tenure._code import packages
 from tenure._code.parcels import exceeds
 
-_CODE_SUFFIXES = (".py", ".so")
+CODE_SUFFIXES = (".py", ".so")
 _DATA_LIMIT_BYTES = 16 << 20
 
 
@@ -43,13 +44,13 @@ def import_paths() -> list[str]:
 def candidates_in(entry: str) -> set[str]:
     """The top-level modules that may be local because of this entry of `sys.path`. It errs towards more."""
     if not is_local(entry):
-        return _editable_names(entry)
+        return editable_names(entry)
     if os.path.isfile(entry):
         import zipfile
 
         with contextlib.suppress(OSError, zipfile.BadZipFile), zipfile.ZipFile(entry) as archive:
             return module_names(archive.namelist())
-    return (_names_in(entry) - packages.modules_installed_in(entry)) | _editable_names(entry)
+    return (_names_in(entry) - packages.modules_installed_in(entry)) | editable_names(entry)
 
 
 def _names_in(folder: str) -> set[str]:
@@ -58,7 +59,7 @@ def _names_in(folder: str) -> set[str]:
     return set()
 
 
-def _editable_names(folder: str) -> set[str]:
+def editable_names(folder: str) -> set[str]:
     """An editable install may use an import hook, so that its source is on no path. PEP 610 marks it."""
     names = set()
     for distribution in packages.distributions_in(folder):
@@ -79,7 +80,7 @@ def module_names(paths: Iterable[str]) -> set[str]:
     names = {
         head if slash else head.partition(".")[0]
         for head, slash, _ in heads
-        if slash or head.endswith(_CODE_SUFFIXES)
+        if slash or head.endswith(CODE_SUFFIXES)
     }
     return {name for name in names if name.isidentifier()}
 
@@ -95,6 +96,14 @@ def spec_of(name: str) -> ModuleSpec | None:
     return spec if isinstance(spec, ModuleSpec) else None
 
 
+def folder_of_importable(name: str) -> str | None:
+    """The folder of the file that importing this top-level module would run."""
+    with contextlib.suppress(Exception):  # Whatever a finder raises.
+        if (spec := importlib.util.find_spec(name)) is not None and spec.has_location and spec.origin:
+            return os.path.dirname(spec.origin)
+    return None
+
+
 def _attribute(module: str, name: str) -> Any:
     """It does not go through `getattr`, which would load a lazy module."""
     try:
@@ -107,7 +116,7 @@ def locations(spec: ModuleSpec) -> list[str]:
     """The file of a local top-level module, or the local folders of a package that may have others too."""
     if spec.submodule_search_locations is not None:
         paths = list(_attribute(spec.name, "__path__") or spec.submodule_search_locations)
-    elif spec.has_location and spec.origin is not None and spec.origin.endswith(_CODE_SUFFIXES):
+    elif spec.has_location and spec.origin is not None and spec.origin.endswith(CODE_SUFFIXES):
         paths = [spec.origin]
     else:
         return []
@@ -167,7 +176,7 @@ def _code_under(folder: str) -> list[str]:
     found = []
     for parent, folders, names in os.walk(folder, followlinks=True):
         folders[:] = [name for name in folders if "pyvenv.cfg" not in names and _may_be_package(parent, name)]
-        found += [os.path.join(parent, name) for name in names if name.endswith(_CODE_SUFFIXES)]
+        found += [os.path.join(parent, name) for name in names if name.endswith(CODE_SUFFIXES)]
     return [path for path in found if os.path.isfile(path)]
 
 

@@ -5,10 +5,12 @@ manifest is on the disk too, and is verified against the checksum that the drive
 """
 
 import contextlib
+import errno
 import json
 import os
+import threading
 
-from tenure._code import cache, parcels
+from tenure._code import cache, local, parcels
 from tenure._code.cache import Slot
 from tenure._code.parcels import Manifest, Parcel
 from tenure._native import Client, checksum, file_checksum
@@ -135,13 +137,67 @@ class Unpacked:
 
 
 class WorkingDir(Unpacked):
-    """A copy for one job, since its tasks may add files that other jobs must not see.
+    """A copy for one job, since its tasks may add and change files, which other jobs must not see.
 
-    Jobs with the same parcel share its archive, so the node still fetches it once.
+    A file that a task changes is first *released*: a marker in the slot tells all the job's workers here that
+    it is no longer to be verified. Jobs with the same parcel share its archive, so the node fetches it once.
     """
 
     def __init__(self, parcel: Parcel, client: Client, job_key: str) -> None:
+        self._seen_released: set[str] = set()
+        self._unpacking_threads: set[int] = set()
         super().__init__(parcel, client, f"{parcel.digest}_{job_key}")
+
+    def release(self, path: str, is_moved: bool) -> None:
+        """A task is about to change this file or folder. Raises `PermissionError` if that is code."""
+        if threading.get_ident() in self._unpacking_threads:
+            return
+        names = [name for name in (path, f"{path}/") if name in self.manifest]
+        if is_moved and path in self.folders:
+            names = [name for name in self.manifest if name.startswith(f"{path}/")]
+        for name in names:
+            if name.endswith(local.CODE_SUFFIXES):
+                why = (
+                    "A job's code cannot change. If tasks write it, leave it out with runtime_env['excludes']"
+                )
+                raise PermissionError(errno.EACCES, why, name)
+        if not all(map(self._is_right, names)):  # Or the task would build on the damage.
+            self.repair()
+        for name in names:
+            if not self._is_released(name):
+                self.slot.write(self._marker(name), b"")
+
+    def read(self, name: str) -> bytes:
+        if not self._is_released(name):
+            return super().read(name)
+        with open(self._path(name), "rb") as file:
+            return file.read()
+
+    def _marker(self, name: str) -> str:
+        return f"released/{checksum(os.fsencode(name))}"
+
+    def _is_released(self, name: str) -> bool:
+        return os.path.exists(os.path.join(self.slot.path, self._marker(name)))
+
+    def _is_right(self, name: str) -> bool:
+        if name in self._seen_released and self._is_released(name):
+            return True
+        had_changed = name in self.changed
+        is_right = super()._is_right(name)
+        # The marker is written before the change, so it must be looked for after it.
+        if (is_right and name not in self.changed) or not self._is_released(name):
+            return is_right
+        self._seen_released.add(name)
+        if not had_changed:
+            self.changed.discard(name)
+        return True
+
+    def _unpack(self, archive: bytes, names: set[str]) -> None:
+        self._unpacking_threads.add(thread := threading.get_ident())
+        try:
+            super()._unpack(archive, names)
+        finally:
+            self._unpacking_threads.discard(thread)
 
     def _archive(self) -> bytes:
         shared = Slot(f"{self._parcel.digest}_archive", self._parcel.unpacked_bytes)

@@ -75,6 +75,7 @@ impl Happening {
             Outcome::HandedBack => Setback::HandedBack,
             Outcome::InputMissing => Setback::InputMissing,
             Outcome::TooLate(_) => Setback::TooLate,
+            Outcome::FilesChanged(_) => Setback::FilesChanged,
         };
         Self::Setback(node, setback)
     }

@@ -143,6 +143,8 @@ impl Node {
             Message::PrintsReceived { bytes } => {
                 services.prints.on_confirmed(JobId::of_driver(from), bytes, &mut services.cx)
             }
+            Message::ReportUnread => self.on_report_unread(from),
+            Message::UnreadReported => self.on_unread_reported(from),
             Message::Warn(warning) => self.tell_driver(Reply::Warn(warning)),
         }
     }
@@ -235,7 +237,7 @@ impl Node {
         }
     }
 
-    fn tell_driver(&mut self, reply: Reply) {
+    pub(super) fn tell_driver(&mut self, reply: Reply) {
         if self.services.processes.get(ProcessId::DRIVER).is_some() {
             self.services.cx.reply(ProcessId::DRIVER, reply);
         }

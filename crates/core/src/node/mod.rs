@@ -9,11 +9,13 @@
 //! | `fates` | suspicions, verdicts, and deaths of processes |
 //! | `presumption` | reads that give up on an owner without a verdict |
 //! | `parking` | memory that silent peers hold without a verdict |
+//! | `last_warnings` | unread failures, to a driver that is leaving |
 //! | `inquiries` | what people ask |
 
 mod admission;
 mod fates;
 mod inquiries;
+mod last_warnings;
 mod messages;
 mod parking;
 mod presumption;
@@ -73,6 +75,7 @@ pub struct Node {
     bearings: Bearings,
     ticked: Time,
     parking: Parking,
+    last_warnings: Option<last_warnings::LastWarnings>,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     has_had_events: bool,
     is_drained: bool,
@@ -112,6 +115,7 @@ impl Node {
             parking: Parking::default(),
             has_had_events: false,
             is_drained: false,
+            last_warnings: None,
             has_left: false,
         }
     }

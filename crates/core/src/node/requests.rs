@@ -89,6 +89,7 @@ impl Node {
                     }
                 }
             }
+            Request::CollectUnread(request) => self.on_collect_unread(request),
             Request::Stay => self.runner.on_stay(process, &services.cx),
             Request::Want { request, key } => {
                 if let Some(job) = self.runner.job_of(process) {

@@ -13,8 +13,8 @@ use super::{ending, exceptions, securing, starting, unread};
 use crate::context::Services;
 use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
-    CARRIED_BYTES, Cancellation, Cause, Failure, Happening, Message, NodeId, Outcome, ResultId, Seq, Stop,
-    StoreFull, TaskSeq, Time,
+    CARRIED_BYTES, Cancellation, Cause, Failure, FilesChanged, Happening, Message, NodeId, Outcome, ResultId,
+    Seq, Stop, StoreFull, TaskSeq, Time,
 };
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
@@ -25,6 +25,10 @@ const NO_ROOM_RETRIES: u32 = 3;
 
 /// Nor is a worker that dies before it begins. These count only while no sound node is left, or expected back.
 const NO_WORKER_RETRIES: u32 = 3;
+
+/// Nor is a file that changes under it. But a task that makes the change itself must fail in the end.
+const SUSPECT_FILE_RETRIES: u32 = 5;
+const BYSTANDER_FILE_RETRIES: u32 = 100;
 
 /// A handle that is refused this often was not lost in a gap: it is gone.
 const TOO_LATE_LIMIT: u8 = 3;
@@ -72,6 +76,10 @@ pub(super) fn on_setback(
                 books.resting.push(services.cx.now + DISK_REST, seq);
             }
             (Cause::StoreFull(full), &mut run.times_no_room, limit)
+        }
+        Outcome::FilesChanged(FilesChanged { summary, is_suspect }) => {
+            let limit = if is_suspect { SUSPECT_FILE_RETRIES } else { BYSTANDER_FILE_RETRIES };
+            (Cause::Raised { summary, exception: None }, &mut run.times_files_changed, limit.max(max_retries))
         }
         Outcome::TooLate(handle) => {
             on_too_late(books, seq, handle, services);

@@ -111,6 +111,15 @@ impl Owners {
         }
     }
 
+    /// Reports the unread failures of a job's workers.
+    pub fn report_unread(&mut self, job: JobId, services: &mut Services) {
+        for (&process, owner) in &mut self.living {
+            if process != ProcessId::DRIVER && owner.job() == job {
+                owner.report_unread(services);
+            }
+        }
+    }
+
     pub fn close_inherited(&mut self, mut is_over: impl FnMut(&Owner) -> bool, services: &mut Services) {
         let over = self.living.iter().filter(|(_, owner)| owner.is_inherited() && is_over(owner));
         for process in over.map(|(&process, _)| process).collect::<Vec<_>>() {

@@ -126,6 +126,10 @@ impl Owner {
         unread::acknowledge(&mut self.books, seq);
     }
 
+    pub fn report_unread(&mut self, services: &mut Services) {
+        self.books.unread.report_early(self.books.results.job, services);
+    }
+
     pub fn unlist(&mut self, node: NodeId, seq: Seq) {
         self.holders.unlist(node, seq, &mut self.books.results);
     }

@@ -74,6 +74,7 @@ pub(super) struct Run {
     /// The exceptions that were not to be retried. A rebuild tries again all the same.
     pub times_raised: u32,
     pub times_no_room: u32,
+    pub times_files_changed: u32,
     pub times_too_late: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
@@ -275,6 +276,7 @@ impl Tasks {
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,
+            times_files_changed: 0,
             times_too_late: 0,
             is_acknowledged: false,
             attempts: SmallVec::new(),

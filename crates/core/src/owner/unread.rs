@@ -1,7 +1,7 @@
 //! Failures that nobody reads. The job's driver is warned of them, or a job could fail and look like a success.
 //!
 //! A failure passes down to dependent tasks, so many results may carry it. **It is reported once, when the last
-//! of those is released or its owner ends, unless it was acknowledged through any of them.** A `get` that raises
+//! of those is released or its owner or job ends, unless it was acknowledged through any of them.** A `get` that raises
 //! acknowledges all its results, and so does a task that fails on an input: see [`on_inherited`].
 
 use std::collections::BTreeMap;
@@ -38,6 +38,14 @@ impl Unread {
     /// The owner has ended, so nobody can read what is left.
     pub fn report_all(self, job: JobId, services: &mut Services) {
         self.failures.into_values().for_each(|tracked| tracked.report_if_unread(job, services));
+    }
+
+    /// The job is ending, so nobody will read what is left. The results are still held.
+    pub fn report_early(&mut self, job: JobId, services: &mut Services) {
+        for tracked in self.failures.values_mut() {
+            tracked.clone().report_if_unread(job, services);
+            tracked.is_acknowledged = true;
+        }
     }
 
     pub fn len(&self) -> usize {

@@ -29,6 +29,9 @@ impl Runner {
     }
 
     pub fn on_done(&mut self, process: ProcessId, ending: Ending, services: &mut Services) {
+        if matches!(ending, Ending::FilesChanged(_)) {
+            services.cx.signal(Signal::Kill(process, Doom::Stopped));
+        }
         let worker = self.pool.worker(process);
         let (began, is_in_doubt) = (worker.since, !worker.doubts.is_empty());
         let (id, took_us) = worker.finish(ending.followable(), services);

@@ -14,7 +14,7 @@ pub(super) fn discard(process: ProcessId, ending: Ending, services: &mut Service
     let outputs = match ending {
         Ending::Returned { outputs, .. } => outputs,
         Ending::Raised { exception, .. } => exception.into_iter().collect(),
-        Ending::NoRoom(_) | Ending::Abandoned => return,
+        Ending::NoRoom(_) | Ending::Abandoned | Ending::FilesChanged(_) => return,
     };
     for output in outputs {
         if let Payload::Written(extent) = output.payload {
@@ -51,6 +51,7 @@ pub(super) fn store(
         }
         Ending::NoRoom(full) => Outcome::NoRoom(full),
         Ending::Abandoned => Outcome::HandedBack,
+        Ending::FilesChanged(change) => Outcome::FilesChanged(change),
     }
 }
 

@@ -69,7 +69,8 @@ pub(super) enum State {
 pub(crate) enum Doom {
     /// Its job is over, or its node has been declared dead.
     Unwanted,
-    /// Its running task must end. That is no fault of its earlier tasks, so the node inherits its table.
+    /// Its running task must end, or may have read a damaged file. That is no fault of its earlier tasks, so the
+    /// node inherits its table.
     Stopped,
     /// It would have found that this handle had been freed.
     TooLate(ResultId),

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Cancellation, CopyId, Extent, Failure, Job, NodeId, OwnerId, ProcessId, Refusal, RequestId,
-    ResultId, Sealed, Seq, Site, SiteId, StoreFull, TaskId, TaskSeq, Template, TemplateId, View, Warning,
+    Blob, Cancellation, CopyId, Extent, Failure, FilesChanged, Job, NodeId, OwnerId, ProcessId, Refusal,
+    RequestId, ResultId, Sealed, Seq, Site, SiteId, StoreFull, TaskId, TaskSeq, Template, TemplateId, View,
+    Warning,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,6 +79,9 @@ pub enum Request {
     /// A [`View::Spilled`] could not be read, or did not match its checksum. The process then repeats its `Get`, or
     /// abandons its task.
     Unreadable(CopyId),
+    /// The driver is about to leave, and wants the warnings of failures that its job's workers still hold unread.
+    /// Answered by an empty `Waited` after the last, or never if a node is lost meanwhile.
+    CollectUnread(RequestId),
 }
 
 /// Which worker wants a blob, and for which of its requests.
@@ -151,6 +155,9 @@ pub enum Ending {
     NoRoom(StoreFull),
     /// It was interrupted, or it needed an [`Argument::Previous`] that does not exist, or an input was unreadable.
     Abandoned,
+    /// A file that the driver sent changed on this node meanwhile, so what the task made of it does not count.
+    /// The worker may have kept what it read, so it takes no more orders, and waits to be killed.
+    FilesChanged(FilesChanged),
 }
 
 impl Ending {

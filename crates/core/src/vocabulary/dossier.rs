@@ -131,4 +131,5 @@ pub enum Setback {
     HandedBack,
     NodeSilent,
     NodeDead,
+    FilesChanged,
 }

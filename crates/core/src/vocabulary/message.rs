@@ -126,6 +126,9 @@ pub enum Message {
     Warn(Warning),
     /// To these results' owner: somebody has been given an error for them, so their failures need no report.
     Acknowledge(Vec<ResultId>),
+    /// The sender's driver is about to leave, so its job's unread failures are due now. Answered by `UnreadReported`.
+    ReportUnread,
+    UnreadReported,
 }
 
 /// A download whose source is far slower than its reader's other sources.
@@ -252,6 +255,16 @@ pub enum Outcome {
     InputMissing,
     /// Its worker was killed so that it would not see that a handle had been freed.
     TooLate(ResultId),
+    FilesChanged(FilesChanged),
+}
+
+/// A job's files changed on a node while one of its tasks ran there.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FilesChanged {
+    /// An exception that names the file, for the task to fail with if this keeps happening.
+    pub summary: Blob,
+    /// Whether the task may have made the change itself.
+    pub is_suspect: bool,
 }
 
 impl Outcome {

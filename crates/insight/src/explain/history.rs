@@ -59,6 +59,7 @@ fn setback(why: Setback) -> &'static str {
         Setback::NoRoom => "found no room for its value on",
         Setback::InputMissing => "could not fetch an input to",
         Setback::TooLate => "was given a handle that had been freed, on",
+        Setback::FilesChanged => "a file of its job changed while it ran on",
         Setback::HandedBack => "handed back unfinished by",
         Setback::NodeSilent => "taken back, for the silence of",
         Setback::NodeDead => "an attempt was lost with",

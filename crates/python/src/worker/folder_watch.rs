@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use pyo3::prelude::*;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io;
+use tenure_core::FilesChanged;
 
 const MAX_EVENTS: usize = 16_384;
 
@@ -40,7 +41,7 @@ pub struct FolderWatch {
 #[pymethods]
 impl FolderWatch {
     /// `on_change` is told whether a task was running meanwhile, and the names of the files to look at, or
-    /// `None` for all. If it raises, the worker ends.
+    /// `None` for all. If the task's outcome must not count, it returns the fields of a [`FilesChanged`].
     #[new]
     fn new(on_change: Py<PyAny>) -> Self {
         Self { on_change, inotify: OnceLock::new(), is_incomplete: false.into() }
@@ -58,20 +59,22 @@ impl FolderWatch {
 
 impl FolderWatch {
     pub fn check_before_task(&self, py: Python<'_>) -> PyResult<()> {
-        self.check(py, false)
+        self.check(py, false).map(drop)
     }
 
-    pub fn check_after_task(&self, py: Python<'_>) -> PyResult<()> {
+    pub fn check_after_task(&self, py: Python<'_>) -> PyResult<Option<FilesChanged>> {
         self.check(py, true)
     }
 
-    fn check(&self, py: Python<'_>, task_was_running: bool) -> PyResult<()> {
+    fn check(&self, py: Python<'_>, task_was_running: bool) -> PyResult<Option<FilesChanged>> {
         let opened = match self.take_events() {
-            Events::Opened(names) if names.is_empty() => return Ok(()),
+            Events::Opened(names) if names.is_empty() => return Ok(None),
             Events::Opened(names) => Some(names),
             Events::AnyChange => None,
         };
-        self.on_change.call1(py, (task_was_running, opened)).map(drop)
+        let change: Option<(Vec<u8>, bool)> =
+            self.on_change.call1(py, (task_was_running, opened))?.extract(py)?;
+        Ok(change.map(|(summary, is_suspect)| FilesChanged { summary: summary[..].into(), is_suspect }))
     }
 
     fn take_events(&self) -> Events {

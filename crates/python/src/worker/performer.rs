@@ -14,6 +14,7 @@ use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Request, St
 use super::FolderWatch;
 use super::function::{Function, LargeFunctions};
 use crate::arguments::{self, Decoded};
+use crate::channel::{Channel, Topic};
 use crate::client::Client;
 use crate::errors;
 use crate::handle::ObjectRef;
@@ -43,7 +44,7 @@ impl<'a> Performer<'a> {
         Self { client, files, previous: None, large_functions: LargeFunctions::default() }
     }
 
-    /// Leaves the channel corked. An error ends the worker: the task called exit, or its files went wrong.
+    /// Leaves the channel corked. An error ends the worker: the task called exit, or its files cannot be repaired.
     pub fn run(&mut self, py: Python<'_>, function: &mut Function, assignment: Assignment) -> PyResult<()> {
         let Client { session, activity, .. } = self.client;
         let Assignment { turn, task, args, inputs, .. } = assignment;
@@ -61,9 +62,7 @@ impl<'a> Performer<'a> {
         let outcome = loaded
             .and_then(|(callable, inputs)| execute(session, function, callable, &args, inputs, &mut litter));
         let ran_us = began.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
-        if session.channel.is_open() {
-            self.files.check_after_task(py)?;
-        }
+        let files_changed = if session.channel.is_open() { self.files.check_after_task(py)? } else { None };
         let ran = activity.end();
         if !session.channel.is_open() {
             // The task forked, and this is the child returning from it.
@@ -74,6 +73,11 @@ impl<'a> Performer<'a> {
         session.channel.cork();
         for printed in activity.unfinished_lines(task, &function.template.name) {
             session.channel.post(Request::Print(printed));
+        }
+        if let Some(change) = files_changed {
+            drop((outcome, litter));
+            session.channel.post(Request::Done(Ending::FilesChanged(change)));
+            return py.detach(|| await_kill(&session.channel));
         }
         let send = |unsent: Unsent| {
             let (sealed, handles) = unsent.send();
@@ -123,6 +127,13 @@ impl<'a> Performer<'a> {
             let views = outputs.iter().zip(results).map(|(output, result)| output.view(result)).collect();
             self.previous = Some(Previous { turn, views });
         }
+    }
+}
+
+/// A worker that exited by itself would take its results with it. The node inherits them if it does the killing.
+fn await_kill(channel: &Channel) -> PyResult<()> {
+    loop {
+        channel.receive(Topic::Orders, None)?;
     }
 }
 

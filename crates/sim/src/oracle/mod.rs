@@ -268,7 +268,7 @@ impl Oracle {
                 self.call_of(task).expect("it ran").raised_after_being_told.borrow_mut().push(told);
             }
             Ending::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
-            Ending::Returned { .. } | Ending::Abandoned => {}
+            Ending::Returned { .. } | Ending::Abandoned | Ending::FilesChanged(_) => {}
         }
     }
 

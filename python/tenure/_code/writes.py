@@ -1,0 +1,60 @@
+"""Tells a task's own writes to its working directory from damage, by an audit hook.
+
+Python raises its audit events before the system call, so a file is released before anybody sees it change.
+Native code and subprocesses raise none. Their writes count as damage: see `write_activity` for the blame.
+"""
+
+import contextlib
+import os
+import resource
+import sys
+from collections.abc import Callable
+from typing import Any
+
+# For each event, the positions among its arguments of each path that it changes, and of that path's `dir_fd`.
+_CHANGED_PATHS: dict[str, list[tuple[int, int | None]]] = {
+    "open": [(0, None)],
+    "os.chmod": [(0, 2)],
+    "os.chown": [(0, 3)],
+    "os.link": [(0, 2)],
+    "os.remove": [(0, 1)],
+    "os.rename": [(0, 2), (1, 3)],
+    "os.rmdir": [(0, 1)],
+    "os.truncate": [(0, None)],
+    "os.utime": [(0, 3)],
+}
+_WRITING_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
+
+
+def watch(folder: str, before_change: Callable[[str, bool], None]) -> None:
+    """Calls `before_change` with a relative path whenever Python code is about to change it in the folder.
+
+    The second argument says whether it is being moved, which for a folder changes all that is inside.
+    """
+    prefix = os.path.join(os.path.realpath(folder), "")
+
+    def on_audit_event(event: str, args: tuple[Any, ...]) -> None:
+        if event not in _CHANGED_PATHS or (event == "open" and not args[2] & _WRITING_FLAGS):
+            return
+        for path, dir_fd in _CHANGED_PATHS[event]:
+            real = _real_path(args[path], None if dir_fd is None else args[dir_fd])
+            if real.startswith(prefix):
+                before_change(real.removeprefix(prefix), event == "os.rename")
+
+    sys.addaudithook(on_audit_event)
+
+
+def _real_path(path: Any, dir_fd: int | None) -> str:
+    """Empty for a descriptor, whose file was released when it was opened, and for what is no valid path."""
+    with contextlib.suppress(OSError, TypeError, ValueError):
+        base = "" if dir_fd is None or dir_fd < 0 else f"/proc/self/fd/{dir_fd}"
+        return os.path.realpath(os.path.join(base, os.fsdecode(path)))
+    return ""
+
+
+def write_activity() -> object:
+    """A value that stays equal for as long as this process writes to no file and runs no subprocess."""
+    with contextlib.suppress(OSError), open("/proc/self/io") as counters:
+        writes = [line for line in counters if line.startswith("syscw")]
+        return writes, resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+    return object()
