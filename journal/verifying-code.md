@@ -35,9 +35,27 @@ jobs, some of the 22,000 to 31,000 tasks of a job returned an empty read, in six
 truncation only once it is complete, and a whole task fits in between. A worker now also looks at each file that
 has been opened.
 
-A cleaner cannot be told from a task that overwrites a sent file, so such a task now fails, with a message that
-says why. Files that tasks add are allowed, so each job has its own copy of its working directory. Jobs share the
-archive, and a node still fetches it once.
+Files that tasks add are allowed, so each job has its own copy of its working directory. Jobs share the archive,
+and a node still fetches it once.
+
+## A task that writes to a sent file
+
+At first a task's write counted as damage, and the worker simply exited. In ordinary use that was wrong three times
+over: tasks that never touched the file used up their retries, the handles that their workers owned were lost, and
+no error named the file. Only the last option was built.
+
+| Option | Against it |
+|---|---|
+| Make the files read-only | Root ignores that, and `shutil.copy` passes the mode on. |
+| Take a file with a new modification time for a task's | Another program's write would be trusted. |
+| A copy for each worker | Up to 500 MiB each, and a node's workers would not see each other's files. |
+| An audit hook releases a file just before Python changes it | It cannot see native code or subprocesses. |
+
+For what is left, the worker ends its task with `Ending::FilesChanged`, and the node kills it and inherits its results.
+The owner counts these apart from `max_retries`. There must be a limit, or a task that makes the change would run for
+ever. With a single limit, a long task beside several such writers would reach it too. So the worker says whether it has
+made a `write` call or run a subprocess since its files were last found right, and the limit is low only then. That
+guess decides only when to give up, never whether a value counts.
 
 ## Versions of installed packages
 
@@ -50,11 +68,17 @@ A job could send the new version, but a rebuild would then need to know which ve
 warns instead. It compares a file with what it sent only after Python has looked for that module or `%autoreload`
 has run, so an edit alone gives no warning.
 
+Comparing by path missed a second module of the same name, so modules are now compared by name. And an edit between
+an import and the first task was found only from Python's bytecode file, which `PYTHONDONTWRITEBYTECODE` turns off.
+A finder now records the checksum of each local file as it is imported.
+
 ## Limits
 
 - Data files and native libraries are verified when a worker first uses their parcel, and after any change that
   the kernel reports. A disk that later returns other bytes with no write is noticed only for Python source.
 - The kernel reports a deletion just after it takes effect. A task that misses the file and ends in that instant
   is not caught.
+- Damage that one worker repairs goes unnoticed by another if a task releases the same file before that one looks.
+- A task that writes other files is a suspect, so it can fail beside tasks that keep overwriting a sent file natively.
 - The rule for network file systems has not been tried on one.
 - A package without a metadata folder has no version to compare.

@@ -1,5 +1,6 @@
 """Tasks run the code that their driver has, or the user is told that they do not."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -302,13 +303,110 @@ def test_reload_is_reported_to_a_function_that_was_sent_before(site, runtime_env
     assert driver.finish().count("pricing has been reloaded") == 1
 
 
-def test_edit_between_the_drivers_import_and_its_first_task_is_reported(site, monkeypatch):
-    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+@pytest.mark.parametrize("no_bytecode", ["", "1"])
+@pytest.mark.parametrize("init", ["", "tenure.init()"])
+def test_edit_between_the_drivers_import_and_its_first_task_is_reported(site, monkeypatch, no_bytecode, init):
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", no_bytecode)
     site.write("home/job/pricing.py", OLD)
     site.add_nodes()
     driver = site.start(f"""
+        {init}
         import pricing
         with open("pricing.py", "w") as file: file.write({NEW + " # edited"!r})
         report(run(pricing.version))
         """)
     assert_right_or_told(driver, "pricing has been edited", right="old")
+
+
+LOADERS = """
+        import importlib, importlib.util
+        def by_path(folder):
+            sys.modules.pop("pricing", None)
+            sys.path.insert(0, os.path.abspath(folder))
+            return importlib.import_module("pricing")
+        def by_spec(folder):
+            spec = importlib.util.spec_from_file_location("pricing", os.path.abspath(folder + "/pricing.py"))
+            sys.modules["pricing"] = module = importlib.util.module_from_spec(spec)
+            spec.loader.exec_module(module)
+            return module
+"""
+
+
+@pytest.mark.parametrize("load", ["by_path", "by_spec"])
+@pytest.mark.parametrize("call", ["run({}.version)", "tenure.get(apply.remote({}.version))"])
+def test_second_module_of_the_same_name_is_reported(site, load, call):
+    site.write("home/job/a/pricing.py", OLD)
+    site.write("home/job/b/pricing.py", NEW)
+    site.add_nodes()
+    driver = site.start(f"""{LOADERS}
+        apply = tenure.remote(lambda function: function())
+        for _ in range(2):
+            assert {call.format(f"{load}('a')")} == "old"
+        report({call.format(f"{load}('b')")})
+        """)
+    assert_right_or_told(driver, "b/pricing.py in this driver")
+    assert driver.output().count("The module pricing") == 1
+
+
+def test_each_job_of_one_driver_is_warned(site):
+    site.write("home/job/a/pricing.py", OLD)
+    site.write("home/job/b/pricing.py", NEW)
+    site.add_nodes()
+    driver = site.start(f"""{LOADERS}
+        for _ in range(2):
+            run(by_spec("a").version)
+            run(by_spec("b").version)
+            tenure.shutdown()
+        """)
+    assert driver.finish().count("The module pricing") == 2
+
+
+@pytest.mark.parametrize("runtime_env", [{"working_dir": "."}, {"py_modules": ["pricing.py"]}], ids=str)
+@pytest.mark.parametrize("imported", ["", "import pricing"])
+def test_runtime_env_that_hides_the_drivers_module_is_reported(site, runtime_env, imported):
+    site.write("home/job/pricing.py", OLD)
+    site.write("home/next/pricing.py", NEW)
+    site.add_nodes()
+    driver = site.start(f"""
+        tenure.init(runtime_env={runtime_env})
+        sys.path.insert(0, "{site.root}/home/next")
+        {imported}
+        report(run(lambda: __import__("pricing").version()))
+        """)
+    assert_right_or_told(driver, "next/pricing.py in this driver")
+
+
+def test_edit_of_package_data_is_reported(site):
+    code = (
+        "import importlib.resources as r\ndef rates(): return (r.files('curves') / 'rates.csv').read_text()"
+    )
+    site.write("home/job/curves/__init__.py", code)
+    site.write("home/job/curves/rates.csv", "old")
+    site.add_nodes()
+    driver = site.start("""
+        import curves
+        run(curves.rates)
+        with open("curves/rates.csv", "w") as file: file.write("new")
+        report(run(curves.rates))
+        """)
+    assert_right_or_told(driver, "rates.csv has changed")
+
+
+@pytest.mark.parametrize("is_editable", [True, False])
+def test_subprocess_of_a_task_imports_the_drivers_module_and_not_the_nodes(site, is_editable):
+    site.write("node/site-packages/risklib/__init__.py", OLD)
+    site.write("home/lib/risklib/__init__.py", NEW)
+    if is_editable:
+        origin = {"url": f"file://{site.root}/home/lib", "dir_info": {"editable": True}}
+        site.write("driver/site-packages/risklib-2.dist-info/direct_url.json", json.dumps(origin))
+    site.add_nodes()
+    driver = site.start(f"""
+        import subprocess
+        sys.path.append("{site.root}/home/lib")
+        def task():
+            {"pass" if is_editable else "import risklib"}
+            command = [sys.executable, "-c", "import risklib; print(risklib.version(), end='')"]
+            return subprocess.check_output(command, text=True)
+        report(run(task))
+        """)
+    assert driver.read() == "new", driver.output()

@@ -7,7 +7,7 @@ import threading
 from collections.abc import Mapping
 
 from tenure import _companions, _lacking, _output
-from tenure._code import packages, sender
+from tenure._code import imports, packages, sender
 from tenure._native import Client
 from tenure._options import check_amount, check_resources
 from tenure._runtime_env import RuntimeEnv
@@ -188,3 +188,4 @@ os.register_at_fork(
     before=_before_fork, after_in_parent=_after_fork_in_parent, after_in_child=_after_fork_in_child
 )
 atexit.register(shutdown)
+imports.start_recording()

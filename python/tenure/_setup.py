@@ -11,9 +11,9 @@ import sys
 from importlib.machinery import PathFinder
 from typing import NamedTuple
 
-from tenure._code import folders, local, packages, parcels
+from tenure._code import folders, imports, local, packages, parcels
 from tenure._code.guard import Guard
-from tenure._code.importer import Importer
+from tenure._code.importer import Importer, add_to_python_path
 from tenure._code.parcels import Parcel
 from tenure._native import Client, FolderWatch
 from tenure._runtime_env import RuntimeEnv
@@ -33,6 +33,8 @@ class Setup(NamedTuple):
     """Each with its `folders.identity`. Those that are relative are within the working directory."""
     replaced_modules: list[str]
     """Modules that a worker may have preloaded, and of which the job has its own."""
+    editable_modules: dict[str, str | None]
+    """The driver's editable installs, each with the `folders.identity` of its source."""
     packages_checksum: str
     env_vars: dict[str, str]
     log_to_driver: bool
@@ -53,6 +55,7 @@ class Setup(NamedTuple):
             folder=folder,
             import_paths=[(env.within_working_dir(path) or path, folders.identity(path)) for path in paths],
             replaced_modules=_replaced_modules(env),
+            editable_modules=_editable_modules(env),
             packages_checksum=installed.checksum(),
             env_vars=env.env_vars,
             log_to_driver=log_to_driver,
@@ -76,6 +79,7 @@ class Setup(NamedTuple):
 
     def apply(self, client: Client) -> FolderWatch:
         """Prepares a worker, and returns the watch on the files that it is sent."""
+        imports.stop_recording()
         parcels.load_unpacker()
         differences = packages.Differences(client, self.packages_checksum)
         guard = Guard(client)
@@ -88,18 +92,28 @@ class Setup(NamedTuple):
                 if os.stat(self.folder[0]).st_uid == self.folder[1]:  # Anybody might have made it here.
                     os.chdir(self.folder[0])
         if sent:
-            os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [*sent, os.environ.get("PYTHONPATH")]))
+            add_to_python_path(sent)
+        # Before the driver's paths are added, since a subprocess does not have those.
+        for name, identity in self.editable_modules.items():
+            importer.prefer_drivers(name, identity)
+        fetched = [entry for entry in sys.path if guard.is_sent(entry)]
         paths = [
             os.path.abspath(path)
             for path, identity in self.import_paths
             if not os.path.isabs(path) or folders.is_same(path, identity)
         ]
-        sys.path[:] = dict.fromkeys([*sent, *paths, *sys.path])
+        sys.path[:] = dict.fromkeys([*fetched, *sent, *paths, *sys.path])
         if self.replaced_modules:
             for name in [name for name in sys.modules if name.partition(".")[0] in self.replaced_modules]:
                 del sys.modules[name]
         sys.meta_path.insert(0, importer)
         return guard.watch
+
+
+def _editable_modules(env: RuntimeEnv) -> dict[str, str | None]:
+    names = set().union(*map(local.editable_names, local.search_path())) - env.module_names() - {"tenure"}
+    found = {name: local.folder_of_importable(name) for name in sorted(names)}
+    return {name: folders.identity(path) for name, path in found.items() if path and local.is_local(path)}
 
 
 def _replaced_modules(env: RuntimeEnv) -> list[str]:

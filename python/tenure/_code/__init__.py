@@ -7,10 +7,12 @@
 | `packages` | both | Installed packages, and the warning that a node has other versions |
 | `local` | the driver | Which modules are the user's own, and which files they have |
 | `sender` | the driver | Freezes those modules, and offers them to the job's workers |
+| `imports` | the driver | What each local file contained when it was imported |
 | `reloads` | the driver | Warns when the driver runs another version of a module than it sent |
 | `cache` | a worker | Space for parcels on the node's disk |
 | `unpacked` | a worker | One parcel's files there, verified and repaired |
 | `guard` | a worker | Keeps those files right while the worker lives |
+| `writes` | a worker | Tells a task's own writes from damage |
 | `importer` | a worker | Imports a module from its parcel |
 
 **A job has one version of each module.** The driver packs it once, and never sends another.

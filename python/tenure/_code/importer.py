@@ -40,6 +40,12 @@ class Importer:
         self._py_module_names |= local.module_names(name for name in copy.manifest if name.endswith(".py"))
         return copy.folder
 
+    def prefer_drivers(self, name: str, drivers_identity: str | None) -> None:
+        """Fetches a module now if the node has another copy, which a subprocess would otherwise import."""
+        folder = local.folder_of_importable(name)
+        if folder is not None and not folders.is_same(folder, drivers_identity):
+            self._fetch(name)
+
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
@@ -90,6 +96,7 @@ class Importer:
         self._places[name] = _Place(here, original if is_shared else None)
         # Namespace packages look there for their parts, and so do the children of `multiprocessing`.
         sys.path.insert(0, here)
+        add_to_python_path([here])
 
     def _import_path_of(self, parcel: Parcel) -> str:
         """A full disk must fail no task, so then it is the archive, in memory."""
@@ -99,6 +106,11 @@ class Importer:
             with open(os.memfd_create("tenure-parcel"), "wb", closefd=False) as archive:
                 archive.write(parcel.fetch(self._client))
                 return f"/proc/{os.getpid()}/fd/{archive.fileno()}"
+
+
+def add_to_python_path(entries: list[str]) -> None:
+    """So that a task's subprocesses find these first."""
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [*entries, os.environ.get("PYTHONPATH")]))
 
 
 def _point_at_original(spec: ModuleSpec, place: _Place) -> None:

@@ -39,8 +39,8 @@ class Archive:
         self._data = data
         manifest, unpacked_bytes = describe(data)
         self.names = list(manifest)
-        self.checksums = {path: manifest[name][0] for name, path in sources.items() if name in manifest}
-        """What each of this machine's files contained when it was packed."""
+        self.sources = sources
+        self.checksums = {name: checksum for name, (checksum, _) in manifest.items()}
         self.parcel = Parcel(
             digest_of(data),
             -(-len(data) // _PIECE_BYTES),

@@ -1,30 +1,52 @@
 """Warns when the driver runs another version of a module than the one that its tasks get.
 
-Editing a file is harmless until the driver loads it. So a module is compared with what was sent only after
-it may have been loaded: when Python has looked for it, or when IPython's `%autoreload` has had its turn.
+**Modules are compared by name**, since that is all that a pickle has of them. Editing a file is harmless
+until the driver loads it, so a module is compared with what was sent only after it may have been loaded: when
+it is new in `sys.modules`, when Python has looked for it, or when IPython's `%autoreload` has had its turn.
 """
 
 import contextlib
+import operator
 import os
-import struct
 import sys
-from collections.abc import Iterator, Mapping
+import time
+from collections.abc import Iterator
 from importlib.machinery import ModuleSpec
-from typing import Any
+from typing import Any, NamedTuple
 
-from tenure._code import local
+from tenure._code import imports, local
+from tenure._code.parcels import Archive
 from tenure._native import file_checksum
 
 suspects: set[str] = set()
 """The modules to compare. Every submission asks whether there are any."""
 
 _AUTORELOAD = "IPython.extensions.autoreload"
+_RESTART = "Call tenure.shutdown() and tenure.init() to run the new one."
+# After a look at the data files, the next waits this many times as long as that one took.
+_DATA_REST_FACTOR = 20
+
+
+class _Sent(NamedTuple):
+    checksum: str
+    path: str | None
+    """Where it was read from, unless that was an archive."""
 
 
 class Reloads:
     def __init__(self) -> None:
-        self._sent: dict[str, str] = {}
-        """The checksum that each file was sent with, until the user has been warned of it."""
+        self._modules: dict[str, _Sent] = {}
+        self._files: dict[str, str] = {}
+        """Their checksums. A file in a folder of the working directory may be imported under any name."""
+        self._compared: dict[str, object] = {}
+        """The sent modules, as they were in `sys.modules` when they were last compared."""
+        self._top_level: dict[str, object] = {}
+        """A few of those, which are looked at for every value that is pickled."""
+        self._mentioned: set[str] = set()
+        """Top-level names. One warning is enough for a package."""
+        self._data: dict[str, tuple[str, object]] = {}
+        """For each file of package data: its module, and its status when it was last found as it was sent."""
+        self._data_due = 0.0
         self._shell: Any = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
         sys.meta_path.insert(0, self)
         if self._shell is not None:
@@ -37,8 +59,19 @@ class Reloads:
                 self._shell.events.unregister("pre_run_cell", self._before_cell)
         suspects.clear()
 
-    def note_sent(self, checksums: Mapping[str, str]) -> None:
-        self._sent |= checksums
+    def note_sent(self, archive: Archive) -> None:
+        """Tasks take a module from the last archive that has it."""
+        for member, checksum in archive.checksums.items():
+            if (path := archive.sources.get(member)) is not None:
+                self._files[path] = checksum
+            if member.endswith(".py"):
+                name = member.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
+                self._modules[name] = _Sent(checksum, path)
+
+    def watch_data(self, module: str, archive: Archive) -> None:
+        """Unlike code, data needs no reload to take effect in the driver."""
+        paths = (path for path in archive.sources.values() if not path.endswith(local.CODE_SUFFIXES))
+        self._data |= dict.fromkeys(paths, (module, None))
 
     def find_spec(self, name: str, path: object, target: object = None) -> None:
         """Leaves the finding to the others. `importlib.reload` calls it too."""
@@ -49,30 +82,67 @@ class Reloads:
         if _AUTORELOAD in sys.modules:
             suspects.update(sys.modules.copy())
 
+    def is_any_replaced(self) -> bool:
+        """A program can put another module in `sys.modules` without a search, as with `module_from_spec`."""
+        compared = self._top_level
+        return any(map(operator.is_not, map(sys.modules.get, compared), compared.values()))
+
     def warnings(self) -> Iterator[str]:
-        """Compares the suspects."""
+        compared = self._compared
+        suspects.update(name for name, module in compared.items() if sys.modules.get(name) is not module)
         while suspects:
-            spec = local.spec_of(name := suspects.pop())
-            path = None if spec is None else spec.origin
-            if path in self._sent and file_checksum(path) not in (self._sent[path], None):
-                del self._sent[path]
+            if (spec := local.spec_of(name := suspects.pop())) is not None:
+                if spec.origin in self._files:
+                    self._modules.setdefault(name, _Sent(self._files[spec.origin], spec.origin))
+                yield from self.compare(name, spec)
+            if name in self._modules:
+                compared[name] = sys.modules.get(name)
+        # It is replaced rather than changed, since other threads read it without the sender's lock.
+        self._top_level = {name: module for name, module in compared.items() if "." not in name}
+        if self._data and (start := time.monotonic()) >= self._data_due:
+            yield from self._compare_data()
+            self._data_due = start + _DATA_REST_FACTOR * (time.monotonic() - start)
+
+    def compare(self, name: str, spec: ModuleSpec) -> Iterator[str]:
+        """A warning, if the driver has or would get other code under this name than its tasks."""
+        sent, top = self._modules.get(name), name.partition(".")[0]
+        if sent is None or top in self._mentioned or (checksum := file_checksum(spec.origin or "")) is None:
+            return
+        if checksum == sent.checksum:
+            if name not in sys.modules or _AUTORELOAD in sys.modules:
+                return
+            if not imports.was_edited_since_import(spec, checksum):
+                return
+            what = (
+                "has been edited since this driver imported it, and tasks get the edited version. Reload it, "
+                "so that both run the same code."
+            )
+        elif spec.origin == sent.path:
+            what = f"has been reloaded or changed, but a job's tasks keep its first version. {_RESTART}"
+        else:
+            what = (
+                f"is {spec.origin} in this driver, but its tasks run {sent.path or 'the one in an archive'}, "
+                "which differs. A job has one module of each name: the first that was sent, and runtime_env "
+                "comes first. Give the two different names, or use a job for each."
+            )
+        self._mentioned.add(top)
+        yield f"The module {name} {what}"
+
+    def _compare_data(self) -> Iterator[str]:
+        for path, (module, status) in list(self._data.items()):
+            if path not in self._data or (now := _status(path)) in (status, None):
+                continue
+            self._data[path] = module, now
+            if file_checksum(path) not in (self._files[path], None):
+                self._data = {other: entry for other, entry in self._data.items() if entry[0] != module}
                 yield (
-                    f"The module {name} has been reloaded or changed, but a job's tasks keep its first "
-                    "version. Call tenure.shutdown() and tenure.init() to run the new one."
+                    f"{path} has changed since it was sent with the module {module}. Tasks read its first "
+                    f"version, except through __file__ on a node that shares that folder. {_RESTART}"
                 )
 
-    def is_newer_than_loaded(self, spec: ModuleSpec) -> bool:
-        """Whether this module's file was sent, and had been edited since the driver imported it."""
-        return spec.origin in self._sent and _was_edited_since_import(spec)
 
-
-def _was_edited_since_import(spec: ModuleSpec) -> bool:
-    """Whether the source no longer matches the bytecode that Python wrote or checked at the import."""
-    if spec.origin is None or spec.cached is None or sys.dont_write_bytecode or _AUTORELOAD in sys.modules:
-        return False
-    with contextlib.suppress(OSError, struct.error), open(spec.cached, "rb") as bytecode:
-        flags, *compiled_from = struct.unpack("<4x3I", bytecode.read(16))
-        source = os.stat(spec.origin)
-        is_current = compiled_from == [int(source.st_mtime) & 0xFFFFFFFF, source.st_size & 0xFFFFFFFF]
-        return flags == 0 and not is_current and os.access(os.path.dirname(spec.cached), os.W_OK)
-    return False
+def _status(path: str) -> object:
+    with contextlib.suppress(OSError):
+        status = os.stat(path)
+        return status.st_ino, status.st_size, status.st_ctime_ns
+    return None

@@ -19,7 +19,7 @@ import os
 import sys
 import threading
 import warnings
-from importlib.machinery import ModuleSpec
+from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
 from tenure._code import folders, local, packages, reloads
@@ -52,7 +52,7 @@ class Sender:
         self._frozen: set[str] = set()
         self._reloads = reloads.Reloads()
         self._mismatches = packages.Mismatches(installed)
-        for archive in env.archives():
+        for archive in reversed(env.archives()):
             self._offer(archive)
         client.offer("names", b"[]")
         client.offer("packages", installed.encode())
@@ -67,7 +67,7 @@ class Sender:
 
     def note_value(self) -> None:
         """A value has been pickled. There may be a million, so this is quick."""
-        if len(sys.modules) != self._module_count:
+        if len(sys.modules) != self._module_count or self._reloads.is_any_replaced():
             self.note_function()
 
     def note_function(self) -> None:
@@ -90,7 +90,7 @@ class Sender:
 
     def _offer(self, archive: Archive) -> None:
         archive.offer(self._client)
-        self._reloads.note_sent(archive.checksums)
+        self._reloads.note_sent(archive)
 
     def _list_folders(self) -> None:
         entries = []
@@ -99,8 +99,17 @@ class Sender:
                 entries.append((entry, os.stat(entry).st_mtime_ns))
         for entry, _ in set(entries).difference(self._listed):
             if entry not in self._folders_sent:
-                self._names |= local.candidates_in(entry) - self._names_sent
+                candidates = local.candidates_in(entry)
+                self._names |= candidates - self._names_sent
+                self._warn_if_hidden(candidates & self._names_sent - _NEVER_SENT)
         self._listed = entries
+
+    def _warn_if_hidden(self, names: set[str]) -> None:
+        """`runtime_env` wins in tasks, even if the driver would import another module of the name."""
+        for name in names - sys.modules.keys():
+            if (spec := PathFinder.find_spec(name)) is not None and local.locations(spec):
+                for warning in self._reloads.compare(name, spec):
+                    _warn(warning)
 
     def _freeze_imported(self) -> None:
         new = sys.modules.copy().keys() - self._seen
@@ -109,12 +118,7 @@ class Sender:
         for name, spec in specs.items():
             if "." not in name and spec.name == name:
                 self._freeze(name, spec)
-        for name, spec in specs.items():
-            if self._reloads.is_newer_than_loaded(spec):
-                _warn(
-                    f"The module {name} has been edited since this driver imported it, and tasks get the "
-                    "edited version. Reload it, so that both run the same code."
-                )
+        reloads.suspects.update(specs)
 
     def _freeze(self, name: str, spec: ModuleSpec) -> None:
         if self._is_sent(name):
@@ -128,6 +132,7 @@ class Sender:
             return
         archive, location = packed
         self._offer(archive)
+        self._reloads.watch_data(name, archive)
         answer = [archive.parcel, location, folders.identity(os.path.dirname(location))]
         self._client.offer(f"module/{name}", json.dumps(answer).encode())
         self._frozen.add(name)
@@ -180,6 +185,7 @@ def _check_size(files: dict[str, str]) -> None:
 def _warn(text: str) -> None:
     """A filter may turn a warning into an exception, which on the sender's thread nobody would see."""
     try:
-        warnings.warn(text, stacklevel=1)
+        # Unlike `warn`, this does not hide a warning because an earlier job was given the same one.
+        warnings.warn_explicit(text, UserWarning, "tenure", 0, module=__name__)
     except UserWarning:
         print(text, file=sys.stderr)
