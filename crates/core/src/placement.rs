@@ -76,6 +76,10 @@ impl Placement {
         self.outstanding.get(&node)?.task_of(attempt)
     }
 
+    pub fn follower_of(&self, node: NodeId, attempt: AttemptId) -> Option<(AttemptId, TaskId)> {
+        self.outstanding.get(&node)?.follower_of(attempt)
+    }
+
     pub fn on_ended(
         &mut self,
         node: NodeId,
@@ -83,15 +87,19 @@ impl Placement {
         outcome: &Outcome,
         now: Time,
     ) -> Option<Ended> {
-        let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
         let lanes = self.outstanding.get_mut(&node)?;
-        let (ended, turn, finished) = lanes.end(attempt, ran_us, now)?;
+        let (ended, turn, finished) = lanes.end(attempt, outcome, now)?;
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
         }
         self.policy.on_attempt_ended(node, turn, outcome, &self.outstanding, now);
         if let Some(lane) = finished {
-            self.policy.on_lane_ended(node, &lane, ran_us > 0);
+            self.policy.on_lane_ended(
+                node,
+                &lane,
+                matches!(outcome, Outcome::Returned { ran_us: 1.., .. }),
+                now,
+            );
         }
         Some(ended)
     }
@@ -173,11 +181,11 @@ impl Placement {
     }
 
     /// Forgets a node, and returns the attempts that it will never end.
-    pub fn on_lost(&mut self, node: NodeId) -> Vec<Ended> {
+    pub fn on_lost(&mut self, node: NodeId, now: Time) -> Vec<Ended> {
         self.defined.remove(&node);
         self.draining.remove(&node);
         let lanes = self.outstanding.remove(&node).unwrap_or_default();
-        self.policy.on_lost(node, &lanes);
+        self.policy.on_lost(node, &lanes, now);
         let ended = |(id, task)| Ended { id, task, is_void: true, follower: None, extend: None };
         lanes.attempts().into_iter().map(ended).collect()
     }
@@ -198,8 +206,12 @@ impl Placement {
     /// Says when to be called again.
     pub fn report_demand(&mut self, membership: &Membership, cx: &mut Context) -> Option<Time> {
         let mut report = |demand| cx.effects.push(Effect::ToHead(ToHead::Demand(demand)));
-        self.policy.review_jobs(&self.outstanding, membership.expects_verdicts(cx.now), &mut report, cx.now);
-        self.policy.update_demand(cx.now);
+        self.policy.update_demand(
+            &self.outstanding,
+            membership.expects_verdicts(cx.now),
+            &mut report,
+            cx.now,
+        );
         membership.is_welcomed().then(|| self.policy.report_demand(report, cx.now))?
     }
 
@@ -215,6 +227,10 @@ impl Placement {
         self.policy.review_broken(cx.now);
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
+            cx.send(template.job.id.driver(), Message::Warn(warning));
+        }
+        for (template, size) in self.policy.take_store_warnings() {
+            let warning = Warning::NoStore { task: template.name.clone(), size };
             cx.send(template.job.id.driver(), Message::Warn(warning));
         }
     }

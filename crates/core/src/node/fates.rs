@@ -11,7 +11,7 @@ use crate::owner::Departure;
 use crate::runner::Doom;
 use crate::{
     Advice, Effect, Exit, FromHead, Incarnation, JobId, Member, Message, NodeId, Outcome, Peer, ProcessId,
-    RosterUpdate, Verdict,
+    RosterUpdate, ToHead, Verdict,
 };
 
 impl Node {
@@ -105,8 +105,11 @@ impl Node {
     fn on_advice(&mut self, advice: Advice) {
         let Services { cx, placement, .. } = &mut self.services;
         match advice {
-            Advice::Allocation(update) => placement.policy.on_allocation(update),
-            Advice::IdleNodes(job, nodes) => placement.policy.on_idle_nodes(job, nodes),
+            Advice::Allocation(update) => {
+                let withdrawal = placement.policy.on_allocation(update);
+                cx.effects.extend(withdrawal.map(|it| Effect::ToHead(ToHead::Demand(it))));
+            }
+            Advice::IdleNodes(claim, nodes) => placement.policy.on_idle_nodes(&claim, nodes),
             Advice::Weights(weights) => self.runner.set_weights(&weights, cx.now),
         }
     }
@@ -211,7 +214,7 @@ impl Node {
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
         self.owners.on_lost(node, departure, services);
-        for ended in services.placement.on_lost(node) {
+        for ended in services.placement.on_lost(node, services.cx.now) {
             self.owners.prolong_cover(ended.task, services);
             self.owners.on_ended(node, ended, Outcome::HandedBack, services);
         }

@@ -214,7 +214,7 @@ impl Node {
 
     pub fn usage(&self) -> Usage {
         let (mut usage, tally) = (self.services.store.usage(), self.owners.tally());
-        self.runner.report(&mut usage);
+        self.runner.report(&mut usage, self.services.cx.now);
         usage.messages_total = self.services.cx.messages_total;
         usage.draining = self.runner.is_draining().then(|| Remains {
             tasks: self.runner.attempts() as u64,
@@ -268,6 +268,16 @@ impl Node {
     /// Whether this node takes that one for slow or unreliable, and so sends it little work.
     pub fn is_avoiding(&self, node: NodeId) -> bool {
         self.services.placement.policy.is_avoiding(node)
+    }
+
+    /// Whether an attempt of the task has been sent to this node, and has not ended.
+    pub fn has_attempt_of(&self, task: TaskId) -> bool {
+        self.runner.explain(task.first_output()).next().is_some()
+    }
+
+    /// Whether this node keeps free resources from other tasks, for one that needs more.
+    pub fn is_saving_up(&self) -> bool {
+        self.runner.is_saving_up()
     }
 
     /// Whether that node is among those that this one has been allocated for the job, or has borrowed.

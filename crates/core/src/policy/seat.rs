@@ -4,10 +4,8 @@
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-
 use super::allocator::capacity;
-use crate::{JobId, Load, NodeId, Profile, Resources, Time, UNIT};
+use crate::{ClaimId, Load, NodeId, Profile, Resources, Time, UNIT};
 
 /// Windows that differ by less than about a sixteenth count as equally full.
 const FILL_BITS: u32 = 5;
@@ -22,6 +20,8 @@ pub(super) struct Seat {
     cpuless_lanes: u64,
     /// As the runner last reported it.
     pub load: Load,
+    /// How much of the backfill in that report this node has taken since.
+    backfill_taken: u64,
     pub is_suspect: bool,
     /// Its workers die as they start, so it gets only the tasks that no other node could run.
     pub is_broken: bool,
@@ -35,8 +35,8 @@ pub(super) struct Seat {
     pub fell_silent: Option<Time>,
     /// It has ended an attempt whose time was a fair sample.
     pub has_been_timed: bool,
-    /// The jobs that have it in their scopes, and the sum of their shares of it.
-    pub jobs: SmallVec<[JobId; 1]>,
+    /// The claims that have it in their scopes, and the sum of their shares of it.
+    pub claims: Vec<ClaimId>,
     pub allocated: u64,
     /// It has been sent a lane since it came into a scope, so it probably has a worker and popular inputs.
     pub is_warm: bool,
@@ -56,7 +56,7 @@ pub(super) struct Standing {
 /// What one task asks of the fleet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Request<'a> {
-    pub job: JobId,
+    pub claim: &'a ClaimId,
     pub needs: &'a Resources,
     /// The smallest store that will do.
     pub store_bytes: u64,
@@ -76,6 +76,13 @@ pub(super) struct Totals {
     pub blocked: u64,
 }
 
+impl<'a> Request<'a> {
+    /// For a task that is to start at once.
+    pub fn unqueued(claim: &'a ClaimId, needs: &'a Resources) -> Self {
+        Self { claim, needs, store_bytes: 0, inherits_resources: false, backlog_16ths: 0 }
+    }
+}
+
 impl Seat {
     pub fn new(profile: Arc<Profile>, preference: u64, is_suspect: bool) -> Self {
         Self {
@@ -83,6 +90,7 @@ impl Seat {
             mine: Resources::default(),
             cpuless_lanes: 0,
             load: Load::default(),
+            backfill_taken: 0,
             is_suspect,
             is_broken: false,
             is_stuck: false,
@@ -90,7 +98,7 @@ impl Seat {
             is_shunned: false,
             fell_silent: None,
             has_been_timed: false,
-            jobs: SmallVec::new(),
+            claims: Vec::new(),
             allocated: 0,
             is_warm: false,
             preference,
@@ -110,13 +118,25 @@ impl Seat {
         self.mine.cpu += needs.weight();
         self.mine.add_named(needs);
         self.cpuless_lanes += u64::from(needs.cpu == 0);
-        self.load.backfill = self.load.backfill.saturating_sub(needs.cpu);
+        if needs.cpu <= self.backfill() {
+            self.backfill_taken += needs.cpu;
+        }
     }
 
     pub fn remove_lane(&mut self, needs: &Resources) {
         self.mine.cpu -= needs.weight();
         self.mine.subtract_named(needs);
         self.cpuless_lanes -= u64::from(needs.cpu == 0);
+        self.backfill_taken = self.backfill_taken.checked_sub(needs.cpu).unwrap_or(self.backfill_taken);
+    }
+
+    pub fn on_load(&mut self, reported: Load) {
+        (self.load, self.backfill_taken) = (reported, 0);
+    }
+
+    /// The CPU that is free though attempts are queued, because those need more.
+    pub fn backfill(&self) -> u64 {
+        self.load.backfill - self.backfill_taken
     }
 
     /// The CPU that this node's lanes there could use now.
@@ -126,7 +146,10 @@ impl Seat {
 
     /// A lane that is fetching leaves room in the window, but its CPU is spoken for.
     pub fn free_cpu(&self) -> u64 {
-        self.cpus().saturating_sub(self.mine.cpu.saturating_sub(self.load.blocked) + self.load.others)
+        // Lanes that need no CPU have a weight in the window, but must not hide a free CPU.
+        let cpuless = self.cpuless_lanes * Resources::default().weight();
+        let wanted = self.mine.cpu.saturating_sub(self.load.blocked + cpuless) + self.load.others;
+        self.cpus().saturating_sub(wanted).max(self.backfill())
     }
 
     /// The CPU's worth of this node's lanes that must be waiting there.
@@ -136,7 +159,7 @@ impl Seat {
 
     /// Whether other submitters alone would keep it busy.
     pub fn is_contended(&self) -> bool {
-        self.load.others >= self.cpus()
+        self.load.others >= self.cpus() && self.load.backfill == 0
     }
 
     /// Whether work should be moved here from a node that is not.
@@ -159,7 +182,7 @@ impl Seat {
         if self.cpus() == 0 {
             return UNIT;
         }
-        let least = match self.jobs.is_empty() {
+        let least = match self.claims.is_empty() {
             true => self.cpus().div_ceil(2),
             false => self.allocated.max(1).next_multiple_of(UNIT).min(self.cpus()),
         };
@@ -173,7 +196,7 @@ impl Seat {
     }
 
     pub fn standing(&self, node: NodeId) -> Option<Standing> {
-        let is_ranked = !self.jobs.is_empty() && self.cpus() > 0 && self.is_usable();
+        let is_ranked = !self.claims.is_empty() && self.cpus() > 0 && self.is_usable();
         is_ranked.then(|| Standing {
             fill: self.fill(),
             is_cold: !self.is_warm,
@@ -184,7 +207,8 @@ impl Seat {
 
     pub fn fill(&self) -> u64 {
         match self.active() * 8 / self.share() {
-            _ if self.free_cpu().max(self.load.backfill) >= UNIT.min(self.cpus()) && !self.is_slow => 0,
+            _ if self.free_cpu() >= UNIT.min(self.cpus()) && !self.is_slow => 0,
+            _ if self.backfill() > 0 && !self.is_slow => 1,
             8.. if self.has_no_backlog() => u64::MAX,
             eighths => 1 + coarsen(eighths),
         }
@@ -204,8 +228,13 @@ impl Seat {
     }
 
     pub fn has_window(&self, request: Request) -> bool {
-        let backlog = if self.has_no_backlog() { 0 } else { self.share() * request.backlog_16ths / 16 };
-        let can_backfill = (1..=self.load.backfill).contains(&request.needs.cpu);
+        // Tasks that need no CPU get no backlog, or they would fill the window of a node whose CPUs are idle.
+        let backlog = if self.has_no_backlog() || request.needs.cpu < request.needs.weight() {
+            0
+        } else {
+            self.share() * request.backlog_16ths / 16
+        };
+        let can_backfill = (1..=self.backfill()).contains(&request.needs.cpu);
         // Such a task can start though every CPU is busy.
         let needs_no_cpu = request.needs.cpu == 0 && self.cpuless_lanes < self.cpus().div_ceil(UNIT);
         self.active() < self.share() + backlog || can_backfill || needs_no_cpu

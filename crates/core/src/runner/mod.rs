@@ -39,6 +39,7 @@ use halting::Halt;
 use pool::Pool;
 use service::Service;
 pub(crate) use slot::SlotId;
+use slot::Stage;
 use slots::Slots;
 pub(crate) use worker::Doom;
 use worker::State;
@@ -47,8 +48,8 @@ use crate::context::{Services, Signal};
 use crate::store::Unavailable;
 use crate::vocabulary::require;
 use crate::{
-    Attempt, Extent, JobId, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId, Sizes,
-    Template, TemplateId, Time, Usage, Violation,
+    Attempt, CopyId, Extent, JobId, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId,
+    Sizes, Template, TemplateId, Time, Usage, Violation,
 };
 
 #[derive(Clone, Debug)]
@@ -202,6 +203,7 @@ impl Runner {
             self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
+        self.slots.report_withheld();
         self.slots.demand.refresh();
         self.slots.recent.age();
         self.pool.surplus(now)
@@ -216,6 +218,19 @@ impl Runner {
     /// Whether some outcome has not been sent yet, so that its owner knows nothing of its outputs.
     pub fn is_withholding(&self) -> bool {
         self.slots.withheld > 0
+    }
+
+    pub fn withheld_outputs(&self) -> impl Iterator<Item = CopyId> {
+        let withheld = self.slots.find(|_, slot| slot.has_outcome()).into_iter();
+        withheld.filter_map(|id| self.slots.get(id)).flat_map(|slot| match &slot.stage {
+            Stage::Listing(outcome) => outcome.copies(slot.attempt.task),
+            _ => unreachable!("it has its outcome"),
+        })
+    }
+
+    /// Whether it keeps free resources from other tasks, for one that needs more.
+    pub fn is_saving_up(&self) -> bool {
+        self.dispatch.is_saving_up()
     }
 
     /// Whether it has drained, and every outcome has been heard.
@@ -253,10 +268,11 @@ impl Runner {
         self.pool.iter().map(|worker| (worker.id, worker.job.id))
     }
 
-    pub fn report(&self, usage: &mut Usage) {
+    pub fn report(&self, usage: &mut Usage, now: Time) {
         usage.resources_in_use = self.pool.in_use.clone();
         usage.resources_in_use.named.retain(|_, amount| *amount > 0);
         usage.idle_cpu = self.slots.demand.idle_cpu();
+        usage.long_tasks = self.pool.held_by_long_tasks(now);
         usage.workers = self.pool.len() as u32;
         usage.attempts_queued = self.slots.queue.len() as u32;
     }

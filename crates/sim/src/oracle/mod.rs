@@ -88,8 +88,6 @@ struct Fate {
     memory_deaths: u32,
     found_no_room: bool,
     ran_twice_on_a_node: bool,
-    /// Its last attempt was sent to follow another.
-    is_following: bool,
     cancelled: bool,
     cancelled_recursively: bool,
     cancelled_by_force: bool,
@@ -122,6 +120,8 @@ pub struct Oracle {
     pub packs: Packs,
     /// Every handle that was pickled outside the runtime.
     pub names: Vec<ResultId>,
+    /// The names that have been loaded, each with the node. It may be listed, though it dies before it has a handle.
+    pub names_loaded: Vec<(NodeId, ResultId)>,
     /// The last time that any thread took a step.
     pub progress_at: Time,
     /// The last time that a task, a read or a view was at work.
@@ -232,7 +232,6 @@ impl Oracle {
         for message in messages {
             if let Message::Run(attempt) = message {
                 self.call_of(attempt.task).expect("it was submitted").runners.borrow_mut().push(to);
-                self.update(attempt.task, |fate| fate.is_following = attempt.follows.is_some());
             }
         }
     }
@@ -245,11 +244,18 @@ impl Oracle {
             fate.ran_twice_on_a_node |=
                 fate.last_ran_on.replace(worker).is_some_and(|it| it.node == worker.node);
         });
-        self.history.life_mut(worker).ran.push(task);
+        let life = self.history.life_mut(worker);
+        life.ran.push(task);
+        life.claimed.push(task);
         self.note_late_inputs(worker, &call, env);
         self.running.insert(worker, task);
         self.waits.note_run(task, worker.node);
         call
+    }
+
+    /// A worker has claimed a task's turn and given it up. Until its node hears so, it takes the task to be running.
+    pub fn abandoned(&mut self, task: TaskId, worker: OwnerId) {
+        self.history.life_mut(worker).claimed.push(task);
     }
 
     fn stopped(&mut self, task: TaskId, worker: OwnerId, now: Time) {

@@ -66,7 +66,7 @@ fn check_crowded(figures: &Figures) {
     assert!(figures.messages_per_task < 7.0 && figures.batches_per_task < 6.0, "{figures:#?}");
     assert!(figures.most_links_of_a_runner <= 24 && figures.median_links_per_driver <= 16, "{figures:#?}");
     assert!(figures.forks_per_task < 0.1, "{figures:#?}");
-    check_head(figures);
+    check_head(figures, 2.5);
 }
 
 /// A task is sent and its outcome comes back. A job keeps to the few nodes that it needs.
@@ -75,12 +75,13 @@ fn check_roomy(figures: &Figures) {
     assert!(figures.messages_per_task < 2.5 && figures.batches_per_task < 2.0, "{figures:#?}");
     assert!(figures.mean_links_per_runner < 0.3 && figures.most_links_of_a_runner <= 4, "{figures:#?}");
     assert!(figures.median_links_per_driver <= 2 && figures.forks_per_task < 0.01, "{figures:#?}");
-    check_head(figures);
+    check_head(figures, 0.3);
 }
 
-/// The head has a heartbeat and its answer twice a second, and nothing to do with tasks.
-fn check_head(figures: &Figures) {
-    assert!(figures.head_messages_per_node_s < 4.1, "{figures:#?}");
+/// The head has a heartbeat and its answer twice a second, and so many messages about allocation, but nothing to do
+/// with single tasks.
+fn check_head(figures: &Figures, about_allocation: f64) {
+    assert!(figures.head_messages_per_node_s < 4.1 + about_allocation, "{figures:#?}");
     assert!(figures.roster_lines_per_pair < 1.1, "{figures:#?}");
 }
 
