@@ -1,5 +1,7 @@
 # Many drivers: starting workers, and sharing a fleet
 
+This was the design of 0.1. [Allocation](allocation.md) has replaced its homes, debts and footprint.
+
 The benchmarks are `fleet.py crowd`, `fleet.py shares` and `bench.py neighbour`, and the simulated tests are
 `starts.rs` and `shares.rs` in `crates/sim/tests/fleet`. Every real run is given. All were on one 32-core machine,
 with compilers and simulators running beside them at the lowest priority, and without link-time optimisation.
