@@ -59,8 +59,8 @@ fn is_inert(item: &[u8]) -> bool {
     let is_young_watch = item.starts_with(b"NodeId(") && item.ends_with(b"stage: Waiting }");
     // Only an attempt that follows another reads it, and here none does.
     let is_recent_output = item.starts_with(b"recent:");
-    // It only steers tasks, and here each one's place is given.
-    let is_demand = item.starts_with(b"claims:");
+    // It only steers tasks, and here each one's place is given. A loan's `claims` must count.
+    let is_demand = item.starts_with(b"claims: Claims {");
     // It matters only when four peers are late, and here a node has three at most.
     let is_last_heard = item.starts_with(b"last_heard:");
     item.is_empty() || is_last_heard || is_demand || is_recent_output || is_stirred || is_young_watch
@@ -83,6 +83,14 @@ mod tests {
         let map =
             || (0..50).map(|key| (key, vec![(0..key).collect::<HashSet<_>>()])).collect::<HashMap<_, _>>();
         assert_eq!(fingerprint(&map()), fingerprint(&map()));
+    }
+
+    #[test]
+    fn a_loans_claims_count_though_the_schedulers_do_not() {
+        let loan = |claims| fingerprint(&format_args!("Loan {{ claims: {claims} }}"));
+        assert_ne!(loan("[]"), loan("[Claim]"));
+        assert_ne!(loan("0"), loan("1"));
+        assert_eq!(loan("Claims { by_id: 0 }"), loan("Claims { by_id: 1 }"));
     }
 
     #[test]
