@@ -34,7 +34,8 @@ struct Figures {
     mean_links_per_runner: f64,
     most_links_of_a_runner: usize,
     median_links_per_driver: usize,
-    head_messages_per_node_s: f64,
+    other_head_messages_per_node_s: f64,
+    allocation_messages_per_node_s: f64,
     roster_lines_per_pair: f64,
 }
 
@@ -81,7 +82,8 @@ fn check_roomy(figures: &Figures) {
 /// The head has a heartbeat and its answer twice a second, and so many messages about allocation, but nothing to do
 /// with single tasks.
 fn check_head(figures: &Figures, about_allocation: f64) {
-    assert!(figures.head_messages_per_node_s < 4.1 + about_allocation, "{figures:#?}");
+    assert!(figures.other_head_messages_per_node_s < 4.1, "{figures:#?}");
+    assert!(figures.allocation_messages_per_node_s < about_allocation, "{figures:#?}");
     assert!(figures.roster_lines_per_pair < 1.1, "{figures:#?}");
 }
 
@@ -133,6 +135,7 @@ impl Figures {
         let (of_runners, of_drivers) = links.split_at_mut(runners);
         of_drivers.sort_unstable();
         steady.waits.sort_unstable();
+        let per_node_s = |count: u64| count as f64 / nodes as f64 / MEASURED.as_secs_f64();
         Self {
             share_started: tasks / MEASURED.as_secs_f64() / TASKS_PER_S,
             wait_p99: steady.waits[steady.waits.len() * 99 / 100],
@@ -142,7 +145,8 @@ impl Figures {
             mean_links_per_runner: of_runners.iter().sum::<usize>() as f64 / runners as f64,
             most_links_of_a_runner: of_runners.iter().copied().fold(0, usize::max),
             median_links_per_driver: of_drivers[DRIVERS / 2],
-            head_messages_per_node_s: steady.head_messages as f64 / nodes as f64 / MEASURED.as_secs_f64(),
+            other_head_messages_per_node_s: per_node_s(steady.head_messages - steady.allocation_messages),
+            allocation_messages_per_node_s: per_node_s(steady.allocation_messages),
             roster_lines_per_pair: (early.roster_lines + steady.roster_lines) as f64 / nodes.pow(2) as f64,
         }
     }

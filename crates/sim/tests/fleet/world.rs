@@ -51,6 +51,8 @@ pub struct Tally {
     /// Tasks that reached a worker only after it had run out, which leaves a real CPU idle for a round trip.
     pub late_assignments: u64,
     pub head_messages: u64,
+    /// Those of them that report demand or give advice.
+    pub allocation_messages: u64,
     pub roster_lines: u64,
     pub verdicts: u64,
 }
@@ -199,6 +201,8 @@ impl<P: Program> World<P> {
             Step::Poll(node) => (self.cores[node.0 as usize].as_ref()?.1 == self.now).then_some(Some(node)),
             Step::Head(event) => {
                 self.tally.head_messages += 1;
+                let is_demand = matches!(event, HeadEvent::Received(_, ToHead::Demand(_)));
+                self.tally.allocation_messages += u64::from(is_demand);
                 self.head.0.handle(self.now, event);
                 Some(None)
             }
@@ -256,6 +260,7 @@ impl<P: Program> World<P> {
 
     fn tell(&mut self, node: NodeId, mut word: FromHead) {
         self.tally.head_messages += 1;
+        self.tally.allocation_messages += u64::from(matches!(word, FromHead::Advice(_)));
         if let FromHead::Update(RosterUpdate { lines, .. }) = &mut word {
             self.tally.roster_lines += lines.len() as u64;
             let is_shown = |Member { peer, .. }: &Member| {
