@@ -88,7 +88,7 @@ fn unlimited_dials_to_one_dead_machine_overload_all_the_others() {
 
 #[test]
 fn a_throttled_network_is_back_at_its_pace_within_half_a_minute() {
-    for times in [3, 10] {
+    for times in [3, 10, 100] {
         assert!(run(Rules::Real, Fault::Throttled(times)).after.pace > 0.9);
     }
 }
