@@ -140,7 +140,7 @@ impl Oracle {
         self.history.with_full_disks.get(&node).is_some_and(|&at| at + 2 * DISK_REST >= since)
     }
 
-    fn may_be_told_lost(&self, reader: OwnerId, result: ResultId, env: &Env) -> bool {
+    pub(super) fn may_be_told_lost(&self, reader: OwnerId, result: ResultId, env: &Env) -> bool {
         let owner = result.owner;
         if self.history.is_dead(owner) {
             return true;

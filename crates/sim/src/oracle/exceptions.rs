@@ -7,9 +7,12 @@ use crate::env::Env;
 use crate::violation::{Checked, ensure};
 
 impl Oracle {
-    /// The exceptions that a result may have failed with: its own task's, and its ancestors'.
+    /// The exceptions that a result may have failed with: its own task's, and its ancestors'. One whose value
+    /// has been seen has none, since a rebuild's failure has only a summary.
     pub(super) fn exceptions_behind(&self, result: ResultId) -> impl Iterator<Item = ResultId> {
-        let calls = self.lineage(result).into_iter().filter_map(|result| self.call(result));
+        let was_seen = self.results.get(&result).is_some_and(|entry| entry.handed_out.is_some());
+        let lineage = if was_seen { Vec::new() } else { self.lineage(result) };
+        let calls = lineage.into_iter().filter_map(|result| self.call(result));
         calls.map(|call| call.id.exception()).filter(|exception| self.results.contains_key(exception))
     }
 
@@ -21,8 +24,7 @@ impl Oracle {
             Cause::StoreFull(ref full) => {
                 return self.no_room(Some(exception), failure.node, full, Time::default(), env);
             }
-            // With no head a reader may give up on a silent owner, which is judged for other reads.
-            Cause::OwnerLost => exception.owner != reader,
+            Cause::OwnerLost => self.may_be_told_lost(reader, exception, env),
             // The owner of the failed result, or of one that the failure came through, has stopped holding it.
             _ => {
                 self.results.keys().any(|&result| {

@@ -112,8 +112,8 @@ impl Oracle {
         let may_stay = copies.is_empty() || self.is_held_through_another_owner(result);
         let awaits_head =
             (has_strangers || may_stay && nodes.iter().any(is_dead)) && is_recent(headless_until);
-        let awaits_disk =
-            copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
+        let awaits_disk = (self.is_in_a_recipe(result) || nodes.iter().any(is_dead))
+            && copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
         let owners_disk_failed = env.troubles.end_of(|it| it == Trouble::DiskFailing(result.owner.node));
         let awaits_pack = copies.is_empty() && is_recent(owners_disk_failed);
         Exemption::first_of([
@@ -132,6 +132,13 @@ impl Oracle {
             self.calls.iter().filter(|call| call.handles().any(|handle| outers.contains(&handle)));
         outers.iter().any(|outer| outer.owner != result.owner)
             || tasks.any(|call| call.id.owner != result.owner || self.history.is_dead(result.owner))
+    }
+
+    /// Whether some task was given the result or a value that contains it, or it is a pack, which no process knows.
+    fn is_in_a_recipe(&self, result: ResultId) -> bool {
+        let outers = self.with_containers(result);
+        !self.results.contains_key(&result)
+            || self.calls.iter().any(|call| call.handles().any(|handle| outers.contains(&handle)))
     }
 
     fn with_containers(&self, result: ResultId) -> FxHashSet<ResultId> {

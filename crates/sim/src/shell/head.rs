@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::timing::VERDICT_AFTER;
+use tenure_core::timing::{HEARTBEAT, VERDICT_AFTER};
 use tenure_core::{
     ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, NodeId,
     Origin, Peer, RosterRecord, RosterUpdate, Time, ToHead,
@@ -39,6 +39,8 @@ pub struct HeadServer {
     core: Option<Head>,
     alarm: Alarm,
     has_ever_run: bool,
+    /// When it last had cause to withhold its verdicts, and did.
+    last_in_minority: Option<Time>,
     folder: Vec<RosterRecord>,
     /// What the folder held each time that it was replaced.
     backups: Vec<Vec<RosterRecord>>,
@@ -202,16 +204,14 @@ impl HeadServer {
             }
         }
         if withholds_verdicts {
-            if env.troubles.minority_until() < env.now() {
-                self.check_is_in_minority(machines, env)?;
-            }
+            self.check_is_in_minority(machines, env)?;
             env.troubles.prolong(Trouble::HeadInMinority, env.now(), next + env.pace.poll);
         }
         Ok(())
     }
 
-    /// Other checks are lenient while the head withholds its verdicts, so it must have cause to begin.
-    fn check_is_in_minority(&self, machines: &Machines, env: &Env) -> Checked {
+    /// Other checks are lenient while the head withholds its verdicts, so it must have cause all the while.
+    fn check_is_in_minority(&mut self, machines: &Machines, env: &Env) -> Checked {
         let is_missing = |peer: &Peer| {
             let sites = [Site::Head, Site::Node(peer.incarnation.node)];
             !machines.is_running(peer.incarnation.node)
@@ -219,7 +219,12 @@ impl HeadServer {
         };
         let (missing, heard): (Vec<_>, Vec<_>) = self.living().into_iter().partition(is_missing);
         let is_isolated = missing.len() > 1 && heard.iter().all(|peer| peer.address.ip() == HEAD_HOST);
-        let has_cause = missing.len() > heard.len() || is_isolated;
+        if missing.len() > heard.len() || is_isolated {
+            self.last_in_minority = Some(env.now());
+        }
+        // A node that joins can end a minority, and the head sees that at its next count.
+        let grace = if env.troubles.minority_until() < env.now() { Duration::ZERO } else { HEARTBEAT };
+        let has_cause = self.last_in_minority >= Some(env.ago(grace));
         ensure!(has_cause, Progress, None, "the head withholds verdicts, and misses only {missing:?}");
         Ok(())
     }
