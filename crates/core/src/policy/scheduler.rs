@@ -569,3 +569,45 @@ fn claim_of(template: &Template, fleet: &Fleet) -> ClaimId {
     let pool = fleet.pools().classify(&template.needs).map_or(NodePool::Cpu, |(pool, _)| pool);
     ClaimId { job: template.job.id, pool }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at_ms, template};
+    use crate::{Rank, Seq, TaskSeq};
+
+    #[test]
+    fn the_queue_with_the_most_urgent_task_comes_first() {
+        for needs_by_depth in [[1, 8], [8, 1]] {
+            let mut scheduler = Scheduler::new(NodeId(1));
+            let profile = Profile {
+                resources: Resources::cpus(64),
+                hostname: String::new(),
+                pid: 0,
+                program: String::new(),
+                started: Default::default(),
+                has_driver: false,
+                store_bytes: 1 << 20,
+            };
+            scheduler.on_joined(NodeId(2), &Arc::new(profile), false);
+            let claim = scheduler.claim_of(&template(1, UNIT, Resources::cpus(1)));
+            scheduler.fleet.borrow(&claim, NodeId(2));
+            for (depth, cpus) in (0..).zip(needs_by_depth) {
+                let seq = Seq(depth.into());
+                let ticket = Ticket {
+                    rank: Rank { depth, ..Rank::default() },
+                    length: 0,
+                    seniority: Reverse(seq),
+                    task: Reverse(TaskSeq::of_first_output(seq)),
+                    owner: ProcessId::DRIVER,
+                    is_measured: false,
+                    store_bytes: 0,
+                };
+                scheduler.enqueue(ticket, &template(1, UNIT, Resources::cpus(cpus)));
+            }
+            let mut round = scheduler.begin_round(at_ms(0));
+            let order = std::iter::from_fn(|| scheduler.next(&mut round));
+            assert_eq!(order.map(|(ticket, _)| ticket.rank.depth).collect::<Vec<_>>(), [1, 0]);
+        }
+    }
+}
