@@ -112,11 +112,13 @@ def test_stack_of_a_segmentation_fault_reaches_the_driver(site):
 
 
 @pytest.mark.parametrize("env_vars", [{}, {"DESK": "rates"}])
-def test_the_stack_of_an_abort_reaches_the_driver(cluster, script, env_vars):
+@pytest.mark.parametrize("is_local", [True, False])
+def test_the_stack_of_an_abort_reaches_the_driver(cluster, script, env_vars, is_local):
     cluster.add_node()
+    where = "'local', num_cpus=1" if is_local else repr(cluster.address)
     driver = script(f"""
         import os, tenure
-        tenure.init("{cluster.address}", runtime_env={{"env_vars": {env_vars}}})
+        tenure.init({where}, runtime_env={{"env_vars": {env_vars}}})
         def give_up(): os.abort()
         tenure.wait([tenure.remote(max_retries=0)(lambda: give_up()).remote()])
     """)
