@@ -392,3 +392,49 @@ door. 592, 595, 598 and 601 had standbys, and 593, 596, 599 and 602 the crowd. T
 |---|---|
 | Seed 594: a worker got `OwnerLostError` for a live driver, on which there was no verdict. | **Fixed since** ([verdicts.md](verdicts.md)). The head had been paused for 5.8 s, and did not vouch until 6 s after it wakes. The read gave up 5 s into those, with the head in touch. The owner had been cut off from the worker's node for 7 s, until 3 s before, while that node was throttled and two possible relays restarted. That it went unproven for 8 s is inferred: the logs do not show pings. The task's handle had already been read, rightly, so the error counted for nothing. The core means to do this, and the guarantees now say so, but the judge does not allow it and was left as it is. The cure would be for a head to say whom it has heard from since it woke. 6dfd28f has no part in it. |
 | 6dfd28f: can the early `Freed` reach a read that holds the result? | No, by reading. A borrower believes only a refusal to list it, and otherwise asks again. The owner's own process gets the refusal in the same turn, before it can come by a new handle. The commit's case fails without it. |
+
+## Tests that were changed since 4e586d4
+
+They were read at 6e2edd5 by somebody who had written none of them. The files that `acceptance/` began with are unchanged,
+byte for byte. Of the tests of reported defects, all but the three that wait for sick machines are in `tests/`. Two are
+stricter (joblib's initializer, and a function with a large global), and the rest differ only in their comments.
+
+| Test | Verdict |
+|---|---|
+| Digests: the "dict" case | The old one was wrong, as a dict's order is now part of its value. Another test pins the refusal. |
+| The cache fetches once | As strict. Only the name that it calls has changed. |
+| A task that overwrites a sent file | The behaviour changed on purpose. Stricter: code is refused, a subprocess's write is still named, and other jobs see no change. |
+| The stack of an abort | **Lost its local case**, which passes. Both are now run. |
+| A fork server's output is a pipe | As strict. The node's own three streams are checked as before. |
+| Overload: a throttled network | **Lost its hundredfold case**, which passes. Restored. The bounds on dials are tighter. |
+| The most urgent queue comes first | **Removed, though the rule stands.** With rank ignored between queues, the core's tests and the scripted cases passed. Restored. |
+| A job's debts | Rightly removed with its mechanism. The tests of shares are unchanged. |
+| Fleet: the head's messages | **Looser than it needed to be.** The old 4.1 a second again bounds all but those about allocation, which have their own bound. They measure 4.00, and 0.29 or 2.16. |
+| A long-dead owner's value, and a task that is not sent | Stricter. The old script now must cost no worker, and the kill is still pinned behind a cut. |
+| Two silences add up | As strict. Peers now vouch for the node, so the old script no longer earns a verdict. |
+| Hubs | The old setup was wrong: at 4e586d4 both cases fail within 100 timings. The bounds are the same, less one download. |
+| A leak that outruns the readings | The old one was wrong: it too fails at 4e586d4 within 100 timings. Twelve timings must still name the cause. |
+| Trees: a failed node, and forwarded damage | As strict. Twelve timings must still meet the fault, and those that miss it are checked too. The old forms pass 100 timings at 4e586d4. The first fault now sometimes misses, and we did not find out why. |
+| Model: "suspect" | As strict. It must still see two attempts. |
+| Model: `last_heard` is ignored | Sound. It is read only when four peers are late. |
+| Model: `claims` is ignored | **Unsound.** The name also matched a loan's claims, which are part of the protocol, and hid 2 to 3% of the states in two runs of four. Now only the scheduler's are ignored. Twelve of the 25 long runs were repeated and pass. The others were not run to their end. |
+| Planted bugs that were reworded, moved or split | Nine that concern silence, arrears, dead owners and spilled copies were planted again, and each is caught. The one about a quiet owner needs a new case, and the old case stays. |
+| Planted bug: a recalled task's wait is forgotten | Removed with its code. Its case stays. |
+
+| Oracle | Verdict |
+|---|---|
+| An inherited table counts as a living owner | Stricter. Whether it is inherited is the core's word, which the cases in `inherited.rs` pin. |
+| Calls that reach a node after its decision to kill | Allowed. It covers only that worker, and is a listed limit. |
+| An ancestor's exception counts as referenced | **Too wide.** It also counted for a result whose value had been seen. And any `OwnerLostError` for another's exception passed. Both are narrowed. |
+| A head in a minority counts as none | **Too wide.** Its cause was checked only as it began. A head that stayed in a minority for 5 minutes after the cut passed 1,200 seeds and every case. The cause is now checked throughout, and seed 14 finds that bug. |
+| `JobAwaitsQuorum` | It excuses any stall, and its line now says so. |
+| `ReclaimAwaitsDisk` | **Wider than its line**: it covered any value on a node with a full disk. It now needs a recipe or a dead node. The part about a failing disk still does not ask for a rebuild. |
+| `InputsOwnerDiedUnheard` | Stricter for a death, as the news must have been held up. That is not asked after a verdict, and the line now says so. It rightly covers a worker's own handle. No seed of 15,000 needed it. |
+| `NodeNotAllocated` | The line left out a head that has just come back. The 16 s are not checked, so only scripted cases show that a job grows with no head. |
+| `TaskAwaitsInput` | The line left out the owner's copies of borrowed inputs, of which any counts. |
+| `LoansOfSilentDriver` | Stricter, as it names a node, though it covers any leftover there. The line left out nodes of unknown kind. |
+| `TaskAwaitsNode`, `TaskAwaitsVerdict`, `TaskTriesDeadNodes`, `NodeHasLessThanOneCpu` | True to their lines. The first is needed in 11% of seeds. |
+| `ForcedCancel`, `OrphanedTask` | True to their lines, and stricter. Any fault used to excuse every kill. |
+
+The narrowed rules had hidden no bug in seeds 0 to 14,999. But **five of those seeds fail at 6e2edd5**, with the narrowing and without:
+in 1251, 2626, 7236, 11705 and 13227 a ready task waits beside an idle node.
