@@ -15,6 +15,8 @@ pub(super) struct Claim {
     pub limit: u64,
     /// What it should have.
     pub target: u64,
+    /// Whether its long tasks leave some of its fair share unused, or that share is all that it asks for.
+    pub deserves_room: bool,
     /// The sums of its grants' `held` and `occupied`.
     pub held: u64,
     pub occupied: u64,
@@ -34,8 +36,8 @@ pub(super) enum Step {
 
 impl Claim {
     pub fn new(ask: Ask) -> Self {
-        let (target, held, occupied, nodes, past) = Default::default();
-        Self { ask, limit: u64::MAX, target, held, occupied, nodes, past }
+        let (target, deserves_room, held, occupied, nodes, past) = Default::default();
+        Self { ask, limit: u64::MAX, target, deserves_room, held, occupied, nodes, past }
     }
 
     /// Whether it would use more than its fair share.
@@ -46,6 +48,10 @@ impl Claim {
     pub fn wants_more(&self, step: Step) -> bool {
         match step {
             Step::UseSurplus => self.held < self.target,
+            // With nowhere to start a task, no shortage is tolerable.
+            Step::RelieveShortage if self.deserves_room && self.held == self.occupied => {
+                self.held < self.target
+            }
             Step::RelieveShortage => self.held < self.target - self.target / TOLERANCE,
         }
     }

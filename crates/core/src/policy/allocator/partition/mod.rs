@@ -16,7 +16,8 @@ use super::claim::{Claim, Step, TOLERANCE};
 use super::max_min::{Ask, fair_shares, fair_shares_above};
 use crate::{JobId, Map, NodeId, UNIT};
 
-/// A job whose long tasks occupy all its share still gets this much, so that its other tasks are not stuck behind them.
+/// A job's target is up to this much more than its long tasks occupy, so that its other tasks are not stuck behind them.
+/// A job that is over its fair share gets that only if it is spare, or it would start one more long task after another.
 const BESIDE_LONG_TASKS: u64 = UNIT / 16;
 
 #[derive(Clone, Debug, Default)]
@@ -165,10 +166,13 @@ impl Partition {
 
         let deserved = fair_shares(self.capacity, &asks);
         for (index, &job) in jobs.iter().enumerate() {
-            self.update_claim(job, |claim| claim.target = shares[index] + extras[index]);
-            if self.claims[&job].occupied > deserved[index] + deserved[index] / TOLERANCE
-                && deserved[index] < asks[index].demand
-            {
+            let (deserved, occupied) = (deserved[index], self.claims[&job].occupied);
+            let is_satisfied = deserved >= asks[index].demand;
+            self.update_claim(job, |claim| {
+                claim.target = shares[index] + extras[index];
+                claim.deserves_room = is_satisfied || occupied < deserved;
+            });
+            if !is_satisfied && occupied > deserved + deserved / TOLERANCE {
                 self.expire_occupied(job);
             }
         }
@@ -235,7 +239,8 @@ impl Partition {
         host.free + host.grants.iter().map(givable).sum::<u64>()
     }
 
-    /// Gives the job some of the node's room, unless that would be a new node for too little. Returns whether it did.
+    /// Gives the job some of the node's room, unless that would be a new node for too little and the job can do
+    /// without. Returns whether it did.
     fn take(&mut self, job: JobId, node: NodeId, step: Step) -> bool {
         let (claim, host) = (&self.claims[&job], &self.hosts[&node]);
         let portion = claim.portion_of(self.room(node, step));
@@ -243,7 +248,8 @@ impl Partition {
         let users = host.grants.iter().map(|grant| &self.claims[&grant.job]).filter(|it| it.is_limited());
         let smallest_target = users.map(|it| it.target).fold(claim.target, u64::min);
         let is_sliver = portion < (smallest_target / TOLERANCE).min(host.capacity / 2);
-        if portion == 0 || (is_sliver && !claim.nodes.contains(&node)) {
+        let can_do_without = step == Step::UseSurplus;
+        if portion == 0 || (is_sliver && can_do_without && !claim.nodes.contains(&node)) {
             return false;
         }
         let grant = host.grant_of(job);

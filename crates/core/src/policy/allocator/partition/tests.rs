@@ -78,6 +78,29 @@ fn a_job_whose_long_tasks_exceed_its_share_loses_each_node_as_its_task_ends() {
 }
 
 #[test]
+fn a_job_within_its_share_has_somewhere_to_start_tasks_beside_its_long_ones() {
+    for (long_tasks, is_within_share) in [(20, true), (80, false)] {
+        let mut partition = fleet(100, 1);
+        ask(&mut partition, 0, long_tasks * UNIT);
+        occupy(&mut partition, (0..long_tasks).map(NodeId), 0, UNIT);
+        ask(&mut partition, 1, PLENTY);
+        ask(&mut partition, 0, (long_tasks + 1) * UNIT);
+        assert_eq!(nodes_of(&partition, 0).iter().any(|node| node.0 >= long_tasks), is_within_share);
+    }
+}
+
+#[test]
+fn a_newcomer_is_given_its_share_though_every_node_has_only_a_little_to_spare() {
+    let mut partition = fleet(100, 1);
+    for number in 0..100 {
+        partition.set_ask(job(number), Ask { demand: UNIT * 6 / 10, weight: UNIT });
+    }
+    partition.rebalance(|_| 0);
+    ask(&mut partition, 100, PLENTY);
+    assert!(share_of(&partition, 100) >= 36 * UNIT, "{}", share_of(&partition, 100));
+}
+
+#[test]
 fn whatever_happens_the_sums_agree_and_every_job_ends_near_its_target() {
     for seed in 0..200 {
         let mut state = seed * 2 + 1_u64;
