@@ -134,6 +134,8 @@ impl Node {
             Event::HeadConnected => {
                 self.membership.on_connected(cx);
                 placement.policy.report_again();
+                // On a new connection the head takes this node to have none, and says nothing if it should not.
+                self.runner.set_weights(&[], now);
             }
             Event::FromHead(message) => self.on_head_message(message),
             Event::Request(process, request) => self.on_request(process, request),
