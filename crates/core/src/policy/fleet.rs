@@ -30,6 +30,8 @@ pub(super) struct Fleet {
     leaving: BTreeSet<NodeId>,
     pools: Pools,
     totals: Totals,
+    /// The named resources that this node's lanes need, wherever they are.
+    named_needs: Resources,
     /// Where the last task that takes turns went.
     turn: NodeId,
     last_heir: NodeId,
@@ -62,6 +64,7 @@ impl Fleet {
             leaving: BTreeSet::new(),
             pools: Pools::default(),
             totals: Totals::default(),
+            named_needs: Resources::default(),
             turn: me,
             last_heir: me,
         }
@@ -102,6 +105,18 @@ impl Fleet {
                 ranking.extend(after);
             }
         }
+    }
+
+    pub fn add_lane(&mut self, node: NodeId, needs: &Resources) {
+        self.named_needs.add_named(needs);
+        self.stop_leaving(node);
+        self.update(node, |seat| seat.add_lane(needs));
+    }
+
+    /// The node may have left the fleet since.
+    pub fn remove_lane(&mut self, node: NodeId, needs: &Resources) {
+        self.named_needs.subtract_named(needs);
+        self.update(node, |seat| seat.remove_lane(needs));
     }
 
     // Scopes
@@ -370,12 +385,15 @@ impl Fleet {
         }
     }
 
-    /// How much CPU is free within the scopes, counting no further than `enough`.
+    /// How much CPU is free within the scopes, and on the nodes with a rare resource that some lane needs, which may be in
+    /// none. It counts no further than `enough`.
     pub fn free_cpu(&self, enough: u64) -> u64 {
+        let scoped =
+            self.scopes.keys().flat_map(|claim| self.ranked(claim).take_while(|(each, _)| each.fill == 0));
+        let rare = self.pools.with_any_rare(&self.named_needs).map(|node| &self.nodes[&node]);
+        let rare = rare.filter(|seat| seat.claims.is_empty() && seat.is_usable() && seat.fill() == 0);
         let mut total = 0;
-        for (_, seat) in
-            self.scopes.keys().flat_map(|claim| self.ranked(claim).take_while(|(each, _)| each.fill == 0))
-        {
+        for seat in scoped.map(|(_, seat)| seat).chain(rare) {
             total += seat.free_cpu();
             if total >= enough {
                 break;

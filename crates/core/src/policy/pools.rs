@@ -91,6 +91,13 @@ impl Pools {
         rarest.is_none_or(|it| self.is_rare(it)).then(|| rarest.into_iter().flat_map(|it| &it.nodes).copied())
     }
 
+    /// The nodes that offer any of these resources that is rare.
+    pub fn with_any_rare(&self, needs: &Resources) -> impl Iterator<Item = NodeId> {
+        let needed = needs.named.iter().filter(|(_, amount)| **amount > 0);
+        let offerings = needed.filter_map(|(name, _)| self.offerings.get(name.as_str()));
+        offerings.filter(|it| self.is_rare(it)).flat_map(|it| &it.nodes).copied()
+    }
+
     fn is_rare(&self, offering: &Offering) -> bool {
         offering.nodes.len() <= RARE && offering.nodes.len() < self.nodes
     }

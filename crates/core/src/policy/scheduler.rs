@@ -179,8 +179,7 @@ impl Scheduler {
             self.claims.demand(&template.job, pool, now).on_lane_started(*wants);
         }
         *self.cpu_by_job.entry(template.job.id).or_default() += template.needs.weight();
-        self.fleet.stop_leaving(node);
-        self.fleet.update(node, |seat| seat.add_lane(&template.needs));
+        self.fleet.add_lane(node, &template.needs);
         demand
     }
 
@@ -237,8 +236,7 @@ impl Scheduler {
 
     /// `has_run` unless its last attempt was handed back, failed or was lost.
     pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool, now: Time) {
-        self.uncount(lane, now);
-        self.fleet.update(node, |seat| seat.remove_lane(&lane.template.needs));
+        self.uncount(node, lane, now);
         if has_run {
             self.paces.on_lane(lane.template.id, lane.ran_us, WINDOW_US);
         }
@@ -263,7 +261,7 @@ impl Scheduler {
         self.fleet.remove(node);
         self.paces.forget(node);
         self.recalls.forget(node);
-        lanes.iter().for_each(|lane| self.uncount(lane, now));
+        lanes.iter().for_each(|lane| self.uncount(node, lane, now));
     }
 
     /// A node is leaving the fleet, and may only be restarting.
@@ -532,7 +530,8 @@ impl Scheduler {
         Some(LaneDemand { pool, wants })
     }
 
-    fn uncount(&mut self, Lane { template, demand, ran_us, .. }: &Lane, now: Time) {
+    fn uncount(&mut self, node: NodeId, Lane { template, demand, ran_us, .. }: &Lane, now: Time) {
+        self.fleet.remove_lane(node, &template.needs);
         if let Some(LaneDemand { pool, wants }) = demand {
             self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, *ran_us);
         }

@@ -105,3 +105,23 @@ fn tasks_that_ask_to_be_spread_leave_the_allocation() {
     let steps = Vec::from_iter([sleep(2.0), put(LARGE, &[])].into_iter().chain(one_by_one));
     Script::new(NODES, steps).check(|report| saw(report, "download: done", NODES as u64..=NODES as u64));
 }
+
+#[test]
+fn a_task_that_needs_a_rare_resource_is_recalled_for_a_node_outside_the_allocation() {
+    for busy in 1..=2 {
+        let licensed = |seconds| {
+            let mut task = anywhere(seconds);
+            task.needs.named.insert("licence".into(), UNIT);
+            task
+        };
+        // Both nodes with a licence are busy when the task is sent, and one is free 3 s later.
+        let hog =
+            |slot, seconds| vec![submit(task_on(slot, [sleep(seconds)], value(SMALL, &[])), &[], &[]); 2];
+        let mut script = Script::new(NODES, [sleep(3.0), submit(licensed(0.1), &[], &[]), get(0)])
+            .driver([vec![sleep(2.0)], hog(busy, 30.0), hog(3 - busy, 4.0)].concat());
+        for node in &mut script.0.nodes[1..=2] {
+            node.resources.named.insert("licence".into(), UNIT);
+        }
+        script.check(|report| ended_by(8.0, report));
+    }
+}
