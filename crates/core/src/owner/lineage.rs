@@ -7,13 +7,16 @@
 //! Recipes also retain kept values, such as their arguments. Those have a budget of their own, above which a result
 //! is cut if that frees far more of them than it costs.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use super::books::Books;
 use super::entry::Entry;
 use super::packs::{self, Packed};
 use super::securing;
 use crate::context::Services;
 use crate::store::Keeping;
-use crate::{CopyId, Seq, TaskSeq};
+use crate::{CopyId, Seq, TaskSeq, Time};
 
 /// How many results are looked at, or recipes packed, in one tick while the budget is exceeded.
 const SCAN_PER_TICK: usize = 16 << 10;
@@ -22,6 +25,10 @@ const SCAN_PER_TICK: usize = 16 << 10;
 const CUTS_IN_FLIGHT: usize = 2048;
 const BYTES_IN_FLIGHT: u64 = 256 << 20;
 
+/// A cut holds its result for no longer than this. It may be waiting for a slow disk, and memory that has no other
+/// reference must be reclaimed within 30 s.
+const CUT_HOLDS_FOR: Duration = Duration::from_secs(20);
+
 #[derive(Clone, Debug)]
 pub(super) struct Lineage {
     budget_bytes: u64,
@@ -29,11 +36,19 @@ pub(super) struct Lineage {
     hand: Seq,
     cuts: usize,
     cutting_bytes: u64,
+    /// The results that cuts hold, and until when.
+    held: BTreeMap<Seq, Time>,
 }
 
 impl Lineage {
     pub fn new(budget_bytes: u64) -> Self {
-        Self { budget_bytes: budget_bytes.max(1), hand: Seq(0), cuts: 0, cutting_bytes: 0 }
+        Self {
+            budget_bytes: budget_bytes.max(1),
+            hand: Seq(0),
+            cuts: 0,
+            cutting_bytes: 0,
+            held: BTreeMap::new(),
+        }
     }
 }
 
@@ -140,7 +155,19 @@ pub(super) fn on_fetched(books: &mut Books, copy: CopyId, size: u64, is_kept: bo
         books.tasks.lose_dependent(task, &mut books.results);
         services.store.park(copy, &mut services.cx);
     }
-    books.results.release(seq);
+    if books.lineage.held.remove(&seq).is_some() {
+        books.results.release(seq);
+    }
+}
+
+/// Lets go of the results whose cuts are overdue. Such a cut still succeeds if something else holds the result.
+pub(super) fn expire(books: &mut Books, now: Time) {
+    books.lineage.held.retain(|&seq, until| {
+        if *until <= now {
+            books.results.release(seq);
+        }
+        *until > now
+    });
 }
 
 /// By how many quarters of the budget the recipes of unheld results exceed it, rounded up.
@@ -164,7 +191,9 @@ fn cut(books: &mut Books, seq: Seq, services: &mut Services) -> bool {
     };
     // Its descendants are weighed as if this had already worked. If it fails, a later one is cut instead.
     (entry.lineage_bytes, entry.kept_bytes) = (0, 0);
-    books.results.hold(seq);
+    if books.lineage.held.insert(seq, services.cx.now + CUT_HOLDS_FOR).is_none() {
+        books.results.hold(seq);
+    }
     books.lineage.cuts += 1;
     books.lineage.cutting_bytes += size;
     if !securing::keep(books, seq, Keeping::Cut { size }, services) {

@@ -393,6 +393,7 @@ impl Owner {
         self.holders.tick(&mut books.results, services.cx.now);
         books.tasks.tick(&mut books.results, services);
         books.results.park(services);
+        lineage::expire(books, services.cx.now);
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
     }
