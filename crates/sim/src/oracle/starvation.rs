@@ -170,7 +170,8 @@ impl Oracle {
         let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
         // An attempt is shelved if any thread of its worker gives up on an owner.
         let held = call.fate.get().last_ran_on.into_iter().flat_map(|worker| self.holds.ever_by(worker));
-        let mut needed = lenders.into_iter().chain(made_on).chain(held.map(|(result, _)| result.owner.node));
+        let owners = held.map(|(result, _)| result.owner.node).chain([call.job.driver()]);
+        let mut needed = lenders.into_iter().chain(made_on).chain(owners);
         let runner_has_just_died =
             !machines.is_running(runners[0]) && self.history.disturbed_at.get(&runners[0]) > Some(&since);
         let borrows_input = call.inputs.iter().any(|input| input.owner != call.id.owner);
@@ -181,7 +182,8 @@ impl Oracle {
         };
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
-        let tries_dead_nodes = env.troubles.minority_until() > since
+        let headless_until = env.troubles.hindered_until(&[Site::Head, Site::Node(owner)]);
+        let tries_dead_nodes = headless_until.max(env.troubles.minority_until()) > since
             && call.runners.borrow().iter().filter(|&&node| !machines.is_running(node)).count() > 1;
         Exemption::first_of([
             (
