@@ -153,6 +153,7 @@ fn heal(world: &mut World) {
         broken_transfers: 0.0,
         corrupt_transfers: 0.0,
         corrupt_spills: 0.0,
+        changed_files: 0.0,
         ..pace
     };
     for node in world.machines.running().map(|machine| machine.id).collect::<Vec<_>>() {

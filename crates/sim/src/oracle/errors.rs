@@ -20,6 +20,9 @@ const SILENCE_WINDOW: Duration = Duration::from_secs(10);
 /// A rebuild does not use up `max_retries`, but is given up in the end.
 const REBUILD_RETRIES: u32 = 8;
 
+/// A task under which files change is run again at least this often, whatever its `max_retries`.
+const FILE_RETRIES: u32 = 5;
+
 /// Packs of recipes are numbered from here.
 const FIRST_PACK: u64 = 3 << 62;
 
@@ -87,6 +90,7 @@ impl Oracle {
                 );
                 call.is_some_and(|call| {
                     self.raises(call) > 0 && (!call.task.retry_exceptions || self.is_spent(call))
+                        || keeps_changing_files(call)
                 })
             }
             Cause::WorkerDied { exit, .. } => {
@@ -291,6 +295,7 @@ impl Oracle {
             self.raises(call) > 0 && !call.task.retry_exceptions
                 || self.is_spent(call)
                 || self.has_differed(call)
+                || keeps_changing_files(call)
         };
         let was_turned_away = is_maker(&|call| call.fate.get().found_no_room);
         let was_disk_full = |call: &Call| {
@@ -311,6 +316,10 @@ impl Oracle {
             (Exemption::NoWorkerStarts, is_maker(&|call| self.may_have_had_no_worker(call))),
         ])
     }
+}
+
+fn keeps_changing_files(call: &Call) -> bool {
+    call.task.max_retries.is_some_and(|most| call.fate.get().file_changes > most.max(FILE_RETRIES))
 }
 
 fn name(cause: &Cause) -> &'static str {

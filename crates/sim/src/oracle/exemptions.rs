@@ -70,6 +70,7 @@ exemptions! {
 
     // A live worker or node is ended. Promise 2's exemptions can cost a worker too.
     KilledForMemory,
+    FilesChanged,
     ForcedCancel,
     OrphanedTask,
     DriverGone,

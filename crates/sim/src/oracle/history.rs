@@ -32,6 +32,8 @@ pub struct Life {
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
     pub died_with_node: bool,
+    /// It has said that its job's files changed under a task.
+    pub has_changed_files: bool,
     /// It died before it ran anything. A task cannot wait for ever for a worker that starts.
     pub was_false_start: bool,
     /// When its node learnt of its death.
@@ -108,6 +110,7 @@ impl History {
                 is_inherited: false,
                 was_retired: false,
                 died_with_node: false,
+                has_changed_files: false,
                 was_false_start: false,
                 mourned: None,
                 ran: Vec::new(),

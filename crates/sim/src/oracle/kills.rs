@@ -60,6 +60,7 @@ impl Oracle {
         let mut tasks = life.claimed[life.ends_heard..].iter().filter_map(|&task| self.call_of(task));
         Exemption::first_of([
             (Exemption::KilledForMemory, death == Death::OutOfMemory),
+            (Exemption::FilesChanged, life.has_changed_files),
             (Exemption::NodeDeclaredDead, self.history.outlawed_until(worker.node) >= Some(life.born)),
             (Exemption::DriverGone, is_gone(driver_of(life.job.driver()))),
             (Exemption::ForcedCancel, tasks.clone().any(|call| self.may_be_cancelled_by_force(call))),

@@ -87,6 +87,8 @@ struct Fate {
     /// How many of those were for lack of memory.
     memory_deaths: u32,
     found_no_room: bool,
+    /// How many of its runs were void because files changed.
+    file_changes: u32,
     ran_twice_on_a_node: bool,
     cancelled: bool,
     cancelled_recursively: bool,
@@ -274,7 +276,11 @@ impl Oracle {
                 self.call_of(task).expect("it ran").raised_after_being_told.borrow_mut().push(told);
             }
             Ending::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
-            Ending::Returned { .. } | Ending::Abandoned | Ending::FilesChanged(_) => {}
+            Ending::FilesChanged(_) => {
+                self.update(task, |fate| fate.file_changes += 1);
+                self.history.life_mut(worker).has_changed_files = true;
+            }
+            Ending::Returned { .. } | Ending::Abandoned => {}
         }
     }
 

@@ -65,6 +65,8 @@ pub struct Pace {
     pub broken_transfers: f32,
     pub corrupt_transfers: f32,
     pub corrupt_spills: f32,
+    /// The chance that a file of a task's job changes while it runs.
+    pub changed_files: f32,
 }
 
 impl Default for Pace {
@@ -80,6 +82,7 @@ impl Default for Pace {
             broken_transfers: 0.0,
             corrupt_transfers: 0.0,
             corrupt_spills: 0.0,
+            changed_files: 0.0,
         }
     }
 }

@@ -59,6 +59,9 @@ impl Plan {
         if rng.u8(..5) == 0 {
             plan.add_disk_faults(&mut rng, drivers, span);
         }
+        if rng.u8(..12) == 0 {
+            plan.pace.changed_files = one_of(&mut rng, &[0.03, 0.2, 0.7]);
+        }
         plan
     }
 
@@ -214,6 +217,7 @@ fn pace(rng: &mut Rng) -> Pace {
         broken_transfers: rarely(rng),
         corrupt_transfers: rarely(rng),
         corrupt_spills: rarely(rng),
+        ..Pace::default()
     }
 }
 

@@ -250,6 +250,10 @@ impl Process {
                 Progress::Forked(child) => self.start(*child, scene)?,
                 Progress::Crashed => self.die(Death::Crashed, scene)?,
                 Progress::Ended => drop(self.threads.remove(&id)),
+                Progress::FilesChanged => {
+                    self.threads.remove(&id);
+                    self.worker.await_kill();
+                }
                 Progress::Done(outputs) => {
                     self.threads.remove(&id);
                     self.worker.done(&outputs);

@@ -23,6 +23,7 @@ pub struct Worker {
     queue: VecDeque<Reply>,
     templates: FxHashSet<TemplateId>,
     running: Option<Run>,
+    is_awaiting_kill: bool,
     /// The last turn that ran, and those of its outputs that the next may use.
     previous: (u64, Vec<View>),
 }
@@ -43,6 +44,11 @@ impl Worker {
             (turn, outputs.iter().zip(results).map(|(output, result)| output.view(result)).collect());
     }
 
+    /// The task has ended, and no other may run on the modules that this process has loaded.
+    pub fn await_kill(&mut self) {
+        (self.running, self.is_awaiting_kill) = (None, true);
+    }
+
     /// The thread for the next assignment, if the worker is idle and can claim one.
     pub fn claim(
         &mut self,
@@ -51,6 +57,7 @@ impl Worker {
         scene: &mut Scene,
     ) -> Checked<Option<Thread>> {
         while self.running.is_none()
+            && !self.is_awaiting_kill
             && let Some(reply) = self.queue.pop_front()
         {
             match reply {

@@ -3,9 +3,10 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tenure_core::{Blob, CARRIED_BYTES, Ending, Extent, ResultId, StoreFull, TaskId, Time};
+use tenure_core::{Blob, CARRIED_BYTES, Ending, Extent, FilesChanged, ResultId, StoreFull, TaskId, Time};
 
 use super::row::Row;
+use crate::env::Env;
 use crate::oracle::{Call, Value};
 use crate::plan::{Nature, Task};
 use crate::process::Scene;
@@ -17,6 +18,7 @@ pub enum Abort {
     Raised,
     NoRoom(StoreFull),
     Interrupted,
+    FilesChanged,
 }
 
 pub struct Attempt {
@@ -69,6 +71,14 @@ impl Attempt {
         None
     }
 
+    /// A worker looks at its job's files after every task. If they have changed, nothing that the task did counts.
+    pub fn check_files(&mut self, env: &mut Env) {
+        if env.chance(env.pace.changed_files) {
+            env.coverage.count("worker: found that files had changed");
+            (self.abort, self.exception) = (Some(Abort::FilesChanged), None);
+        }
+    }
+
     pub fn write_output_at(&mut self, extent: Extent) {
         self.outputs.last_mut().expect("an output needed room").1 = Some(extent);
     }
@@ -104,6 +114,10 @@ impl Attempt {
             },
             Abort::NoRoom(full) => Ending::NoRoom(full),
             Abort::Interrupted => Ending::Abandoned,
+            Abort::FilesChanged => Ending::FilesChanged(FilesChanged {
+                summary: Blob::default(),
+                is_suspect: scene.env.rng.bool(),
+            }),
         }
     }
 }

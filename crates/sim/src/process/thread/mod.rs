@@ -8,7 +8,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_core::{Cancellation, Cover, Extent, Request, RequestId, ResultId, Sealed, TaskId, Time};
+use tenure_core::{Cancellation, Cover, Ending, Extent, Request, RequestId, ResultId, Sealed, TaskId, Time};
 
 use self::attempt::{Abort, Attempt};
 use self::questions::{Keep, Question};
@@ -28,6 +28,8 @@ pub enum Progress {
     Ended,
     /// The task has ended. These are the outputs that the next turn may use.
     Done(Vec<Sealed>),
+    /// The task has ended, and its worker waits to be killed.
+    FilesChanged,
 }
 
 enum Role {
@@ -258,15 +260,19 @@ impl Thread {
             self.create(size, Question::RoomForOutput, client, scene.env);
             return Progress::Waiting;
         }
+        attempt.check_files(scene.env);
         let (returned, unused): (Vec<_>, _) = self.row.take_all().partition(|it| attempt.returns(it.result));
         client.release(unused, scene);
         client.unpin(std::mem::take(&mut self.views), scene);
         let ending = attempt.end(client, scene);
         scene.oracle.ended(attempt.id, client.id, &ending, scene.env);
-        let reusable = ending.followable().unwrap_or_default().to_vec();
+        let progress = match &ending {
+            Ending::FilesChanged(_) => Progress::FilesChanged,
+            _ => Progress::Done(ending.followable().unwrap_or_default().to_vec()),
+        };
         client.done(ending, scene);
         client.release(returned, scene);
-        Progress::Done(reusable)
+        progress
     }
 }
 
