@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::books::Books;
 use super::entry::{Entry, Value};
-use super::tasks::{Phase, RunKind, Task};
+use super::tasks::{Phase, Run, RunKind, Task};
 use super::{failing, packs};
 use crate::context::Services;
 use crate::locator::Asker;
@@ -180,8 +180,8 @@ pub(super) fn place(books: &mut Books, seq: TaskSeq, best: NodeId, services: &mu
     }
     let (bytes, sources) = near(books, seq);
     let task = books.tasks.task(seq);
-    let misses = task.run.as_ref().map_or(0, |run| run.times_input_missing);
-    let takes_turns = task.template.spread || misses >= MISSES_BEFORE_MOVING;
+    let should_move = |run: &Run| run.times_input_missing >= MISSES_BEFORE_MOVING || run.times_no_room > 0;
+    let takes_turns = task.template.spread || task.run.as_deref().is_some_and(should_move);
     let policy = &mut services.placement.policy;
     let node = policy.choose(best, &task.template, task.store_bytes(), (bytes, &sources), takes_turns);
     send(books, seq, node, None, services);

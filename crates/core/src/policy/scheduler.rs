@@ -206,6 +206,8 @@ impl Scheduler {
                 self.fleet.set_broken(node, true);
                 self.forgive_at = Some(now + FORGIVE_AFTER);
             }
+            // The task will take turns, and this node should be the last to have one.
+            Outcome::NoRoom(_) => self.fleet.note_turn(node),
             Outcome::Returned { ran_us: ran_us @ 1.., took_us, .. } => {
                 self.fleet.set_broken(node, false);
                 self.recalls.on_progress(node);
