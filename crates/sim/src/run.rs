@@ -194,13 +194,16 @@ fn has_stalled(began: Time, limit: Duration, world: &World) -> bool {
 }
 
 fn tidy_up(world: &mut World) -> Checked {
-    let began = world.env.now();
+    let (began, mut untidy) = (world.env.now(), Vec::new());
     loop {
-        if leftovers(world).next().is_none() {
+        let untidy_before = std::mem::replace(&mut untidy, leftovers(world).map(|(node, _)| node).collect());
+        if untidy.is_empty() {
             break;
         }
         let idle = world.env.now() - world.oracle.progress_at.max(began);
-        for (node, mess) in leftovers(world).filter(|_| has_stalled(began, TIDY_LIMIT, world)) {
+        // A node that has been tidy may be caught in the middle of retiring a worker.
+        let lasting = leftovers(world).filter(|(node, _)| untidy_before.contains(node));
+        for (node, mess) in lasting.filter(|_| has_stalled(began, TIDY_LIMIT, world)) {
             let may_be_loans =
                 !has_stalled(began, TIDY_LIMIT + LOAN_LIMIT, world) && world.oracle.may_keep_loans(node);
             let exemption = may_be_loans.then_some(Exemption::LoansOfSilentDriver);

@@ -87,6 +87,7 @@ exemptions! {
     TaskAwaitsDisk,
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
+    TaskAwaitsLargerStore,
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
     NodeAwaitsInputs,

@@ -210,8 +210,10 @@ impl Oracle {
             Request::Done(_) => return self.done_since_poll.push(process),
             _ => return,
         };
+        // A node does not listen to a worker that it has stopped, whose other threads may go on for a moment.
+        let announced = (!self.history.life(process).is_inherited).then_some(now);
         for index in 0..count {
-            self.results.entry(process.result(first.nth(index))).or_default().announced = Some(now);
+            self.results.entry(process.result(first.nth(index))).or_default().announced = announced;
         }
     }
 

@@ -9,12 +9,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::timing::{CATCH_UP, HEAD_SILENCE, VERDICT_AFTER};
+use tenure_core::timing::{CATCH_UP, EXPECTED_BACK_FOR, HEAD_SILENCE, VERDICT_AFTER};
 use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Seq, TaskId, Time, UNIT};
 
 use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
-use crate::plan::Plan;
+use crate::plan::{NodePlan, Plan};
 use crate::shell::{Machine, Machines, Transfers};
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
@@ -132,13 +132,39 @@ impl Oracle {
     }
 
     fn idle_nodes(&self, call: &Call, machines: &Machines, now: Time) -> impl Iterator<Item = NodeId> {
-        let inputs = self.input_values(call).map(|value| value.size);
-        let largest = inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0);
+        let largest = self.largest_value(call);
         let idle = self.waits.free.iter().filter(move |(_, (free, since))| {
             now - *since >= WAIT_LIMIT && free.cpu > 0 && free.can_run(&call.task.needs)
         });
         idle.map(|(&node, _)| node)
             .filter(move |&node| machines.is_running(node) && self.history.store_bytes[&node] >= largest)
+    }
+
+    /// Whether the only stores that could take the task's values are on nodes that may just be restarting.
+    pub(super) fn awaits_larger_store(
+        &self,
+        call: &Call,
+        plan: &Plan,
+        machines: &Machines,
+        env: &Env,
+    ) -> bool {
+        let largest = self.largest_value(call);
+        let fits = |it: &NodePlan| it.store_bytes >= largest && it.resources.can_run(&call.task.needs);
+        let is_expected_back = |node| {
+            !machines.is_running(node)
+                && self.history.declared_at(node).is_some_and(|at| at > env.ago(EXPECTED_BACK_FOR))
+        };
+        !machines.running().any(|machine| fits(&plan.nodes[machine.slot]))
+            && self
+                .history
+                .store_bytes
+                .iter()
+                .any(|(&node, &bytes)| bytes >= largest && is_expected_back(node))
+    }
+
+    fn largest_value(&self, call: &Call) -> u64 {
+        let inputs = self.input_values(call).map(|value| value.size);
+        inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0)
     }
 
     fn input_values(&self, call: &Call) -> impl Iterator<Item = &Rc<Value>> {
