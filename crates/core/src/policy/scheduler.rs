@@ -449,8 +449,12 @@ impl Scheduler {
                 self.claims.demand(&template.job, &pool, now).count_ready(wants);
             }
         }
+        let is_review_due = now >= self.next_review;
+        if is_review_due {
+            self.count_reclassified(outstanding, now);
+        }
         self.claims.update(&self.fleet, now);
-        if now >= self.next_review {
+        if is_review_due {
             self.next_review = now + TICK;
             self.claims.review(self.backlogs(outstanding), has_head, &mut self.fleet, now);
             self.claims.withdraw_idle(&mut self.fleet, report, now);
@@ -462,11 +466,30 @@ impl Scheduler {
         self.claims.report(&self.fleet, report, now)
     }
 
+    /// A lane counts toward the pool that it had when it was sent. If nodes that came or went have changed that, and it
+    /// is still waiting, it must count toward the new one too. Otherwise there would be nowhere to recall it for.
+    fn count_reclassified(&mut self, outstanding: &Outstanding, now: Time) {
+        let reclassified = self.lanes_on_overloaded(outstanding).filter_map(|lane| {
+            let demand = self.demand_of(&lane.template, 1)?;
+            lane.demand
+                .as_ref()
+                .is_none_or(|it| it.pool != demand.pool)
+                .then(|| (lane.template.clone(), demand))
+        });
+        for (template, LaneDemand { pool, wants }) in reclassified.collect::<Vec<_>>() {
+            self.claims.demand(&template.job, &pool, now).count_ready(wants);
+        }
+    }
+
+    fn lanes_on_overloaded<'a>(&'a self, outstanding: &'a Outstanding) -> impl Iterator<Item = &'a Lane> {
+        let overloaded = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
+        overloaded.flat_map(|(_, lanes)| lanes.iter().take(LANES_SAMPLED))
+    }
+
     /// For each claim that has tasks waiting, here or on a runner, needs that are no more than those of any of them.
     fn backlogs(&self, outstanding: &Outstanding) -> BTreeMap<ClaimId, Resources> {
         let here = self.ready.queues().map(|(_, queue)| &queue.first().template);
-        let overloaded = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
-        let there = overloaded.flat_map(|(_, lanes)| lanes.iter().take(LANES_SAMPLED)).map(|it| &it.template);
+        let there = self.lanes_on_overloaded(outstanding).map(|lane| &lane.template);
         let mut backlogs = BTreeMap::<ClaimId, Resources>::new();
         for Template { job, needs, .. } in here.chain(there).map(Arc::as_ref) {
             let Some((pool, _)) = self.fleet.pools().classify(needs) else { continue };
