@@ -117,7 +117,9 @@ fn a_task_that_needs_a_rare_resource_is_recalled_for_a_node_outside_the_allocati
         // Both nodes with a licence are busy when the task is sent, and one is free 3 s later.
         let hog =
             |slot, seconds| vec![submit(task_on(slot, [sleep(seconds)], value(SMALL, &[])), &[], &[]); 2];
-        let mut script = Script::new(NODES, [sleep(3.0), submit(licensed(0.1), &[], &[]), get(0)])
+        // A worker submits it, so that its node has been allocated nothing.
+        let parent = task_on(3, [submit(licensed(0.1), &[], &[]), get(0)], value(SMALL, &[]));
+        let mut script = Script::new(NODES, [sleep(3.0), submit(parent, &[], &[]), get(0)])
             .driver([vec![sleep(2.0)], hog(busy, 30.0), hog(3 - busy, 4.0)].concat());
         for node in &mut script.0.nodes[1..=2] {
             node.resources.named.insert("licence".into(), UNIT);

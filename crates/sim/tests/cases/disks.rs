@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Step};
+use tenure_sim::plan::{Fault, Part, Step};
 
 use crate::script::*;
 
@@ -68,4 +68,17 @@ fn a_spilled_value_that_is_read_again_and_again_leaves_the_disk_only_twice() {
         saw(report, "disk: restored", 1..=1);
         saw(report, "disk: verified", 2..=2);
     });
+}
+
+/// The oracle fails the run if a released value is still in memory 30 s later.
+#[test]
+fn a_value_is_reclaimed_though_its_cut_waits_for_the_owners_slow_disk() {
+    let link =
+        |place| [submit(task_on(1, [], value(2_000, &[])), &[place], &[]), finish(place + 1), release(place)];
+    let puts = (0..3).map(|_| put(LARGE, &[]));
+    let chain = [submit(leaf(1), &[], &[])].into_iter().chain((3..40).flat_map(link));
+    let mut script = Script::new(1, puts.chain(chain).chain([sleep(60.0)]).collect::<Vec<_>>());
+    (script.0.nodes[0].store_bytes, script.0.nodes[0].recipe_budget_bytes) = (3 * LARGE + 4_096, 10_000);
+    let slow = Fault::Slow { slot: 0, part: Part::Disk, factor: 100_000, span: Duration::from_secs(60) };
+    script.at(0.0, slow).check(|report| saw(report, "error", ..1));
 }
