@@ -4,6 +4,44 @@ import itertools
 
 import pytest
 
+# For drivers that compete. What they count is how many of their tasks run at once.
+FLOODS = """
+import statistics
+
+@tenure.remote
+def nap(seconds):
+    began = time.monotonic()
+    time.sleep(seconds)
+    return began, time.monotonic()
+
+def flood(seconds=0.2, **options):
+    task = nap.options(**options)
+    return [task.remote(seconds) for _ in range(9000)]
+
+def await_width(refs, width):
+    "How many of the tasks usually run at once from now on, as soon as that is `width`, or after a minute."
+    start, spans, usual = time.monotonic(), [], 0
+    for ref in tenure.as_completed(refs):
+        spans += [span for span in [tenure.get(ref)] if span[0] > start]
+        if len(spans) == 10 * width:
+            middles = [(began + ended) / 2 for began, ended in spans]
+            usual = statistics.median_low(sum(began <= at < ended for began, ended in spans) for at in middles)
+            spans.clear()
+        if usual >= width or time.monotonic() > start + 60:
+            return usual
+
+def hold_cpus(count):
+    refs = [nap.remote(600) for _ in range(count)]
+    while tenure.cluster_resources()["CPU"] - tenure.available_resources().get("CPU", 0) < count:
+        time.sleep(0.1)
+    return refs
+"""
+
+
+def compete(site, script):
+    """Start a job that runs on after its one line of script has reported, and return the report."""
+    return site.start(f"{FLOODS}\n{script}\npause()").read(seconds=150)
+
 
 def test_one_jobs_blocked_tasks_do_not_keep_another_job_off_idle_cpus(site):
     """The limit on a node's workers is divided between its jobs."""
@@ -221,3 +259,51 @@ def test_task_whose_value_is_too_large_for_one_store_runs_on_a_node_with_a_large
         report([each if isinstance(each, int) else len(each) for each in values])
         """)
     assert driver.read() == [30_000_000] * 8, driver.output()[:500]
+
+
+def test_task_that_fits_only_the_one_wide_node_runs_though_two_jobs_flood_the_cluster(site):
+    site.add_nodes(6)
+    site.add_nodes(cpus=4)
+    for seconds in (0.1, 0.2):
+        assert compete(site, f"refs = flood({seconds}); report(await_width(refs, 4))") >= 4
+    wide = "refs = [nap.options(num_cpus=4).remote(0.1) for _ in range(5)]"
+    assert compete(site, f"{wide}; report(outcome(lambda: len(tenure.get(refs, timeout=60))))") == 5
+
+
+def test_long_tasks_count_toward_the_share_of_a_job_that_also_has_short_ones(site):
+    site.add_nodes(12, cpus=2)
+    assert compete(site, "long = hold_cpus(12); refs = flood(); report(await_width(refs, 10))") >= 10
+    assert compete(site, "refs = flood(); report(await_width(refs, 10))") >= 10
+
+
+@pytest.mark.parametrize(("needs", "width"), [("num_cpus=1", 3), ("num_cpus=0", 60)])
+def test_new_jobs_task_does_not_wait_behind_long_tasks_while_other_cpus_come_free(site, needs, width):
+    site.add_nodes(12)
+    compete(site, "long = hold_cpus(8); report(None)")
+    assert compete(site, f"refs = flood(0.5, {needs}); report(await_width(refs, {width}))") >= width
+    assert site.start("report(run(abs, -1, timeout=30))").read() == 1
+
+
+def test_job_whose_tasks_need_no_cpu_keeps_no_cpu_from_another(site):
+    site.add_nodes(12)
+    measure = "report(await_width(refs, 11))"
+    first = site.start(f"{FLOODS}\nrefs = flood(); {measure}; pause(); {measure}")
+    assert first.read() >= 11
+    assert compete(site, "refs = flood(0.5, num_cpus=0); report(await_width(refs, 100))") >= 100
+    first.go_on()
+    assert first.read() >= 11
+
+
+def test_job_gets_every_licence_if_its_share_of_cpu_is_enough_for_that(site):
+    site.add_nodes(6, cpus=4, resources={"licence": 1})
+    assert compete(site, "refs = flood(); report(await_width(refs, 20))") >= 20
+    assert compete(site, "refs = flood(resources={'licence': 1}); report(await_width(refs, 5))") >= 5
+
+
+def test_job_within_its_share_can_run_a_short_task_beside_its_many_long_ones(site):
+    site.add_nodes(14, cpus=2)
+    patient = site.start(f"{FLOODS}\nlong = hold_cpus(12); report(None); pause(); report(run(abs, -1))")
+    patient.read()
+    assert compete(site, "refs = flood(); report(await_width(refs, 15))") >= 15
+    patient.go_on()
+    assert patient.read() == 1
