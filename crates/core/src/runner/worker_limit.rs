@@ -7,6 +7,7 @@
 
 use super::pool::Pool;
 use super::slots::Slots;
+use super::worker::State;
 use crate::{JobId, Map, Rank, Resources, UNIT};
 
 pub(super) struct WorkerLimit {
@@ -20,6 +21,8 @@ pub(super) struct WorkerLimit {
 #[derive(Default)]
 struct JobWorkers {
     running: usize,
+    /// Those of the running that have yet to start. They are counted only on a node that several jobs share.
+    starting: usize,
     blocked: usize,
     highest_blocked: Option<Rank>,
 }
@@ -29,7 +32,10 @@ impl WorkerLimit {
         let mut jobs = Map::<JobId, JobWorkers>::default();
         if pool.is_crowded() {
             for worker in pool.iter().filter(|worker| pool.running.contains(&worker.id)) {
-                jobs.entry(worker.job.id).or_default().running += 1;
+                let job = jobs.entry(worker.job.id).or_default();
+                job.running += 1;
+                job.starting +=
+                    usize::from(matches!(worker.state, State::Starting(_)) && slots.queue.jobs() > 1);
             }
             let blocked = pool.iter().filter(|worker| !worker.reads.is_empty()).filter_map(|it| it.running());
             // A shelved attempt counts as blocked, since the worker that it has left behind takes no other.
@@ -47,6 +53,11 @@ impl WorkerLimit {
     /// for each other outside the runtime.
     pub fn allows(&self, job: JobId, needs: &Resources, rank: Rank, is_stalled: bool) -> bool {
         let Some(workers) = self.jobs.get(&job) else { return true };
+        // A new worker costs another job its own, and a burst of short tasks is over before it is up. So a job's
+        // workers at most double in the time of one start.
+        if workers.starting >= (workers.running - workers.starting).max(1) {
+            return false;
+        }
         let limit = (1 + usize::from(is_stalled)) * self.crowd / self.jobs.len();
         let is_bounded_by_cpus = needs.cpu >= UNIT || workers.running < self.cpus;
         workers.running + workers.blocked < limit
