@@ -39,3 +39,28 @@ its result cost the driver a connection that the bound omitted.
 the sizes of the tasks that it takes back, so recalling for a fraction of a CPU would mostly move tasks that cannot use it.
 
 One seed broke promise 3. With no head, the outputs of a withheld outcome stayed in memory. They now move to disk.
+
+## A second reading, and seeds from 90,000,000
+
+| Cause | Change |
+|---|---|
+| Tasks were recalled only while a CPU was free in some scope. Nodes with a rare resource are in none. | They count too, while some lane needs that resource. |
+| A node joined or left, and so a queued task now belonged in another pool, on which its submitter had no claim. | A waiting lane counts toward its present pool. |
+| A task that found a store full was sent there again until its tries were spent. | Nodes take turns. |
+| A cut held its result while the owner's store waited for a slow disk. That broke promise 3. | It holds it for 20 s at most. |
+| A job with 20 long tasks and one short one was within a tenth of its target, so it was given nowhere to start that one. | A job within its fair share tolerates no shortage while all that it holds is occupied. |
+| A newcomer refused every node if each had less than half to spare. | A job that is short takes what there is. |
+| A node kept the weights from an earlier connection, and the head took it to have none. | It forgets them. |
+
+The last three were found by reading. A job that is over its fair share is still given no room beside its long tasks: it
+would fill that room with one more long task, and then be given more.
+
+The test of 300 jobs with bursts of empty tasks had crept from 551 forks to 677, and its limit is 601. With the changes above
+it had 619, of which over half were for a job that had a worker on that node already. On a crowded node that it shares, a
+job's workers now at most double in the time of one start. That gives 379.
+
+The simulator's workers now find that files have changed, in one plan of twelve. That showed no fault in the runtime.
+
+Two causes remain, each seen in one seed. A node whose workers submit the tasks of several jobs avoids a runner for all of
+them if one job's workers cannot start there (90033380). And a task that needs no CPU waits while the window is full and an
+earlier one of its kind is blocked (90064930).

@@ -6,7 +6,7 @@ import pytest
 
 # For drivers that compete. What they count is how many of their tasks run at once.
 FLOODS = """
-import statistics
+from statistics import median_low
 
 @tenure.remote
 def nap(seconds):
@@ -16,7 +16,7 @@ def nap(seconds):
 
 def flood(seconds=0.2, **options):
     task = nap.options(**options)
-    return [task.remote(seconds) for _ in range(9000)]
+    return [task.remote(seconds) for _ in range(50_000)]
 
 def await_width(refs, width):
     "How many of the tasks usually run at once from now on, as soon as that is `width`, or after a minute."
@@ -25,7 +25,7 @@ def await_width(refs, width):
         spans += [span for span in [tenure.get(ref)] if span[0] > start]
         if len(spans) == 10 * width:
             middles = [(began + ended) / 2 for began, ended in spans]
-            usual = statistics.median_low(sum(began <= at < ended for began, ended in spans) for at in middles)
+            usual = median_low(sum(began <= at < ended for began, ended in spans) for at in middles)
             spans.clear()
         if usual >= width or time.monotonic() > start + 60:
             return usual
@@ -276,7 +276,7 @@ def test_long_tasks_count_toward_the_share_of_a_job_that_also_has_short_ones(sit
     assert compete(site, "refs = flood(); report(await_width(refs, 10))") >= 10
 
 
-@pytest.mark.parametrize(("needs", "width"), [("num_cpus=1", 3), ("num_cpus=0", 60)])
+@pytest.mark.parametrize(("needs", "width"), [("num_cpus=1", 3), ("num_cpus=0", 100)])
 def test_new_jobs_task_does_not_wait_behind_long_tasks_while_other_cpus_come_free(site, needs, width):
     site.add_nodes(12)
     compete(site, "long = hold_cpus(8); report(None)")
@@ -286,12 +286,12 @@ def test_new_jobs_task_does_not_wait_behind_long_tasks_while_other_cpus_come_fre
 
 def test_job_whose_tasks_need_no_cpu_keeps_no_cpu_from_another(site):
     site.add_nodes(12)
-    measure = "report(await_width(refs, 11))"
-    first = site.start(f"{FLOODS}\nrefs = flood(); {measure}; pause(); {measure}")
+    measure = "report([await_width(refs, 11) for _ in range(3)])"
+    first = site.start(f"{FLOODS}\nrefs = flood(); report(await_width(refs, 11)); pause(); {measure}")
     assert first.read() >= 11
     assert compete(site, "refs = flood(0.5, num_cpus=0); report(await_width(refs, 100))") >= 100
     first.go_on()
-    assert first.read() >= 11
+    assert min(first.read(seconds=200)) >= 11
 
 
 def test_job_gets_every_licence_if_its_share_of_cpu_is_enough_for_that(site):

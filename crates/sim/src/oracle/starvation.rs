@@ -184,12 +184,13 @@ impl Oracle {
         // An attempt that stays on its owner's node is not seen on any link.
         let runners: Vec<_> = call.runners.borrow().last().copied().into_iter().chain([owner]).collect();
         let has_input = |it: &&Machine| self.input_values(call).any(|value| it.store.has(value.checksum));
-        let sources = machines.running().filter(has_input).map(|machine| machine.id);
+        let sources: Vec<_> = machines.running().filter(has_input).map(|machine| machine.id).collect();
         let lenders = self.lenders(call);
-        let nodes: Vec<_> = sources.chain(runners.iter().chain(&lenders).copied()).chain([idle]).collect();
+        let nodes: Vec<_> = sources.iter().chain(&runners).chain(&lenders).copied().chain([idle]).collect();
         let is_new_to =
             |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
         let is_unknown = is_new_to(idle, owner)
+            || (!sources.is_empty() && sources.iter().all(|&it| is_new_to(it, idle)))
             || lenders.iter().any(|&it| machines.is_running(it) && is_new_to(it, runners[0]));
 
         let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();

@@ -81,9 +81,9 @@ fn a_job_whose_long_tasks_exceed_its_share_loses_each_node_as_its_task_ends() {
 fn a_job_within_its_share_has_somewhere_to_start_tasks_beside_its_long_ones() {
     for (long_tasks, is_within_share) in [(20, true), (80, false)] {
         let mut partition = fleet(100, 1);
-        ask(&mut partition, 0, long_tasks * UNIT);
-        occupy(&mut partition, (0..long_tasks).map(NodeId), 0, UNIT);
         ask(&mut partition, 1, PLENTY);
+        partition.set_ask(job(0), Ask { demand: long_tasks * UNIT, weight: UNIT });
+        occupy(&mut partition, (0..long_tasks).map(NodeId), 0, UNIT);
         ask(&mut partition, 0, (long_tasks + 1) * UNIT);
         assert_eq!(nodes_of(&partition, 0).iter().any(|node| node.0 >= long_tasks), is_within_share);
     }
