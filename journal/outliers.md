@@ -61,6 +61,11 @@ job's workers now at most double in the time of one start. That gives 379.
 
 The simulator's workers now find that files have changed, in one plan of twelve. That showed no fault in the runtime.
 
-Two causes remain, each seen in one seed. A node whose workers submit the tasks of several jobs avoids a runner for all of
-them if one job's workers cannot start there (90033380). And a task that needs no CPU waits while the window is full and an
-earlier one of its kind is blocked (90064930).
+Four causes remain. Each makes a task wait beside a free CPU, and each was seen in one seed.
+
+| Seed | Cause |
+|---|---|
+| 90033380 | A node whose workers submit for several jobs avoids a runner for all of them, if one job's workers cannot start there. |
+| 90064930 | A task that needs no CPU waits while the window is full and an earlier one of its kind is blocked. |
+| 90220204 | The only node whose workers start is a suspect, and the others are not tried again until none has failed for 30 s. |
+| 90220471 | A task that waits on a runner for two licences keeps its submitter from sending one that needs the one that is free. |

@@ -39,12 +39,8 @@ impl Oracle {
         self.reads.iter().try_for_each(|(&(reader, _), read)| self.check_deadline(reader, read, env))?;
         let pending: Vec<_> =
             self.calls.iter().filter(|call| machines.is_pending(call.id)).cloned().collect();
-        if let Some(call) = pending.iter().find(|call| self.awaits_larger_store(call, plan, machines, env)) {
-            env.exemptions.grant(Exemption::TaskAwaitsLargerStore, call.id);
-            (self.active_at, self.progress_at) = (env.now(), env.now());
-        }
         self.check_reclaimed(&pending, machines, env)?;
-        self.check_reclaimed_at_rest(machines, transfers, env)?;
+        self.check_reclaimed_at_rest(&pending, plan, machines, transfers, env)?;
         self.check_none_starves(&pending, plan, machines, transfers, env)?;
         self.audited_at = env.now();
         Ok(())

@@ -13,6 +13,7 @@ use tenure_core::{Extent, NodeId, ResultId, Time};
 
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
+use crate::plan::Plan;
 use crate::shell::{Machines, Transfers};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
@@ -179,6 +180,8 @@ impl Oracle {
     /// result's.
     pub(super) fn check_reclaimed_at_rest(
         &mut self,
+        pending: &[Rc<Call>],
+        plan: &Plan,
         machines: &Machines,
         transfers: &Transfers,
         env: &mut Env,
@@ -190,6 +193,11 @@ impl Oracle {
         let calm_since =
             self.active_at.max(env.troubles.end_of(|trouble| !matches!(trouble, Trouble::DiskFull(_))));
         if env.now() - calm_since <= RECLAIM_LIMIT {
+            return Ok(());
+        }
+        if let Some(call) = pending.iter().find(|call| self.awaits_larger_store(call, plan, machines, env)) {
+            env.exemptions.grant(Exemption::TaskAwaitsLargerStore, call.id);
+            self.active_at = env.now();
             return Ok(());
         }
         env.coverage.count("audit: of reclaimed memory");
