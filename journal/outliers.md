@@ -61,11 +61,14 @@ job's workers now at most double in the time of one start. That gives 379.
 
 The simulator's workers now find that files have changed, in one plan of twelve. That showed no fault in the runtime.
 
-Four causes remain. Each makes a task wait beside a free CPU, and each was seen in one seed.
+Four causes remain. Each makes a task wait beside a free CPU, and is rare.
 
 | Seed | Cause |
 |---|---|
 | 90033380 | A node whose workers submit for several jobs avoids a runner for all of them, if one job's workers cannot start there. |
 | 90064930 | A task that needs no CPU waits while the window is full and an earlier one of its kind is blocked. |
 | 90220204 | The only node whose workers start is a suspect, and the others are not tried again until none has failed for 30 s. |
-| 90220471 | A task that waits on a runner for two licences keeps its submitter from sending one that needs the one that is free. |
+| 90220471, 90304584 | A task that waits on a runner for two licences keeps its submitter from sending one that needs the one that is free. |
+
+Seed 90304010 breaks promise 3, and is open too. A swamped head gave its verdicts on two holders 17 s and 35 s late. It seems
+that the value was never held by silent nodes alone for long enough to be parked, and the slack after the last verdict then ran past 30 s.
