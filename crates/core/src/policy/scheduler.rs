@@ -179,8 +179,7 @@ impl Scheduler {
             self.claims.demand(&template.job, pool, now).on_lane_started(*wants);
         }
         *self.cpu_by_job.entry(template.job.id).or_default() += template.needs.weight();
-        self.fleet.stop_leaving(node);
-        self.fleet.update(node, |seat| seat.add_lane(&template.needs));
+        self.fleet.add_lane(node, &template.needs);
         demand
     }
 
@@ -207,6 +206,8 @@ impl Scheduler {
                 self.fleet.set_broken(node, true);
                 self.forgive_at = Some(now + FORGIVE_AFTER);
             }
+            // The task will take turns, and this node should be the last to have one.
+            Outcome::NoRoom(_) => self.fleet.note_turn(node),
             Outcome::Returned { ran_us: ran_us @ 1.., took_us, .. } => {
                 self.fleet.set_broken(node, false);
                 self.recalls.on_progress(node);
@@ -237,8 +238,7 @@ impl Scheduler {
 
     /// `has_run` unless its last attempt was handed back, failed or was lost.
     pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool, now: Time) {
-        self.uncount(lane, now);
-        self.fleet.update(node, |seat| seat.remove_lane(&lane.template.needs));
+        self.uncount(node, lane, now);
         if has_run {
             self.paces.on_lane(lane.template.id, lane.ran_us, WINDOW_US);
         }
@@ -263,7 +263,7 @@ impl Scheduler {
         self.fleet.remove(node);
         self.paces.forget(node);
         self.recalls.forget(node);
-        lanes.iter().for_each(|lane| self.uncount(lane, now));
+        lanes.iter().for_each(|lane| self.uncount(node, lane, now));
     }
 
     /// A node is leaving the fleet, and may only be restarting.
@@ -449,8 +449,12 @@ impl Scheduler {
                 self.claims.demand(&template.job, &pool, now).count_ready(wants);
             }
         }
+        let is_review_due = now >= self.next_review;
+        if is_review_due {
+            self.count_reclassified(outstanding, now);
+        }
         self.claims.update(&self.fleet, now);
-        if now >= self.next_review {
+        if is_review_due {
             self.next_review = now + TICK;
             self.claims.review(self.backlogs(outstanding), has_head, &mut self.fleet, now);
             self.claims.withdraw_idle(&mut self.fleet, report, now);
@@ -462,11 +466,30 @@ impl Scheduler {
         self.claims.report(&self.fleet, report, now)
     }
 
+    /// A lane counts toward the pool that it had when it was sent. If nodes that came or went have changed that, and it
+    /// is still waiting, it must count toward the new one too. Otherwise there would be nowhere to recall it for.
+    fn count_reclassified(&mut self, outstanding: &Outstanding, now: Time) {
+        let reclassified = self.lanes_on_overloaded(outstanding).filter_map(|lane| {
+            let demand = self.demand_of(&lane.template, 1)?;
+            lane.demand
+                .as_ref()
+                .is_none_or(|it| it.pool != demand.pool)
+                .then(|| (lane.template.clone(), demand))
+        });
+        for (template, LaneDemand { pool, wants }) in reclassified.collect::<Vec<_>>() {
+            self.claims.demand(&template.job, &pool, now).count_ready(wants);
+        }
+    }
+
+    fn lanes_on_overloaded<'a>(&'a self, outstanding: &'a Outstanding) -> impl Iterator<Item = &'a Lane> {
+        let overloaded = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
+        overloaded.flat_map(|(_, lanes)| lanes.iter().take(LANES_SAMPLED))
+    }
+
     /// For each claim that has tasks waiting, here or on a runner, needs that are no more than those of any of them.
     fn backlogs(&self, outstanding: &Outstanding) -> BTreeMap<ClaimId, Resources> {
         let here = self.ready.queues().map(|(_, queue)| &queue.first().template);
-        let overloaded = outstanding.iter().filter(|(node, _)| self.fleet.excess(**node) > 0);
-        let there = overloaded.flat_map(|(_, lanes)| lanes.iter().take(LANES_SAMPLED)).map(|it| &it.template);
+        let there = self.lanes_on_overloaded(outstanding).map(|lane| &lane.template);
         let mut backlogs = BTreeMap::<ClaimId, Resources>::new();
         for Template { job, needs, .. } in here.chain(there).map(Arc::as_ref) {
             let Some((pool, _)) = self.fleet.pools().classify(needs) else { continue };
@@ -532,7 +555,8 @@ impl Scheduler {
         Some(LaneDemand { pool, wants })
     }
 
-    fn uncount(&mut self, Lane { template, demand, ran_us, .. }: &Lane, now: Time) {
+    fn uncount(&mut self, node: NodeId, Lane { template, demand, ran_us, .. }: &Lane, now: Time) {
+        self.fleet.remove_lane(node, &template.needs);
         if let Some(LaneDemand { pool, wants }) = demand {
             self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, *ran_us);
         }

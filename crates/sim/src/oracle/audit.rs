@@ -40,7 +40,7 @@ impl Oracle {
         let pending: Vec<_> =
             self.calls.iter().filter(|call| machines.is_pending(call.id)).cloned().collect();
         self.check_reclaimed(&pending, machines, env)?;
-        self.check_reclaimed_at_rest(machines, transfers, env)?;
+        self.check_reclaimed_at_rest(&pending, plan, machines, transfers, env)?;
         self.check_none_starves(&pending, plan, machines, transfers, env)?;
         self.audited_at = env.now();
         Ok(())

@@ -70,6 +70,7 @@ exemptions! {
 
     // A live worker or node is ended. Promise 2's exemptions can cost a worker too.
     KilledForMemory,
+    FilesChanged,
     ForcedCancel,
     OrphanedTask,
     DriverGone,
@@ -86,6 +87,7 @@ exemptions! {
     TaskAwaitsDisk,
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
+    TaskAwaitsLargerStore,
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
     NodeAwaitsInputs,

@@ -87,6 +87,8 @@ struct Fate {
     /// How many of those were for lack of memory.
     memory_deaths: u32,
     found_no_room: bool,
+    /// How many of its runs were void because files changed.
+    file_changes: u32,
     ran_twice_on_a_node: bool,
     cancelled: bool,
     cancelled_recursively: bool,
@@ -208,8 +210,10 @@ impl Oracle {
             Request::Done(_) => return self.done_since_poll.push(process),
             _ => return,
         };
+        // A node does not listen to a worker that it has stopped, whose other threads may go on for a moment.
+        let announced = (!self.history.life(process).is_inherited).then_some(now);
         for index in 0..count {
-            self.results.entry(process.result(first.nth(index))).or_default().announced = Some(now);
+            self.results.entry(process.result(first.nth(index))).or_default().announced = announced;
         }
     }
 
@@ -274,7 +278,11 @@ impl Oracle {
                 self.call_of(task).expect("it ran").raised_after_being_told.borrow_mut().push(told);
             }
             Ending::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
-            Ending::Returned { .. } | Ending::Abandoned | Ending::FilesChanged(_) => {}
+            Ending::FilesChanged(_) => {
+                self.update(task, |fate| fate.file_changes += 1);
+                self.history.life_mut(worker).has_changed_files = true;
+            }
+            Ending::Returned { .. } | Ending::Abandoned => {}
         }
     }
 

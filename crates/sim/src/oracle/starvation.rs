@@ -9,12 +9,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::timing::{CATCH_UP, HEAD_SILENCE, VERDICT_AFTER};
+use tenure_core::timing::{CATCH_UP, EXPECTED_BACK_FOR, HEAD_SILENCE, VERDICT_AFTER};
 use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Seq, TaskId, Time, UNIT};
 
 use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
-use crate::plan::Plan;
+use crate::plan::{NodePlan, Plan};
 use crate::shell::{Machine, Machines, Transfers};
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
@@ -132,13 +132,39 @@ impl Oracle {
     }
 
     fn idle_nodes(&self, call: &Call, machines: &Machines, now: Time) -> impl Iterator<Item = NodeId> {
-        let inputs = self.input_values(call).map(|value| value.size);
-        let largest = inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0);
+        let largest = self.largest_value(call);
         let idle = self.waits.free.iter().filter(move |(_, (free, since))| {
             now - *since >= WAIT_LIMIT && free.cpu > 0 && free.can_run(&call.task.needs)
         });
         idle.map(|(&node, _)| node)
             .filter(move |&node| machines.is_running(node) && self.history.store_bytes[&node] >= largest)
+    }
+
+    /// Whether the only stores that could take the task's values are on nodes that may just be restarting.
+    pub(super) fn awaits_larger_store(
+        &self,
+        call: &Call,
+        plan: &Plan,
+        machines: &Machines,
+        env: &Env,
+    ) -> bool {
+        let largest = self.largest_value(call);
+        let fits = |it: &NodePlan| it.store_bytes >= largest && it.resources.can_run(&call.task.needs);
+        let is_expected_back = |node| {
+            !machines.is_running(node)
+                && self.history.declared_at(node).is_some_and(|at| at > env.ago(EXPECTED_BACK_FOR))
+        };
+        !machines.running().any(|machine| fits(&plan.nodes[machine.slot]))
+            && self
+                .history
+                .store_bytes
+                .iter()
+                .any(|(&node, &bytes)| bytes >= largest && is_expected_back(node))
+    }
+
+    fn largest_value(&self, call: &Call) -> u64 {
+        let inputs = self.input_values(call).map(|value| value.size);
+        inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0)
     }
 
     fn input_values(&self, call: &Call) -> impl Iterator<Item = &Rc<Value>> {
@@ -158,19 +184,21 @@ impl Oracle {
         // An attempt that stays on its owner's node is not seen on any link.
         let runners: Vec<_> = call.runners.borrow().last().copied().into_iter().chain([owner]).collect();
         let has_input = |it: &&Machine| self.input_values(call).any(|value| it.store.has(value.checksum));
-        let sources = machines.running().filter(has_input).map(|machine| machine.id);
+        let sources: Vec<_> = machines.running().filter(has_input).map(|machine| machine.id).collect();
         let lenders = self.lenders(call);
-        let nodes: Vec<_> = sources.chain(runners.iter().chain(&lenders).copied()).chain([idle]).collect();
+        let nodes: Vec<_> = sources.iter().chain(&runners).chain(&lenders).copied().chain([idle]).collect();
         let is_new_to =
             |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
         let is_unknown = is_new_to(idle, owner)
+            || (!sources.is_empty() && sources.iter().all(|&it| is_new_to(it, idle)))
             || lenders.iter().any(|&it| machines.is_running(it) && is_new_to(it, runners[0]));
 
         let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();
         let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
         // An attempt is shelved if any thread of its worker gives up on an owner.
         let held = call.fate.get().last_ran_on.into_iter().flat_map(|worker| self.holds.ever_by(worker));
-        let mut needed = lenders.into_iter().chain(made_on).chain(held.map(|(result, _)| result.owner.node));
+        let owners = held.map(|(result, _)| result.owner.node).chain([call.job.driver()]);
+        let mut needed = lenders.into_iter().chain(made_on).chain(owners);
         let runner_has_just_died =
             !machines.is_running(runners[0]) && self.history.disturbed_at.get(&runners[0]) > Some(&since);
         let borrows_input = call.inputs.iter().any(|input| input.owner != call.id.owner);
@@ -181,7 +209,8 @@ impl Oracle {
         };
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
-        let tries_dead_nodes = env.troubles.minority_until() > since
+        let headless_until = env.troubles.hindered_until(&[Site::Head, Site::Node(owner)]);
+        let tries_dead_nodes = headless_until.max(env.troubles.minority_until()) > since
             && call.runners.borrow().iter().filter(|&&node| !machines.is_running(node)).count() > 1;
         Exemption::first_of([
             (
