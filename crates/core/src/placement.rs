@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::cluster::Membership;
 use crate::context::Context;
 use crate::lanes::{Ended, Lanes, Outstanding};
-use crate::policy::{Scheduler, Ticket, WithoutWorkers};
+use crate::policy::{Borrowing, Scheduler, Ticket, WithoutWorkers};
 use crate::{
     Attempt, AttemptId, Defined, Definition, Effect, Exit, Load, Map, Message, NodeId, Outcome, OwnerId,
     Profile, Set, Sizes, TaskId, Template, Time, ToHead, Warning,
@@ -206,12 +206,14 @@ impl Placement {
     /// Says when to be called again.
     pub fn report_demand(&mut self, membership: &Membership, cx: &mut Context) -> Option<Time> {
         let mut report = |demand| cx.effects.push(Effect::ToHead(ToHead::Demand(demand)));
-        self.policy.update_demand(
-            &self.outstanding,
-            membership.expects_verdicts(cx.now),
-            &mut report,
-            cx.now,
-        );
+        let borrowing = if cx.suspicion.is_fleet_overloaded(cx.now) {
+            Borrowing::Suspended
+        } else if membership.expects_verdicts(cx.now) {
+            Borrowing::FromHead
+        } else {
+            Borrowing::ByTrial
+        };
+        self.policy.update_demand(&self.outstanding, borrowing, &mut report, cx.now);
         membership.is_welcomed().then(|| self.policy.report_demand(report, cx.now))?
     }
 

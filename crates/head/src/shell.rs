@@ -90,7 +90,7 @@ impl Shell {
             self.core.note_arrears(self.now(), members.max(callers));
             let withheld_verdicts = self.core.withholds_verdicts();
             let next_poll = self.core.poll(self.now(), &mut effects);
-            log_quorum(withheld_verdicts, self.core.withholds_verdicts());
+            log_quorum(withheld_verdicts, &self.core);
             self.go_on()?;
             if effects.iter().any(|effect| matches!(effect, HeadEffect::Save(_))) {
                 lobby.set_members(self.core.addresses());
@@ -165,8 +165,13 @@ impl Shell {
     }
 }
 
-fn log_quorum(withheld_verdicts: bool, withholds_verdicts: bool) {
-    match (withheld_verdicts, withholds_verdicts) {
+fn log_quorum(withheld_verdicts: bool, head: &Head) {
+    match (withheld_verdicts, head.withholds_verdicts()) {
+        (false, true) if head.is_fleet_overloaded() => warn!(
+            "members on many machines are late but alive, so none is declared dead for silence for up to {} s; \
+             the network or the machines are overloaded",
+            LONGEST_CUT.as_secs()
+        ),
         (false, true) => warn!(
             "this head hears too few members, so it declares none dead for silence for {} s; check its network",
             LONGEST_CUT.as_secs()

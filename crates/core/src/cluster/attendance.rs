@@ -4,19 +4,23 @@
 //! count against nobody. A new head carries on from its predecessor's count, which the nodes bring it.
 //!
 //! The head's own view is not enough for a verdict. It asks other members to probe the silent one (SWIM's indirect
-//! probe), and gives no verdict while it is in a minority (`quorum.rs`).
+//! probe), and gives no verdict while it is in a minority (`quorum.rs`) or the fleet is overloaded (`overload.rs`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
 use super::arrears::Arrears;
+use super::overload::Overload;
 use super::quorum::{Census, Quorum};
 use crate::timing::{HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
 use crate::{ConnectionId, FromHead, Incarnation, NodeId, Peer, ProbeStamp, Time, Unheard, Usage};
 
 /// A node that has been silent this long has missed a heartbeat, and is quiet.
 const QUIET_AFTER: Duration = HEARTBEAT.saturating_mul(2);
+
+/// A member that is heard after this much silence is late. One lost packet does not delay a heartbeat so much.
+const LATE_AFTER: Duration = HEARTBEAT.saturating_mul(3);
 
 /// A member that has been silent this long no longer counts towards the head's quorum. Any sooner, and a hiccup would
 /// restart every clock. Any later, and a cut that does not strike everybody at once could cause verdicts.
@@ -64,6 +68,8 @@ pub(super) struct Attendance {
     /// Whether most members have found this head, or have had their time to.
     is_established: bool,
     quorum: Quorum,
+    /// By machine, since one that pauses makes all its members late.
+    overload: Overload<IpAddr>,
 }
 
 #[derive(Clone, Debug)]
@@ -116,6 +122,7 @@ impl Attendance {
             misses_most: false,
             is_established: false,
             quorum: Quorum::default(),
+            overload: Overload::default(),
         }
     }
 
@@ -141,6 +148,7 @@ impl Attendance {
 
     /// A `Hello` follows a handshake, so it is fresh.
     pub fn hear_hello(&mut self, sender: Incarnation, connection: ConnectionId) {
+        self.note_if_late(sender);
         let listened = self.listened;
         if let Some(life) = self.life(sender) {
             (life.heard, life.contact) = (listened, Contact::Connected(connection));
@@ -150,6 +158,7 @@ impl Attendance {
     /// A heartbeat may have been held up, so it shows life only for its `span` beyond the last. It is given
     /// a beat more, so that a node whose clock is slow, or has stopped for a while, catches up.
     pub fn hear_beat(&mut self, sender: Incarnation, connection: ConnectionId, span: Duration, usage: Usage) {
+        self.note_if_late(sender);
         let listened = self.listened;
         if let Some(life) = self.life(sender) {
             life.heard = listened.min(life.heard.saturating_add(span).saturating_add(HEARTBEAT));
@@ -211,7 +220,9 @@ impl Attendance {
         }
         self.misses_most = self.census(QUIET_AFTER).is_minority();
         self.is_established |= self.awake >= GATHERING_TAKES || (self.lives.len() > 1 && !self.misses_most);
-        self.quorum.review(self.census(UNHEARD_AFTER), self.listened);
+        let machines = || self.lives.values().map(|life| life.peer.address.ip()).collect::<BTreeSet<_>>();
+        self.overload.review(|_| machines().len(), now);
+        self.quorum.review(self.census(UNHEARD_AFTER), self.overload.is_overloaded(now), self.listened);
         if self.quorum.withholds_verdicts() {
             // Every new head is in a minority until the members have found it. That must not delay its verdicts.
             if self.withholds_verdicts() {
@@ -284,6 +295,10 @@ impl Attendance {
         self.quorum.withholds_verdicts() && self.is_established
     }
 
+    pub fn is_fleet_overloaded(&self) -> bool {
+        self.overload.is_overloaded(self.ticked)
+    }
+
     pub fn gives_verdicts(&self, now: Time) -> bool {
         !self.quorum.withholds_verdicts() && !self.arrears.is_behind(now)
     }
@@ -303,6 +318,17 @@ impl Attendance {
 
     pub fn ticked(&self) -> Time {
         self.ticked
+    }
+
+    /// A member that is only now finding this head is not late.
+    fn note_if_late(&mut self, sender: Incarnation) {
+        let listened = self.listened;
+        let is_late = |life: &&mut Life| {
+            !matches!(life.contact, Contact::Awaited(_)) && listened - life.heard >= LATE_AFTER
+        };
+        if let Some(machine) = self.life(sender).filter(is_late).map(|life| life.peer.address.ip()) {
+            self.overload.on_late_answer(machine, self.heard_anybody);
+        }
     }
 
     fn census(&self, heard_within: Duration) -> Census {

@@ -203,7 +203,12 @@ impl Head {
         }
     }
 
-    /// Whether it is in a minority, and so takes nobody's silence for death.
+    /// Whether members on many machines are late, but alive.
+    pub fn is_fleet_overloaded(&self) -> bool {
+        self.attendance.is_fleet_overloaded()
+    }
+
+    /// Whether it is in a minority or the fleet is overloaded, and so it takes nobody's silence for death.
     pub fn withholds_verdicts(&self) -> bool {
         self.attendance.withholds_verdicts()
     }
@@ -237,7 +242,8 @@ impl Head {
                 self.witnesses_wanted = self.witnesses_wanted.saturating_sub(1);
                 let vouched = unreachable.into_iter().filter(|&node| self.attendance.vouches_for(node, now));
                 let (vouched, gives_verdicts) = (vouched.collect(), self.attendance.gives_verdicts(now));
-                self.send(connection, FromHead::Ack { gives_verdicts, vouched, quiet });
+                let is_overloaded = self.attendance.is_fleet_overloaded();
+                self.send(connection, FromHead::Ack { gives_verdicts, is_overloaded, vouched, quiet });
             }
             (ToHead::Applied, Some(_)) => self.feeds.on_applied(connection, now),
             (ToHead::Reached(member, stamp), Some(_)) => self.attendance.hear_probe(member, stamp),

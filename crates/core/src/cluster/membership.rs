@@ -108,7 +108,10 @@ impl Membership {
             FromHead::Update(ref update) => self.on_update(update, cx),
             _ if self.connection.is_none() => {}
             FromHead::RosterRequest => self.say_hello(None, cx),
-            FromHead::Ack { gives_verdicts, ref vouched, ref quiet } => {
+            FromHead::Ack { gives_verdicts, is_overloaded, ref vouched, ref quiet } => {
+                if is_overloaded {
+                    cx.suspicion.on_overload_reported(cx.now);
+                }
                 self.quiet = (quiet.clone(), cx.now);
                 vouched.iter().for_each(|&node| cx.suspicion.on_vouched(node, cx.now));
                 if gives_verdicts {

@@ -9,6 +9,7 @@
 //! | `bulletin`, `changelog`, `feeds` | how the head's roster has changed, and who is told of that when |
 //! | `quorum` | whether the head hears enough members to give a verdict on silence |
 //! | `arrears` | whether a node or the head is too far behind with its messages to judge a silence |
+//! | `overload` | whether so many members are late that a silence means nothing |
 //! | `election` | which of several heads leads |
 
 mod arrears;
@@ -19,6 +20,7 @@ pub mod election;
 mod feeds;
 mod head;
 mod membership;
+mod overload;
 mod quorum;
 mod roster;
 mod suspicion;

@@ -1,7 +1,8 @@
 //! Whether the head hears enough of the cluster to take a member's silence for its death.
 //!
 //! A head in a minority is more likely to be cut off or overloaded itself than to have outlived everybody else. Its
-//! verdicts would destroy the majority's work, so it withholds them for as long as a cut may last.
+//! verdicts would destroy the majority's work, so it withholds them for as long as a cut may last. It does the same
+//! while the fleet is overloaded.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -37,14 +38,14 @@ impl Census {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Quorum {
-    /// When the head came to be in a minority, on the clock that `review` is given.
+    /// When the head came to be in a minority or an overload, on the clock that `review` is given.
     lost_at: Option<Duration>,
     withholds_verdicts: bool,
 }
 
 impl Quorum {
-    pub fn review(&mut self, census: Census, clock: Duration) {
-        self.lost_at = census.is_minority().then(|| self.lost_at.unwrap_or(clock));
+    pub fn review(&mut self, census: Census, is_overloaded: bool, clock: Duration) {
+        self.lost_at = (census.is_minority() || is_overloaded).then(|| self.lost_at.unwrap_or(clock));
         // If it hears nobody at all, nobody is waiting for its verdicts.
         self.withholds_verdicts =
             self.lost_at.is_some_and(|at| clock - at < LONGEST_CUT || census.heard == 0);

@@ -7,12 +7,14 @@
 //! The answer to a ping does, as of when the ping was sent. A peer has at most one ping to answer.
 //!
 //! A node to which many peers fall silent at once may itself be the slow one (Lifeguard, 2018), and running all their
-//! work again would add to its load. So it waits longer, and then suspects them one at a time.
+//! work again would add to its load. So it waits longer, and then suspects them one at a time. It waits much
+//! longer if late peers keep turning out to be alive (`overload.rs`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::arrears::Arrears;
+use super::overload::Overload;
 use crate::timing::{HEAD_SILENCE, LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
 use crate::{Map, NodeId, Time};
 
@@ -28,12 +30,16 @@ const LATE_AFTER: Duration = SUSPECT_AFTER.checked_div(2).unwrap();
 /// Fewer late peers than this say nothing about the node that waits for them.
 const MANY: usize = 4;
 
+/// In an overloaded fleet, a live peer's connection can be silent for many of TCP's retransmissions.
+const SUSPECT_IN_OVERLOAD_AFTER: Duration = Duration::from_secs(20);
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
     watches: BTreeMap<NodeId, Watch>,
-    /// When each peer was last heard. Old entries are dropped whenever they are counted.
+    /// When each peer was last heard.
     last_heard: Map<NodeId, Time>,
     arrears: Arrears,
+    overload: Overload<NodeId>,
 }
 
 #[derive(Clone, Debug)]
@@ -86,6 +92,7 @@ impl Suspicion {
         };
         let is_stale = now - *at > FRESH;
         if is_stale {
+            self.overload.on_late_answer(node, now);
             *unproven_since = std::mem::replace(at, now).max(*unproven_since);
         } else {
             self.watches.remove(&node);
@@ -168,9 +175,19 @@ impl Suspicion {
         self.arrears.note(waited, now);
     }
 
+    pub fn on_overload_reported(&mut self, now: Time) {
+        self.overload.on_reported(now);
+    }
+
+    /// If so, a slow peer is no reason to move work, and an idle node is no reason to take on more.
+    pub fn is_fleet_overloaded(&self, now: Time) -> bool {
+        self.overload.is_overloaded(now)
+    }
+
     /// `gap` is the time since the last tick.
     pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
         self.excuse(gap, now);
+        self.overload.review(|span| count_heard_within(&self.last_heard, span, now), now);
         let (mut overdue, (timeout, most_suspected)) = (Overdue::default(), self.limits(now));
         for (&node, watch) in &mut self.watches {
             let silence = now - watch.silent_since;
@@ -197,13 +214,15 @@ impl Suspicion {
 
     /// How long a peer may be silent, and how many may become suspects in one tick. The timeout grows with the share of
     /// peers that are late, to three times as long if all are.
-    fn limits(&mut self, now: Time) -> (Duration, usize) {
+    fn limits(&self, now: Time) -> (Duration, usize) {
+        if self.is_fleet_overloaded(now) {
+            return (SUSPECT_IN_OVERLOAD_AFTER, 1);
+        }
         let late = self.watches.values().filter(|watch| now - watch.silent_since >= LATE_AFTER).count();
         if late < MANY {
             return (SUSPECT_AFTER, usize::MAX);
         }
-        self.last_heard.retain(|_, heard| now - *heard < LATE_AFTER);
-        let on_time = self.last_heard.len();
+        let on_time = count_heard_within(&self.last_heard, LATE_AFTER, now);
         let timeout = SUSPECT_AFTER + 2 * SUSPECT_AFTER * late as u32 / (late + on_time) as u32;
         (timeout, if late > on_time { 1 } else { usize::MAX })
     }
@@ -226,6 +245,10 @@ impl Suspicion {
             }
         }
     }
+}
+
+fn count_heard_within(last_heard: &Map<NodeId, Time>, span: Duration, now: Time) -> usize {
+    last_heard.values().filter(|&&heard| now - heard < span).count()
 }
 
 impl Watch {

@@ -25,8 +25,12 @@ impl Node {
         self.presume_losses();
         self.on_overdue(overdue);
         // Work that had nowhere else to go may have somewhere now.
-        let mut laggards = self.services.placement.stragglers(self.services.cx.now);
-        laggards.extend(self.services.cx.suspicion.suspects());
+        let Services { cx, placement, .. } = &mut self.services;
+        let mut laggards = placement.stragglers(cx.now);
+        if cx.suspicion.is_fleet_overloaded(cx.now) {
+            laggards.clear();
+        }
+        laggards.extend(cx.suspicion.suspects());
         for node in laggards {
             self.abandon_attempts(node);
         }

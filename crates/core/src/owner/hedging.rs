@@ -26,7 +26,9 @@ struct Cost {
 pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, services: &mut Services) {
     let Crawl { copy, source, .. } = crawl;
     let Services { cx, placement, .. } = services;
-    if !crawl.is_compared && !placement.policy.is_shunned(source) {
+    if (!crawl.is_compared && !placement.policy.is_shunned(source))
+        || cx.suspicion.is_fleet_overloaded(cx.now)
+    {
         return;
     }
     // Every source seems slow to a reader whose own link is.

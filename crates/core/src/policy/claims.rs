@@ -13,6 +13,16 @@ use crate::{AllocationUpdate, ClaimId, DemandReport, Job, JobId, NodeId, NodePoo
 /// A claim that has had no tasks for this long is given up.
 const WITHDRAW_AFTER: Duration = Duration::from_secs(10);
 
+/// How a job whose tasks are waiting finds idle nodes outside its allocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Borrowing {
+    FromHead,
+    /// There is no head to ask.
+    ByTrial,
+    /// The fleet is overloaded. Nodes are idle because they wait for inputs, and more jobs would make them wait longer.
+    Suspended,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Claims {
     by_id: BTreeMap<ClaimId, LocalClaim>,
@@ -89,13 +99,14 @@ impl Claims {
     pub fn review(
         &mut self,
         mut backlogs: BTreeMap<ClaimId, Resources>,
-        has_head: bool,
+        borrowing: Borrowing,
         fleet: &mut Fleet,
         now: Time,
     ) {
         for (id, claim) in &mut self.by_id {
-            claim.demand.note_backlog(backlogs.remove(id), now);
-            if !has_head {
+            let backlog = backlogs.remove(id).filter(|_| borrowing != Borrowing::Suspended);
+            claim.demand.note_backlog(backlog, now);
+            if borrowing == Borrowing::ByTrial {
                 claim.grow_without_head(id, fleet, now);
             } else if !claim.demand.has_backlog() {
                 fleet.return_unused(id);

@@ -36,6 +36,7 @@ mod stalls;
 mod trees;
 
 pub(crate) use allocator::Allocator;
+pub(crate) use claims::Borrowing;
 pub(crate) use hubs::Hubs;
 pub(crate) use ready::Ticket;
 pub(crate) use scheduler::{Scheduler, WithoutWorkers};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::absentees::Absentees;
-use super::claims::Claims;
+use super::claims::{Borrowing, Claims};
 use super::demand::wants_of;
 use super::fleet::Fleet;
 use super::paces::{Paces, SCORE_LASTS};
@@ -439,7 +439,7 @@ impl Scheduler {
     pub fn update_demand(
         &mut self,
         outstanding: &Outstanding,
-        has_head: bool,
+        borrowing: Borrowing,
         report: impl FnMut(DemandReport),
         now: Time,
     ) {
@@ -456,7 +456,7 @@ impl Scheduler {
         self.claims.update(&self.fleet, now);
         if is_review_due {
             self.next_review = now + TICK;
-            self.claims.review(self.backlogs(outstanding), has_head, &mut self.fleet, now);
+            self.claims.review(self.backlogs(outstanding), borrowing, &mut self.fleet, now);
             self.claims.withdraw_idle(&mut self.fleet, report, now);
         }
     }

@@ -204,8 +204,10 @@ pub enum FromHead {
     RosterRequest,
     /// Answers a heartbeat.
     Ack {
-        /// If not, the head is behind or in a minority, and members act as if there were none.
+        /// If not, the head is behind, in a minority or in an overload, and members act as if there were none.
         gives_verdicts: bool,
+        /// Members on many machines are late, but alive.
+        is_overloaded: bool,
         /// Those of its `unreachable` peers on which the head would give a verdict in time, if they died.
         vouched: Vec<NodeId>,
         /// For the next head: who has been silent, and how long. Only a few nodes are given it.

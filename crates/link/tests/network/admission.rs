@@ -12,7 +12,8 @@ use tokio::time::sleep;
 use crate::harness::{NOWHERE, Node, credentials, member, numbered, until};
 use crate::proxy::{Fault, Proxy, can_drop_dials};
 
-const ACK: FromHead = FromHead::Ack { gives_verdicts: true, vouched: Vec::new(), quiet: Vec::new() };
+const ACK: FromHead =
+    FromHead::Ack { gives_verdicts: true, is_overloaded: false, vouched: Vec::new(), quiet: Vec::new() };
 
 /// A head that acknowledges everything.
 fn start_head() -> SocketAddr {
