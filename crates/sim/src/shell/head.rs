@@ -2,12 +2,12 @@
 //!
 //! A node has at most one connection. One that ends loses whatever was still on its way to the node.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::timing::{HEARTBEAT, VERDICT_AFTER};
+use tenure_core::timing::{HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
 use tenure_core::{
     ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, NodeId,
     Origin, Peer, RosterRecord, RosterUpdate, Time, ToHead,
@@ -204,14 +204,14 @@ impl HeadServer {
             }
         }
         if withholds_verdicts {
-            self.check_is_in_minority(machines, env)?;
+            self.check_has_cause_to_withhold(machines, env)?;
             env.troubles.prolong(Trouble::HeadInMinority, env.now(), next + env.pace.poll);
         }
         Ok(())
     }
 
     /// Other checks are lenient while the head withholds its verdicts, so it must have cause all the while.
-    fn check_is_in_minority(&mut self, machines: &Machines, env: &Env) -> Checked {
+    fn check_has_cause_to_withhold(&mut self, machines: &Machines, env: &Env) -> Checked {
         let is_missing = |peer: &Peer| {
             let sites = [Site::Head, Site::Node(peer.incarnation.node)];
             !machines.is_running(peer.incarnation.node)
@@ -219,7 +219,7 @@ impl HeadServer {
         };
         let (missing, heard): (Vec<_>, Vec<_>) = self.living().into_iter().partition(is_missing);
         let is_isolated = missing.len() > 1 && heard.iter().all(|peer| peer.address.ip() == HEAD_HOST);
-        if missing.len() > heard.len() || is_isolated {
+        if missing.len() > heard.len() || is_isolated || self.were_many_late(env) {
             self.last_in_minority = Some(env.now());
         }
         // A node that joins can end a minority, and the head sees that at its next count.
@@ -227,6 +227,18 @@ impl HeadServer {
         let has_cause = self.last_in_minority >= Some(env.ago(grace));
         ensure!(has_cause, Progress, None, "the head withholds verdicts, and misses only {missing:?}");
         Ok(())
+    }
+
+    /// Whether members on four machines, alive or since dead, could have been late enough to look like an overload. That
+    /// lasts 6 s after the last of four late answers within 6 s. One that was cut off takes a moment to call again.
+    fn were_many_late(&self, env: &Env) -> bool {
+        let since = env.ago(2 * VERDICT_AFTER + HEAD_SILENCE);
+        let machine_if_late = |record: &RosterRecord| {
+            let RosterRecord::Line(Member { peer, .. }) = record else { return None };
+            let sites = [Site::Head, Site::Node(peer.incarnation.node)];
+            (env.troubles.hindered_until(&sites) > since).then(|| peer.address.ip())
+        };
+        self.folder.iter().filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
     }
 
     /// Those that the folder has alive.

@@ -102,3 +102,35 @@ fn what_only_dead_members_hold_moves_to_disk_while_the_head_is_in_a_minority_or_
         script.check(|report| saw(report, "disk: spilled", 1..));
     }
 }
+
+/// For a minute, each of 12 nodes is cut off again and again, as by TCP's back-off on a congested network. The silences
+/// start at 2 s and grow to 9 s, and fewer than half of the nodes are silent at once.
+fn congested(mut script: Script) -> Script {
+    let mut starts = vec![3.0];
+    while let Some(&at @ ..60.0) = starts.last() {
+        starts.push(at + (at / 10.0f32).clamp(0.5, 1.5));
+    }
+    for (turn, at) in starts.into_iter().enumerate() {
+        let node = Some(Place::Node(1 + turn % 12));
+        let span = seconds(if at > 15.0 && turn % 5 == 0 { 9.0 } else { 2.0 });
+        script = script.at(at, Fault::Cut { from: node, to: None, span });
+    }
+    script
+}
+
+#[test]
+fn nobody_is_declared_dead_and_nothing_runs_again_while_many_members_are_late_but_alive() {
+    let make = (1..=12).map(|slot| submit(leaf(slot), &[], &[])).chain((0..12).map(finish));
+    let read = (0..12).flat_map(|place| [get(place), sleep(2.0)]);
+    let driver: Vec<_> = make.chain([sleep(15.0)]).chain(read).collect();
+    congested(Script::new(12, driver)).check(|report| {
+        saw(report, "verdict: live", ..1);
+        saw(report, "task: rebuilt", ..1);
+    });
+}
+
+#[test]
+fn a_node_that_dies_during_an_overload_is_declared_dead_after_it() {
+    let dies = Fault::CrashNode { slot: 13, manner: Manner::Silent, restart_after: seconds(200.0) };
+    congested(Script::new(13, [sleep(90.0)])).at(20.0, dies).check(|report| saw(report, "verdict", 1..=1));
+}
