@@ -28,6 +28,7 @@ BASES = {
     "ObjectStoreFullError": [],
     "GetTimeoutError": [TimeoutError],
     "TaskCancelledError": [],
+    "TaskTimeoutError": [],
 }
 
 

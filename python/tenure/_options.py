@@ -7,6 +7,8 @@ from typing import Any, Literal, NamedTuple, TypedDict
 
 from tenure import _lacking
 
+_LONGEST_TIMEOUT_S = 49 * 24 * 3600
+
 
 class TaskOptions(TypedDict, total=False):
     """What `remote` and `options` accept, besides `num_returns`. `None` stands for the default."""
@@ -19,6 +21,7 @@ class TaskOptions(TypedDict, total=False):
     retry_exceptions: bool | Sequence[type[BaseException]] | None
     scheduling_strategy: Literal["DEFAULT", "SPREAD"] | None
     verify: bool | None
+    timeout: float | None
 
 
 class Options(NamedTuple):
@@ -33,6 +36,7 @@ class Options(NamedTuple):
     retry_exceptions: tuple[type[BaseException], ...] = ()
     scheduling_strategy: str = "DEFAULT"
     verify: bool = True
+    timeout: float | None = None
 
     def updated(self, changes: Mapping[str, object]) -> "Options":
         checked = {}
@@ -102,6 +106,15 @@ def _num_returns(option: str, value: object) -> int:
     return _whole_number(0, 1_000_000)(option, value)
 
 
+def _time_limit(option: str, value: object) -> float | None:
+    if value == math.inf:
+        return None
+    seconds = check_amount(option, value)
+    if not 0 < seconds <= _LONGEST_TIMEOUT_S:
+        raise ValueError(f"{option} must be over 0 and at most {_LONGEST_TIMEOUT_S} seconds, not {value!r}.")
+    return seconds
+
+
 def _strategy(option: str, value: object) -> object:
     if value not in ("DEFAULT", "SPREAD"):
         raise ValueError(f'{option} must be "DEFAULT" or "SPREAD", not {value!r}. {_lacking.GROUPS}')
@@ -118,4 +131,5 @@ _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "retry_exceptions": _exception_classes,
     "scheduling_strategy": _strategy,
     "verify": _instance_of(bool),
+    "timeout": _time_limit,
 }

@@ -16,6 +16,7 @@ __all__ = [
     "RayTaskError",
     "TaskCancelledError",
     "TaskError",
+    "TaskTimeoutError",
     "TenureError",
     "WorkerCrashedError",
     "WorkerStartError",
@@ -81,6 +82,10 @@ class WorkerStartError(WorkerCrashedError):
 
 class OutOfMemoryError(TenureError):
     """The task's worker was killed to save its machine, and `max_retries` is used up."""
+
+
+class TaskTimeoutError(TenureError):
+    """The task ran for longer than its `timeout`, and `max_retries` is used up."""
 
 
 class ObjectStoreFullError(TenureError):

@@ -19,5 +19,6 @@ pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Templa
         max_retries: None,
         spread: false,
         verify: true,
+        timeout: None,
     })
 }

@@ -210,6 +210,7 @@ impl Scenario {
             max_retries: None,
             spread: false,
             verify: true,
+            timeout: None,
         })
     }
 

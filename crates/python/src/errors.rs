@@ -17,6 +17,7 @@ import_exception!(tenure.exceptions, ObjectStoreFullError);
 import_exception!(tenure.exceptions, OutOfMemoryError);
 import_exception!(tenure.exceptions, OwnerLostError);
 import_exception!(tenure.exceptions, TaskCancelledError);
+import_exception!(tenure.exceptions, TaskTimeoutError);
 import_exception!(tenure.exceptions, TenureError);
 import_exception!(tenure.exceptions, WorkerCrashedError);
 import_exception!(tenure.exceptions, WorkerStartError);
@@ -55,6 +56,14 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
              max_retries. Say what it needs with memory=, so that fewer run at once, or make it use less.",
             how_often(*times)
         )),
+        Cause::WorkerDied { times, exit: exit @ Exit::TimedOut { .. } } => {
+            TaskTimeoutError::new_err(format!(
+                "{subject} timed out: its worker on node {node} {}. It was tried {}, which uses up max_retries. \
+             Find out where it gets stuck, or raise its timeout.",
+                how_it_ended(*exit),
+                how_often(*times)
+            ))
+        }
         Cause::WorkerDied { times, exit } => WorkerCrashedError::new_err(format!(
             "{subject} failed: its worker on node {node} {}. That happened {}, which uses up max_retries. \
              Look for a crash or a call to exit in the task and in that node's log, or raise max_retries.",
@@ -154,6 +163,9 @@ fn how_it_ended(exit: Exit) -> String {
         Exit::Signal(libc::SIGKILL) => "was killed (SIGKILL)".to_owned(),
         Exit::Signal(signal) => format!("was ended by signal {signal}"),
         Exit::OutOfMemory => "ran out of memory".to_owned(),
+        Exit::TimedOut { limit_ms } => {
+            format!("was killed at the time limit of {} s", f64::from(limit_ms) / 1e3)
+        }
         Exit::Unknown => "could not be started, or vanished".to_owned(),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
@@ -60,6 +61,7 @@ pub struct Options<'py> {
     retry_exceptions: Bound<'py, PyTuple>,
     scheduling_strategy: String,
     verify: bool,
+    timeout: Option<f64>,
 }
 
 /// A function with its options, ready to be submitted.
@@ -110,6 +112,7 @@ impl Template {
             max_retries: options.max_retries.try_into().ok(),
             spread: options.scheduling_strategy == "SPREAD",
             verify: options.verify,
+            timeout: options.timeout.map(Duration::from_secs_f64),
         };
         let id = TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));
         template.id = id;

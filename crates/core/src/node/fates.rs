@@ -246,11 +246,11 @@ impl Node {
     pub(super) fn kill(&mut self, process: ProcessId, doom: Doom) {
         let was_alive = self.runner.kill(process, doom, &mut self.services);
         match doom {
-            Doom::Stopped if was_alive => {
+            Doom::Stopped | Doom::TimedOut(_) if was_alive => {
                 self.reads.forget(process, &mut self.services);
                 self.owners.inherit(process);
             }
-            Doom::Stopped => {}
+            Doom::Stopped | Doom::TimedOut(_) => {}
             // This ends an inherited table too. Its tasks may hold the handle that the worker was too late for.
             Doom::Unwanted | Doom::TooLate(_) | Doom::OutOfMemory => self.dispossess(process),
         }

@@ -80,6 +80,7 @@ impl Node {
             Request::Cancel(result, how) => {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
             }
+            Request::Began => self.runner.on_began(process, services.cx.now),
             Request::Done(ending) => self.runner.on_done(process, ending, services),
             Request::Print(printed) => {
                 if let Some(job) = self.runner.job_of(process) {

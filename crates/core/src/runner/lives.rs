@@ -73,6 +73,11 @@ impl Runner {
         let worker = self.pool.remove(process, &mut self.slots.queue, services.cx.now);
         let death = match worker.state {
             State::Doomed(Doom::Unwanted | Doom::Stopped) => Outcome::HandedBack,
+            // A task that finished while its worker was being killed uses up no retry.
+            State::Doomed(Doom::TimedOut(_)) if worker.finished_late > 0 => Outcome::HandedBack,
+            State::Doomed(Doom::TimedOut(limit)) => {
+                Outcome::WorkerDied(Exit::TimedOut { limit_ms: limit.as_millis() as u32 })
+            }
             State::Doomed(Doom::TooLate(handle)) => Outcome::TooLate(handle),
             // It may have died of something else before the signal came.
             State::Doomed(Doom::OutOfMemory) if matches!(exit, Exit::SIGKILL | Exit::Unknown) => {

@@ -5,6 +5,7 @@
 //! | `slot`, `slots`, `outputs` | an attempt, from its inputs to its outcome |
 //! | `recent`, `unsettled` | what outlasts it: outputs for a late follower, and the handles inside them |
 //! | `halting` | attempts that are no longer wanted |
+//! | `time_limits` | attempts that run for longer than they may |
 //! | `doubts` | attempts that may have acted on a wrong `OwnerLostError` |
 //! | `queue`, `dispatch`, `reservation` | whose turn it is |
 //! | `pool`, `worker`, `worker_limit` | the processes, what they have been given, and how many there may be |
@@ -27,6 +28,7 @@ mod running;
 mod service;
 mod slot;
 mod slots;
+mod time_limits;
 mod unsettled;
 mod views;
 mod worker;
@@ -252,6 +254,7 @@ impl Runner {
             || self.slots.demand.has_invitations()
             || self.slots.demand.has_shortages()
             || !self.slots.shelved.is_empty()
+            || self.pool.iter().any(|worker| worker.deadline.is_some())
     }
 
     /// Whether what a process says still counts.

@@ -40,6 +40,8 @@ pub(super) struct Worker {
     pub finished_late: usize,
     pub is_revoking: bool,
     pub kill_at: Option<Time>,
+    /// When the running task reaches its time limit.
+    pub deadline: Option<Time>,
     /// The nodes that it has been told are lost, and on which there is no verdict.
     pub doubts: BTreeSet<NodeId>,
     /// How long its tasks have lately taken.
@@ -72,6 +74,8 @@ pub(crate) enum Doom {
     /// Its running task must end, or may have read a damaged file. That is no fault of its earlier tasks, so the
     /// node inherits its table.
     Stopped,
+    /// Its running task has reached this time limit. The node inherits its table.
+    TimedOut(Duration),
     /// It would have found that this handle had been freed.
     TooLate(ResultId),
     OutOfMemory,
@@ -103,6 +107,7 @@ impl Worker {
             finished_late: 0,
             is_revoking: false,
             kill_at: None,
+            deadline: None,
             doubts: BTreeSet::new(),
             pace_us: FIRST_PACE_US,
             next_turn: 0,
@@ -175,7 +180,7 @@ impl Worker {
         let ran_us =
             (services.cx.now - std::mem::replace(&mut self.since, services.cx.now)).as_micros() as u64;
         self.pace_us = (3 * self.pace_us + ran_us.min(10 * FIRST_PACE_US)) / 4;
-        self.kill_at = None;
+        (self.kill_at, self.deadline) = (None, None);
         (done.slot, ran_us.clamp(1, u32::MAX.into()) as u32)
     }
 
@@ -192,6 +197,9 @@ impl Worker {
         let unclaimed = self.line.split_off(self.line.partition_point(|turn| turn.number < claimed));
         for &extent in unclaimed.iter().flat_map(|turn| &turn.pins) {
             services.processes.unpin(self.id, extent, &mut services.store);
+        }
+        if self.line.is_empty() {
+            self.deadline = None;
         }
         unclaimed.into_iter().map(|turn| turn.slot).collect()
     }

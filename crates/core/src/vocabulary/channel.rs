@@ -82,6 +82,8 @@ pub enum Request {
     /// The driver is about to leave, and wants the warnings of failures that its job's workers still hold unread.
     /// Answered by an empty `Waited` after the last, or never if a node is lost meanwhile.
     CollectUnread(RequestId),
+    /// The worker has loaded the function of a task that has a time limit, and is about to call it.
+    Began,
 }
 
 /// Which worker wants a blob, and for which of its requests.

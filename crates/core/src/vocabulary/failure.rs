@@ -54,6 +54,10 @@ pub enum Exit {
     OutOfMemory,
     /// It could not be started, or nobody saw how it ended.
     Unknown,
+    /// Its node killed it, because its task had run for this long.
+    TimedOut {
+        limit_ms: u32,
+    },
 }
 
 impl Exit {

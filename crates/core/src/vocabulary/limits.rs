@@ -22,6 +22,8 @@ const RETURNS_LIMIT: u32 = 1 << 20;
 /// The most CPU, in [`UNIT`]s, that a job may ask for or be given. It is over three million CPUs.
 pub(crate) const SHARE_LIMIT: u64 = 1 << 35;
 const LOAD_LIMIT: u64 = 1 << 48;
+/// The longest time limit of a task, 49 days. It fits in an [`Exit::TimedOut`](crate::Exit::TimedOut).
+const TIMEOUT_LIMIT: Duration = Duration::from_millis(u32::MAX as u64);
 
 /// How a sender broke the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -124,6 +126,7 @@ impl Horizon {
 impl Template {
     fn check_limits(&self) -> Result<(), Violation> {
         require((1..=RETURNS_LIMIT).contains(&self.returns), "a number of results out of range")?;
+        require(self.timeout <= Some(TIMEOUT_LIMIT), "a time limit out of range")?;
         self.needs.check_limits()
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,8 @@ pub struct Template {
     pub needs: Resources,
     /// `None` is no limit.
     pub max_retries: Option<u32>,
+    /// How long an attempt may run, unless it is a rebuild.
+    pub timeout: Option<Duration>,
     pub spread: bool,
     pub verify: bool,
 }

@@ -71,6 +71,9 @@ pub(super) fn exit(exit: Exit) -> String {
         Exit::Code(code) => format!("exited with code {code}"),
         Exit::Signal(signal) => format!("was killed by signal {signal}"),
         Exit::OutOfMemory => "was killed for lack of memory".into(),
+        Exit::TimedOut { limit_ms } => {
+            format!("was killed at the time limit of {}", words::span(f64::from(limit_ms) / 1e3))
+        }
         Exit::Unknown => "disappeared".into(),
     }
 }

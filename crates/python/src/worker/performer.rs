@@ -58,6 +58,9 @@ impl<'a> Performer<'a> {
         let loaded = inputs.and_then(|mut inputs| {
             Ok((function.load(py, session, &mut inputs, &mut self.large_functions)?, inputs))
         });
+        if function.template.timeout.is_some() && session.channel.is_open() {
+            py.detach(|| session.channel.send(Request::Began));
+        }
         let began = Instant::now();
         let outcome = loaded
             .and_then(|(callable, inputs)| execute(session, function, callable, &args, inputs, &mut litter));

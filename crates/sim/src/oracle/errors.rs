@@ -93,6 +93,11 @@ impl Oracle {
                         || keeps_changing_files(call)
                 })
             }
+            Cause::WorkerDied { exit: Exit::TimedOut { .. }, .. } => {
+                let had_returned = self.results[&origin].handed_out.is_some();
+                ensure!(!had_returned, ReadsRight, origin, "its rebuild has timed out");
+                fate.timeouts > 0 && call.is_some_and(|call| self.is_spent(call))
+            }
             Cause::WorkerDied { exit, .. } => {
                 let such_deaths = if exit == Exit::OutOfMemory {
                     fate.memory_deaths
@@ -205,7 +210,7 @@ impl Oracle {
         let raises = if call.task.retry_exceptions { self.raises(call) } else { 0 };
         let least =
             if self.results[&call.id.first_output()].handed_out.is_some() { REBUILD_RETRIES } else { 0 };
-        call.task.max_retries.is_some_and(|most| fate.deaths + raises > most.max(least))
+        call.task.max_retries.is_some_and(|most| fate.deaths + fate.timeouts + raises > most.max(least))
     }
 
     fn may_have_had_no_worker(&self, call: &Call) -> bool {
@@ -330,6 +335,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::Nondeterministic { .. } => "error: nondeterministic",
         Cause::Corrupt => "error: corrupt",
         Cause::WorkerDied { exit: Exit::OutOfMemory, .. } => "error: worker died for memory",
+        Cause::WorkerDied { exit: Exit::TimedOut { .. }, .. } => "error: timed out",
         Cause::WorkerDied { .. } => "error: worker died",
         Cause::NoWorker(_) => "error: no worker",
         Cause::StoreFull(_) => "error: store full",

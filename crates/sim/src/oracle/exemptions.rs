@@ -72,6 +72,7 @@ exemptions! {
     KilledForMemory,
     FilesChanged,
     ForcedCancel,
+    TimeLimit,
     OrphanedTask,
     DriverGone,
     NodeDeclaredDead,

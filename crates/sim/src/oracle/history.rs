@@ -41,6 +41,8 @@ pub struct Life {
     pub ran: Vec<TaskId>,
     /// Those, and the ones that it abandoned for want of an input.
     pub claimed: Vec<TaskId>,
+    /// When it last started each task.
+    pub started_at: FxHashMap<TaskId, Time>,
     /// For each `Done` that its node has yet to hear, how many of those tasks had ended when it was said.
     pub unheard_dones: VecDeque<usize>,
     /// How many of those tasks its node knows to have ended.
@@ -115,6 +117,7 @@ impl History {
                 mourned: None,
                 ran: Vec::new(),
                 claimed: Vec::new(),
+                started_at: FxHashMap::default(),
                 unheard_dones: VecDeque::new(),
                 ends_heard: 0,
                 misled_about: Vec::new(),

@@ -28,6 +28,9 @@ impl Oracle {
                 "{worker:?}, which ran this last, is killed for no reason"
             );
         }
+        if let Some(task) = self.overran(worker, env) {
+            self.update(task, |fate| fate.timeouts += 1);
+        }
         if machines.get(worker.node).is_some_and(|machine| machine.core.has_inherited(worker)) {
             self.inherited(worker, env);
         } else {
@@ -64,9 +67,17 @@ impl Oracle {
             (Exemption::NodeDeclaredDead, self.history.outlawed_until(worker.node) >= Some(life.born)),
             (Exemption::DriverGone, is_gone(driver_of(life.job.driver()))),
             (Exemption::ForcedCancel, tasks.clone().any(|call| self.may_be_cancelled_by_force(call))),
+            (Exemption::TimeLimit, self.overran(worker, env).is_some()),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])
         .or_else(|| self.why_refused(worker, machines, env))
+    }
+
+    /// The task that the worker's node takes it to be running, if that has reached its time limit.
+    fn overran(&self, worker: OwnerId, env: &Env) -> Option<TaskId> {
+        let life = self.history.life(worker);
+        let task = *life.claimed.get(life.ends_heard)?;
+        (env.now() - *life.started_at.get(&task)? >= self.call_of(task)?.task.timeout?).then_some(task)
     }
 
     /// Why one of the worker's holds, which has been refused, may have come too late.

@@ -86,6 +86,8 @@ struct Fate {
     deaths: u32,
     /// How many of those were for lack of memory.
     memory_deaths: u32,
+    /// How often its worker was killed after it had run for as long as it may.
+    timeouts: u32,
     found_no_room: bool,
     /// How many of its runs were void because files changed.
     file_changes: u32,
@@ -250,6 +252,7 @@ impl Oracle {
         });
         let life = self.history.life_mut(worker);
         life.ran.push(task);
+        life.started_at.insert(task, env.now());
         life.claimed.push(task);
         self.note_late_inputs(worker, &call, env);
         self.running.insert(worker, task);

@@ -3,6 +3,7 @@
 //! A thread has a row of handles, and each handle that it comes by goes on the end. A task starts with those
 //! that it carries, and then those inside its inputs. A step with no handle to work on does nothing.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,6 +62,11 @@ pub enum Step {
     Crash {
         runs: u32,
     },
+    /// The task does nothing for this long, on each of these runs. The first run is 0.
+    Stall {
+        runs: Range<u32>,
+        span: Duration,
+    },
     /// The driver shuts down.
     Leave,
 }
@@ -82,6 +88,7 @@ pub struct Task {
     pub retry_exceptions: bool,
     pub spread: bool,
     pub verify: bool,
+    pub timeout: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +112,7 @@ impl Task {
             retry_exceptions: false,
             spread: false,
             verify: true,
+            timeout: None,
         }
     }
 }

@@ -333,13 +333,14 @@ impl Workload {
     }
 
     fn vary_options(&self, rng: &mut Rng, task: &mut Task, waits: bool, failing_runs: u32) {
-        match rng.u8(..7) {
+        match rng.u8(..8) {
             0 => task.needs.cpu = one_of(rng, &[0, UNIT / 2, self.most_cpu]),
             1 if !waits => drop(task.needs.named.insert(LICENCE.into(), one_of(rng, &[UNIT, 2 * UNIT]))),
             2 => task.max_retries = Some(rng.u32(..2)),
             3 if failing_runs < u32::MAX => task.max_retries = None,
             4 => task.retry_exceptions = true,
             5 => task.verify = false,
+            6 => task.timeout = Some(up_to(rng, self.task_time * 4)),
             _ => task.spread = true,
         }
     }

@@ -118,7 +118,8 @@ impl Client {
 
     fn define(&mut self, submission: &Submission, env: &mut Env) -> TemplateId {
         let task = &submission.task;
-        let options = (task.outputs.len(), &task.needs, task.max_retries, task.spread, task.verify);
+        let options =
+            (task.outputs.len(), &task.needs, task.max_retries, task.spread, task.verify, task.timeout);
         let id = TemplateId(FxBuildHasher.hash_one((options, self.job.id)).into());
         if self.defined.insert(id) {
             let template = Template {
@@ -131,6 +132,7 @@ impl Client {
                 max_retries: task.max_retries,
                 spread: task.spread,
                 verify: task.verify,
+                timeout: task.timeout,
             };
             self.send(Request::Define(Arc::new(template)), env);
         }

@@ -127,6 +127,9 @@ impl Worker {
             "it runs on another job's worker"
         );
 
+        if call.task.timeout.is_some() {
+            client.send(Request::Began, scene.env);
+        }
         let mut handles = client.unpack(&call.carried, Cover::Attempt, true, scene);
         let (mut inputs, mut pinned) = (Vec::new(), Vec::new());
         for (&input, view) in call.inputs.iter().zip(views) {

@@ -145,6 +145,11 @@ pub fn fork(shared: &[usize], steps: impl Into<Vec<Step>>) -> Step {
     Step::Fork(picks(shared), steps.into().into())
 }
 
+/// A task's sleep, on those of its runs only.
+pub fn stall(runs: std::ops::Range<u32>, seconds: f32) -> Step {
+    Step::Stall { runs, span: Duration::from_secs_f32(seconds) }
+}
+
 pub fn sleep(seconds: f32) -> Step {
     Step::Sleep(Duration::from_secs_f32(seconds))
 }

@@ -46,6 +46,7 @@ impl Driver {
             max_retries: None,
             spread: false,
             verify: true,
+            timeout: None,
         };
         world.request(node, Request::Define(Arc::new(template)));
         Self { node, submitted: 0 }

@@ -332,6 +332,7 @@ fn define(function: Function, driver: NodeId) -> Request {
         max_retries: None,
         spread: false,
         verify: true,
+        timeout: None,
     }))
 }
 

@@ -236,8 +236,11 @@ impl Thread {
             }
             Step::Raise { runs } if earlier_runs < runs => self.abort(Abort::Raised),
             Step::Crash { runs } if earlier_runs < runs => return Some(Progress::Crashed),
+            Step::Stall { ref runs, span } if runs.contains(&earlier_runs) => {
+                self.set_alarm(Some(span), scene.env)
+            }
             Step::Leave => scene.env.agenda.after(Duration::ZERO, Action::Stop(client.id.node)),
-            Step::Load(_) | Step::Raise { .. } | Step::Crash { .. } => {}
+            Step::Load(_) | Step::Raise { .. } | Step::Crash { .. } | Step::Stall { .. } => {}
         }
         None
     }

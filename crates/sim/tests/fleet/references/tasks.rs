@@ -51,6 +51,7 @@ impl Caller {
             max_retries: None,
             spread: true,
             verify: true,
+            timeout: None,
         });
         let (id, made) = (template.id, Loan { first: self.next.0, count: times });
         self.next = self.next.nth(times as usize);

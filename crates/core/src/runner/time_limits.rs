@@ -1,0 +1,43 @@
+//! Ends the attempts that reach their task's `timeout`, by killing their workers.
+//!
+//! The clock runs from when the worker calls the function. Each retry gets a new worker, so a task would never succeed
+//! if slow imports counted against it. A rebuild has no limit, or a result that was once ready could be lost.
+
+use std::time::Duration;
+
+use super::Runner;
+use super::slots::Slots;
+use super::worker::{Doom, State, Worker};
+use crate::context::{Context, Signal};
+use crate::timing::OWN_PAUSE;
+use crate::{ProcessId, Time};
+
+/// The clock starts anyway if the worker has not loaded the function after this long.
+const LOADING_ALLOWANCE: Duration = Duration::from_secs(60);
+
+impl Runner {
+    pub fn on_began(&mut self, process: ProcessId, now: Time) {
+        if let Some(worker) = self.pool.get_mut(process) {
+            worker.deadline = time_limit(worker, &self.slots).map(|limit| now + limit);
+        }
+    }
+
+    /// Call it on every tick, with the time since the last.
+    pub fn enforce_time_limits(&mut self, gap: Duration, cx: &mut Context) {
+        // If the whole machine was paused, so was the task, and a paused node must cost only time.
+        let paused = if gap >= OWN_PAUSE { gap } else { Duration::ZERO };
+        for worker in self.pool.iter_mut().filter(|worker| worker.state == State::Busy) {
+            let Some(limit) = time_limit(worker, &self.slots) else { continue };
+            let deadline = worker.deadline.map_or(cx.now + LOADING_ALLOWANCE + limit, |it| it + paused);
+            worker.deadline = Some(deadline);
+            if deadline <= cx.now {
+                cx.signal(Signal::Kill(worker.id, Doom::TimedOut(limit)));
+            }
+        }
+    }
+}
+
+fn time_limit(worker: &Worker, slots: &Slots) -> Option<Duration> {
+    let slot = slots.get(worker.running()?)?;
+    slot.template.timeout.filter(|_| !slot.attempt.rank.rebuild)
+}
