@@ -8,7 +8,7 @@ use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{AttemptId, Map, NodeId, NodePool, Outcome, TaskId, Template, TemplateId, Time};
+use crate::{AttemptId, JobId, Map, NodeId, NodePool, Outcome, TaskId, Template, TemplateId, Time};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
 const LANE_LIMIT: u32 = 64;
@@ -87,6 +87,7 @@ impl SubAssign for Wants {
 /// given up. The earlier part of the wait may have been for a CPU, since a runner does not serve lanes in order.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Turn {
+    pub job: JobId,
     pub template: TemplateId,
     pub lasted: Option<Duration>,
 }
@@ -165,7 +166,7 @@ impl Lanes {
         let Placed { task, template, lane: first, follower, is_void } = self.attempts.remove(&id)?;
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
         let lasted = (!lane.is_abandoned).then(|| now - lane.front.1.max(self.progressed));
-        let turn = Turn { template, lasted };
+        let turn = Turn { job: lane.template.job.id, template, lasted };
         if ran_us > 0 {
             self.progressed = now;
         }

@@ -226,7 +226,7 @@ impl Placement {
 
     /// `is_waiting` tells a ticket from a stale one.
     pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
-        self.policy.review_broken(cx.now);
+        self.policy.expire(cx.now);
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
             cx.send(template.job.id.driver(), Message::Warn(warning));

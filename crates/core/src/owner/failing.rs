@@ -41,6 +41,9 @@ pub(super) fn on_setback(
     outcome: Outcome,
     services: &mut Services,
 ) -> Option<Arc<Failure>> {
+    if let Outcome::NoWorker(_) = outcome {
+        books.tasks.run(seq).constrain().avoid.insert(runner);
+    }
     let template = &books.tasks.task(seq).template;
     if let Outcome::NoWorker(exit) = outcome
         && services.placement.can_do_better(template, runner, exit, &mut services.cx)
@@ -51,7 +54,7 @@ pub(super) fn on_setback(
         && size > capacity
         && services.placement.policy.has_store_for(template, size)
     {
-        books.tasks.run(seq).store_bytes = size;
+        books.tasks.run(seq).constrain().store_bytes = size;
         return None;
     }
     let max_retries = template.max_retries;

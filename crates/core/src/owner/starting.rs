@@ -15,7 +15,7 @@ use super::tasks::{Phase, Run, RunKind, Task};
 use super::{failing, packs};
 use crate::context::Services;
 use crate::locator::Asker;
-use crate::policy::Ticket;
+use crate::policy::{Constraints, Ticket};
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
     ResultId, Seq, TaskSeq,
@@ -145,9 +145,8 @@ fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
         seniority: Reverse(task.seniority(seq)),
         task: Reverse(seq),
         owner: books.results.owner.process,
-        store_bytes: task.store_bytes(),
     };
-    services.placement.policy.enqueue(ticket, &task.template);
+    services.placement.policy.enqueue(ticket, &task.template, task.constraints().cloned());
     books.tasks.run(seq).phase = Phase::Ready;
 }
 
@@ -183,13 +182,14 @@ pub(super) fn place(books: &mut Books, seq: TaskSeq, best: NodeId, services: &mu
     let should_move = |run: &Run| run.times_input_missing >= MISSES_BEFORE_MOVING || run.times_no_room > 0;
     let takes_turns = task.template.spread || task.run.as_deref().is_some_and(should_move);
     let policy = &mut services.placement.policy;
-    let node = policy.choose(best, &task.template, task.store_bytes(), (bytes, &sources), takes_turns);
+    let constraints = task.constraints().map_or(Constraints::NONE, Arc::as_ref);
+    let node = policy.choose(best, &task.template, constraints, (bytes, &sources), takes_turns);
     send(books, seq, node, None, services);
     extend_lane(books, seq, services);
     for companion in companions(books, seq) {
         let is_worth_it = books.tasks.phase(companion) == Some(Phase::Ready)
             && near(books, companion).1.is_empty()
-            && books.tasks.task(companion).store_bytes() == 0
+            && books.tasks.task(companion).constraints().is_none()
             && services.placement.policy.can_overfill(node, &books.tasks.task(companion).template)
             && matches!(readiness(books, companion, 0, None, services), Readiness::Ready);
         if is_worth_it {
@@ -221,7 +221,7 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
     };
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
-        && task.store_bytes() == 0
+        && task.constraints().is_none()
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::results::Results;
 use super::seq_map::SeqMap;
 use crate::context::Services;
+use crate::policy::Constraints;
 use crate::timing::SLACK;
 use crate::{
     Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, TaskSeq, Template, Time,
@@ -66,8 +67,8 @@ pub(super) struct Run {
     pub has_borrowed_handles: bool,
     /// The highest rank that blocked tasks which wait for it have passed on.
     pub inherited: Rank,
-    /// The size of an input or output that has proved too large for some node's store, or zero.
-    pub store_bytes: u64,
+    /// Where it should run, if anything has been learned of that.
+    pub constraints: Option<Arc<Constraints>>,
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
     pub times_no_worker: u32,
@@ -165,9 +166,15 @@ impl Task {
         self.run.as_ref().map_or(own, |run| Rank { rebuild: run.is_rebuild, ..own }.raised_to(run.inherited))
     }
 
-    /// The smallest store that it could run beside, as far as is known.
-    pub fn store_bytes(&self) -> u64 {
-        self.run.as_ref().map_or(0, |run| run.store_bytes)
+    pub fn constraints(&self) -> Option<&Arc<Constraints>> {
+        self.run.as_ref()?.constraints.as_ref()
+    }
+}
+
+impl Run {
+    /// A change takes effect when the task is next queued.
+    pub fn constrain(&mut self) -> &mut Constraints {
+        Arc::make_mut(self.constraints.get_or_insert_default())
     }
 }
 
@@ -272,7 +279,7 @@ impl Tasks {
             is_rebuild: kind == RunKind::Rebuild,
             has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
             inherited: Rank::default(),
-            store_bytes: 0,
+            constraints: None,
             failures: 0,
             times_no_worker: 0,
             times_raised: 0,

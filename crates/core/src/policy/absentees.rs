@@ -1,4 +1,4 @@
-//! The nodes that have lately left without being known to be broken, and so may only be restarting.
+//! The nodes that have lately left, and may only be restarting.
 //!
 //! A restart must not fail a task. So while one that fits it is expected back, workers that die as they start
 //! use up none of its tries. The broken nodes are still tried now and then, since they too may recover.
@@ -7,33 +7,36 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::health::Health;
 use crate::timing::EXPECTED_BACK_FOR;
-use crate::{JobId, Profile, Resources, Set, Time};
+use crate::{JobId, Profile, Set, Template, Time};
 
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Absentees {
     /// Each with when it left, the earliest first.
-    left: VecDeque<(Time, Arc<Profile>)>,
+    left: VecDeque<(Time, Arc<Profile>, Health)>,
     pause_until: Option<Time>,
     /// The jobs that have been told that they are waiting, since there was last no absentee.
     warned: Set<JobId>,
 }
 
 impl Absentees {
-    pub fn add(&mut self, profile: &Arc<Profile>, now: Time) {
+    pub fn add(&mut self, profile: &Arc<Profile>, health: Health, now: Time) {
         if profile.resources.runs_tasks() {
-            self.left.push_back((now, profile.clone()));
+            self.left.push_back((now, profile.clone(), health));
         }
     }
 
-    pub fn can_run(&self, needs: &Resources) -> bool {
-        self.profiles().any(|profile| profile.resources.can_run(needs))
+    pub fn can_run(&self, Template { job, needs, .. }: &Template) -> bool {
+        self.left
+            .iter()
+            .any(|(_, profile, health)| profile.resources.can_run(needs) && !health.has_failed(job.id))
     }
 
     pub fn profiles(&self) -> impl Iterator<Item = &Profile> {
-        self.left.iter().map(|(_, profile)| &**profile)
+        self.left.iter().map(|(_, profile, _)| &**profile)
     }
 
     /// A task of this job has found no worker, and waits for an absentee. Returns whether that is news.
@@ -48,13 +51,13 @@ impl Absentees {
     }
 
     /// Whether such a task should be kept from the broken nodes for now.
-    pub fn is_pausing(&self, needs: &Resources) -> bool {
-        self.pause_until.is_some() && self.can_run(needs)
+    pub fn is_pausing(&self, template: &Template) -> bool {
+        self.pause_until.is_some() && self.can_run(template)
     }
 
     pub fn expire(&mut self, now: Time) {
         self.pause_until.take_if(|due| *due <= now);
-        while self.left.front().is_some_and(|(since, _)| now - *since >= EXPECTED_BACK_FOR) {
+        while self.left.front().is_some_and(|(since, ..)| now - *since >= EXPECTED_BACK_FOR) {
             self.left.pop_front();
         }
         if self.left.is_empty() {

@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 
+use super::constraints::{Constraints, Drawbacks};
+use super::health::{Health, Reason, State};
 use super::pools::Pools;
 use super::seat::{Request, Seat, Standing, Totals};
 use crate::{ClaimId, NodeId, Profile, Resources, Time, UNIT};
@@ -21,10 +23,8 @@ use crate::{ClaimId, NodeId, Profile, Resources, Time, UNIT};
 pub(super) struct Fleet {
     me: NodeId,
     nodes: BTreeMap<NodeId, Seat>,
-    /// In the order of their latest failures.
-    broken: Vec<NodeId>,
-    /// Each with when it was last found at fault.
-    shunned: BTreeMap<NodeId, Time>,
+    /// Those whose health has any finding.
+    with_findings: BTreeSet<NodeId>,
     scopes: BTreeMap<ClaimId, Scope>,
     /// The nodes that have left every scope while this node had lanes there.
     leaving: BTreeSet<NodeId>,
@@ -41,7 +41,7 @@ pub(super) struct Fleet {
 struct Scope {
     /// It may name nodes that this one has yet to hear of.
     members: BTreeMap<NodeId, Access>,
-    /// Suspects, the broken and the shunned are left out. So are nodes with no CPUs.
+    /// Suspects and excluded nodes are left out. So are nodes with no CPUs.
     by_room: BTreeSet<Standing>,
 }
 
@@ -58,8 +58,7 @@ impl Fleet {
         Self {
             me,
             nodes: BTreeMap::new(),
-            broken: Vec::new(),
-            shunned: BTreeMap::new(),
+            with_findings: BTreeSet::new(),
             scopes: BTreeMap::new(),
             leaving: BTreeSet::new(),
             pools: Pools::default(),
@@ -75,7 +74,7 @@ impl Fleet {
             return;
         }
         self.pools.add(node, &profile.resources);
-        let seat = Seat::new(profile.clone(), preference(self.me, node), is_suspect);
+        let seat = Seat::new(node, profile.clone(), preference(self.me, node), is_suspect);
         self.totals.replace(Totals::default(), seat.totals());
         self.nodes.insert(node, seat);
         self.refresh_access(node);
@@ -85,9 +84,8 @@ impl Fleet {
         self.update(node, |seat| seat.is_suspect = true);
         let Some(seat) = self.nodes.remove(&node) else { return };
         self.totals.replace(seat.totals(), Totals::default());
-        self.shunned.remove(&node);
+        self.with_findings.remove(&node);
         self.leaving.remove(&node);
-        self.broken.retain(|&other| other != node);
         self.return_borrowed(node);
         self.pools.remove(node, &seat.profile.resources);
     }
@@ -102,7 +100,7 @@ impl Fleet {
             for claim in &seat.claims {
                 let ranking = &mut self.scopes.get_mut(claim).expect("it is a member").by_room;
                 before.inspect(|before| _ = ranking.remove(before));
-                ranking.extend(after);
+                ranking.extend(after.filter(|_| seat.health.state_for(claim.job) != State::Excluded));
             }
         }
     }
@@ -176,7 +174,7 @@ impl Fleet {
     /// The nodes outside the job's scope that fit these needs and are not known to be busy, in this node's own order.
     pub fn candidates(&self, claim: &ClaimId, needs: &Resources) -> Vec<NodeId> {
         let is_candidate = |seat: &Seat| {
-            seat.is_well()
+            seat.is_well_for(claim.job)
                 && !seat.is_contended()
                 && !seat.claims.contains(claim)
                 && seat.profile.resources.can_run(needs)
@@ -210,7 +208,9 @@ impl Fleet {
         self.totals.replace(totals, seat.totals());
         for (claim, Scope { by_room, .. }) in &mut self.scopes {
             before.inspect(|before| _ = by_room.remove(before));
-            by_room.extend(seat.standing(node).filter(|_| seat.claims.contains(claim)));
+            let is_ranked =
+                seat.claims.contains(claim) && seat.health.state_for(claim.job) != State::Excluded;
+            by_room.extend(seat.standing(node).filter(|_| is_ranked));
         }
         if !seat.claims.is_empty() {
             self.leaving.remove(&node);
@@ -221,58 +221,55 @@ impl Fleet {
 
     // Health
 
-    /// The node has run an attempt to its end. `is_slow` is `None` if the attempt was no fair sample.
-    pub fn on_returned(&mut self, node: NodeId, is_slow: Option<bool>) {
+    /// The node has run an attempt to its end.
+    pub fn on_returned(&mut self, node: NodeId, is_timed: bool) {
         let Some(seat) = self.nodes.get_mut(&node) else { return };
-        seat.has_been_timed |= is_slow.is_some();
-        let is_slow = is_slow.unwrap_or(seat.is_slow);
-        if seat.is_stuck || seat.is_slow != is_slow {
-            self.update(node, |seat| (seat.is_stuck, seat.is_slow) = (false, is_slow));
+        seat.has_been_timed |= is_timed;
+        if seat.is_stuck {
+            self.update(node, |seat| seat.is_stuck = false);
         }
     }
 
-    pub fn set_broken(&mut self, node: NodeId, is_broken: bool) {
-        if self.nodes.get(&node).is_some_and(|seat| is_broken || seat.is_broken) {
-            self.broken.retain(|&other| other != node);
-            self.broken.extend(is_broken.then_some(node));
-            self.update(node, |seat| seat.is_broken = is_broken);
+    /// Records a finding against a node, or renews it.
+    pub fn observe(&mut self, node: NodeId, reason: Reason, now: Time) {
+        self.change_health(node, |health| health.observe(reason, now));
+    }
+
+    /// The node has shown that the finding no longer holds, if there is one.
+    pub fn clear(&mut self, node: NodeId, reason: Reason) {
+        if self.with_findings.contains(&node) && self.nodes[&node].health.remembers(reason) {
+            self.change_health(node, |health| health.clear(reason));
         }
     }
 
-    pub fn is_broken(&self, node: NodeId) -> bool {
-        self.broken.contains(&node)
-    }
-
-    pub fn forgive_broken(&mut self) {
-        for node in std::mem::take(&mut self.broken) {
-            self.update(node, |seat| seat.is_broken = false);
+    pub fn expire_findings(&mut self, now: Time) {
+        let due = self.with_findings().filter(|seat| seat.health.is_due(now)).map(|seat| seat.node);
+        for node in due.collect::<Vec<_>>() {
+            self.change_health(node, |health| health.expire(now));
         }
     }
 
-    pub fn has_sound_node_for(&self, needs: &Resources) -> bool {
-        self.can_run(needs, |seat| !seat.is_broken)
+    pub fn has(&self, node: NodeId, reason: Reason) -> bool {
+        self.with_findings.contains(&node) && self.nodes[&node].health.has(reason)
     }
 
-    /// However many nodes are named, only the latest few are shunned.
-    pub fn shun(&mut self, node: NodeId, now: Time) {
-        if !self.nodes.contains_key(&node) || self.shunned.insert(node, now).is_some() {
-            return;
+    /// The nodes against which this finding is in force, each with when it was last observed.
+    pub fn all_with(&self, reason: Reason) -> impl Iterator<Item = (Time, NodeId)> {
+        self.with_findings().filter_map(move |seat| Some((seat.health.observed(reason)?, seat.node)))
+    }
+
+    pub fn with_findings(&self) -> impl Iterator<Item = &Seat> {
+        self.with_findings.iter().map(|node| &self.nodes[node])
+    }
+
+    fn change_health(&mut self, node: NodeId, change: impl FnOnce(&mut Health)) {
+        self.update(node, |seat| change(&mut seat.health));
+        self.refresh_access(node);
+        if self.nodes.get(&node).is_some_and(|seat| !seat.health.is_empty()) {
+            self.with_findings.insert(node);
+        } else {
+            self.with_findings.remove(&node);
         }
-        self.update(node, |seat| seat.is_shunned = true);
-        let others = self.shunned.iter().filter(|(other, _)| **other != node);
-        let stalest = others.min_by_key(|(_, named)| **named).map(|(&other, _)| other);
-        if let Some(stalest) = stalest.filter(|_| self.shunned.len() > self.most_laggards()) {
-            self.pardon(stalest);
-        }
-    }
-
-    pub fn pardon(&mut self, node: NodeId) {
-        self.shunned.remove(&node);
-        self.update(node, |seat| seat.is_shunned = false);
-    }
-
-    pub fn shunned(&self) -> &BTreeMap<NodeId, Time> {
-        &self.shunned
     }
 
     // Choosing
@@ -284,18 +281,17 @@ impl Fleet {
 
     /// The node with the most room for this task, if any has room.
     pub fn best(&self, request: Request) -> Option<NodeId> {
-        let some_fit = |is_eligible: fn(&Seat) -> bool| {
-            self.can_run(request.needs, |seat| is_eligible(seat) && seat.fits(request))
-        };
-        if !self.broken.is_empty() && !some_fit(|seat| !seat.is_broken) {
+        let request = Request { tolerated: self.least_drawbacks(request)?, ..request };
+        // Excluded nodes are in no ranking.
+        let mut last_resorts =
+            self.with_findings().filter(|seat| !seat.is_suspect && seat.fits(request) && seat.suits(request));
+        if request.tolerated.is_excluded_for_job {
             // The one that failed longest ago may have recovered. The others would only use up the task's tries.
-            let fits = |seat: &Seat| !seat.is_suspect && seat.fits(request);
-            let likeliest = self.broken.iter().copied().find(|node| fits(&self.nodes[node]));
-            return likeliest.filter(|node| self.nodes[node].has_room(request));
+            let likeliest = last_resorts.min_by_key(|seat| seat.health.failed_at(request.claim.job));
+            return likeliest.filter(|seat| seat.has_room(request)).map(|seat| seat.node);
         }
-        if !self.shunned.is_empty() && !some_fit(|seat| !seat.is_broken && !seat.is_shunned) {
-            let mut sound = self.shunned.keys().copied().filter(|node| !self.nodes[node].is_broken);
-            return sound.find(|node| self.nodes[node].has_room(request));
+        if request.tolerated.is_hard_to_reach {
+            return last_resorts.find(|seat| seat.has_room(request)).map(|seat| seat.node);
         }
         if let Some(rare) = self.pools.rare(request.needs) {
             let takers = rare.map(|node| (node, &self.nodes[&node])).filter(|(_, seat)| seat.takes(request));
@@ -310,9 +306,22 @@ impl Fleet {
         let mut open = (self.ranked(request.claim))
             .take_while(|(each, seat)| each.fill == 0 || seat.backfill() > 0 || seat.has_window(request));
         match open.find(|(_, seat)| seat.takes(request) && !seat.is_short_of(request)) {
-            Some((each, seat)) if !seat.is_slow => Some(each.node),
+            Some((each, seat)) if !seat.is_slow() => Some(each.node),
             slow => self.best_outside(request).or(slow.map(|(each, _)| each.node)),
         }
+    }
+
+    /// `None` if no node fits the task. The search nearly always ends at the first node.
+    fn least_drawbacks(&self, request: Request) -> Option<Drawbacks> {
+        if self.with_findings.is_empty() && request.constraints == Constraints::NONE {
+            return Some(Drawbacks::default());
+        }
+        let mut least = None::<Drawbacks>;
+        self.can_run(request.needs, |seat| {
+            least = least.into_iter().chain(seat.fits(request).then(|| Drawbacks::of(seat, request))).min();
+            least == Some(Drawbacks::default())
+        });
+        least
     }
 
     /// For a task that needs several CPUs, a node with that many free. One free CPU is enough to rank a node
@@ -330,11 +339,12 @@ impl Fleet {
     /// A task that no good node in its job's scope could run goes to the first that could, in this node's own order.
     /// It waits for room there. If it went on to the next, a job with a backlog would soon be on every node.
     fn best_outside(&self, request: Request) -> Option<NodeId> {
-        let is_good = |seat: &Seat| seat.fits(request) && !seat.is_slow && !seat.is_short_of(request);
-        if self.ranked(request.claim).any(|(_, seat)| is_good(seat)) {
+        let is_good = |seat: &Seat| !seat.is_slow() && !seat.is_short_of(request);
+        let will_do = |seat: &Seat| !seat.is_suspect && seat.fits(request) && seat.suits(request);
+        if self.ranked(request.claim).any(|(_, seat)| will_do(seat) && is_good(seat)) {
             return None;
         }
-        let fitting = self.nodes.iter().filter(|(_, seat)| seat.is_usable() && seat.fits(request));
+        let fitting = self.nodes.iter().filter(|(_, seat)| will_do(seat));
         let (&node, seat) = fitting.min_by_key(|(_, seat)| (!is_good(seat), seat.preference))?;
         seat.has_room(request).then_some(node)
     }
@@ -425,7 +435,7 @@ impl Fleet {
     pub fn idle_cpus_besides(&self, node: NodeId, enough: usize) -> usize {
         let roomy = self.scopes.keys().flat_map(|claim| {
             let others = self.ranked(claim).filter(|(each, _)| each.node != node).map(|(_, seat)| seat);
-            others.take_while(|seat| seat.active() < seat.share()).filter(|seat| !seat.is_slow)
+            others.take_while(|seat| seat.active() < seat.share()).filter(|seat| !seat.is_slow())
         });
         let idle =
             roomy.take(enough).map(|seat| seat.cpus().saturating_sub(seat.active() + seat.load.others));

@@ -9,6 +9,8 @@
 //! | `scheduler` | which task goes to which node, drawing on the files below |
 //! | `ready` | which task goes next |
 //! | `fleet`, `seat` | which node has room for it |
+//! | `health` | which nodes are degraded or excluded |
+//! | `constraints` | which nodes one task should avoid or prefer |
 //! | `claims` | what this node asks of the allocator, drawing on the next three |
 //! | `pools` | which pool of nodes a task belongs in |
 //! | `demand` | how many nodes a job should ask the head for |
@@ -22,9 +24,11 @@
 mod absentees;
 mod allocator;
 mod claims;
+mod constraints;
 mod demand;
 mod fleet;
 mod headless;
+mod health;
 mod hubs;
 mod paces;
 mod pools;
@@ -37,6 +41,7 @@ mod trees;
 
 pub(crate) use allocator::Allocator;
 pub(crate) use claims::Borrowing;
+pub(crate) use constraints::Constraints;
 pub(crate) use hubs::Hubs;
 pub(crate) use ready::Ticket;
 pub(crate) use scheduler::{Scheduler, WithoutWorkers};

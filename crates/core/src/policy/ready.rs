@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHasher;
 
+use super::constraints::Constraints;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{JobId, ProcessId, Rank, Resources, Seq, TaskSeq, Template, Time};
 
@@ -33,20 +34,19 @@ pub(crate) struct Ticket {
     pub task: Reverse<TaskSeq>,
     pub owner: ProcessId,
     pub is_measured: bool,
-    /// The size of a value of this task's that has proved too large for some node's store, or zero.
-    pub store_bytes: u64,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct ReadyTask {
     pub ticket: Ticket,
     pub template: Arc<Template>,
+    pub constraints: Option<Arc<Constraints>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct QueueId {
     pub job: JobId,
-    /// A hash of the rounded needs. A collision only makes two classes share a queue.
+    /// A hash of the rounded needs, and of the constraints. A collision only makes two classes share a queue.
     class: u64,
 }
 
@@ -73,6 +73,12 @@ struct Parked {
     warn_at: Option<Time>,
 }
 
+impl ReadyTask {
+    pub fn constraints(&self) -> &Constraints {
+        self.constraints.as_deref().unwrap_or(Constraints::NONE)
+    }
+}
+
 impl ReadyQueue {
     pub fn first(&self) -> &ReadyTask {
         self.tasks.peek().expect("no queue is empty")
@@ -85,7 +91,7 @@ impl ReadyQueue {
 
 impl Ready {
     pub fn push(&mut self, task: ReadyTask) {
-        let queue = self.queues.entry(QueueId::of(&task.template, task.ticket.store_bytes)).or_default();
+        let queue = self.queues.entry(QueueId::of(&task.template, task.constraints())).or_default();
         queue.outflow = queue.outflow.saturating_sub(2);
         queue.tasks.push(task);
     }
@@ -187,9 +193,13 @@ impl Ready {
 }
 
 impl QueueId {
-    pub fn of(template: &Template, store_bytes: u64) -> Self {
+    pub fn of(template: &Template, constraints: &Constraints) -> Self {
         let mut hasher = FxHasher::default();
-        (round_down(template.needs.cpu), round_down(store_bytes)).hash(&mut hasher);
+        round_down(template.needs.cpu).hash(&mut hasher);
+        if constraints != Constraints::NONE {
+            Constraints { store_bytes: round_down(constraints.store_bytes), ..constraints.clone() }
+                .hash(&mut hasher);
+        }
         template.needs.named.iter().for_each(|(name, &amount)| (name, round_down(amount)).hash(&mut hasher));
         Self { job: template.job.id, class: hasher.finish() }
     }
@@ -240,11 +250,10 @@ mod tests {
             task: Reverse(TaskSeq::of_first_output(Seq(task))),
             owner: ProcessId::DRIVER,
             is_measured: false,
-            store_bytes: 0,
         };
         let template = template(1, UNIT, needs);
-        let id = QueueId::of(&template, 0);
-        ready.push(ReadyTask { ticket, template });
+        let id = QueueId::of(&template, Constraints::NONE);
+        ready.push(ReadyTask { ticket, template, constraints: None });
         id
     }
 

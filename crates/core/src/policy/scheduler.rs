@@ -10,9 +10,11 @@ use std::time::Duration;
 
 use super::absentees::Absentees;
 use super::claims::{Borrowing, Claims};
+use super::constraints::Constraints;
 use super::demand::wants_of;
 use super::fleet::Fleet;
-use super::paces::{Paces, SCORE_LASTS};
+use super::health::Reason;
+use super::paces::Paces;
 use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::seat::{Request, Seat};
@@ -35,10 +37,6 @@ const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
 /// A queue is running out when it has no more than this many tasks for each CPU.
 const LAST_ROUNDS: usize = 16;
 
-/// Broken nodes are tried again once none has failed for this long. If each had a clock of its own, a job
-/// whose workers can start nowhere would go round a large cluster for ever.
-const FORGIVE_AFTER: Duration = Duration::from_secs(30);
-
 /// So many of the lanes on a node stand for all of them, since a window can be thousands deep.
 const LANES_SAMPLED: usize = 16;
 
@@ -57,7 +55,6 @@ pub(crate) struct Scheduler {
     recalls: Recalls,
     next_review: Time,
     next_roll_call: Time,
-    forgive_at: Option<Time>,
 }
 
 /// The queues that may still have a task to place in this round. The job that has least outstanding for its weight
@@ -88,14 +85,18 @@ impl Scheduler {
             recalls: Recalls::default(),
             next_review: Time::default(),
             next_roll_call: Time::default(),
-            forgive_at: None,
         }
     }
 
     // Choosing
 
-    pub fn enqueue(&mut self, ticket: Ticket, template: &Arc<Template>) {
-        self.ready.push(ReadyTask { ticket, template: template.clone() });
+    pub fn enqueue(
+        &mut self,
+        ticket: Ticket,
+        template: &Arc<Template>,
+        constraints: Option<Arc<Constraints>>,
+    ) {
+        self.ready.push(ReadyTask { ticket, template: template.clone(), constraints });
     }
 
     /// `links` counts the tasks that wait in a chain behind one.
@@ -136,12 +137,13 @@ impl Scheduler {
         &mut self,
         best: NodeId,
         template: &Template,
-        store_bytes: u64,
+        constraints: &Constraints,
         (bytes, near): (u64, &[NodeId]),
         takes_turns: bool,
     ) -> NodeId {
         let claim = self.claim_of(template);
-        let request = Request { store_bytes, ..self.request(template, &claim) };
+        let request =
+            Request { constraints, store_bytes: constraints.store_bytes, ..self.request(template, &claim) };
         if takes_turns {
             return self.fleet.take_turn(best, request);
         }
@@ -158,7 +160,7 @@ impl Scheduler {
     /// Whether a task may go to a node whose window is full, for the sake of the bytes. That costs nothing
     /// while plenty of other work is waiting, since no CPU elsewhere will go short.
     pub fn can_overfill(&self, node: NodeId, template: &Template) -> bool {
-        let waiting = self.ready.get(QueueId::of(template, 0)).map_or(0, ReadyQueue::len);
+        let waiting = self.ready.get(QueueId::of(template, Constraints::NONE)).map_or(0, ReadyQueue::len);
         let claim = self.claim_of(template);
         let request = self.request(template, &claim);
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
@@ -202,14 +204,11 @@ impl Scheduler {
             self.fleet.stop_leaving(node);
         }
         match *outcome {
-            Outcome::NoWorker(_) => {
-                self.fleet.set_broken(node, true);
-                self.forgive_at = Some(now + FORGIVE_AFTER);
-            }
+            Outcome::NoWorker(_) => self.fleet.observe(node, Reason::NoWorkers(turn.job), now),
             // The task will take turns, and this node should be the last to have one.
             Outcome::NoRoom(_) => self.fleet.note_turn(node),
             Outcome::Returned { ran_us: ran_us @ 1.., took_us, .. } => {
-                self.fleet.set_broken(node, false);
+                self.fleet.clear(node, Reason::NoWorkers(turn.job));
                 self.recalls.on_progress(node);
                 self.stalls.on_returned(turn, ran_us.into(), now);
                 let is_busy = |other: &&NodeId| {
@@ -230,7 +229,12 @@ impl Scheduler {
                 if took_us.is_none() {
                     self.paces.on_untimed_attempt(node, turn.template, ran_us.into());
                 }
-                self.fleet.on_returned(node, is_slow);
+                match is_slow {
+                    Some(true) => self.fleet.observe(node, Reason::Slow, now),
+                    Some(false) => self.fleet.clear(node, Reason::Slow),
+                    None => {}
+                }
+                self.fleet.on_returned(node, is_slow.is_some());
             }
             _ => {}
         }
@@ -268,9 +272,8 @@ impl Scheduler {
 
     /// A node is leaving the fleet, and may only be restarting.
     pub fn expect_back(&mut self, node: NodeId, profile: &Arc<Profile>, now: Time) {
-        if !self.fleet.is_broken(node) {
-            self.absentees.add(profile, now);
-        }
+        let health = self.fleet.seat(node).map(|seat| seat.health.clone());
+        self.absentees.add(profile, health.unwrap_or_default(), now);
     }
 
     /// The nodes that are staying take turns to inherit copies.
@@ -296,14 +299,12 @@ impl Scheduler {
         let is_alone = suspicion.suspects().nth(self.fleet.most_laggards()).is_none();
         // A connection that is reset raises suspicion at once, and is usually made again in a moment.
         let is_silent = suspicion.silence(node, now) >= PING_AFTER;
-        let mut before = None;
-        self.fleet.update(node, |seat| {
-            seat.is_suspect = true;
-            before = (is_alone && is_silent).then(|| seat.fell_silent.replace(now)).flatten();
-        });
-        // That reaches back beyond a shunning, during which it is seldom waited for.
-        if before.is_some_and(|before| now - before < 2 * SCORE_LASTS) {
-            self.fleet.shun(node, now);
+        self.fleet.update(node, |seat| seat.is_suspect = true);
+        if is_alone && is_silent {
+            if self.fleet.has(node, Reason::FellSilent) {
+                self.shun(node, now);
+            }
+            self.fleet.observe(node, Reason::FellSilent, now);
         }
     }
 
@@ -312,13 +313,17 @@ impl Scheduler {
     }
 
     pub fn without_workers(&mut self, template: &Template, now: Time) -> WithoutWorkers {
-        if self.fleet.has_sound_node_for(&template.needs) {
+        if self.has_sound_node_for(template) {
             WithoutWorkers::TryAnotherNode
-        } else if self.absentees.can_run(&template.needs) {
+        } else if self.absentees.can_run(template) {
             WithoutWorkers::Wait { warn_driver: self.absentees.wait(template.job.id, now) }
         } else {
             WithoutWorkers::NoBetterNode
         }
+    }
+
+    fn has_sound_node_for(&self, template: &Template) -> bool {
+        self.fleet.can_run(&template.needs, |seat| !seat.health.has_failed(template.job.id))
     }
 
     /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
@@ -329,28 +334,20 @@ impl Scheduler {
         profiles.any(|profile| profile.store_bytes >= size && profile.resources.can_run(&template.needs))
     }
 
-    pub fn review_broken(&mut self, now: Time) {
+    pub fn expire(&mut self, now: Time) {
         self.absentees.expire(now);
-        if self.forgive_at.take_if(|due| *due <= now).is_some() {
-            self.fleet.forgive_broken();
-        }
+        self.fleet.expire_findings(now);
     }
 
     /// The nodes whose work should now be done again elsewhere: the slow if other CPUs have none, and the shunned in
     /// any case, since whatever more they make will be stranded.
     pub fn stragglers(&mut self, outstanding: &Outstanding, now: Time) -> Vec<NodeId> {
-        for node in self.paces.lapse(now) {
-            self.fleet.update(node, |seat| seat.is_slow = false);
-        }
-        let lapsed = self.fleet.shunned().iter().filter(|(_, named)| now - **named >= SCORE_LASTS);
-        for node in lapsed.map(|(&node, _)| node).collect::<Vec<_>>() {
-            self.fleet.pardon(node);
-        }
-        let mut laggards: Vec<_> = self.fleet.shunned().keys().copied().collect();
+        self.paces.lapse(now);
+        let mut laggards: Vec<_> = self.fleet.all_with(Reason::HardToReach).map(|(_, node)| node).collect();
         if !outstanding.is_empty() && self.has_cpu_to_spare(outstanding) {
             for node in self.stalls.find(outstanding, &self.fleet, now) {
                 self.paces.condemn(node, now);
-                self.fleet.update(node, |seat| seat.is_slow = true);
+                self.fleet.observe(node, Reason::Slow, now);
             }
             laggards.extend(self.paces.slow());
         }
@@ -370,9 +367,15 @@ impl Scheduler {
             || (waiting == 0 && self.fleet.may_have_free_cpu_outside())
     }
 
-    /// Leaves out for a while a node whose outputs are slow to fetch.
+    /// Leaves out for a while a node whose outputs are slow to fetch. However many are named, only the latest few are.
     pub fn shun(&mut self, node: NodeId, now: Time) {
-        self.fleet.shun(node, now);
+        let is_news = !self.is_shunned(node);
+        self.fleet.observe(node, Reason::HardToReach, now);
+        let shunned = || self.fleet.all_with(Reason::HardToReach);
+        let is_one_too_many = is_news && shunned().count() > self.fleet.most_laggards();
+        if let Some((_, stalest)) = shunned().filter(|&(_, other)| is_one_too_many && other != node).min() {
+            self.fleet.clear(stalest, Reason::HardToReach);
+        }
     }
 
     /// Whether the node is staying, and nothing is known against it.
@@ -385,11 +388,11 @@ impl Scheduler {
     }
 
     pub fn is_avoiding(&self, node: NodeId) -> bool {
-        self.is_shunned(node) || self.fleet.seat(node).is_some_and(|seat| seat.is_slow)
+        self.is_shunned(node) || self.fleet.has(node, Reason::Slow)
     }
 
     pub fn is_shunned(&self, node: NodeId) -> bool {
-        self.fleet.shunned().contains_key(&node)
+        self.fleet.has(node, Reason::HardToReach)
     }
 
     pub fn idle_cpus_besides(&self, node: NodeId, enough: usize) -> usize {
@@ -397,7 +400,7 @@ impl Scheduler {
     }
 
     pub fn has_well_node_for(&self, template: &Template) -> bool {
-        self.fleet.can_run(&template.needs, Seat::is_well)
+        self.fleet.can_run(&template.needs, |seat| seat.is_well_for(template.job.id))
     }
 
     /// How long such a task would take, if a node that is well could run it.
@@ -523,13 +526,12 @@ impl Scheduler {
     /// The tasks whose drivers should be warned that only a node which has left has a store of the size that they need.
     pub fn take_store_warnings(&mut self) -> Vec<(Arc<Template>, u64)> {
         let firsts = self.ready.queues().map(|(_, queue)| queue.first());
-        let stuck = firsts.filter(|ReadyTask { ticket, template }| {
-            let is_large = |seat: &Seat| seat.profile.store_bytes >= ticket.store_bytes;
-            ticket.store_bytes > 0
-                && self.has_store_for(template, ticket.store_bytes)
-                && !self.fleet.can_run(&template.needs, is_large)
+        let sizes = firsts.map(|task| (&task.template, task.constraints().store_bytes));
+        let stuck = sizes.filter(|&(template, size)| {
+            let is_large = |seat: &Seat| seat.profile.store_bytes >= size;
+            size > 0 && self.has_store_for(template, size) && !self.fleet.can_run(&template.needs, is_large)
         });
-        let mut stuck: Vec<_> = stuck.map(|task| (task.template.clone(), task.ticket.store_bytes)).collect();
+        let mut stuck: Vec<_> = stuck.map(|(template, size)| (template.clone(), size)).collect();
         stuck.retain(|(template, _)| self.absentees.should_warn(template.job.id));
         stuck
     }
@@ -539,7 +541,7 @@ impl Scheduler {
     }
 
     fn turn_of(&self, id: QueueId, queue: &ReadyQueue) -> (Reverse<u64>, Ticket, QueueId) {
-        let ReadyTask { ticket, template } = queue.first();
+        let ReadyTask { ticket, template, .. } = queue.first();
         let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
         (Reverse(cpu.saturating_mul(UNIT) / template.job.weight.max(1)), *ticket, id)
     }
@@ -568,14 +570,16 @@ impl Scheduler {
     }
 
     fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
-        let ReadyTask { ticket, template } = queue.first();
-        if self.absentees.is_pausing(&template.needs) && !self.fleet.has_sound_node_for(&template.needs) {
+        let task @ ReadyTask { ticket, template, .. } = queue.first();
+        if self.absentees.is_pausing(template) && !self.has_sound_node_for(template) {
             return None;
         }
         // If the larger stores have gone for good, the task must run again to fail with the right error.
-        let has_store = ticket.store_bytes > 0 && self.has_store_for(template, ticket.store_bytes);
+        let constraints @ &Constraints { store_bytes, .. } = task.constraints();
+        let has_store = store_bytes > 0 && self.has_store_for(template, store_bytes);
         self.fleet.best(Request {
-            store_bytes: if has_store { ticket.store_bytes } else { 0 },
+            constraints,
+            store_bytes: if has_store { store_bytes } else { 0 },
             inherits_resources: ticket.rank.inherits_resources,
             ..self.request(template, &self.claim_of(template))
         })
@@ -625,9 +629,8 @@ mod tests {
                     task: Reverse(TaskSeq::of_first_output(seq)),
                     owner: ProcessId::DRIVER,
                     is_measured: false,
-                    store_bytes: 0,
                 };
-                scheduler.enqueue(ticket, &template(1, UNIT, Resources::cpus(cpus)));
+                scheduler.enqueue(ticket, &template(1, UNIT, Resources::cpus(cpus)), None);
             }
             let mut round = scheduler.begin_round(at_ms(0));
             let order = std::iter::from_fn(|| scheduler.next(&mut round));

@@ -5,7 +5,9 @@
 use std::sync::Arc;
 
 use super::allocator::capacity;
-use crate::{ClaimId, Load, NodeId, Profile, Resources, Time, UNIT};
+use super::constraints::{Constraints, Drawbacks};
+use super::health::{Health, Reason, State};
+use crate::{ClaimId, JobId, Load, NodeId, Profile, Resources, UNIT};
 
 /// Windows that differ by less than about a sixteenth count as equally full.
 const FILL_BITS: u32 = 5;
@@ -13,6 +15,7 @@ const FILL_BITS: u32 = 5;
 /// This node's standing with one runner.
 #[derive(Clone, Debug)]
 pub(super) struct Seat {
+    pub node: NodeId,
     pub profile: Arc<Profile>,
     /// What this node's lanes there need.
     mine: Resources,
@@ -23,16 +26,10 @@ pub(super) struct Seat {
     /// How much of the backfill in that report this node has taken since.
     backfill_taken: u64,
     pub is_suspect: bool,
-    /// Its workers die as they start, so it gets only the tasks that no other node could run.
-    pub is_broken: bool,
+    /// Change it only through the fleet, which keeps indexes of it.
+    pub health: Health,
     /// It has finished nothing since work was recalled from it, so its window has no backlog.
     pub is_stuck: bool,
-    /// It gets work only while no other node has a free CPU.
-    pub is_slow: bool,
-    /// What it makes is slow to fetch, or often out of reach, so it gets only work that no other node could do.
-    pub is_shunned: bool,
-    /// When it alone, or nearly so, last came under suspicion.
-    pub fell_silent: Option<Time>,
     /// It has ended an attempt whose time was a fair sample.
     pub has_been_timed: bool,
     /// The claims that have it in their scopes, and the sum of their shares of it.
@@ -58,6 +55,9 @@ pub(super) struct Standing {
 pub(super) struct Request<'a> {
     pub claim: &'a ClaimId,
     pub needs: &'a Resources,
+    pub constraints: &'a Constraints,
+    /// The worst that it accepts.
+    pub tolerated: Drawbacks,
     /// The smallest store that will do.
     pub store_bytes: u64,
     /// See [`Rank::inherits_resources`](crate::Rank::inherits_resources).
@@ -79,24 +79,31 @@ pub(super) struct Totals {
 impl<'a> Request<'a> {
     /// For a task that is to start at once.
     pub fn unqueued(claim: &'a ClaimId, needs: &'a Resources) -> Self {
-        Self { claim, needs, store_bytes: 0, inherits_resources: false, backlog_16ths: 0 }
+        let (constraints, tolerated) = (Constraints::NONE, Drawbacks::default());
+        Self {
+            claim,
+            needs,
+            constraints,
+            tolerated,
+            store_bytes: 0,
+            inherits_resources: false,
+            backlog_16ths: 0,
+        }
     }
 }
 
 impl Seat {
-    pub fn new(profile: Arc<Profile>, preference: u64, is_suspect: bool) -> Self {
+    pub fn new(node: NodeId, profile: Arc<Profile>, preference: u64, is_suspect: bool) -> Self {
         Self {
+            node,
             profile,
             mine: Resources::default(),
             cpuless_lanes: 0,
             load: Load::default(),
             backfill_taken: 0,
             is_suspect,
-            is_broken: false,
+            health: Health::default(),
             is_stuck: false,
-            is_slow: false,
-            is_shunned: false,
-            fell_silent: None,
             has_been_timed: false,
             claims: Vec::new(),
             allocated: 0,
@@ -164,7 +171,15 @@ impl Seat {
 
     /// Whether work should be moved here from a node that is not.
     pub fn is_well(&self) -> bool {
-        self.is_usable() && !self.is_slow
+        !self.is_suspect && self.health.is_healthy_for_all()
+    }
+
+    pub fn is_well_for(&self, job: JobId) -> bool {
+        !self.is_suspect && self.health.state_for(job) == State::Healthy
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.health.has(Reason::Slow)
     }
 
     /// Whether this node's lanes there may be waiting for something that is no fault of the runner's.
@@ -207,8 +222,8 @@ impl Seat {
 
     pub fn fill(&self) -> u64 {
         match self.active() * 8 / self.share() {
-            _ if self.free_cpu() >= UNIT.min(self.cpus()) && !self.is_slow => 0,
-            _ if self.backfill() > 0 && !self.is_slow => 1,
+            _ if self.free_cpu() >= UNIT.min(self.cpus()) && !self.is_slow() => 0,
+            _ if self.backfill() > 0 && !self.is_slow() => 1,
             8.. if self.has_no_backlog() => u64::MAX,
             eighths => 1 + coarsen(eighths),
         }
@@ -220,11 +235,11 @@ impl Seat {
     }
 
     pub fn is_usable(&self) -> bool {
-        !self.is_suspect && !self.is_broken && !self.is_shunned
+        !self.is_suspect && self.health.state() != State::Excluded
     }
 
     fn has_no_backlog(&self) -> bool {
-        self.is_stuck || self.is_slow
+        self.is_stuck || self.is_slow()
     }
 
     pub fn has_window(&self, request: Request) -> bool {
@@ -241,7 +256,11 @@ impl Seat {
     }
 
     pub fn takes(&self, request: Request) -> bool {
-        self.is_usable() && self.has_room(request)
+        self.suits(request) && self.has_room(request)
+    }
+
+    pub fn suits(&self, request: Request) -> bool {
+        Drawbacks::of(self, request) <= request.tolerated
     }
 
     /// Named resources get no backlog: nobody would know to recall it.

@@ -74,7 +74,7 @@ impl Stalls {
             return Vec::new();
         }
         let stalled = behind.iter().filter(|(_, precedents, seat, lanes)| {
-            *precedents >= PRECEDENTS * behind.len() as u64 && !seat.is_slow && has_witnesses(seat, lanes)
+            *precedents >= PRECEDENTS * behind.len() as u64 && !seat.is_slow() && has_witnesses(seat, lanes)
         });
         stalled.map(|(node, ..)| *node).collect()
     }
