@@ -54,7 +54,8 @@ class Executor(concurrent.futures.Executor):
         if max_workers is not None and max_workers <= 0:
             raise ValueError("max_workers must be greater than 0")
         # Each result is read once, so there is no second reader to disagree with.
-        self._task = remote(**options)(_run).options(verify=False)
+        # Code that was written for the standard library does not expect to run twice when nothing has failed.
+        self._task = remote(backup=False)(_run).options(**options).options(verify=False)
         self._name = options.get("name")
         self._client = _session.client()
         self._max_workers = max_workers or 2 * int(

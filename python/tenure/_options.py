@@ -21,6 +21,7 @@ class TaskOptions(TypedDict, total=False):
     retry_exceptions: bool | Sequence[type[BaseException]] | None
     scheduling_strategy: Literal["DEFAULT", "SPREAD"] | None
     verify: bool | None
+    backup: bool | None
     timeout: float | None
 
 
@@ -36,6 +37,7 @@ class Options(NamedTuple):
     retry_exceptions: tuple[type[BaseException], ...] = ()
     scheduling_strategy: str = "DEFAULT"
     verify: bool = True
+    backup: bool = True
     timeout: float | None = None
 
     def updated(self, changes: Mapping[str, object]) -> "Options":
@@ -131,5 +133,6 @@ _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "retry_exceptions": _exception_classes,
     "scheduling_strategy": _strategy,
     "verify": _instance_of(bool),
+    "backup": _instance_of(bool),
     "timeout": _time_limit,
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Blob, Job, JobId, NodeId, Resources, Template, TemplateId, Time};
+use crate::{Blob, FunctionId, Job, JobId, NodeId, Resources, Template, TemplateId, Time};
 
 pub(crate) fn at_ms(millis: u64) -> Time {
     Time { micros: millis * 1000 }
@@ -11,6 +11,7 @@ pub(crate) fn at_ms(millis: u64) -> Time {
 pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Template> {
     Arc::new(Template {
         id: TemplateId(0),
+        function: FunctionId(0),
         job: Arc::new(Job { id: JobId::of_driver(NodeId(driver)), weight, setup: Blob::from([]) }),
         name: "f".into(),
         code: Blob::from([]),
@@ -19,6 +20,7 @@ pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Templa
         max_retries: None,
         spread: false,
         verify: true,
+        backup: true,
         timeout: None,
     })
 }

@@ -3,12 +3,11 @@
 //! An attempt may follow another there, and wait for its outputs. Such a line of attempts is a *lane*.
 //! It runs one attempt at a time, so it takes one place in the window however long it is.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
-use std::time::Duration;
 
-use crate::{AttemptId, JobId, Map, NodeId, NodePool, Outcome, TaskId, Template, TemplateId, Time};
+use crate::{AttemptId, FunctionId, JobId, Map, NodeId, NodePool, Outcome, TaskId, Template};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
 const LANE_LIMIT: u32 = 64;
@@ -21,16 +20,12 @@ pub(crate) struct Lanes {
     attempts: Map<AttemptId, Placed>,
     /// By their first attempts.
     lanes: Map<AttemptId, Lane>,
-    /// The lanes that came when no CPU was free, in order. The first is taken to start when another lane ends.
-    queued: VecDeque<AttemptId>,
-    /// When the node last ran one of them to its end, or had an excuse not to.
-    pub progressed: Time,
 }
 
 #[derive(Clone, Debug)]
 struct Placed {
     task: TaskId,
-    template: TemplateId,
+    function: FunctionId,
     lane: AttemptId,
     follower: Option<AttemptId>,
     is_void: bool,
@@ -43,10 +38,8 @@ pub(crate) struct Lane {
     pub ran_us: u64,
     /// `None` if it needs a resource so rare that its nodes are not allocated.
     pub demand: Option<LaneDemand>,
-    /// The template of the attempt at its front, and since when that has been there.
-    pub front: (TemplateId, Time),
-    /// It began while another attempt of its task was still out.
-    pub is_second: bool,
+    /// The attempt that is running, or will run first.
+    pub front: AttemptId,
     len: u32,
     last: AttemptId,
     is_abandoned: bool,
@@ -83,13 +76,12 @@ impl SubAssign for Wants {
     }
 }
 
-/// How long an attempt was at the front of its lane while its node ended nothing else. `None` if the lane had been
-/// given up. The earlier part of the wait may have been for a CPU, since a runner does not serve lanes in order.
+/// What the scheduler is told of an attempt that has ended.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Turn {
+    pub id: AttemptId,
     pub job: JobId,
-    pub template: TemplateId,
-    pub lasted: Option<Duration>,
+    pub function: FunctionId,
 }
 
 /// An attempt that is no longer outstanding.
@@ -111,21 +103,19 @@ impl Lanes {
         task: TaskId,
         template: Arc<Template>,
         demand: Option<LaneDemand>,
-        is_second: bool,
-        now: Time,
     ) {
-        self.attempts
-            .insert(id, Placed { task, template: template.id, lane: id, follower: None, is_void: false });
-        let front = (template.id, now);
+        let function = template.function;
+        self.attempts.insert(id, Placed { task, function, lane: id, follower: None, is_void: false });
         self.lanes.insert(
             id,
-            Lane { template, ran_us: 0, demand, front, is_second, len: 1, last: id, is_abandoned: false },
+            Lane { template, ran_us: 0, demand, front: id, len: 1, last: id, is_abandoned: false },
         );
     }
 
-    pub fn note_queued(&mut self, lane: AttemptId) {
-        assert!(self.queued.back() < Some(&lane), "{lane:?} was sent out of order");
-        self.queued.push_back(lane);
+    /// The attempt's task, job and function.
+    pub fn describe(&self, attempt: AttemptId) -> Option<(TaskId, JobId, FunctionId)> {
+        let placed = self.attempts.get(&attempt)?;
+        Some((placed.task, self.lanes[&placed.lane].template.job.id, placed.function))
     }
 
     pub fn task_of(&self, attempt: AttemptId) -> Option<TaskId> {
@@ -145,10 +135,10 @@ impl Lanes {
         })
     }
 
-    pub fn follow(&mut self, leader: AttemptId, id: AttemptId, task: TaskId, template: TemplateId) {
+    pub fn follow(&mut self, leader: AttemptId, id: AttemptId, task: TaskId, function: FunctionId) {
         let leader = self.attempts.get_mut(&leader).expect("it can be followed");
         leader.follower = Some(id);
-        let placed = Placed { task, template, lane: leader.lane, follower: None, is_void: false };
+        let placed = Placed { task, function, lane: leader.lane, follower: None, is_void: false };
         let lane = self.lanes.get_mut(&placed.lane).expect("a lane outlasts its attempts");
         lane.len += 1;
         lane.last = id;
@@ -156,45 +146,20 @@ impl Lanes {
     }
 
     /// Also returns its turn, and the lane if that was the last of it.
-    pub fn end(
-        &mut self,
-        id: AttemptId,
-        outcome: &Outcome,
-        now: Time,
-    ) -> Option<(Ended, Turn, Option<Lane>)> {
+    pub fn end(&mut self, id: AttemptId, outcome: &Outcome) -> Option<(Ended, Turn, Option<Lane>)> {
         let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
-        let Placed { task, template, lane: first, follower, is_void } = self.attempts.remove(&id)?;
+        let Placed { task, function, lane: first, follower, is_void } = self.attempts.remove(&id)?;
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
-        let lasted = (!lane.is_abandoned).then(|| now - lane.front.1.max(self.progressed));
-        let turn = Turn { job: lane.template.job.id, template, lasted };
-        if ran_us > 0 {
-            self.progressed = now;
+        let turn = Turn { id, job: lane.template.job.id, function };
+        if lane.front == id {
+            lane.front = follower.unwrap_or(id);
         }
-        let next = follower.and_then(|follower| self.attempts.get(&follower));
-        lane.front = (next.map_or(lane.front.0, |placed| placed.template), now);
         lane.len -= 1;
         lane.ran_us += u64::from(ran_us);
         let last = self.attempts.get(&lane.last).filter(|_| lane.len == LANE_LIMIT / 2);
         let ended = Ended { id, task, is_void, follower, extend: last.map(|placed| placed.task) };
-        // A lane that is handed back had no CPU, so the one that was taken to be behind it has had one all along.
-        let cpu_freed = if *outcome == Outcome::HandedBack { self.progressed } else { now };
-        Some((ended, turn, (lane.len == 0).then(|| self.finish(first, cpu_freed))))
-    }
-
-    fn finish(&mut self, lane: AttemptId, cpu_freed: Time) -> Lane {
-        if let Some(place) = self.place_in_queue(lane) {
-            self.queued.remove(place);
-        } else if let Some(next) = self.queued.pop_front() {
-            let (_, since) = &mut self.lanes.get_mut(&next).expect("it is queued").front;
-            *since = cpu_freed.max(*since);
-        }
-        self.lanes.remove(&lane).expect("a lane ends once")
-    }
-
-    fn place_in_queue(&self, lane: AttemptId) -> Option<usize> {
-        // A lane that has started is nearly always older than all that have not.
-        self.queued.front().filter(|first| **first <= lane)?;
-        self.queued.binary_search(&lane).ok()
+        let is_last = lane.len == 0;
+        Some((ended, turn, is_last.then(|| self.lanes.remove(&first).expect("a lane ends once"))))
     }
 
     /// Voids an attempt and all that follow it, and returns those that were not void already.
@@ -233,11 +198,6 @@ impl Lanes {
 
     pub fn iter(&self) -> impl Iterator<Item = &Lane> {
         self.lanes.values()
-    }
-
-    /// The lanes that should have a CPU.
-    pub fn running(&self) -> impl Iterator<Item = &Lane> {
-        self.lanes.iter().filter(|(first, _)| self.place_in_queue(**first).is_none()).map(|(_, lane)| lane)
     }
 
     pub fn len(&self) -> usize {

@@ -3,14 +3,15 @@
 //! Every attempt is remembered until its runner has ended it, or has had its verdict.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::cluster::Membership;
 use crate::context::Context;
 use crate::lanes::{Ended, Lanes, Outstanding};
-use crate::policy::{Borrowing, Scheduler, Ticket, WithoutWorkers};
+use crate::policy::{Backup, Borrowing, Scheduler, Ticket, Watched, WithoutWorkers};
 use crate::{
-    Attempt, AttemptId, Defined, Definition, Effect, Exit, Load, Map, Message, NodeId, Outcome, OwnerId,
-    Profile, Set, Sizes, TaskId, Template, Time, ToHead, Warning,
+    Attempt, AttemptId, Defined, Definition, Effect, Exit, Map, Message, NodeId, Outcome, OwnerId, Profile,
+    RunState, Set, Sizes, Stop, TaskId, Template, Time, ToHead, Warning,
 };
 
 #[derive(Clone, Debug)]
@@ -42,24 +43,13 @@ impl Placement {
         AttemptId(self.next_attempt)
     }
 
-    /// `is_second` if another attempt of the task is still out.
-    pub fn send(
-        &mut self,
-        node: NodeId,
-        attempt: Attempt,
-        template: &Arc<Template>,
-        is_second: bool,
-        cx: &mut Context,
-    ) {
+    pub fn send(&mut self, node: NodeId, attempt: Attempt, template: &Arc<Template>, cx: &mut Context) {
         let lanes = self.outstanding.entry(node).or_default();
         if let Some(leader) = attempt.follows {
-            lanes.follow(leader, attempt.id, attempt.task, template.id);
+            lanes.follow(leader, attempt.id, attempt.task, template.function);
         } else {
             let demand = self.policy.on_lane_started(node, template, cx.now);
-            lanes.start(attempt.id, attempt.task, template.clone(), demand, is_second, cx.now);
-            if self.policy.is_oversubscribed(node) {
-                lanes.note_queued(attempt.id);
-            }
+            lanes.start(attempt.id, attempt.task, template.clone(), demand);
         }
         let definition = self.defined.entry(node).or_default().add(template);
         if definition != Definition::Known {
@@ -85,14 +75,15 @@ impl Placement {
         node: NodeId,
         attempt: AttemptId,
         outcome: &Outcome,
-        now: Time,
+        cx: &mut Context,
     ) -> Option<Ended> {
+        let now = cx.now;
         let lanes = self.outstanding.get_mut(&node)?;
-        let (ended, turn, finished) = lanes.end(attempt, outcome, now)?;
+        let (ended, turn, finished) = lanes.end(attempt, outcome)?;
         if lanes.len() == 0 {
             self.outstanding.remove(&node);
         }
-        self.policy.on_attempt_ended(node, turn, outcome, &self.outstanding, now);
+        stop_loser(self.policy.on_attempt_ended(node, turn, outcome, &self.outstanding, now), cx);
         if let Some(lane) = finished {
             self.policy.on_lane_ended(
                 node,
@@ -108,7 +99,7 @@ impl Placement {
         self.outstanding.get_mut(&node).map(|lanes| lanes.void(attempt)).unwrap_or_default()
     }
 
-    /// The attempts on a suspect or a straggler that should now be made elsewhere. They stay outstanding.
+    /// The attempts on a suspect or a shunned node that should now be made elsewhere. They stay outstanding.
     pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, TaskId)> {
         let can_move = |template: &Template| self.policy.has_well_node_for(template);
         self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
@@ -137,6 +128,66 @@ impl Placement {
             cx.send(template.job.id.driver(), Message::Warn(warning));
         }
         advice != WithoutWorkers::NoBetterNode
+    }
+
+    // Backup attempts
+
+    pub fn on_long_run(&mut self, node: NodeId, attempt: AttemptId, state: RunState, cx: &mut Context) {
+        match state {
+            RunState::Running { ran_ms, is_cold } => {
+                let since = Time { micros: cx.now.micros.saturating_sub(u64::from(ran_ms) * 1000) };
+                self.watch(node, attempt, since, is_cold);
+            }
+            RunState::Waiting => stop_loser(self.policy.unwatch(attempt, cx.now), cx),
+        }
+    }
+
+    /// Call it on every tick. Returns the stragglers that should get a backup attempt.
+    pub fn review_stragglers(&mut self, cx: &mut Context) -> Vec<Watched> {
+        if cx.suspicion.is_fleet_overloaded(cx.now) {
+            self.policy.forgive_lateness();
+            return Vec::new();
+        }
+        for node in self.policy.lagging_nodes().collect::<Vec<_>>() {
+            self.watch_lagging(node, cx);
+        }
+        let plan = self.policy.plan_backups(&self.outstanding, cx.now);
+        plan.stop.into_iter().for_each(|backup| stop_loser(Some(backup), cx));
+        plan.start
+    }
+
+    /// Watches the front of each lane that could move, and takes back the rest of its chain.
+    fn watch_lagging(&mut self, node: NodeId, cx: &mut Context) {
+        let Some(lanes) = self.outstanding.get(&node) else { return };
+        let unwatched = lanes.iter().filter(|lane| self.policy.watched(lane.front).is_none());
+        let movable = unwatched.filter(|lane| self.policy.has_well_node_for(&lane.template));
+        let fronts: Vec<_> = movable.map(|lane| lane.front).collect();
+        for &front in &fronts {
+            let follower = |&(attempt, _): &(AttemptId, TaskId)| lanes.follower_of(attempt);
+            for (attempt, _) in std::iter::successors(lanes.follower_of(front), follower) {
+                cx.send(node, Message::Stop { attempt, how: Stop::IfQueued });
+            }
+        }
+        fronts.into_iter().for_each(|front| self.watch(node, front, cx.now, false));
+    }
+
+    fn watch(&mut self, node: NodeId, id: AttemptId, since: Time, is_cold: bool) {
+        if let Some((task, job, function)) = self.outstanding.get(&node).and_then(|lanes| lanes.describe(id))
+        {
+            let (backup, slowest_start) = (Backup::NotBefore(since), Duration::ZERO);
+            self.policy.watch(Watched {
+                id,
+                node,
+                task,
+                job,
+                function,
+                since,
+                is_cold,
+                slowest_start,
+                backup,
+                tries: 0,
+            });
+        }
     }
 
     // Nodes
@@ -168,13 +219,6 @@ impl Placement {
         self.draining.contains(&node)
     }
 
-    pub fn on_load(&mut self, node: NodeId, reported: Load, cx: &mut Context) {
-        if self.policy.has_excuse(node) {
-            self.outstanding.entry(node).and_modify(|lanes| lanes.progressed = cx.now);
-        }
-        self.policy.on_load(node, reported);
-    }
-
     /// The task of each attempt that is outstanding there.
     pub fn tasks_on(&self, node: NodeId) -> impl Iterator<Item = TaskId> {
         self.outstanding.get(&node).into_iter().flat_map(Lanes::attempts).map(|(_, task)| task)
@@ -193,11 +237,6 @@ impl Placement {
     /// The nodes that should be heard from.
     pub fn awaited(&mut self, now: Time) -> impl Iterator<Item = NodeId> {
         self.policy.awaited(&self.outstanding, now)
-    }
-
-    /// The nodes whose work should now be done again elsewhere.
-    pub fn stragglers(&mut self, now: Time) -> Vec<NodeId> {
-        self.policy.stragglers(&self.outstanding, now)
     }
 
     // Clocks
@@ -242,5 +281,11 @@ impl Placement {
             ("ready tasks", self.policy.ready_tasks()),
             ("attempts", self.outstanding.values().map(Lanes::len).sum()),
         ]
+    }
+}
+
+fn stop_loser(loser: Option<(NodeId, AttemptId)>, cx: &mut Context) {
+    if let Some((node, attempt)) = loser {
+        cx.send(node, Message::Stop { attempt, how: Stop::EvenIfRunning });
     }
 }

@@ -6,7 +6,9 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use tenure_core::{Blob, Job, JobId, Moment, NodeId, Profile, Resources, Template, TemplateId, UNIT};
+use tenure_core::{
+    Blob, FunctionId, Job, JobId, Moment, NodeId, Profile, Resources, Template, TemplateId, UNIT,
+};
 
 use self::Op::{Detach, Drop, Get, Load, Put, Return, Submit};
 use crate::head::{self, DRIVER_SEAT};
@@ -198,6 +200,7 @@ impl Scenario {
     pub(crate) fn template(&self, name: char) -> Arc<Template> {
         Arc::new(Template {
             id: TemplateId(name.into()),
+            function: FunctionId(name.into()),
             job: Arc::new(Job {
                 id: JobId::of_driver(head::founder(DRIVER_SEAT).node),
                 weight: UNIT,
@@ -210,6 +213,7 @@ impl Scenario {
             max_retries: None,
             spread: false,
             verify: true,
+            backup: true,
             timeout: None,
         })
     }

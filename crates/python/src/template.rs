@@ -10,8 +10,8 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 use rustc_hash::FxHashMap;
 use tenure_codec::{FunctionPickle, Program};
-use tenure_core::{Call, Cover, Request, ResultId, TaskSeq, TemplateId};
-use xxhash_rust::xxh3::xxh3_128;
+use tenure_core::{Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::channel::Channel;
 use crate::handle::{self, Mention, ObjectRef};
@@ -61,6 +61,7 @@ pub struct Options<'py> {
     retry_exceptions: Bound<'py, PyTuple>,
     scheduling_strategy: String,
     verify: bool,
+    backup: bool,
     timeout: Option<f64>,
 }
 
@@ -104,6 +105,10 @@ impl Template {
         };
         let mut template = tenure_core::Template {
             id: TemplateId(0),
+            function: FunctionId(xxh3_64(
+                &postcard::to_stdvec(&(session.job.id, &program.function, &name))
+                    .expect("a Vec takes any function"),
+            )),
             job: Arc::clone(&session.job),
             name: name.clone(),
             code: postcard::to_stdvec(&program).expect("a Vec takes any program").into(),
@@ -112,6 +117,7 @@ impl Template {
             max_retries: options.max_retries.try_into().ok(),
             spread: options.scheduling_strategy == "SPREAD",
             verify: options.verify,
+            backup: options.backup,
             timeout: options.timeout.map(Duration::from_secs_f64),
         };
         let id = TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));

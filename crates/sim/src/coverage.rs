@@ -3,7 +3,7 @@
 use std::fmt;
 
 use rustc_hash::FxHashMap;
-use tenure_core::{Message, Outcome};
+use tenure_core::{Message, Outcome, Stop};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Coverage(FxHashMap<&'static str, u64>);
@@ -27,6 +27,7 @@ impl Coverage {
             Message::Ended { outcome: Outcome::HandedBack, .. } => "message: handed back",
             Message::Settled(_) => "message: settled",
             Message::Recall { .. } => "message: recall",
+            Message::Stop { how: Stop::EvenIfRunning, .. } => "message: a race has ended",
             Message::Hurry { .. } => "message: hurry",
             Message::Promote { .. } => "message: promote",
             Message::Copied(copy) | Message::Free(copy) if copy.result.seq.0 >= 1 << 63 => {

@@ -58,6 +58,9 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
         Fault::Leak { slot, bytes_per_second } => {
             strike(slot, "fault: leak", world).map(|node| leak(node, bytes_per_second, world))
         }
+        Fault::FreezeWorker(slot, span) => {
+            strike(slot, "fault: frozen worker", world).map(|node| freeze_worker(node, span, world))
+        }
         Fault::Slow { slot, part, factor, span } => strike(slot, "fault: slow node", world)
             .map(|node| world.env.drags.add(node, part, factor, world.env.agenda.now() + span)),
     };
@@ -101,6 +104,14 @@ fn crash_worker(node: NodeId, world: &mut World) {
     let workers: Vec<_> = world.machines.get(node).iter().flat_map(|machine| machine.workers()).collect();
     if let Some(process) = world.env.rng.choice(workers) {
         world.env.agenda.after(Duration::ZERO, Action::Die(OwnerId { node, process }, Death::Crashed));
+    }
+}
+
+fn freeze_worker(node: NodeId, span: Duration, world: &mut World) {
+    let machine = world.machines.get_mut(node).expect("it was struck");
+    let worker = machine.workers().min_by_key(|it| (machine.processes[it].running_task().is_none(), *it));
+    if let Some(process) = worker.and_then(|worker| machine.processes.get_mut(&worker)) {
+        process.frozen_until = world.env.now() + span;
     }
 }
 

@@ -78,6 +78,13 @@ impl<'plan> World<'plan> {
             env.agenda.at(time, action);
             return Ok(());
         }
+        if let Action::ToProcess(id) | Action::Wake(id, _) = action
+            && let Some(process) = machines.get(id.node).and_then(|it| it.processes.get(&id.process))
+            && process.frozen_until > env.now()
+        {
+            env.agenda.at(process.frozen_until, action);
+            return Ok(());
+        }
         match action {
             Action::Poll(node) => {
                 if machines.get_mut(node).is_some_and(|machine| machine.is_due(env)) {

@@ -25,13 +25,10 @@ impl Node {
         self.presume_losses();
         self.on_overdue(overdue);
         // Work that had nowhere else to go may have somewhere now.
-        let Services { cx, placement, .. } = &mut self.services;
-        let mut laggards = placement.stragglers(cx.now);
-        if cx.suspicion.is_fleet_overloaded(cx.now) {
-            laggards.clear();
-        }
-        laggards.extend(cx.suspicion.suspects());
-        for node in laggards {
+        let Services { cx, placement, .. } = &self.services;
+        // Whatever more a shunned node makes will be stranded there.
+        let shunned = placement.policy.shunned().filter(|_| !cx.suspicion.is_fleet_overloaded(cx.now));
+        for node in shunned.chain(cx.suspicion.suspects()).collect::<Vec<_>>() {
             self.abandon_attempts(node);
         }
     }

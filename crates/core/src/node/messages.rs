@@ -93,7 +93,10 @@ impl Node {
                 self.runner.on_promote(slot(attempt), rank, services.cx.now)
             }
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
-            Message::Load(load) => services.placement.on_load(from, load, &mut services.cx),
+            Message::Load(load) => services.placement.policy.on_load(from, load),
+            Message::LongRun { attempt, state } => {
+                services.placement.on_long_run(from, attempt, state, &mut services.cx)
+            }
 
             // Copies
             Message::Copied(copy) => self.on_copied(from, copy),
@@ -185,7 +188,7 @@ impl Node {
         let ended = self
             .services
             .placement
-            .on_ended(from, attempt, &outcome, self.services.cx.now)
+            .on_ended(from, attempt, &outcome, &mut self.services.cx)
             .expect("an attempt ends once");
         self.owners.on_ended(from, ended, outcome, &mut self.services);
     }

@@ -35,13 +35,13 @@ use crate::context::{Context, Services};
 use crate::locator::Locator;
 use crate::owner::Owners;
 use crate::placement::Placement;
-use crate::policy::{Hubs, Ticket, Trees};
+use crate::policy::{Backup, Hubs, Ticket, Trees};
 use crate::prints::Prints;
 use crate::processes::Processes;
 use crate::reads::Reads;
 use crate::runner::Runner;
 use crate::store::Store;
-use crate::timing::{HEARTBEAT, TICK};
+use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
 use crate::{
     CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
     Remains, ResultId, Sizes, TaskId, Time, ToHead, Usage,
@@ -339,9 +339,9 @@ impl Node {
         };
         self.services.placement.policy.put_long_chains_first(links);
         let mut round = self.services.placement.policy.begin_round(self.services.cx.now);
-        while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.policy.next(&mut round) {
-            if let Some(owner) = self.owners.of(owner) {
-                owner.place(task.0, best, &mut self.services);
+        while let Some((ticket, best)) = self.services.placement.policy.next(&mut round) {
+            if let Some(owner) = self.owners.of(ticket.owner) {
+                owner.place(ticket, best, &mut self.services);
             }
         }
     }
@@ -352,6 +352,10 @@ impl Node {
         let gap = now - std::mem::replace(&mut self.ticked, now);
         self.has_had_events = false;
         self.watch_peers(gap);
+        // After this node's own pause, attempts only seem late: their outcomes have yet to be read.
+        if gap < OWN_PAUSE {
+            self.back_up_stragglers();
+        }
         self.park_for_silent_peers();
         self.owners.tick(&mut self.services);
         let Services { cx, borrows, placement, store, trees, .. } = &mut self.services;
@@ -361,10 +365,8 @@ impl Node {
         if !self.runner.is_withholding() {
             store.audit(cx);
         }
-        placement.tick(
-            |ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_ready(ticket.task.0)),
-            cx,
-        );
+        placement
+            .tick(|ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_waiting(ticket)), cx);
         for (read, rank) in self.runner.overdue_reads(now) {
             self.reads
                 .awaited(read)
@@ -378,6 +380,16 @@ impl Node {
             }
         }
         self.route_signals();
+    }
+
+    fn back_up_stragglers(&mut self) {
+        self.runner.report_long_runs(&mut self.services.cx);
+        for straggler in self.services.placement.review_stragglers(&mut self.services.cx) {
+            let owner = self.owners.get_mut(straggler.task.owner);
+            if !owner.is_some_and(|owner| owner.back_up(&straggler, &mut self.services)) {
+                self.services.placement.policy.set_backup(straggler.id, Backup::Refused);
+            }
+        }
     }
 
     /// Whether some wait is timed more finely than by heartbeats. A node that only runs one job's tasks has none.

@@ -15,7 +15,8 @@ use super::tasks::{Phase, Run, RunKind, Task};
 use super::{failing, packs};
 use crate::context::Services;
 use crate::locator::Asker;
-use crate::policy::{Constraints, Ticket};
+use crate::policy::{Backup, Constraints, Ticket, Watched};
+use crate::timing::HICCUP;
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
     ResultId, Seq, TaskSeq,
@@ -137,17 +138,39 @@ pub(super) fn hurry(books: &mut Books, result: ResultId, rank: Rank, services: &
 }
 
 fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let ticket = ticket(books, seq);
     let task = books.tasks.task(seq);
-    let ticket = Ticket {
+    services.placement.policy.enqueue(ticket, &task.template, task.constraints().cloned());
+    books.tasks.run(seq).phase = Phase::Ready;
+}
+
+/// Queues a second attempt, unless the task may have none. The straggler stays the current attempt, so the backup's
+/// outputs count if they come first, and its failure never does.
+pub(super) fn enqueue_backup(books: &mut Books, straggler: &Watched, services: &mut Services) -> bool {
+    let (seq, policy) = (straggler.task.seq, &mut services.placement.policy);
+    let is_current = books.tasks.phase(seq) == Some(Phase::Placed(straggler.node, straggler.id));
+    let Some(task) = books.tasks.get(seq).filter(|task| is_current && task.template.backup) else {
+        return false;
+    };
+    let mut constraints = task.constraints().cloned();
+    if policy.should_back_up_elsewhere(straggler, &task.template) {
+        Arc::make_mut(constraints.get_or_insert_default()).avoid.insert(straggler.node);
+    }
+    policy.enqueue(Ticket { is_backup: true, ..ticket(books, seq) }, &task.template, constraints);
+    true
+}
+
+fn ticket(books: &Books, seq: TaskSeq) -> Ticket {
+    let task = books.tasks.get(seq).expect("it has a run");
+    Ticket {
         rank: task.rank(),
         length: 0,
         is_measured: false,
+        is_backup: false,
         seniority: Reverse(task.seniority(seq)),
         task: Reverse(seq),
         owner: books.results.owner.process,
-    };
-    services.placement.policy.enqueue(ticket, &task.template, task.constraints().cloned());
-    books.tasks.run(seq).phase = Phase::Ready;
+    }
 }
 
 /// The owner of a borrowed input has answered.
@@ -197,6 +220,21 @@ pub(super) fn place(books: &mut Books, seq: TaskSeq, best: NodeId, services: &mu
             extend_lane(books, companion, services);
         }
     }
+}
+
+/// Sends a backup attempt to a node, if it is still wanted.
+pub(super) fn place_backup(books: &mut Books, seq: TaskSeq, node: NodeId, services: &mut Services) {
+    let Some(current @ Phase::Placed(_, straggler)) = books.tasks.phase(seq) else { return };
+    let backup = services.placement.policy.watched(straggler).map(|it| it.backup);
+    let Some(Backup::Started { at, sent: None }) = backup else { return };
+    let backup = if matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
+        let id = send(books, seq, node, None, services);
+        books.tasks.run(seq).phase = current;
+        Backup::Started { at, sent: Some((node, id)) }
+    } else {
+        Backup::NotBefore(services.cx.now + HICCUP)
+    };
+    services.placement.policy.set_backup(straggler, backup);
 }
 
 /// Sends after a placed task as much of its chain as can follow.
@@ -312,13 +350,12 @@ fn send(
     node: NodeId,
     leader: Option<(TaskSeq, AttemptId)>,
     services: &mut Services,
-) {
+) -> AttemptId {
     let id = services.placement.new_attempt();
     books.tasks.cover(seq, &mut books.results, services);
     books.attempts_outstanding += 1;
     let run = books.tasks.run(seq);
     run.phase = Phase::Placed(node, id);
-    let is_second = !run.attempts.is_empty();
     run.attempts.push((node, id));
     let task = books.tasks.get(seq).expect("it has a run");
     let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(books, leader, task));
@@ -353,7 +390,8 @@ fn send(
         rank: task.rank(),
     };
     services.cx.note_task(attempt.task, Happening::SentTo(node));
-    services.placement.send(node, attempt, &task.template, is_second, &mut services.cx);
+    services.placement.send(node, attempt, &task.template, &mut services.cx);
+    id
 }
 
 fn is_sole_reader(books: &Books, leader: TaskSeq, follower: &Task) -> bool {

@@ -16,6 +16,7 @@ use super::waiters::Changed;
 use super::{copies, ending, failing, hedging, lineage, packs, starting, unread};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
+use crate::policy::{Ticket, Watched};
 use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message, Need,
@@ -183,12 +184,21 @@ impl Owner {
         Some(self.books.tasks.get(task)?.template.returns as usize)
     }
 
-    pub fn is_ready(&self, task: TaskSeq) -> bool {
-        self.books.tasks.phase(task) == Some(Phase::Ready)
+    pub fn is_waiting(&self, ticket: &Ticket) -> bool {
+        match self.books.tasks.phase(ticket.task.0) {
+            Some(Phase::Placed(..)) => ticket.is_backup,
+            phase => phase == Some(Phase::Ready),
+        }
     }
 
-    pub fn place(&mut self, task: TaskSeq, best: NodeId, services: &mut Services) {
-        starting::place(&mut self.books, task, best, services);
+    pub fn place(&mut self, ticket: Ticket, best: NodeId, services: &mut Services) {
+        let place = if ticket.is_backup { starting::place_backup } else { starting::place };
+        place(&mut self.books, ticket.task.0, best, services);
+    }
+
+    /// Returns whether a backup attempt has been queued.
+    pub fn back_up(&mut self, straggler: &Watched, services: &mut Services) -> bool {
+        starting::enqueue_backup(&mut self.books, straggler, services)
     }
 
     pub fn on_located(&mut self, task: TaskSeq, input: ResultId, answer: Answer, services: &mut Services) {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::health::Reason;
+use super::health::State;
 use super::seat::{Request, Seat};
 use crate::NodeId;
 
@@ -29,7 +29,7 @@ pub(super) struct Drawbacks {
     is_avoided: bool,
     /// A task that has failed once is not used to find out whether a node has recovered.
     may_fail_again: bool,
-    pub is_hard_to_reach: bool,
+    pub is_excluded_for_all: bool,
 }
 
 impl Drawbacks {
@@ -38,7 +38,7 @@ impl Drawbacks {
             is_excluded_for_job: seat.health.failed_at(claim.job).is_some(),
             is_avoided: constraints.avoid.contains(&seat.node),
             may_fail_again: !constraints.avoid.is_empty() && seat.health.has_failed(claim.job),
-            is_hard_to_reach: seat.health.has(Reason::HardToReach),
+            is_excluded_for_all: seat.health.state() == State::Excluded,
         }
     }
 }

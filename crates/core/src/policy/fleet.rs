@@ -222,9 +222,9 @@ impl Fleet {
     // Health
 
     /// The node has run an attempt to its end.
-    pub fn on_returned(&mut self, node: NodeId, is_timed: bool) {
+    pub fn on_returned(&mut self, node: NodeId, now: Time) {
         let Some(seat) = self.nodes.get_mut(&node) else { return };
-        seat.has_been_timed |= is_timed;
+        seat.returned_at = now;
         if seat.is_stuck {
             self.update(node, |seat| seat.is_stuck = false);
         }
@@ -290,7 +290,7 @@ impl Fleet {
             let likeliest = last_resorts.min_by_key(|seat| seat.health.failed_at(request.claim.job));
             return likeliest.filter(|seat| seat.has_room(request)).map(|seat| seat.node);
         }
-        if request.tolerated.is_hard_to_reach {
+        if request.tolerated.is_excluded_for_all {
             return last_resorts.find(|seat| seat.has_room(request)).map(|seat| seat.node);
         }
         if let Some(rare) = self.pools.rare(request.needs) {

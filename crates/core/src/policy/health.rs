@@ -30,6 +30,8 @@ pub(super) enum Reason {
     FellSilent,
     /// Tasks take far longer there than elsewhere.
     Slow,
+    /// Its attempts keep losing to their backup attempts.
+    LosesToBackups,
     /// What it makes is slow to fetch, or often out of reach.
     HardToReach,
     /// This job's workers die there as they start.
@@ -54,7 +56,7 @@ impl Reason {
     /// The job that it concerns, if that job may be the cause. Otherwise it concerns all.
     fn job(self) -> Option<JobId> {
         match self {
-            Self::FellSilent | Self::Slow | Self::HardToReach => None,
+            Self::FellSilent | Self::Slow | Self::LosesToBackups | Self::HardToReach => None,
             Self::NoWorkers(job) => Some(job),
         }
     }
@@ -63,7 +65,7 @@ impl Reason {
         match self {
             Self::FellSilent => State::Healthy,
             Self::Slow => State::Degraded,
-            Self::HardToReach | Self::NoWorkers(_) => State::Excluded,
+            Self::LosesToBackups | Self::HardToReach | Self::NoWorkers(_) => State::Excluded,
         }
     }
 
@@ -71,7 +73,7 @@ impl Reason {
         match self {
             // That reaches back beyond an exclusion, during which the node is seldom waited for.
             Self::FellSilent => 2 * SLOWNESS_LASTS,
-            Self::Slow | Self::HardToReach => SLOWNESS_LASTS,
+            Self::Slow | Self::LosesToBackups | Self::HardToReach => SLOWNESS_LASTS,
             Self::NoWorkers(_) => NO_WORKERS_LASTS,
         }
     }

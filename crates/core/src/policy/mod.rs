@@ -16,13 +16,15 @@
 //! | `demand` | how many nodes a job should ask the head for |
 //! | `headless` | how many it may take without a head |
 //! | `recalls` | which queued tasks to take back for a free CPU |
-//! | `paces` | how long tasks take, and which nodes are slow |
-//! | `stalls` | which nodes are so slow that nothing of theirs ends |
+//! | `stragglers` | which nodes are slow, drawing on the next two |
+//! | `task_times` | how long each function's tasks take |
+//! | `backups` | which running attempts get a second attempt |
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
 mod allocator;
+mod backups;
 mod claims;
 mod constraints;
 mod demand;
@@ -30,16 +32,17 @@ mod fleet;
 mod headless;
 mod health;
 mod hubs;
-mod paces;
 mod pools;
 mod ready;
 mod recalls;
 mod scheduler;
 mod seat;
-mod stalls;
+mod stragglers;
+mod task_times;
 mod trees;
 
 pub(crate) use allocator::Allocator;
+pub(crate) use backups::{Backup, Watched};
 pub(crate) use claims::Borrowing;
 pub(crate) use constraints::Constraints;
 pub(crate) use hubs::Hubs;

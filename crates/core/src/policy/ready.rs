@@ -34,6 +34,8 @@ pub(crate) struct Ticket {
     pub task: Reverse<TaskSeq>,
     pub owner: ProcessId,
     pub is_measured: bool,
+    /// The task is running already, and this is for its backup attempt.
+    pub is_backup: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -250,6 +252,7 @@ mod tests {
             task: Reverse(TaskSeq::of_first_output(Seq(task))),
             owner: ProcessId::DRIVER,
             is_measured: false,
+            is_backup: false,
         };
         let template = template(1, UNIT, needs);
         let id = QueueId::of(&template, Constraints::NONE);

@@ -9,22 +9,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::absentees::Absentees;
+use super::backups::{Backup, BackupPlan, Watched};
 use super::claims::{Borrowing, Claims};
 use super::constraints::Constraints;
 use super::demand::wants_of;
 use super::fleet::Fleet;
 use super::health::Reason;
-use super::paces::Paces;
 use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::seat::{Request, Seat};
-use super::stalls::Stalls;
+use super::stragglers::Stragglers;
 use crate::cluster::Suspicion;
 use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
-    AllocationUpdate, ClaimId, DemandReport, JobId, Load, Map, NodeId, NodePool, Outcome, ProcessId, Profile,
-    Resources, Template, Time, UNIT,
+    AllocationUpdate, AttemptId, ClaimId, DemandReport, JobId, Load, Map, NodeId, NodePool, Outcome,
+    ProcessId, Profile, Resources, Template, Time, UNIT,
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
@@ -50,8 +50,7 @@ pub(crate) struct Scheduler {
     /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
     cpu_by_job: Map<JobId, u64>,
     absentees: Absentees,
-    paces: Paces,
-    stalls: Stalls,
+    stragglers: Stragglers,
     recalls: Recalls,
     next_review: Time,
     next_roll_call: Time,
@@ -80,8 +79,7 @@ impl Scheduler {
             claims: Claims::default(),
             cpu_by_job: Map::default(),
             absentees: Absentees::default(),
-            paces: Paces::default(),
-            stalls: Stalls::default(),
+            stragglers: Stragglers::default(),
             recalls: Recalls::default(),
             next_review: Time::default(),
             next_roll_call: Time::default(),
@@ -185,12 +183,7 @@ impl Scheduler {
         demand
     }
 
-    /// Whether this node has sent it more lanes than it has CPUs.
-    pub fn is_oversubscribed(&self, node: NodeId) -> bool {
-        self.fleet.seat(node).is_some_and(Seat::is_oversubscribed)
-    }
-
-    /// `outstanding` no longer has the attempt.
+    /// `outstanding` no longer has the attempt. Returns the attempt that was racing it, which should be stopped.
     pub fn on_attempt_ended(
         &mut self,
         node: NodeId,
@@ -198,7 +191,7 @@ impl Scheduler {
         outcome: &Outcome,
         outstanding: &Outstanding,
         now: Time,
-    ) {
+    ) -> Option<(NodeId, AttemptId)> {
         if !outstanding.contains_key(&node) {
             self.recalls.forget(node);
             self.fleet.stop_leaving(node);
@@ -207,44 +200,21 @@ impl Scheduler {
             Outcome::NoWorker(_) => self.fleet.observe(node, Reason::NoWorkers(turn.job), now),
             // The task will take turns, and this node should be the last to have one.
             Outcome::NoRoom(_) => self.fleet.note_turn(node),
-            Outcome::Returned { ran_us: ran_us @ 1.., took_us, .. } => {
+            Outcome::Returned { ran_us: 1.., .. } => {
                 self.fleet.clear(node, Reason::NoWorkers(turn.job));
                 self.recalls.on_progress(node);
-                self.stalls.on_returned(turn, ran_us.into(), now);
-                let is_busy = |other: &&NodeId| {
-                    **other != node && self.fleet.seat(**other).is_some_and(|seat| !seat.has_excuse())
-                };
-                let others_are_idle =
-                    || outstanding.keys().filter(is_busy).count() < self.fleet.most_laggards();
-                let is_slow = took_us.map(|took_us| {
-                    self.paces.on_attempt(
-                        node,
-                        turn.template,
-                        ran_us.into(),
-                        took_us.into(),
-                        now,
-                        others_are_idle,
-                    )
-                });
-                if took_us.is_none() {
-                    self.paces.on_untimed_attempt(node, turn.template, ran_us.into());
-                }
-                match is_slow {
-                    Some(true) => self.fleet.observe(node, Reason::Slow, now),
-                    Some(false) => self.fleet.clear(node, Reason::Slow),
-                    None => {}
-                }
-                self.fleet.on_returned(node, is_slow.is_some());
+                self.fleet.on_returned(node, now);
             }
             _ => {}
         }
+        self.stragglers.on_ended(node, turn, outcome, &mut self.fleet, now)
     }
 
     /// `has_run` unless its last attempt was handed back, failed or was lost.
     pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool, now: Time) {
         self.uncount(node, lane, now);
-        if has_run {
-            self.paces.on_lane(lane.template.id, lane.ran_us, WINDOW_US);
+        if let Some(times) = self.stragglers.times.get_mut(lane.template.function).filter(|_| has_run) {
+            times.record_lane(lane.ran_us, WINDOW_US);
         }
     }
 
@@ -265,7 +235,7 @@ impl Scheduler {
 
     pub fn on_lost(&mut self, node: NodeId, lanes: &Lanes, now: Time) {
         self.fleet.remove(node);
-        self.paces.forget(node);
+        lanes.attempts().into_iter().for_each(|(attempt, _)| self.stragglers.on_lost(attempt, now));
         self.recalls.forget(node);
         lanes.iter().for_each(|lane| self.uncount(node, lane, now));
     }
@@ -279,11 +249,6 @@ impl Scheduler {
     /// The nodes that are staying take turns to inherit copies.
     pub fn next_heir(&mut self) -> Option<NodeId> {
         self.fleet.next_heir()
-    }
-
-    /// Whether this node's lanes there may be waiting for something that is no fault of the runner's.
-    pub fn has_excuse(&self, node: NodeId) -> bool {
-        self.fleet.seat(node).is_some_and(Seat::has_excuse)
     }
 
     pub fn on_load(&mut self, node: NodeId, reported: Load) {
@@ -336,23 +301,8 @@ impl Scheduler {
 
     pub fn expire(&mut self, now: Time) {
         self.absentees.expire(now);
+        self.stragglers.expire(now);
         self.fleet.expire_findings(now);
-    }
-
-    /// The nodes whose work should now be done again elsewhere: the slow if other CPUs have none, and the shunned in
-    /// any case, since whatever more they make will be stranded.
-    pub fn stragglers(&mut self, outstanding: &Outstanding, now: Time) -> Vec<NodeId> {
-        self.paces.lapse(now);
-        let mut laggards: Vec<_> = self.fleet.all_with(Reason::HardToReach).map(|(_, node)| node).collect();
-        if !outstanding.is_empty() && self.has_cpu_to_spare(outstanding) {
-            for node in self.stalls.find(outstanding, &self.fleet, now) {
-                self.paces.condemn(node, now);
-                self.fleet.observe(node, Reason::Slow, now);
-            }
-            laggards.extend(self.paces.slow());
-        }
-        laggards.retain(|node| outstanding.contains_key(node));
-        laggards
     }
 
     /// Whether a CPU would still be free once all the work that is waiting, here or on a runner, had been given one.
@@ -363,8 +313,8 @@ impl Scheduler {
         let seats = outstanding.keys().filter_map(|&node| self.fleet.seat(node));
         let there = seats.filter(|seat| seat.is_usable()).map(Seat::excess);
         let waiting = here.chain(there).fold(0, u64::saturating_add);
-        self.fleet.free_cpu(waiting.saturating_add(1)) > waiting
-            || (waiting == 0 && self.fleet.may_have_free_cpu_outside())
+        // With nothing else waiting, the allocator finds a CPU for whatever is queued next.
+        waiting == 0 || self.fleet.free_cpu(waiting.saturating_add(1)) > waiting
     }
 
     /// Leaves out for a while a node whose outputs are slow to fetch. However many are named, only the latest few are.
@@ -388,7 +338,11 @@ impl Scheduler {
     }
 
     pub fn is_avoiding(&self, node: NodeId) -> bool {
-        self.is_shunned(node) || self.fleet.has(node, Reason::Slow)
+        self.is_shunned(node) || self.fleet.seat(node).is_some_and(Seat::is_lagging)
+    }
+
+    pub fn shunned(&self) -> impl Iterator<Item = NodeId> {
+        self.fleet.all_with(Reason::HardToReach).map(|(_, node)| node)
     }
 
     pub fn is_shunned(&self, node: NodeId) -> bool {
@@ -405,7 +359,8 @@ impl Scheduler {
 
     /// How long such a task would take, if a node that is well could run it.
     pub fn time_elsewhere(&self, template: &Template) -> Option<Duration> {
-        self.stalls.mean(template.id).filter(|_| self.has_well_node_for(template))
+        let times = self.stragglers.times.get(template.function)?;
+        self.has_well_node_for(template).then(|| times.mean())
     }
 
     /// The nodes that should be heard from. Hundreds of jobs may be queueing on one that is shared, so
@@ -417,6 +372,58 @@ impl Scheduler {
         }
         let fleet = &self.fleet;
         outstanding.keys().copied().filter(move |&node| is_roll_call || !fleet.is_contended(node))
+    }
+
+    // Backup attempts
+
+    pub fn watched(&self, attempt: AttemptId) -> Option<&Watched> {
+        self.stragglers.backups.get(attempt)
+    }
+
+    pub fn watch(&mut self, attempt: Watched) {
+        let slowest_start = self.fleet.seat(attempt.node).map_or(Duration::ZERO, |seat| seat.slowest_start);
+        self.stragglers.backups.watch(Watched { slowest_start, ..attempt });
+    }
+
+    /// The attempt is no longer running. Returns its backup, which should be stopped.
+    pub fn unwatch(&mut self, attempt: AttemptId, now: Time) -> Option<(NodeId, AttemptId)> {
+        self.stragglers.backups.unwatch(attempt, &mut self.stragglers.times, now)?.sent_backup()
+    }
+
+    pub fn set_backup(&mut self, straggler: AttemptId, backup: Backup) {
+        self.stragglers.backups.set(straggler, backup);
+    }
+
+    /// The nodes on which every attempt should be watched from its start. One that has blocked attempts is left out,
+    /// since only it knows which those are.
+    pub fn lagging_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let lagging = self.fleet.with_findings().filter(|seat| seat.is_lagging() && seat.load.blocked == 0);
+        lagging.map(|seat| seat.node)
+    }
+
+    pub fn plan_backups(&mut self, outstanding: &Outstanding, now: Time) -> BackupPlan {
+        if self.stragglers.backups.is_empty() {
+            return BackupPlan::default();
+        }
+        self.stragglers.review(&self.fleet, self.has_cpu_to_spare(outstanding), now)
+    }
+
+    /// While the fleet is overloaded, lateness is no evidence against a node.
+    pub fn forgive_lateness(&mut self) {
+        self.stragglers.forgive_all();
+    }
+
+    /// A backup runs on another node, in case the straggler's is at fault. But it does not wait for a busy one while a
+    /// CPU is free beside the straggler, and a backup that has come back shows that the other node was busy.
+    pub fn should_back_up_elsewhere(&self, straggler: &Watched, template: &Template) -> bool {
+        let claim = self.claim_of(template);
+        let request = Request::unqueued(&claim, &template.needs);
+        let has_free_cpu = self.fleet.seat(straggler.node).is_some_and(|seat| seat.has_cpu_for(request));
+        let may_be_free_elsewhere =
+            || self.fleet.has_free_cpu_for(request, straggler.node) || self.fleet.may_have_free_cpu_outside();
+        !has_free_cpu
+            || self.stragglers.strikes(straggler.node) > 0
+            || (straggler.tries == 0 && may_be_free_elsewhere())
     }
 
     // Allocation
@@ -553,7 +560,12 @@ impl Scheduler {
     /// What so many lanes that begin with this template count for.
     fn demand_of(&self, template: &Template, lanes: usize) -> Option<LaneDemand> {
         let (pool, share) = self.fleet.pools().classify(&template.needs)?;
-        let wants = wants_of(lanes as u64, share, template.needs.cpu, self.paces.lane_us(template.id));
+        let wants = wants_of(
+            lanes as u64,
+            share,
+            template.needs.cpu,
+            self.stragglers.times.lane_us(template.function),
+        );
         Some(LaneDemand { pool, wants })
     }
 
@@ -586,7 +598,11 @@ impl Scheduler {
     }
 
     fn request<'a>(&self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {
-        let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
+        let backlog = self
+            .stragglers
+            .times
+            .lane_us(template.function)
+            .map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
         let backlog_16ths = backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end());
         Request { backlog_16ths, ..Request::unqueued(claim, &template.needs) }
     }
@@ -629,6 +645,7 @@ mod tests {
                     task: Reverse(TaskSeq::of_first_output(seq)),
                     owner: ProcessId::DRIVER,
                     is_measured: false,
+                    is_backup: false,
                 };
                 scheduler.enqueue(ticket, &template(1, UNIT, Resources::cpus(cpus)), None);
             }

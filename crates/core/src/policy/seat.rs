@@ -3,11 +3,12 @@
 //! A runner is sent as much as it can run, and a *window* of queued work beyond that to hide the round trip.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::allocator::capacity;
 use super::constraints::{Constraints, Drawbacks};
 use super::health::{Health, Reason, State};
-use crate::{ClaimId, JobId, Load, NodeId, Profile, Resources, UNIT};
+use crate::{ClaimId, JobId, Load, NodeId, Profile, Resources, Time, UNIT};
 
 /// Windows that differ by less than about a sixteenth count as equally full.
 const FILL_BITS: u32 = 5;
@@ -30,8 +31,10 @@ pub(super) struct Seat {
     pub health: Health,
     /// It has finished nothing since work was recalled from it, so its window has no backlog.
     pub is_stuck: bool,
-    /// It has ended an attempt whose time was a fair sample.
-    pub has_been_timed: bool,
+    /// When it last ran one of this node's attempts to its end.
+    pub returned_at: Time,
+    /// The longest that a cold attempt has been allowed there, and has still lost to its backup.
+    pub slowest_start: Duration,
     /// The claims that have it in their scopes, and the sum of their shares of it.
     pub claims: Vec<ClaimId>,
     pub allocated: u64,
@@ -104,7 +107,8 @@ impl Seat {
             is_suspect,
             health: Health::default(),
             is_stuck: false,
-            has_been_timed: false,
+            returned_at: Time::default(),
+            slowest_start: Duration::ZERO,
             claims: Vec::new(),
             allocated: 0,
             is_warm: false,
@@ -182,13 +186,9 @@ impl Seat {
         self.health.has(Reason::Slow)
     }
 
-    /// Whether this node's lanes there may be waiting for something that is no fault of the runner's.
-    pub fn has_excuse(&self) -> bool {
-        self.load.blocked > 0 || (self.load.others > 0 && self.excess() > 0)
-    }
-
-    pub fn is_oversubscribed(&self) -> bool {
-        self.mine.cpu > self.cpus()
+    /// Whether what runs there is likely to be late.
+    pub fn is_lagging(&self) -> bool {
+        self.is_slow() || self.health.has(Reason::LosesToBackups)
     }
 
     /// The CPU that this node can count on. Even a node that others keep busy gets some work, since a job must have

@@ -14,6 +14,8 @@ use crate::{Cancellation, Outcome, OwnerId, ProcessId, Reply, Stop};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Halt {
     Superseded,
+    /// It may be stuck, and another attempt has made it unnecessary.
+    Redundant,
     Cancelled(Cancellation),
     OwnerGone,
     /// Nobody is left to tell of the outcome.
@@ -24,6 +26,7 @@ impl Runner {
     pub fn on_stop(&mut self, id: SlotId, how: Stop, services: &mut Services) {
         let halt = match how {
             Stop::IfQueued => Halt::Superseded,
+            Stop::EvenIfRunning => Halt::Redundant,
             Stop::Cancel(how) => Halt::Cancelled(how),
         };
         self.halt(id, halt, services);
@@ -61,6 +64,9 @@ impl Runner {
         let interrupt = Reply::Interrupt { turn: turn.number };
         match self.slots.slot(turn.slot).halt {
             None | Some(Halt::Superseded) => {}
+            // If the worker has claimed the next turn, this one has ended already.
+            Some(Halt::Redundant) if worker.line.len() > 1 => {}
+            Some(Halt::Redundant) => services.cx.signal(Signal::Kill(process, Doom::Stopped)),
             Some(Halt::Cancelled(how)) => {
                 if how.recursive {
                     let children = std::mem::take(&mut worker.children);

@@ -5,7 +5,7 @@
 use super::halting::Halt;
 use super::slot::Leader;
 use super::worker::{Doom, State};
-use super::{Runner, dispatch, outputs};
+use super::{Runner, dispatch, long_runs, outputs};
 use crate::context::{Context, Services, Signal};
 use crate::memoirs::Stint;
 use crate::{Effect, Ending, Exit, Outcome, OwnerId, ProcessId, Reply, SpanEnd};
@@ -62,6 +62,7 @@ impl Runner {
         let worker = self.pool.worker(process);
         worker.is_revoking = false;
         for id in worker.take_back(claimed, services) {
+            long_runs::on_waiting(id, &mut self.slots, &mut services.cx);
             self.slots.resume(id, services);
         }
         self.rest_if_done(process, &services.cx);
@@ -108,7 +109,10 @@ impl Runner {
             match outcome {
                 Some(_) if !worker.doubts.is_empty() => self.void(id, services),
                 Some(outcome) => self.slots.end(id, outcome, services),
-                None => self.slots.resume(id, services),
+                None => {
+                    long_runs::on_waiting(id, &mut self.slots, &mut services.cx);
+                    self.slots.resume(id, services);
+                }
             }
         }
     }
@@ -151,7 +155,9 @@ impl Runner {
     }
 
     pub fn on_stay(&mut self, process: ProcessId, cx: &Context) {
-        if self.pool.worker(process).state == State::Retiring {
+        let worker = self.pool.worker(process);
+        if worker.state == State::Retiring {
+            worker.on_heard();
             self.pool.rest(process, cx.now);
         }
     }

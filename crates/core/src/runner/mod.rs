@@ -10,6 +10,7 @@
 //! | `queue`, `dispatch`, `reservation` | whose turn it is |
 //! | `pool`, `worker`, `worker_limit` | the processes, what they have been given, and how many there may be |
 //! | `lives`, `running` | what becomes of a worker, and what its running task does |
+//! | `long_runs` | what submitters are told of attempts that take long |
 //! | `demand` | what submitters are told of the load |
 //! | `service` | whether more are taken |
 //! | `views` | what inquirers are told |
@@ -19,6 +20,7 @@ mod dispatch;
 mod doubts;
 mod halting;
 mod lives;
+mod long_runs;
 mod outputs;
 mod pool;
 mod queue;

@@ -151,7 +151,12 @@ impl Pool {
     }
 
     pub fn rest(&mut self, id: ProcessId, now: Time) {
-        let state = if self.worker(id).doubts.is_empty() { State::Idle } else { State::Suspended };
+        let worker = self.worker(id);
+        let state = if worker.doubts.is_empty() && !worker.is_unresponsive() {
+            State::Idle
+        } else {
+            State::Suspended
+        };
         self.set_state(id, state, now);
     }
 

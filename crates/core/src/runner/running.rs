@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use super::Runner;
 use super::demand::Activity;
+use super::{Runner, long_runs};
 use crate::context::Context;
 use crate::reads::ReadId;
 use crate::{Caller, ProcessId, Rank, Reach, RequestId, ResultId, TaskSeq, Time};
@@ -47,6 +47,7 @@ impl Runner {
         self.pool.yield_cpu(process, &mut self.slots.queue, cx.now);
         self.slots.slot(id).delay_us = None;
         self.slots.set_activity(id, Activity::Blocked);
+        long_runs::on_waiting(id, &mut self.slots, cx);
     }
 
     pub fn on_answered(&mut self, process: ProcessId, request: RequestId, cx: &Context) {
@@ -55,6 +56,7 @@ impl Runner {
         };
         worker.reads.remove(&request);
         if let Some(id) = worker.running().filter(|_| worker.reads.is_empty()) {
+            worker.resumed = cx.now;
             self.pool.take_cpu(process, &mut self.slots.queue, cx.now);
             self.slots.set_activity(id, Activity::Active);
         }

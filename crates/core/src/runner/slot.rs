@@ -35,6 +35,8 @@ pub(super) struct Slot {
     pub reach: Reach,
     /// How much longer its inputs took to come than they should. `None` once its time is no fair sample.
     pub delay_us: Option<u32>,
+    /// It has been running for a second, and its submitter has been told so.
+    pub is_long: bool,
     pub halt: Option<Halt>,
     /// A node that it was told was lost, with no verdict.
     pub missed: Option<NodeId>,
@@ -80,6 +82,7 @@ impl Slot {
             covered: Vec::new(),
             reach: Reach::Inputs,
             delay_us: Some(0),
+            is_long: false,
             halt: None,
             missed: None,
             false_starts: 0,

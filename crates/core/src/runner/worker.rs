@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
+use crate::timing::HICCUP;
 use crate::{
     Argument, Assignment, Defined, Definition, Effect, Extent, Input, Job, NodeId, Payload, ProcessId, Reply,
     RequestId, ResultId, Sealed, TaskSeq, Template, Time,
@@ -32,6 +33,8 @@ pub(super) struct Worker {
     /// The running task's unanswered reads. While there are any, its CPU is lent out.
     pub reads: BTreeSet<RequestId>,
     pub blocked_since: Time,
+    /// When the last of those reads was answered.
+    pub resumed: Time,
     /// When to hurry what those reads wait for.
     pub hurry_at: Time,
     /// The tasks that the running task has submitted.
@@ -46,6 +49,8 @@ pub(super) struct Worker {
     pub doubts: BTreeSet<NodeId>,
     /// How long its tasks have lately taken.
     pace_us: u64,
+    /// How long it has left assignments unclaimed since it was last heard from. `None` until it has finished a task.
+    unclaimed_for: Option<Duration>,
     next_turn: u64,
     /// The turns before this were claimed or taken back when the turnstile was last closed.
     revoked_below: u64,
@@ -57,7 +62,7 @@ pub(super) enum State {
     /// It is being forked for this attempt.
     Starting(SlotId),
     Idle,
-    /// Idle, and given no work while it has doubts.
+    /// Idle, and given no work while it has doubts or is unresponsive.
     Suspended,
     Busy,
     /// It has been asked to exit.
@@ -102,6 +107,7 @@ impl Worker {
             grant: None,
             reads: BTreeSet::new(),
             blocked_since: now,
+            resumed: now,
             hurry_at: now,
             children: Vec::new(),
             finished_late: 0,
@@ -110,6 +116,7 @@ impl Worker {
             deadline: None,
             doubts: BTreeSet::new(),
             pace_us: FIRST_PACE_US,
+            unclaimed_for: None,
             next_turn: 0,
             revoked_below: 0,
             defined: Defined::default(),
@@ -118,6 +125,34 @@ impl Worker {
 
     pub fn running(&self) -> Option<SlotId> {
         self.line.front().map(|turn| turn.slot)
+    }
+
+    /// The attempt that it is running, or is being started for.
+    pub fn attempt(&self) -> Option<SlotId> {
+        match self.state {
+            State::Starting(first) => Some(first),
+            State::Busy => self.running(),
+            _ => None,
+        }
+    }
+
+    /// From when its attempt counts as running. A backup would have to repeat all that came before the attempt was last
+    /// blocked, with the tasks that it submitted. So the count starts only once as much time has passed again.
+    pub fn running_since(&self) -> Time {
+        self.since + 2 * (self.resumed - self.since)
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.unclaimed_for.is_none()
+    }
+
+    /// It may be frozen. It is not killed, because it may only be busy with a thread that an earlier task left running.
+    pub fn is_unresponsive(&self) -> bool {
+        self.unclaimed_for >= Some(HICCUP)
+    }
+
+    pub fn on_heard(&mut self) {
+        self.unclaimed_for = Some(Duration::ZERO);
     }
 
     /// The attempt that the next assignment could follow directly.
@@ -181,6 +216,7 @@ impl Worker {
             (services.cx.now - std::mem::replace(&mut self.since, services.cx.now)).as_micros() as u64;
         self.pace_us = (3 * self.pace_us + ran_us.min(10 * FIRST_PACE_US)) / 4;
         (self.kill_at, self.deadline) = (None, None);
+        self.on_heard();
         (done.slot, ran_us.clamp(1, u32::MAX.into()) as u32)
     }
 
@@ -198,8 +234,9 @@ impl Worker {
         for &extent in unclaimed.iter().flat_map(|turn| &turn.pins) {
             services.processes.unpin(self.id, extent, &mut services.store);
         }
-        if self.line.is_empty() {
+        if self.line.is_empty() && !unclaimed.is_empty() {
             self.deadline = None;
+            self.unclaimed_for = self.unclaimed_for.map(|before| before + (services.cx.now - self.since));
         }
         unclaimed.into_iter().map(|turn| turn.slot).collect()
     }

@@ -48,6 +48,10 @@ id! {
     TemplateId(u128)
 }
 id! {
+    /// A hash of a template's job, function and name. Tasks that share it are expected to take about as long.
+    FunctionId(u64)
+}
+id! {
     /// One connection to the head, numbered by the shell.
     ConnectionId(u64)
 }

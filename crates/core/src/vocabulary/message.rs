@@ -67,6 +67,11 @@ pub enum Message {
         cpu: u64,
     },
     Load(Load),
+    /// An attempt has been running for a second, or is no longer running after that was said.
+    LongRun {
+        attempt: AttemptId,
+        state: RunState,
+    },
 
     // An owner and a store
     Copied(CopyId),
@@ -141,6 +146,17 @@ pub struct Crawl {
     pub own_wait: Duration,
     /// If not, the reader has had no other source, and says only that it has waited.
     pub is_compared: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RunState {
+    Running {
+        ran_ms: u32,
+        /// It has had to load its code, or to wait for other tasks or a slow source.
+        is_cold: bool,
+    },
+    /// For other tasks, or for another worker.
+    Waiting,
 }
 
 /// What a submitter cannot work out for itself about a runner's CPUs.
@@ -328,6 +344,8 @@ pub enum Body {
 pub enum Stop {
     /// It has been superseded. If it has started, it may as well finish.
     IfQueued,
+    /// It has lost a race with another attempt of its task, or is a backup that is no longer wanted.
+    EvenIfRunning,
     Cancel(Cancellation),
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, JobId, TemplateId};
+use crate::{Blob, FunctionId, JobId, TemplateId};
 
 /// A driver, and all the tasks that descend from it. A worker serves one job.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,6 +22,7 @@ pub struct Job {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Template {
     pub id: TemplateId,
+    pub function: FunctionId,
     pub job: Arc<Job>,
     pub name: String,
     /// The function, and the options that concern only the worker. Only Python reads it.
@@ -35,6 +36,8 @@ pub struct Template {
     pub timeout: Option<Duration>,
     pub spread: bool,
     pub verify: bool,
+    /// Whether an attempt that runs far longer than usual may get a second.
+    pub backup: bool,
 }
 
 /// One whole CPU, or one of any other resource. Amounts are integers so that they add up exactly.

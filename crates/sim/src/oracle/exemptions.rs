@@ -73,6 +73,7 @@ exemptions! {
     FilesChanged,
     ForcedCancel,
     TimeLimit,
+    LostRace,
     OrphanedTask,
     DriverGone,
     NodeDeclaredDead,

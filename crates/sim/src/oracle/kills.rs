@@ -68,6 +68,7 @@ impl Oracle {
             (Exemption::DriverGone, is_gone(driver_of(life.job.driver()))),
             (Exemption::ForcedCancel, tasks.clone().any(|call| self.may_be_cancelled_by_force(call))),
             (Exemption::TimeLimit, self.overran(worker, env).is_some()),
+            (Exemption::LostRace, tasks.clone().any(|call| call.task.backup && call.runs.get() > 1)),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])
         .or_else(|| self.why_refused(worker, machines, env))

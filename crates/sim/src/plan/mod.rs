@@ -142,6 +142,8 @@ pub enum Fault {
         slot: Slot,
         bytes_per_second: u64,
     },
+    /// One of the node's workers is stopped for this long: the oldest that is running a task, or else the oldest.
+    FreezeWorker(Slot, Duration),
     /// That part of the node takes `factor` times as long over everything.
     Slow {
         slot: Slot,
@@ -185,6 +187,7 @@ impl Fault {
             | Self::Swamp { span, .. }
             | Self::Cut { span, .. }
             | Self::FillDisk(_, span)
+            | Self::FreezeWorker(_, span)
             | Self::FailDisk(_, span)
             | Self::Slow { span, .. } => span,
             Self::CrashWorker(_)

@@ -88,6 +88,7 @@ pub struct Task {
     pub retry_exceptions: bool,
     pub spread: bool,
     pub verify: bool,
+    pub backup: bool,
     pub timeout: Option<Duration>,
 }
 
@@ -112,6 +113,7 @@ impl Task {
             retry_exceptions: false,
             spread: false,
             verify: true,
+            backup: true,
             timeout: None,
         }
     }

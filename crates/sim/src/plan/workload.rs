@@ -339,7 +339,7 @@ impl Workload {
             2 => task.max_retries = Some(rng.u32(..2)),
             3 if failing_runs < u32::MAX => task.max_retries = None,
             4 => task.retry_exceptions = true,
-            5 => task.verify = false,
+            5 => (task.verify, task.backup) = (false, false),
             6 => task.timeout = Some(up_to(rng, self.task_time * 4)),
             _ => task.spread = true,
         }

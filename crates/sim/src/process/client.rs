@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tenure_core::{
-    Blob, Call, Caller, Cover, Ending, Event, Extent, Job, OwnerId, Payload, Reply, Request, RequestId,
-    ResultId, Sealed, Seq, SiteId, TaskId, Template, TemplateId, View,
+    Blob, Call, Caller, Cover, Ending, Event, Extent, FunctionId, Job, OwnerId, Payload, Reply, Request,
+    RequestId, ResultId, Sealed, Seq, SiteId, TaskId, Template, TemplateId, View,
 };
 
 use super::Scene;
@@ -118,12 +118,20 @@ impl Client {
 
     fn define(&mut self, submission: &Submission, env: &mut Env) -> TemplateId {
         let task = &submission.task;
-        let options =
-            (task.outputs.len(), &task.needs, task.max_retries, task.spread, task.verify, task.timeout);
+        let options = (
+            task.outputs.len(),
+            &task.needs,
+            task.max_retries,
+            task.spread,
+            task.verify,
+            task.backup,
+            task.timeout,
+        );
         let id = TemplateId(FxBuildHasher.hash_one((options, self.job.id)).into());
         if self.defined.insert(id) {
             let template = Template {
                 id,
+                function: FunctionId(FxBuildHasher.hash_one((&task.needs, self.job.id))),
                 job: self.job.clone(),
                 name: "task".into(),
                 code: Blob::default(),
@@ -132,6 +140,7 @@ impl Client {
                 max_retries: task.max_retries,
                 spread: task.spread,
                 verify: task.verify,
+                backup: task.backup,
                 timeout: task.timeout,
             };
             self.send(Request::Define(Arc::new(template)), env);

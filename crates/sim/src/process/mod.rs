@@ -10,7 +10,7 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request, TaskId, Warning};
+use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request, TaskId, Time, Warning};
 
 use self::client::Client;
 pub use self::client::args;
@@ -59,6 +59,7 @@ pub struct Process {
     /// It has been sent the signal that will kill it.
     is_deaf: bool,
     death: Option<Death>,
+    pub frozen_until: Time,
 }
 
 impl Process {
@@ -71,6 +72,7 @@ impl Process {
             threads_started: 0,
             is_deaf: false,
             death: None,
+            frozen_until: Time::default(),
         }
     }
 

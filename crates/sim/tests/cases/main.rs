@@ -4,6 +4,7 @@
 mod allocation;
 mod arrears;
 mod background;
+mod backups;
 mod broken;
 mod busy;
 mod covers;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    Blob, Call, Caller, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId, TaskSeq,
-    Template, TemplateId, Time, UNIT,
+    Blob, Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId,
+    TaskSeq, Template, TemplateId, Time, UNIT,
 };
 
 use crate::worker::{Program, Run, decode, encode};
@@ -38,6 +38,7 @@ impl Driver {
         let node = world.start(0);
         let template = Template {
             id: TemplateId(node.0.into()),
+            function: FunctionId(node.0),
             job: Arc::new(Job { id: JobId::of_driver(node), weight: weight * UNIT, setup: Blob::default() }),
             name: "errand".to_owned(),
             code: Blob::default(),
@@ -46,6 +47,7 @@ impl Driver {
             max_retries: None,
             spread: false,
             verify: true,
+            backup: true,
             timeout: None,
         };
         world.request(node, Request::Define(Arc::new(template)));

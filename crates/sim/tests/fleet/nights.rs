@@ -6,9 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
 use tenure_core::{
-    Blob, Call, Caller, Job, JobId, NodeId, OwnerId, ProcessId, Request, RequestId, Resources, ResultId, Seq,
-    SiteId, TaskSeq, Template, TemplateId, Time, UNIT,
+    Blob, Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, RequestId, Resources,
+    ResultId, Seq, SiteId, TaskSeq, Template, TemplateId, Time, UNIT,
 };
 
 use crate::costs::Costs;
@@ -324,6 +327,7 @@ impl Night {
 fn define(function: Function, driver: NodeId) -> Request {
     Request::Define(Arc::new(Template {
         id: template_id(function, driver),
+        function: FunctionId(FxBuildHasher.hash_one(template_id(function, driver))),
         job: Arc::new(Job { id: JobId::of_driver(driver), weight: UNIT, setup: Blob::default() }),
         name: "step".to_owned(),
         code: Blob::default(),
@@ -332,6 +336,7 @@ fn define(function: Function, driver: NodeId) -> Request {
         max_retries: None,
         spread: false,
         verify: true,
+        backup: true,
         timeout: None,
     }))
 }

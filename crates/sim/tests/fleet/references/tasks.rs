@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 use tenure_core::{
-    Blob, Call, Cover, INLINE_BYTES, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources, ResultId,
-    Seq, SiteId, TaskSeq, Template, TemplateId, UNIT,
+    Blob, Call, Cover, FunctionId, INLINE_BYTES, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources,
+    ResultId, Seq, SiteId, TaskSeq, Template, TemplateId, UNIT,
 };
 
 use super::{NODES, OWNER};
@@ -43,6 +43,7 @@ impl Caller {
     pub fn call(&mut self, task: Task, needs: Resources, times: u64, loan: Loan) -> (Vec<Request>, Loan) {
         let template = Arc::new(Template {
             id: TemplateId(FxBuildHasher.hash_one((task, &needs)).into()),
+            function: FunctionId(FxBuildHasher.hash_one((task, &needs))),
             job: Arc::new(Job { id: JobId::of_driver(OWNER), weight: UNIT, setup: Blob::default() }),
             name: format!("{task:?}"),
             code: Blob::default(),
@@ -51,6 +52,7 @@ impl Caller {
             max_retries: None,
             spread: true,
             verify: true,
+            backup: true,
             timeout: None,
         });
         let (id, made) = (template.id, Loan { first: self.next.0, count: times });

@@ -1,0 +1,122 @@
+//! What becomes of the times of a submitter's attempts: they fill the table, decide on backup attempts, and count
+//! against nodes.
+//!
+//! One long attempt says nothing against its node. Each that is late or loses to its backup earns the node strikes, and
+//! each that is on time takes one off. A node with many is degraded, or excluded if the last was for a loss: its losing
+//! workers are killed, so it would always look free.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::backups::{BackupPlan, Backups, Watched};
+use super::fleet::Fleet;
+use super::health::Reason;
+use super::task_times::{TaskTimes, Timing};
+use crate::lanes::Turn;
+use crate::{AttemptId, NodeId, Outcome, Time};
+
+const LATE_STRIKES: u8 = 2;
+const VERY_LATE_STRIKES: u8 = 4;
+const SLOW_AT_STRIKES: u8 = 8;
+const STRIKES_LIMIT: u8 = 16;
+
+/// A slow node gets little work with which to show that it has recovered, so its strikes expire.
+const STRIKES_LAST: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Stragglers {
+    pub times: TaskTimes,
+    pub backups: Backups,
+    /// Only the nodes that have some, each with when that last changed.
+    strikes: BTreeMap<NodeId, (u8, Time)>,
+}
+
+impl Stragglers {
+    /// Returns the attempt that was racing this one, if there is one. It should be stopped.
+    pub fn on_ended(
+        &mut self,
+        node: NodeId,
+        turn: Turn,
+        outcome: &Outcome,
+        fleet: &mut Fleet,
+        now: Time,
+    ) -> Option<(NodeId, AttemptId)> {
+        let watched = self.backups.unwatch(turn.id, &mut self.times, now);
+        let Outcome::Returned { ran_us, took_us, .. } = *outcome else {
+            let has_run = matches!(outcome, Outcome::Raised { .. } | Outcome::WorkerDied(_));
+            self.backups.on_failed(turn.id, has_run, &mut self.times, now);
+            return watched?.sent_backup();
+        };
+        // Two slow nodes must not excuse each other.
+        let is_sample = self.strikes(node) < SLOW_AT_STRIKES / 2;
+        let times = self.times.entry(turn.function, turn.job);
+        let timing = took_us.map(|took_us| times.judge(node, Duration::from_micros(took_us.into()), now));
+        if is_sample {
+            times.record(node, ran_us.into());
+        }
+        if is_sample && timing.is_none() {
+            times.record_cold(watched.map_or(Duration::from_micros(ran_us.into()), |it| now - it.since));
+        }
+        self.count(node, timing.unwrap_or(Timing::Unclear), fleet, now);
+        let Some(loser) = self.backups.on_won(turn.id) else { return watched?.sent_backup() };
+        self.on_lost_race(&loser, node, fleet, now);
+        Some((loser.node, loser.id))
+    }
+
+    pub fn review(&mut self, fleet: &Fleet, has_idle_cpu: bool, now: Time) -> BackupPlan {
+        self.backups.review(&mut self.times, fleet, has_idle_cpu, now)
+    }
+
+    /// A runner will never end this attempt. A backup that it has elsewhere goes on, as an ordinary attempt.
+    pub fn on_lost(&mut self, attempt: AttemptId, now: Time) {
+        self.backups.on_failed(attempt, false, &mut self.times, now);
+        self.backups.forget(attempt);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.strikes.retain(|_, (_, since)| now - *since < STRIKES_LAST);
+    }
+
+    pub fn forgive_all(&mut self) {
+        self.strikes.clear();
+    }
+
+    fn on_lost_race(&mut self, loser: &Watched, winner: NodeId, fleet: &mut Fleet, now: Time) {
+        if let Some(limit) = loser.limit(&self.times, fleet).filter(|_| loser.is_cold) {
+            fleet.update(loser.node, |seat| seat.slowest_start = seat.slowest_start.max(limit));
+        }
+        // If the node went on finishing other tasks, the fault was this one's worker's.
+        let late_after = self.times.get(loser.function).and_then(|times| times.late_after(loser.node));
+        let was_late = loser.since + late_after.unwrap_or_default();
+        if winner == loser.node || fleet.seat(loser.node).is_none_or(|seat| seat.returned_at > was_late) {
+            return;
+        }
+        self.count(loser.node, Timing::VeryLate, fleet, now);
+        let has_room = fleet.all_with(Reason::LosesToBackups).count() < fleet.most_laggards();
+        if self.strikes(loser.node) >= SLOW_AT_STRIKES && has_room {
+            fleet.observe(loser.node, Reason::LosesToBackups, now);
+        }
+    }
+
+    pub fn strikes(&self, node: NodeId) -> u8 {
+        self.strikes.get(&node).map_or(0, |(strikes, _)| *strikes)
+    }
+
+    fn count(&mut self, node: NodeId, timing: Timing, fleet: &mut Fleet, now: Time) {
+        let strikes = match (timing, self.strikes(node)) {
+            (Timing::Unclear, _) | (Timing::OnTime, 0) => return,
+            (Timing::OnTime, before) => before - 1,
+            (Timing::Late, before) => STRIKES_LIMIT.min(before + LATE_STRIKES),
+            (Timing::VeryLate, before) => STRIKES_LIMIT.min(before + VERY_LATE_STRIKES),
+        };
+        match strikes {
+            0 => self.strikes.remove(&node),
+            _ => self.strikes.insert(node, (strikes, now)),
+        };
+        if strikes >= SLOW_AT_STRIKES {
+            fleet.observe(node, Reason::Slow, now);
+        } else {
+            fleet.clear(node, Reason::Slow);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Tasks that stall and workers that freeze, on nodes that are otherwise well.
+
+use std::time::Duration;
+
+use tenure_core::Resources;
+use tenure_sim::Report;
+use tenure_sim::plan::Manner::Plain;
+use tenure_sim::plan::{Fault, Pick, Step, Task};
+
+use crate::script::*;
+
+fn task(steps: impl Into<Vec<Step>>) -> Task {
+    Task::new(steps.into(), vec![value(LARGE, &[])])
+}
+
+fn short(count: usize) -> Vec<Step> {
+    vec![submit(task([sleep(0.05)]), &[], &[]); count]
+}
+
+/// A short task that stalls for a minute on these runs.
+fn stalling(runs: std::ops::Range<u32>) -> Task {
+    task([stall(runs, 60.0), sleep(0.05)])
+}
+
+/// The driver submits these after two seconds, and reads all that it has submitted.
+fn job(nodes: usize, parts: &[&[Step]]) -> Script {
+    let steps = parts.concat();
+    let count = steps.iter().filter(|step| matches!(step, Step::Submit { .. })).count();
+    let read = Step::Get((0..count).map(Pick::At).collect());
+    Script::new(nodes, [&[sleep(2.0)], &steps[..], &[read]].concat())
+}
+
+fn freeze(slot: usize) -> Fault {
+    Fault::FreezeWorker(slot, Duration::from_secs(60))
+}
+
+#[track_caller]
+fn ends_within(seconds: f32, reruns: std::ops::RangeInclusive<u64>, report: &Report) {
+    assert!(report.took.as_secs_f32() - 2.0 < seconds, "{:?}\n{}", report.took, report.coverage);
+    saw(report, "task: run again", reruns);
+    saw(report, "error", ..1);
+}
+
+#[test]
+fn a_task_that_stalls_is_beaten_by_its_backup_and_its_worker_is_killed() {
+    for nodes in [1, 2, 12] {
+        job(nodes, &[&short(20), &[submit(stalling(0..1), &[], &[])], &short(20)]).check(|report| {
+            ends_within(3.0, 1..=1, report);
+            saw(report, "table: inherited", 1..=1);
+        });
+    }
+}
+
+#[test]
+fn the_chain_behind_a_frozen_worker_goes_on_elsewhere() {
+    let links = (4..80).map(|place| submit(task([sleep(0.05)]), &[place - 4], &[]));
+    let chains: Vec<_> = short(4).into_iter().chain(links).collect();
+    for nodes in [1, 2] {
+        job(nodes, &[&chains]).at(2.5, freeze(1)).check(|report| ends_within(4.5, 0..=1, report));
+    }
+}
+
+#[test]
+fn a_worker_that_froze_between_tasks_is_set_aside_and_nothing_runs_twice() {
+    // The later tasks may have no backups. After very short tasks, a worker is sent many at a time.
+    for seconds in [0.05, 0.0] {
+        let calls = |backup| vec![submit(Task { backup, ..task([sleep(seconds)]) }, &[], &[]); 40];
+        job(1, &[&calls(true), &[sleep(3.0)], &calls(false)])
+            .at(4.5, freeze(1))
+            .check(|report| ends_within(6.5, 0..=0, report));
+    }
+}
+
+#[test]
+fn a_backup_leaves_an_allocation_of_one_node_with_one_cpu() {
+    let mut steps: Vec<_> = (0..5).flat_map(|place| [short(1), vec![finish(place)]]).flatten().collect();
+    steps.push(submit(stalling(0..1), &[], &[]));
+    let mut script = job(4, &[&steps]);
+    script.0.nodes[1..].iter_mut().for_each(|node| node.resources = Resources::cpus(1));
+    script.check(|report| ends_within(3.0, 1..=1, report));
+}
+
+#[test]
+fn it_stays_on_its_stragglers_node_if_another_job_has_filled_the_rest() {
+    let hog = submit(task_on(2, [sleep(30.0)], value(SMALL, &[])), &[], &[]);
+    let steps = [&[sleep(3.0)], &short(10)[..], &[submit(stalling(0..1), &[], &[])]].concat();
+    // The stalled task is read with a timeout, so the time shows in the count of expired reads.
+    let read = Step::Peek(vec![Pick::At(10)], Duration::from_secs(5));
+    Script::new(2, [steps, vec![read]].concat())
+        .driver([hog.clone(), hog])
+        .check(|report| saw(report, "get: expired", ..1));
+}
+
+#[test]
+fn many_stragglers_all_get_their_turn() {
+    let stalled = vec![submit(stalling(0..1), &[], &[]); 6];
+    job(4, &[&short(40), &stalled]).check(|report| ends_within(4.0, 6..=6, report));
+}
+
+#[test]
+fn a_job_that_always_has_more_work_still_backs_up_a_straggler() {
+    let read = Step::Peek(vec![Pick::At(20)], Duration::from_secs(15));
+    let steps = [short(20), vec![submit(stalling(0..1), &[], &[])], short(700), vec![read]];
+    Script::new(1, steps.concat()).check(|report| saw(report, "get: expired", ..1));
+}
+
+#[test]
+fn a_long_task_does_not_keep_the_only_backup_from_a_stalled_one() {
+    let long = submit(task([sleep(20.0)]), &[], &[]);
+    job(2, &[&short(20), &[long, sleep(0.2), submit(stalling(0..1), &[], &[])]])
+        .check(|report| ends_within(21.0, 2..=3, report));
+}
+
+#[test]
+fn a_backup_that_is_lost_with_its_node_does_not_fail_its_task() {
+    for slot in [1, 2] {
+        job(2, &[&short(20), &[submit(stalling(0..2), &[], &[])]])
+            .at(5.0, crash(slot, Plain))
+            .check(|report| saw(report, "error", ..1));
+    }
+}
+
+#[test]
+fn a_task_with_backups_turned_off_runs_once() {
+    job(2, &[&short(20), &[submit(Task { backup: false, ..stalling(0..1) }, &[], &[])]])
+        .check(|report| ends_within(61.0, 0..=0, report));
+}
+
+#[test]
+fn so_does_one_that_is_blocked_on_others() {
+    let child = submit(task_on(1, [sleep(10.0)], value(SMALL, &[])), &[], &[]);
+    job(2, &[&short(20), &[submit(task([child, get(0), sleep(3.0)]), &[], &[])]])
+        .check(|report| ends_within(14.0, 0..=0, report));
+}
+
+#[test]
+fn many_long_tasks_among_short_ones_get_one_backup_between_them() {
+    let long = vec![submit(task([sleep(5.0)]), &[], &[]); 8];
+    job(8, &[&short(40), &long]).check(|report| ends_within(6.0, 0..=1, report));
+}
