@@ -8,6 +8,7 @@ use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::policy::Constraints;
 use crate::{AttemptId, JobId, Map, NodeId, NodePool, Outcome, TaskId, Template, TemplateId, Time};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
@@ -40,6 +41,7 @@ struct Placed {
 pub(crate) struct Lane {
     /// That of its first attempt. All of them have the same needs.
     pub template: Arc<Template>,
+    pub constraints: Option<Arc<Constraints>>,
     pub ran_us: u64,
     /// `None` if it needs a resource so rare that its nodes are not allocated.
     pub demand: Option<LaneDemand>,
@@ -119,8 +121,22 @@ impl Lanes {
         let front = (template.id, now);
         self.lanes.insert(
             id,
-            Lane { template, ran_us: 0, demand, front, is_second, len: 1, last: id, is_abandoned: false },
+            Lane {
+                template,
+                constraints: None,
+                ran_us: 0,
+                demand,
+                front,
+                is_second,
+                len: 1,
+                last: id,
+                is_abandoned: false,
+            },
         );
+    }
+
+    pub fn constrain(&mut self, lane: AttemptId, constraints: Option<Arc<Constraints>>) {
+        self.lanes.entry(lane).and_modify(|lane| lane.constraints = constraints);
     }
 
     pub fn note_queued(&mut self, lane: AttemptId) {
@@ -231,7 +247,7 @@ impl Lanes {
         sorted(self.attempts.iter().map(|(&id, placed)| (id, placed.task)))
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Lane> {
+    pub fn iter(&self) -> impl Iterator<Item = &Lane> + Clone {
         self.lanes.values()
     }
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use crate::cluster::Membership;
 use crate::context::Context;
 use crate::lanes::{Ended, Lanes, Outstanding};
-use crate::policy::{Borrowing, Scheduler, Ticket, WithoutWorkers};
+use crate::policy::{Borrowing, Constraints, Prospect, Scheduler, Ticket};
 use crate::{
-    Attempt, AttemptId, Defined, Definition, Effect, Exit, Load, Map, Message, NodeId, Outcome, OwnerId,
-    Profile, Set, Sizes, TaskId, Template, Time, ToHead, Warning,
+    Attempt, AttemptId, Defined, Definition, Effect, Load, Map, Message, NodeId, Outcome, OwnerId, Profile,
+    Set, Sizes, Symptom, TaskId, Template, Time, ToHead, Warning,
 };
 
 #[derive(Clone, Debug)]
@@ -129,14 +129,30 @@ impl Placement {
         })
     }
 
-    /// No worker could start for a task on `node`. Returns whether a sound node fits it, or one that is expected back.
-    pub fn can_do_better(&mut self, template: &Template, node: NodeId, exit: Exit, cx: &mut Context) -> bool {
-        let advice = self.policy.without_workers(template, cx.now);
-        if advice == (WithoutWorkers::Wait { warn_driver: true }) {
+    /// A task has failed through a node's fault, just now if that is given. Returns whether a sound node fits it, or one
+    /// that is expected back.
+    pub fn can_do_better(
+        &mut self,
+        template: &Template,
+        constraints: &Constraints,
+        failure: Option<(NodeId, Symptom)>,
+        cx: &mut Context,
+    ) -> bool {
+        let prospect = self.policy.prospect(template, constraints, cx.now);
+        if let (Prospect::Absentee, Some((node, Symptom::NoWorker(exit)))) = (prospect, failure)
+            && self.policy.should_warn_of_absentee(template.job.id)
+        {
             let warning = Warning::NoWorkers { task: template.name.clone(), node, exit };
             cx.send(template.job.id.driver(), Message::Warn(warning));
         }
-        advice != WithoutWorkers::NoBetterNode
+        prospect != Prospect::None
+    }
+
+    /// An attempt is not recalled for a CPU that its constraints rule out.
+    pub fn constrain(&mut self, node: NodeId, attempt: AttemptId, constraints: Option<Arc<Constraints>>) {
+        if let Some(lanes) = self.outstanding.get_mut(&node) {
+            lanes.constrain(attempt, constraints);
+        }
     }
 
     // Nodes
@@ -226,7 +242,9 @@ impl Placement {
 
     /// `is_waiting` tells a ticket from a stale one.
     pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
-        self.policy.expire(cx.now);
+        for exclusion in self.policy.review_health(&self.outstanding, cx.now) {
+            cx.send(exclusion.job.driver(), Message::Warn(Warning::Excluded(exclusion)));
+        }
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
             cx.send(template.job.id.driver(), Message::Warn(warning));

@@ -28,7 +28,7 @@ pub use explain::Explanation;
 pub use jobs::Jobs;
 pub use logs::Log;
 pub use memory::Memory;
-pub use status::{NodeStatus, Status};
+pub use status::{NodeStatus, Status, why_excluded};
 pub use survey::{Cluster, Error, Survey};
 pub use timeline::Timeline;
 pub use words::Amount;

@@ -1,14 +1,16 @@
 //! `tenure status`: each node, as of its last heartbeat. Only the head is asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::Serialize;
-use tenure_core::{Member, NodeId, Remains, Resources, Usage, Verdict};
+use tenure_core::{Exclusion, Member, NodeId, Remains, Resources, Symptom, Usage, Verdict};
 use tenure_link::Roster;
 
+use crate::explain;
 use crate::words::{self, Amount, table};
 
 const HEADINGS: [&str; 9] =
@@ -28,6 +30,8 @@ pub struct NodeStatus {
     pub alive: bool,
     pub verdict: Option<Verdict>,
     pub draining: Option<Remains>,
+    /// One for each job that has excluded it.
+    pub excluded: Vec<ExclusionStatus>,
     pub address: SocketAddr,
     pub hostname: String,
     pub pid: u32,
@@ -51,10 +55,59 @@ pub struct NodeStatus {
     pub messages_total: u64,
 }
 
+#[derive(Clone, Debug, Serialize)]
+pub struct ExclusionStatus {
+    /// The id of the job's driver.
+    pub job: String,
+    pub reason: String,
+    /// Zero if it is being tried again, and has yet to succeed.
+    pub retry_in_s: u64,
+}
+
 impl From<Roster> for Status {
     fn from(roster: Roster) -> Self {
-        Self { nodes: roster.iter().filter_map(|(member, usage)| NodeStatus::new(member, usage)).collect() }
+        let nodes = roster.iter().filter_map(|(member, usage)| NodeStatus::new(member, usage));
+        let mut nodes: Vec<_> = nodes.collect();
+        let alive: BTreeSet<_> = nodes.iter().filter(|it| it.alive).map(|it| it.node).collect();
+        // Several of a job's nodes may have excluded the same one.
+        let mut by_node = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (exclusion, left) in roster.iter().flat_map(|(_, usage)| &usage.exclusions) {
+            if alive.contains(&exclusion.job.driver()) {
+                let status = ExclusionStatus::new(exclusion, *left);
+                by_node.entry(exclusion.node).or_default().insert(exclusion.job, status);
+            }
+        }
+        for status in &mut nodes {
+            status.excluded.extend(by_node.remove(&status.node).unwrap_or_default().into_values());
+        }
+        Self { nodes }
     }
+}
+
+impl ExclusionStatus {
+    fn new(exclusion: &Exclusion, left: Duration) -> Self {
+        let retry_in_s = left.as_secs_f64().ceil() as u64;
+        Self { job: exclusion.job.driver().to_string(), reason: why_excluded(exclusion), retry_in_s }
+    }
+}
+
+impl fmt::Display for ExclusionStatus {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "is excluded by job {}: {}. ", self.job, self.reason)?;
+        match self.retry_in_s {
+            0 => write!(f, "It is being tried again."),
+            seconds => write!(f, "It will be tried again in {seconds} s."),
+        }
+    }
+}
+
+pub fn why_excluded(Exclusion { task, symptom, .. }: &Exclusion) -> String {
+    let how = match *symptom {
+        Symptom::Raised => "raised an exception".to_owned(),
+        Symptom::WorkerDied(exit) => format!("lost its worker, which {}", explain::exit(exit)),
+        Symptom::NoWorker(exit) => format!("could not start a worker, which {}", explain::exit(exit)),
+    };
+    format!("tasks fail there and succeed on other nodes. The last, {task}, {how}")
 }
 
 impl NodeStatus {
@@ -74,6 +127,7 @@ impl NodeStatus {
             alive: member.verdict.is_none(),
             verdict: member.verdict,
             draining: usage.draining,
+            excluded: Vec::new(),
             address: member.peer.address,
             hostname: profile.hostname.clone(),
             pid: profile.pid,
@@ -116,7 +170,13 @@ impl fmt::Display for Status {
             Amount(total(|node| node.cpus.0)),
             ByteSize(total(|node| node.store_bytes)),
             ByteSize(total(|node| node.store_capacity_bytes)),
-        )
+        )?;
+        for node in alive {
+            node.excluded
+                .iter()
+                .try_for_each(|it| write!(f, "\nNode {} ({}) {it}", node.id, node.hostname))?;
+        }
+        Ok(())
     }
 }
 
@@ -139,6 +199,7 @@ fn kind(node: &NodeStatus) -> &'static str {
     match node {
         NodeStatus { has_driver: true, .. } => "driver",
         NodeStatus { draining: Some(_), .. } => "draining",
+        _ if !node.excluded.is_empty() => "excluded",
         _ => "node",
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::EXPECTED_BACK_FOR;
 use tenure_core::{NodeId, Printed, Reply, Warning};
 
@@ -31,6 +31,8 @@ pub struct Notices {
     windows: VecDeque<(Instant, Line)>,
     bytes: usize,
     unread: UnreadFailures,
+    /// Every node whose workers submit tasks may report the same one.
+    excluded: FxHashSet<NodeId>,
 }
 
 impl Notices {
@@ -123,6 +125,13 @@ impl Notices {
                 "task {task} needs room for a value of {size} bytes, and no live node that fits it has so large a \
                  store. A node that has left may only be restarting, so the task waits for that, for up to {} s.",
                 EXPECTED_BACK_FOR.as_secs()
+            ),
+            Warning::Excluded(exclusion) if !self.excluded.insert(exclusion.node) => return String::new(),
+            Warning::Excluded(exclusion) => format!(
+                "node {} is excluded from this job: {}. Those failures use up no retries, and the node will be tried \
+                 again later. `tenure status` lists it, and its log may say more.",
+                exclusion.node,
+                tenure_insight::why_excluded(&exclusion)
             ),
             Warning::OutputDropped { lines } => format!(
                 "{lines} lines of tasks' output were dropped, because this driver could not show them fast enough. \

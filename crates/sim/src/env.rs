@@ -10,7 +10,7 @@ use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
 use crate::drags::Drags;
 use crate::oracle::Exemptions;
-use crate::plan::{Pace, Part};
+use crate::plan::{Pace, Part, Sickness};
 use crate::recording::Recordings;
 use crate::story::Story;
 use crate::troubles::{Site, Troubles};
@@ -21,6 +21,8 @@ pub struct Env {
     pub pace: Pace,
     pub troubles: Troubles,
     pub drags: Drags,
+    /// The nodes that fail tasks, and until when.
+    pub sick: Vec<(NodeId, Sickness, Time)>,
     pub coverage: Coverage,
     pub exemptions: Exemptions,
     /// Only a replay pays for one.
@@ -52,6 +54,10 @@ impl Env {
     /// How much longer than `usual` this takes, because the node is slow.
     pub fn drag(&mut self, node: NodeId, part: Part, usual: Duration) -> Duration {
         self.drags.delay(node, part, usual, self.agenda.now())
+    }
+
+    pub fn is_sick(&self, node: NodeId, sickness: Sickness) -> bool {
+        self.sick.iter().any(|&(it, how, until)| (it, how) == (node, sickness) && self.now() < until)
     }
 
     pub fn chance(&mut self, probability: f32) -> bool {

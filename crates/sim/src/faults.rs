@@ -58,6 +58,8 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
         Fault::Leak { slot, bytes_per_second } => {
             strike(slot, "fault: leak", world).map(|node| leak(node, bytes_per_second, world))
         }
+        Fault::Sicken { slot, sickness, span } => strike(slot, "fault: sick node", world)
+            .map(|node| world.env.sick.push((node, sickness, world.env.agenda.now() + span))),
         Fault::Slow { slot, part, factor, span } => strike(slot, "fault: slow node", world)
             .map(|node| world.env.drags.add(node, part, factor, world.env.agenda.now() + span)),
     };

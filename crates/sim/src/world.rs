@@ -52,6 +52,7 @@ impl<'plan> World<'plan> {
                 pace: plan.pace,
                 troubles,
                 drags: Drags::default(),
+                sick: Vec::new(),
                 coverage,
                 exemptions: Exemptions::default(),
                 story,

@@ -218,6 +218,7 @@ impl Node {
         let (mut usage, tally) = (self.services.store.usage(), self.owners.tally());
         self.runner.report(&mut usage, self.services.cx.now);
         usage.messages_total = self.services.cx.messages_total;
+        usage.exclusions = self.services.placement.policy.exclusions(self.services.cx.now);
         usage.draining = self.runner.is_draining().then(|| Remains {
             tasks: self.runner.attempts() as u64,
             copies: self.services.store.copies() as u64,
@@ -339,9 +340,10 @@ impl Node {
         };
         self.services.placement.policy.put_long_chains_first(links);
         let mut round = self.services.placement.policy.begin_round(self.services.cx.now);
-        while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.policy.next(&mut round) {
+        while let Some((Ticket { owner, task, .. }, choice)) = self.services.placement.policy.next(&mut round)
+        {
             if let Some(owner) = self.owners.of(owner) {
-                owner.place(task.0, best, &mut self.services);
+                owner.place(task.0, choice, &mut self.services);
             }
         }
     }

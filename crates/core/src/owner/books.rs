@@ -27,6 +27,8 @@ pub(super) struct Books {
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
     pub resting: Timers<TaskSeq>,
+    /// Tasks that have failed, and when to look at them again.
+    pub retries: Timers<TaskSeq>,
     pub unread: Unread,
     pub attempts_outstanding: usize,
     pub tally: Tally,
@@ -52,6 +54,7 @@ impl Books {
             stirred: VecDeque::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),
+            retries: Timers::default(),
             unread: Unread::default(),
             attempts_outstanding: 0,
             tally: Tally::default(),

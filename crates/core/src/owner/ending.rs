@@ -10,7 +10,7 @@ use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{exceptions, failing, hedging, lineage, securing, starting};
+use super::{exceptions, failing, hedging, lineage, retries, securing, starting};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
@@ -40,6 +40,7 @@ pub(super) fn on_ended(
     let mut can_be_followed = false;
     match outcome {
         Outcome::Returned { ref outputs, reach, ran_us, .. } => {
+            retries::on_returned(books, seq, runner, services);
             let is_unwanted = ended.is_void
                 || matches!(phase, None | Some(Phase::Securing { .. }))
                 || (!is_current

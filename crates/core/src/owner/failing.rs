@@ -9,12 +9,12 @@ use super::books::Books;
 use super::ending::RunEnd;
 use super::entry::{Stage, Value};
 use super::tasks::Phase;
-use super::{ending, exceptions, securing, starting, unread};
+use super::{ending, exceptions, retries, securing, starting, unread};
 use crate::context::Services;
 use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
     CARRIED_BYTES, Cancellation, Cause, Failure, FilesChanged, Happening, Message, NodeId, Outcome, ResultId,
-    Seq, Stop, StoreFull, TaskSeq, Time,
+    Seq, Stop, StoreFull, Symptom, TaskSeq, Time,
 };
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
@@ -41,15 +41,20 @@ pub(super) fn on_setback(
     outcome: Outcome,
     services: &mut Services,
 ) -> Option<Arc<Failure>> {
-    if let Outcome::NoWorker(_) = outcome {
-        books.tasks.run(seq).constrain().avoid.insert(runner);
-    }
-    let template = &books.tasks.task(seq).template;
-    if let Outcome::NoWorker(exit) = outcome
-        && services.placement.can_do_better(template, runner, exit, &mut services.cx)
-    {
+    let symptom = match outcome {
+        Outcome::Raised { retry, .. } => {
+            (retry || books.tasks.run(seq).is_rebuild).then_some(Symptom::Raised)
+        }
+        Outcome::WorkerDied(exit) => Some(Symptom::WorkerDied(exit)),
+        Outcome::NoWorker(exit) => Some(Symptom::NoWorker(exit)),
+        _ => None,
+    };
+    if symptom.is_some_and(|symptom| retries::on_failed(books, seq, runner, symptom, services)) {
         return None;
     }
+    // An exception that is in the runner's store, or has handles inside, is let go unless the task fails at once.
+    let can_defer = !matches!(outcome, Outcome::Raised { exception: Some(_), .. });
+    let template = &books.tasks.task(seq).template;
     if let Outcome::NoRoom(StoreFull { size, capacity, .. }) = outcome
         && size > capacity
         && services.placement.policy.has_store_for(template, size)
@@ -95,7 +100,12 @@ pub(super) fn on_setback(
         Outcome::Returned { .. } | Outcome::HandedBack => return None,
     };
     *count += 1;
-    (*count > limit).then(|| failure(books, seq, runner, cause))
+    let (is_final, uses_retry) = (*count > limit, run.failures == times);
+    let failure = is_final.then(|| failure(books, seq, runner, cause));
+    if uses_retry {
+        retries::on_counted(books, seq, runner, limit.saturating_sub(times - 1));
+    }
+    if uses_retry && can_defer { retries::defer(books, seq, failure?, services) } else { failure }
 }
 
 pub(super) fn on_too_late(books: &mut Books, seq: TaskSeq, handle: ResultId, services: &mut Services) {

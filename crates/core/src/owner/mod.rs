@@ -17,6 +17,7 @@
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
+//! | `retries` | where a task runs again, and which of its failures count |
 //! | `exceptions` | the exceptions that are kept as values |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 //! | `estates` | what outlasts a dead owner |
@@ -38,6 +39,7 @@ mod lineage;
 mod packs;
 mod parking;
 mod results;
+mod retries;
 mod securing;
 mod seq_map;
 mod stand_ins;

@@ -15,7 +15,7 @@ use super::tasks::{Phase, Run, RunKind, Task};
 use super::{failing, packs};
 use crate::context::Services;
 use crate::locator::Asker;
-use crate::policy::{Constraints, Ticket};
+use crate::policy::{Choice, Constraints, Ticket};
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
     ResultId, Seq, TaskSeq,
@@ -169,12 +169,15 @@ pub(super) fn on_located(
     }
 }
 
-/// Sends a ready task to a node. `best` has room for it.
-pub(super) fn place(books: &mut Books, seq: TaskSeq, best: NodeId, services: &mut Services) {
+/// Sends a ready task to a node.
+pub(super) fn place(books: &mut Books, seq: TaskSeq, choice: Choice, services: &mut Services) {
     if books.tasks.phase(seq) != Some(Phase::Ready) {
         return;
     }
-    if !matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
+    // The ticket may be one from before the task's constraints changed.
+    if choice.constraints.as_ref() != books.tasks.task(seq).constraints()
+        || !matches!(readiness(books, seq, 0, None, services), Readiness::Ready)
+    {
         return restart(books, seq);
     }
     let (bytes, sources) = near(books, seq);
@@ -183,7 +186,7 @@ pub(super) fn place(books: &mut Books, seq: TaskSeq, best: NodeId, services: &mu
     let takes_turns = task.template.spread || task.run.as_deref().is_some_and(should_move);
     let policy = &mut services.placement.policy;
     let constraints = task.constraints().map_or(Constraints::NONE, Arc::as_ref);
-    let node = policy.choose(best, &task.template, constraints, (bytes, &sources), takes_turns);
+    let node = policy.choose(choice.node, &task.template, constraints, (bytes, &sources), takes_turns);
     send(books, seq, node, None, services);
     extend_lane(books, seq, services);
     for companion in companions(books, seq) {
@@ -354,6 +357,9 @@ fn send(
     };
     services.cx.note_task(attempt.task, Happening::SentTo(node));
     services.placement.send(node, attempt, &task.template, is_second, &mut services.cx);
+    if let Some(constraints) = task.constraints() {
+        services.placement.constrain(node, id, Some(constraints.clone()));
+    }
 }
 
 fn is_sole_reader(books: &Books, leader: TaskSeq, follower: &Task) -> bool {

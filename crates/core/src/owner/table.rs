@@ -13,9 +13,10 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, starting, unread};
+use super::{copies, ending, failing, hedging, lineage, packs, retries, starting, unread};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
+use crate::policy::Choice;
 use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message, Need,
@@ -187,8 +188,8 @@ impl Owner {
         self.books.tasks.phase(task) == Some(Phase::Ready)
     }
 
-    pub fn place(&mut self, task: TaskSeq, best: NodeId, services: &mut Services) {
-        starting::place(&mut self.books, task, best, services);
+    pub fn place(&mut self, task: TaskSeq, choice: Choice, services: &mut Services) {
+        starting::place(&mut self.books, task, choice, services);
     }
 
     pub fn on_located(&mut self, task: TaskSeq, input: ResultId, answer: Answer, services: &mut Services) {
@@ -396,6 +397,7 @@ impl Owner {
         lineage::expire(books, services.cx.now);
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
+        retries::tick(books, services);
     }
 
     // Looking

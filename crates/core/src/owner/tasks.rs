@@ -11,6 +11,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::results::Results;
+use super::retries::Setbacks;
 use super::seq_map::SeqMap;
 use crate::context::Services;
 use crate::policy::Constraints;
@@ -71,6 +72,7 @@ pub(super) struct Run {
     pub constraints: Option<Arc<Constraints>>,
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
+    pub setbacks: Option<Box<Setbacks>>,
     pub times_no_worker: u32,
     /// The exceptions that were not to be retried. A rebuild tries again all the same.
     pub times_raised: u32,
@@ -93,7 +95,7 @@ pub(super) enum Phase {
     Waiting {
         input: u32,
     },
-    /// For a disk that turned its output away to be worth trying again.
+    /// For a disk that turned its output away to be worth trying again, or for a retry to be refunded.
     Resting,
     /// For room on a node.
     Ready,
@@ -281,6 +283,7 @@ impl Tasks {
             inherited: Rank::default(),
             constraints: None,
             failures: 0,
+            setbacks: None,
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,

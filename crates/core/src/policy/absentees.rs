@@ -1,7 +1,7 @@
 //! The nodes that have lately left, and may only be restarting.
 //!
-//! A restart must not fail a task. So while one that fits it is expected back, workers that die as they start
-//! use up none of its tries. The broken nodes are still tried now and then, since they too may recover.
+//! A restart must not fail a task. So while one that fits it is expected back, failures on excluded nodes use up none
+//! of its tries. Those nodes are still tried now and then, since they too may recover.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -39,10 +39,9 @@ impl Absentees {
         self.left.iter().map(|(_, profile, _)| &**profile)
     }
 
-    /// A task of this job has found no worker, and waits for an absentee. Returns whether that is news.
-    pub fn wait(&mut self, job: JobId, now: Time) -> bool {
+    /// A task has failed on an excluded node, and waits for a better one that is silent or has left.
+    pub fn pause(&mut self, now: Time) {
         self.pause_until = Some(now + PAUSE_BETWEEN_TRIES);
-        self.should_warn(job)
     }
 
     /// A job is told only once that it waits for an absentee.
@@ -50,9 +49,9 @@ impl Absentees {
         self.warned.insert(job)
     }
 
-    /// Whether such a task should be kept from the broken nodes for now.
-    pub fn is_pausing(&self, template: &Template) -> bool {
-        self.pause_until.is_some() && self.can_run(template)
+    /// Whether such tasks should be kept from the excluded nodes for now.
+    pub fn is_pausing(&self) -> bool {
+        self.pause_until.is_some()
     }
 
     pub fn expire(&mut self, now: Time) {

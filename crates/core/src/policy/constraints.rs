@@ -25,20 +25,29 @@ impl Constraints {
 /// What speaks against one node for one task. They compare field by field, so the worst comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
-    pub is_excluded_for_job: bool,
+    fails_the_job: bool,
+    is_failing: bool,
     is_avoided: bool,
-    /// A task that has failed once is not used to find out whether a node has recovered.
+    /// A task that has failed once, or has no retries, is not used to find out whether a node has recovered.
     may_fail_again: bool,
     pub is_hard_to_reach: bool,
 }
 
 impl Drawbacks {
-    pub fn of(seat: &Seat, Request { claim, constraints, .. }: Request) -> Self {
+    pub fn of(Seat { node, health, .. }: &Seat, request: Request) -> Self {
+        let (job, avoid) = (request.claim.job, &request.constraints.avoid);
+        let has_failed = || health.has_failed(job) || request.evidence.is_some_and(|it| it.streak(*node) > 0);
         Self {
-            is_excluded_for_job: seat.health.failed_at(claim.job).is_some(),
-            is_avoided: constraints.avoid.contains(&seat.node),
-            may_fail_again: !constraints.avoid.is_empty() && seat.health.has_failed(claim.job),
-            is_hard_to_reach: seat.health.has(Reason::HardToReach),
+            fails_the_job: health.has(Reason::FailsTasks(job)) || health.has(Reason::NoWorkers(job)),
+            is_failing: health.has(Reason::Failing(job)),
+            is_avoided: avoid.contains(node),
+            may_fail_again: (!avoid.is_empty() && has_failed())
+                || (request.is_only_try && health.doubts(Reason::FailsTasks(job))),
+            is_hard_to_reach: health.has(Reason::HardToReach),
         }
+    }
+
+    pub fn is_excluded_for_job(self) -> bool {
+        self.fails_the_job || self.is_failing
     }
 }

@@ -17,7 +17,7 @@ use super::constraints::{Constraints, Drawbacks};
 use super::health::{Health, Reason, State};
 use super::pools::Pools;
 use super::seat::{Request, Seat, Standing, Totals};
-use crate::{ClaimId, NodeId, Profile, Resources, Time, UNIT};
+use crate::{ClaimId, Exclusion, JobId, NodeId, Profile, Resources, Time, UNIT};
 
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
@@ -25,6 +25,8 @@ pub(super) struct Fleet {
     nodes: BTreeMap<NodeId, Seat>,
     /// Those whose health has any finding.
     with_findings: BTreeSet<NodeId>,
+    /// Those that the drivers have yet to be told of.
+    new_exclusions: Vec<Exclusion>,
     scopes: BTreeMap<ClaimId, Scope>,
     /// The nodes that have left every scope while this node had lanes there.
     leaving: BTreeSet<NodeId>,
@@ -59,6 +61,7 @@ impl Fleet {
             me,
             nodes: BTreeMap::new(),
             with_findings: BTreeSet::new(),
+            new_exclusions: Vec::new(),
             scopes: BTreeMap::new(),
             leaving: BTreeSet::new(),
             pools: Pools::default(),
@@ -222,11 +225,15 @@ impl Fleet {
     // Health
 
     /// The node has run an attempt to its end.
-    pub fn on_returned(&mut self, node: NodeId, is_timed: bool) {
+    pub fn on_returned(&mut self, node: NodeId, job: JobId, is_timed: bool) {
         let Some(seat) = self.nodes.get_mut(&node) else { return };
         seat.has_been_timed |= is_timed;
-        if seat.is_stuck {
+        let (is_stuck, awaits_success) = (seat.is_stuck, seat.health.awaits_success(job));
+        if is_stuck {
             self.update(node, |seat| seat.is_stuck = false);
+        }
+        if awaits_success {
+            self.change_health(node, |health| health.on_success(job));
         }
     }
 
@@ -235,9 +242,18 @@ impl Fleet {
         self.change_health(node, |health| health.observe(reason, now));
     }
 
+    pub fn exclude(&mut self, exclusion: Exclusion, now: Time) {
+        self.new_exclusions.push(exclusion.clone());
+        self.change_health(exclusion.node, |health| health.exclude(exclusion, now));
+    }
+
+    pub fn take_new_exclusions(&mut self) -> Vec<Exclusion> {
+        std::mem::take(&mut self.new_exclusions)
+    }
+
     /// The node has shown that the finding no longer holds, if there is one.
     pub fn clear(&mut self, node: NodeId, reason: Reason) {
-        if self.with_findings.contains(&node) && self.nodes[&node].health.remembers(reason) {
+        if self.has(node, reason) {
             self.change_health(node, |health| health.clear(reason));
         }
     }
@@ -285,7 +301,7 @@ impl Fleet {
         // Excluded nodes are in no ranking.
         let mut last_resorts =
             self.with_findings().filter(|seat| !seat.is_suspect && seat.fits(request) && seat.suits(request));
-        if request.tolerated.is_excluded_for_job {
+        if request.tolerated.is_excluded_for_job() {
             // The one that failed longest ago may have recovered. The others would only use up the task's tries.
             let likeliest = last_resorts.min_by_key(|seat| seat.health.failed_at(request.claim.job));
             return likeliest.filter(|seat| seat.has_room(request)).map(|seat| seat.node);
@@ -318,7 +334,8 @@ impl Fleet {
         }
         let mut least = None::<Drawbacks>;
         self.can_run(request.needs, |seat| {
-            least = least.into_iter().chain(seat.fits(request).then(|| Drawbacks::of(seat, request))).min();
+            let is_candidate = seat.fits(request) && (!seat.is_suspect || seat.health.has(Reason::Suspected));
+            least = least.into_iter().chain(is_candidate.then(|| Drawbacks::of(seat, request))).min();
             least == Some(Drawbacks::default())
         });
         least
@@ -414,6 +431,7 @@ impl Fleet {
 
     /// Whether a node other than this one, in the task's scope, has the CPU free to start it.
     pub fn has_free_cpu_for(&self, request: Request, besides: NodeId) -> bool {
+        let request = Request { tolerated: self.least_drawbacks(request).unwrap_or_default(), ..request };
         let is_free = |(node, seat): (NodeId, &Seat)| {
             node != besides && seat.has_cpu_for(request) && seat.takes(request)
         };
@@ -449,6 +467,14 @@ impl Fleet {
 
     pub fn takes(&self, node: NodeId, request: Request) -> bool {
         self.nodes.get(&node).is_some_and(|seat| seat.takes(request))
+    }
+
+    pub fn len(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn nodes_in_scope(&self, job: JobId) -> usize {
+        self.scopes.iter().filter(|(claim, _)| claim.job == job).map(|(_, scope)| scope.members.len()).sum()
     }
 
     pub fn totals(&self) -> Totals {

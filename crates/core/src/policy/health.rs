@@ -1,18 +1,17 @@
 //! What this node holds against one runner: whether it is healthy, degraded or excluded, why, and until when.
 //!
-//! Every finding expires by the same rule. It is in force for a time that depends on its reason. One that concerns a
-//! job is then remembered for a while, and lasts twice as long each time that it recurs.
+//! Every finding expires by the same rule. It is in force for a time that depends on its reason. If tasks have failed,
+//! the node is then *on probation* until one of the job's succeeds there, and a recurrence may double the time.
 //!
 //! Invariant: no finding keeps a task from the last node that fits it. See [`Drawbacks`](super::constraints::Drawbacks).
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::{JobId, Time};
+use crate::{Exclusion, JobId, Time};
 
 /// A node that is degraded or excluded gets little work with which to show that it has recovered.
 const SLOWNESS_LASTS: Duration = Duration::from_secs(20);
-const NO_WORKERS_LASTS: Duration = Duration::from_secs(30);
-const LONGEST_EXCLUSION: Duration = Duration::from_secs(300);
 const REMEMBERED_FOR: Duration = Duration::from_secs(1200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +25,8 @@ pub(super) enum State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Reason {
+    /// It has only just come under suspicion, so a task that prefers it still waits for it.
+    Suspected,
     /// It has been silent once. That alone is not held against it.
     FellSilent,
     /// Tasks take far longer there than elsewhere.
@@ -34,46 +35,71 @@ pub(super) enum Reason {
     HardToReach,
     /// This job's workers die there as they start.
     NoWorkers(JobId),
+    /// Several of this job's tasks in a row have failed there. It is not yet known whose fault that is, but a node that
+    /// fails fast would otherwise take the job's whole queue.
+    Failing(JobId),
+    /// This job's tasks fail there, and succeed elsewhere.
+    FailsTasks(JobId),
 }
 
 /// It is empty for nearly every node.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Health(Vec<Finding>);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Finding {
     reason: Reason,
     /// When it was last observed.
     observed: Time,
     lasts: Duration,
-    /// Otherwise it is only remembered.
-    is_in_force: bool,
+    stage: Stage,
+    /// What users are told, if anything.
+    exclusion: Option<Box<Exclusion>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    InForce,
+    OnProbation,
+    /// It is remembered only for the back-off.
+    Recovered,
 }
 
 impl Reason {
     /// The job that it concerns, if that job may be the cause. Otherwise it concerns all.
     fn job(self) -> Option<JobId> {
         match self {
-            Self::FellSilent | Self::Slow | Self::HardToReach => None,
-            Self::NoWorkers(job) => Some(job),
+            Self::Suspected | Self::FellSilent | Self::Slow | Self::HardToReach => None,
+            Self::NoWorkers(job) | Self::Failing(job) | Self::FailsTasks(job) => Some(job),
         }
     }
 
     fn state(self) -> State {
         match self {
-            Self::FellSilent => State::Healthy,
+            Self::Suspected | Self::FellSilent => State::Healthy,
             Self::Slow => State::Degraded,
-            Self::HardToReach | Self::NoWorkers(_) => State::Excluded,
+            Self::HardToReach | Self::NoWorkers(_) | Self::Failing(_) | Self::FailsTasks(_) => {
+                State::Excluded
+            }
         }
     }
 
-    fn lasts_at_first(self) -> Duration {
+    /// How long it is in force at first, and at most.
+    fn lasts(self) -> RangeInclusive<Duration> {
+        let seconds = |first, most| Duration::from_secs(first)..=Duration::from_secs(most);
         match self {
+            Self::Suspected => seconds(3, 3),
             // That reaches back beyond an exclusion, during which the node is seldom waited for.
-            Self::FellSilent => 2 * SLOWNESS_LASTS,
-            Self::Slow | Self::HardToReach => SLOWNESS_LASTS,
-            Self::NoWorkers(_) => NO_WORKERS_LASTS,
+            Self::FellSilent => 2 * SLOWNESS_LASTS..=2 * SLOWNESS_LASTS,
+            Self::Slow | Self::HardToReach => SLOWNESS_LASTS..=SLOWNESS_LASTS,
+            Self::Failing(_) => seconds(2, 2),
+            Self::NoWorkers(_) => seconds(30, 30),
+            Self::FailsTasks(_) => seconds(10, 60),
         }
+    }
+
+    fn has_probation(self) -> bool {
+        matches!(self, Self::NoWorkers(_) | Self::FailsTasks(_))
     }
 }
 
@@ -100,9 +126,14 @@ impl Health {
         self.observed(reason).is_some()
     }
 
-    /// Whether the finding is in force, or has expired with no sign that the node has recovered.
-    pub fn remembers(&self, reason: Reason) -> bool {
-        self.0.iter().any(|it| it.reason == reason)
+    /// Whether the finding is in force, or the node is on probation for it.
+    pub fn doubts(&self, reason: Reason) -> bool {
+        self.find(reason).is_some_and(|it| it.stage != Stage::Recovered)
+    }
+
+    /// Whether the job's tasks are known to have failed through the node's fault, and none has succeeded there since.
+    pub fn has_failed(&self, job: JobId) -> bool {
+        self.doubts(Reason::NoWorkers(job)) || self.doubts(Reason::FailsTasks(job))
     }
 
     /// When the job's tasks last failed there, if it is excluded for that.
@@ -110,9 +141,13 @@ impl Health {
         self.in_force().filter(|it| it.reason.job() == Some(job)).map(|it| it.observed).max()
     }
 
-    /// Whether the job's tasks have failed there, and none has succeeded since.
-    pub fn has_failed(&self, job: JobId) -> bool {
-        self.0.iter().any(|it| it.reason.job() == Some(job))
+    /// Each with the time that it has left.
+    pub fn exclusions(&self, now: Time) -> impl Iterator<Item = (&Exclusion, Duration)> {
+        self.0.iter().filter_map(move |it| match it.stage {
+            Stage::InForce => Some((it.exclusion.as_deref()?, it.due().max(now) - now)),
+            Stage::OnProbation => Some((it.exclusion.as_deref()?, Duration::ZERO)),
+            Stage::Recovered => None,
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -120,13 +155,42 @@ impl Health {
     }
 
     pub fn observe(&mut self, reason: Reason, now: Time) {
-        let lasts = match self.0.iter().find(|it| it.reason == reason) {
-            Some(before) if before.is_in_force => before.lasts,
-            Some(before) => LONGEST_EXCLUSION.min(2 * before.lasts),
-            None => reason.lasts_at_first(),
-        };
-        self.clear(reason);
-        self.0.push(Finding { reason, observed: now, lasts, is_in_force: true });
+        let (first, most) = reason.lasts().into_inner();
+        match self.0.iter_mut().find(|it| it.reason == reason) {
+            Some(finding) => {
+                if std::mem::replace(&mut finding.stage, Stage::InForce) != Stage::InForce {
+                    finding.lasts = most.min(2 * finding.lasts);
+                }
+                finding.observed = now;
+            }
+            None => self.0.push(Finding {
+                reason,
+                observed: now,
+                lasts: first,
+                stage: Stage::InForce,
+                exclusion: None,
+            }),
+        }
+    }
+
+    pub fn exclude(&mut self, exclusion: Exclusion, now: Time) {
+        let reason = Reason::FailsTasks(exclusion.job);
+        self.observe(reason, now);
+        let finding = self.0.iter_mut().find(|it| it.reason == reason).expect("it was just observed");
+        finding.exclusion = Some(Box::new(exclusion));
+    }
+
+    /// Whether [`Self::on_success`] would change anything.
+    pub fn awaits_success(&self, job: JobId) -> bool {
+        self.0.iter().any(|it| it.reason.job() == Some(job) && it.stage != Stage::Recovered)
+    }
+
+    /// An exclusion runs its time, since the node may fail only some of the job's functions.
+    pub fn on_success(&mut self, job: JobId) {
+        self.clear(Reason::Failing(job));
+        self.clear(Reason::NoWorkers(job));
+        let is_over = |it: &&mut Finding| it.reason.job() == Some(job) && it.stage == Stage::OnProbation;
+        self.0.iter_mut().filter(is_over).for_each(|it| it.stage = Stage::Recovered);
     }
 
     pub fn clear(&mut self, reason: Reason) {
@@ -140,12 +204,19 @@ impl Health {
 
     pub fn expire(&mut self, now: Time) {
         self.0.retain_mut(|it| {
-            it.due() > now || (std::mem::take(&mut it.is_in_force) && it.reason.job().is_some())
+            if it.due() <= now && it.stage == Stage::InForce && it.reason.has_probation() {
+                it.stage = Stage::OnProbation;
+            }
+            it.due() > now
         });
     }
 
+    fn find(&self, reason: Reason) -> Option<&Finding> {
+        self.0.iter().find(|it| it.reason == reason)
+    }
+
     fn in_force(&self) -> impl Iterator<Item = &Finding> {
-        self.0.iter().filter(|it| it.is_in_force)
+        self.0.iter().filter(|it| it.stage == Stage::InForce)
     }
 
     fn worst(&self, counts: impl Fn(Reason) -> bool) -> State {
@@ -156,6 +227,6 @@ impl Health {
 
 impl Finding {
     fn due(&self) -> Time {
-        self.observed + if self.is_in_force { self.lasts } else { REMEMBERED_FOR }
+        self.observed + if self.stage == Stage::InForce { self.lasts } else { REMEMBERED_FOR }
     }
 }

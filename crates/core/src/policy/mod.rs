@@ -10,6 +10,7 @@
 //! | `ready` | which task goes next |
 //! | `fleet`, `seat` | which node has room for it |
 //! | `health` | which nodes are degraded or excluded |
+//! | `failures` | whether a node or the job is at fault when tasks fail |
 //! | `constraints` | which nodes one task should avoid or prefer |
 //! | `claims` | what this node asks of the allocator, drawing on the next three |
 //! | `pools` | which pool of nodes a task belongs in |
@@ -26,6 +27,7 @@ mod allocator;
 mod claims;
 mod constraints;
 mod demand;
+mod failures;
 mod fleet;
 mod headless;
 mod health;
@@ -44,5 +46,5 @@ pub(crate) use claims::Borrowing;
 pub(crate) use constraints::Constraints;
 pub(crate) use hubs::Hubs;
 pub(crate) use ready::Ticket;
-pub(crate) use scheduler::{Scheduler, WithoutWorkers};
+pub(crate) use scheduler::{Choice, Prospect, Scheduler};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

@@ -12,6 +12,7 @@ use super::absentees::Absentees;
 use super::claims::{Borrowing, Claims};
 use super::constraints::Constraints;
 use super::demand::wants_of;
+use super::failures::{Evidence, Failures};
 use super::fleet::Fleet;
 use super::health::Reason;
 use super::paces::Paces;
@@ -23,8 +24,8 @@ use crate::cluster::Suspicion;
 use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
-    AllocationUpdate, ClaimId, DemandReport, JobId, Load, Map, NodeId, NodePool, Outcome, ProcessId, Profile,
-    Resources, Template, Time, UNIT,
+    AllocationUpdate, ClaimId, DemandReport, Exclusion, JobId, Load, Map, NodeId, NodePool, Outcome,
+    ProcessId, Profile, Resources, Symptom, Template, Time, UNIT,
 };
 
 /// A window holds about this much work for each CPU, beyond what is running.
@@ -40,6 +41,9 @@ const LAST_ROUNDS: usize = 16;
 /// So many of the lanes on a node stand for all of them, since a window can be thousands deep.
 const LANES_SAMPLED: usize = 16;
 
+/// That bounds the size of a heartbeat.
+const EXCLUSIONS_REPORTED: usize = 256;
+
 const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -50,6 +54,7 @@ pub(crate) struct Scheduler {
     /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
     cpu_by_job: Map<JobId, u64>,
     absentees: Absentees,
+    failures: Failures,
     paces: Paces,
     stalls: Stalls,
     recalls: Recalls,
@@ -61,15 +66,20 @@ pub(crate) struct Scheduler {
 /// goes first, and within a job the most urgent task.
 pub(crate) struct Round(BinaryHeap<(Reverse<u64>, Ticket, QueueId)>);
 
-/// What to do about a task for which a node could start no worker.
+/// A node with room for a task, and the constraints under which it was chosen.
+pub(crate) struct Choice {
+    pub node: NodeId,
+    pub constraints: Option<Arc<Constraints>>,
+}
+
+/// The best of the nodes that fit a task, and are not known to fail its job's tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum WithoutWorkers {
-    TryAnotherNode,
-    /// A node that fits it is expected back.
-    Wait {
-        warn_driver: bool,
-    },
-    NoBetterNode,
+pub(crate) enum Prospect {
+    Live,
+    Suspect,
+    /// It has left, and is expected back.
+    Absentee,
+    None,
 }
 
 impl Scheduler {
@@ -80,6 +90,7 @@ impl Scheduler {
             claims: Claims::default(),
             cpu_by_job: Map::default(),
             absentees: Absentees::default(),
+            failures: Failures::default(),
             paces: Paces::default(),
             stalls: Stalls::default(),
             recalls: Recalls::default(),
@@ -121,13 +132,13 @@ impl Scheduler {
     }
 
     /// The next task and a node with room for it, if there are both.
-    pub fn next(&mut self, Round(open): &mut Round) -> Option<(Ticket, NodeId)> {
+    pub fn next(&mut self, Round(open): &mut Round) -> Option<(Ticket, Choice)> {
         loop {
             let (.., id) = open.pop()?;
             let Some(node) = self.ready.get(id).and_then(|queue| self.best(queue)) else { continue };
             let task = self.ready.pop(id)?;
             open.extend(self.ready.get(id).map(|queue| self.turn_of(id, queue)));
-            return Some((task.ticket, node));
+            return Some((task.ticket, Choice { node, constraints: task.constraints }));
         }
     }
 
@@ -142,8 +153,12 @@ impl Scheduler {
         takes_turns: bool,
     ) -> NodeId {
         let claim = self.claim_of(template);
-        let request =
-            Request { constraints, store_bytes: constraints.store_bytes, ..self.request(template, &claim) };
+        let request = Request {
+            constraints,
+            store_bytes: constraints.store_bytes,
+            backlog_16ths: self.backlog_16ths(template),
+            ..unqueued(template, &claim, &self.failures)
+        };
         if takes_turns {
             return self.fleet.take_turn(best, request);
         }
@@ -208,7 +223,6 @@ impl Scheduler {
             // The task will take turns, and this node should be the last to have one.
             Outcome::NoRoom(_) => self.fleet.note_turn(node),
             Outcome::Returned { ran_us: ran_us @ 1.., took_us, .. } => {
-                self.fleet.clear(node, Reason::NoWorkers(turn.job));
                 self.recalls.on_progress(node);
                 self.stalls.on_returned(turn, ran_us.into(), now);
                 let is_busy = |other: &&NodeId| {
@@ -234,7 +248,7 @@ impl Scheduler {
                     Some(false) => self.fleet.clear(node, Reason::Slow),
                     None => {}
                 }
-                self.fleet.on_returned(node, is_slow.is_some());
+                self.fleet.on_returned(node, turn.job, is_slow.is_some());
             }
             _ => {}
         }
@@ -246,6 +260,41 @@ impl Scheduler {
         if has_run {
             self.paces.on_lane(lane.template.id, lane.ran_us, WINDOW_US);
         }
+    }
+
+    /// The flag says whether the same task has failed there before.
+    pub fn on_failed(&mut self, node: NodeId, template: &Template, failure: (Symptom, bool), now: Time) {
+        self.failures.on_failed(node, template, failure, &mut self.fleet, now);
+    }
+
+    /// If not, there is no need to call [`Self::on_succeeded`].
+    pub fn has_seen_failures(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
+    pub fn on_succeeded(
+        &mut self,
+        node: NodeId,
+        template: &Template,
+        failed_on: impl ExactSizeIterator<Item = NodeId>,
+        now: Time,
+    ) {
+        self.failures.on_succeeded(node, template, failed_on, &self.fleet, now);
+    }
+
+    /// Whether the node has been found at fault for the job's failures, and has not recovered.
+    pub fn fails_tasks(&self, node: NodeId, job: JobId) -> bool {
+        self.fleet.seat(node).is_some_and(|seat| seat.health.doubts(Reason::FailsTasks(job)))
+    }
+
+    /// The most of the job's tasks that have failed in a row on any of these nodes, unless they are failing everywhere.
+    pub fn longest_streak<'a>(&self, job: JobId, nodes: impl Iterator<Item = &'a NodeId>) -> u32 {
+        let evidence = self.failures.against_nodes(job);
+        nodes.filter_map(|&node| Some(evidence?.streak(node))).max().unwrap_or(0)
+    }
+
+    pub fn expects_evidence(&self, job: JobId) -> bool {
+        self.failures.against_nodes(job).is_some_and(Evidence::is_open)
     }
 
     pub fn on_owner_gone(&mut self, owner: ProcessId) {
@@ -300,6 +349,7 @@ impl Scheduler {
         // A connection that is reset raises suspicion at once, and is usually made again in a moment.
         let is_silent = suspicion.silence(node, now) >= PING_AFTER;
         self.fleet.update(node, |seat| seat.is_suspect = true);
+        self.fleet.observe(node, Reason::Suspected, now);
         if is_alone && is_silent {
             if self.fleet.has(node, Reason::FellSilent) {
                 self.shun(node, now);
@@ -312,18 +362,32 @@ impl Scheduler {
         self.fleet.update(node, |seat| seat.is_suspect = false);
     }
 
-    pub fn without_workers(&mut self, template: &Template, now: Time) -> WithoutWorkers {
-        if self.has_sound_node_for(template) {
-            WithoutWorkers::TryAnotherNode
-        } else if self.absentees.can_run(template) {
-            WithoutWorkers::Wait { warn_driver: self.absentees.wait(template.job.id, now) }
-        } else {
-            WithoutWorkers::NoBetterNode
+    /// For a task that has failed through a node's fault.
+    pub fn prospect(&mut self, template: &Template, constraints: &Constraints, now: Time) -> Prospect {
+        let prospect = self.prospect_of(template, constraints);
+        if matches!(prospect, Prospect::Suspect | Prospect::Absentee) {
+            self.absentees.pause(now);
         }
+        prospect
     }
 
-    fn has_sound_node_for(&self, template: &Template) -> bool {
-        self.fleet.can_run(&template.needs, |seat| !seat.health.has_failed(template.job.id))
+    pub fn should_warn_of_absentee(&mut self, job: JobId) -> bool {
+        self.absentees.should_warn(job)
+    }
+
+    fn prospect_of(&self, template: &Template, constraints: &Constraints) -> Prospect {
+        let is_sound = |seat: &Seat| {
+            !seat.health.has_failed(template.job.id) && seat.profile.store_bytes >= constraints.store_bytes
+        };
+        if self.fleet.can_run(&template.needs, |seat| is_sound(seat) && !seat.is_suspect) {
+            Prospect::Live
+        } else if self.fleet.can_run(&template.needs, is_sound) {
+            Prospect::Suspect
+        } else if self.absentees.can_run(template) {
+            Prospect::Absentee
+        } else {
+            Prospect::None
+        }
     }
 
     /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
@@ -334,9 +398,23 @@ impl Scheduler {
         profiles.any(|profile| profile.store_bytes >= size && profile.resources.can_run(&template.needs))
     }
 
-    pub fn expire(&mut self, now: Time) {
+    /// Call it on every tick. Returns the exclusions that drivers should be warned of.
+    pub fn review_health(&mut self, outstanding: &Outstanding, now: Time) -> Vec<Exclusion> {
         self.absentees.expire(now);
         self.fleet.expire_findings(now);
+        let sample = outstanding.values().flat_map(|lanes| lanes.iter().take(LANES_SAMPLED));
+        self.failures.review(sample.map(|lane| &*lane.template), &mut self.fleet, now);
+        self.fleet.take_new_exclusions()
+    }
+
+    /// What the head should know. A job that has excluded every node uses them all the same, so it reports none.
+    pub fn exclusions(&self, now: Time) -> Vec<(Exclusion, Duration)> {
+        let has_other = |job| self.fleet.can_run(&Resources::default(), |seat| !seat.health.has_failed(job));
+        let all = self.fleet.with_findings().flat_map(|seat| seat.health.exclusions(now));
+        all.filter(|(it, _)| has_other(it.job))
+            .take(EXCLUSIONS_REPORTED)
+            .map(|(it, left)| (it.clone(), left))
+            .collect()
     }
 
     /// The nodes whose work should now be done again elsewhere: the slow if other CPUs have none, and the shunned in
@@ -509,9 +587,13 @@ impl Scheduler {
     pub fn plan_recalls(&mut self, outstanding: &Outstanding, now: Time) -> RecallPlan {
         // A task that was recalled for a CPU that it cannot use would only lose its place in the queue.
         let can_move = |fleet: &Fleet, node| {
-            outstanding[&node].iter().take(LANES_SAMPLED).any(|Lane { template, .. }| {
+            outstanding[&node].iter().take(LANES_SAMPLED).any(|Lane { template, constraints, .. }| {
                 let claim = claim_of(template, fleet);
-                fleet.has_free_cpu_for(Request::unqueued(&claim, &template.needs), node)
+                let constraints = constraints.as_deref().unwrap_or(Constraints::NONE);
+                fleet.has_free_cpu_for(
+                    Request { constraints, ..unqueued(template, &claim, &self.failures) },
+                    node,
+                )
             })
         };
         self.recalls.plan(outstanding, &mut self.fleet, can_move, now)
@@ -571,7 +653,10 @@ impl Scheduler {
 
     fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
         let task @ ReadyTask { ticket, template, .. } = queue.first();
-        if self.absentees.is_pausing(template) && !self.has_sound_node_for(template) {
+        let is_waiting = || {
+            matches!(self.prospect_of(template, task.constraints()), Prospect::Suspect | Prospect::Absentee)
+        };
+        if self.absentees.is_pausing() && is_waiting() {
             return None;
         }
         // If the larger stores have gone for good, the task must run again to fail with the right error.
@@ -585,10 +670,21 @@ impl Scheduler {
         })
     }
 
-    fn request<'a>(&self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {
+    fn request<'a>(&'a self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {
+        Request { backlog_16ths: self.backlog_16ths(template), ..unqueued(template, claim, &self.failures) }
+    }
+
+    fn backlog_16ths(&self, template: &Template) -> u64 {
         let backlog = self.paces.lane_us(template.id).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
-        let backlog_16ths = backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end());
-        Request { backlog_16ths, ..Request::unqueued(claim, &template.needs) }
+        backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end())
+    }
+}
+
+fn unqueued<'a>(template: &'a Template, claim: &'a ClaimId, failures: &'a Failures) -> Request<'a> {
+    Request {
+        evidence: failures.against_nodes(claim.job),
+        is_only_try: template.max_retries == Some(0),
+        ..Request::unqueued(claim, &template.needs)
     }
 }
 

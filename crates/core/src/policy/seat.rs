@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::allocator::capacity;
 use super::constraints::{Constraints, Drawbacks};
+use super::failures::Evidence;
 use super::health::{Health, Reason, State};
 use crate::{ClaimId, JobId, Load, NodeId, Profile, Resources, UNIT};
 
@@ -56,6 +57,9 @@ pub(super) struct Request<'a> {
     pub claim: &'a ClaimId,
     pub needs: &'a Resources,
     pub constraints: &'a Constraints,
+    /// The job's failures, if they say anything about nodes.
+    pub evidence: Option<&'a Evidence>,
+    pub is_only_try: bool,
     /// The worst that it accepts.
     pub tolerated: Drawbacks,
     /// The smallest store that will do.
@@ -84,6 +88,8 @@ impl<'a> Request<'a> {
             claim,
             needs,
             constraints,
+            evidence: None,
+            is_only_try: false,
             tolerated,
             store_bytes: 0,
             inherits_resources: false,

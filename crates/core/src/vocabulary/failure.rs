@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, NodeId, OwnerId, Resources, ResultId};
+use crate::{Blob, JobId, NodeId, OwnerId, Resources, ResultId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Failure {
@@ -69,19 +69,51 @@ pub struct StoreFull {
     pub largest: Vec<(OwnerId, u64)>,
 }
 
+/// A job avoids a node, because its tasks fail there and succeed elsewhere.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exclusion {
+    pub job: JobId,
+    pub node: NodeId,
+    /// The name of the last task to fail there before it was excluded, and how it did.
+    pub task: String,
+    pub symptom: Symptom,
+}
+
+/// A way for an attempt to fail that may be its node's fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Symptom {
+    /// An exception after which the task is run again.
+    Raised,
+    WorkerDied(Exit),
+    NoWorker(Exit),
+}
+
 /// What a job's driver is to tell its user.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Warning {
     /// This task waits, because no live node fits it.
-    Unplaceable { task: String, needs: Resources },
+    Unplaceable {
+        task: String,
+        needs: Resources,
+    },
     /// None that fits it can start a worker, but one that has left is expected back. The last to try ended so.
-    NoWorkers { task: String, node: NodeId, exit: Exit },
+    NoWorkers {
+        task: String,
+        node: NodeId,
+        exit: Exit,
+    },
     /// A task failed, and nobody read the error while they could.
     UnreadFailure(Arc<Failure>),
     /// So many lines of output, or warnings, were dropped because the driver was too far behind.
-    OutputDropped { lines: u64 },
+    OutputDropped {
+        lines: u64,
+    },
     /// None that fits this task has a store that can take a value of this size, but one that has left is expected back.
-    NoStore { task: String, size: u64 },
+    NoStore {
+        task: String,
+        size: u64,
+    },
+    Excluded(Exclusion),
 }
 
 impl Warning {
@@ -95,6 +127,7 @@ impl Warning {
                 Cause::Raised { summary, .. } => size_of::<Failure>() + summary.len(),
                 _ => size_of::<Failure>(),
             },
+            Self::Excluded(exclusion) => exclusion.task.len(),
             Self::OutputDropped { .. } => 0,
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Advice, DemandReport, Incarnation, JobId, Moment, NodeId, Resources};
+use crate::{Advice, DemandReport, Exclusion, Incarnation, JobId, Moment, NodeId, Resources};
 
 /// An incarnation, and how to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -129,6 +129,8 @@ pub struct Usage {
     pub draining: Option<Remains>,
     /// To and from other nodes. One that lists many results counts once.
     pub messages_total: u64,
+    /// The nodes that it has excluded, each with the time until it is tried again. That is zero while it is on probation.
+    pub exclusions: Vec<(Exclusion, Duration)>,
 }
 
 /// What a draining node has yet to be rid of.

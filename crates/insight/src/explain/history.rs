@@ -66,9 +66,10 @@ fn setback(why: Setback) -> &'static str {
     }
 }
 
-pub(super) fn exit(exit: Exit) -> String {
+pub(crate) fn exit(exit: Exit) -> String {
     match exit {
         Exit::Code(code) => format!("exited with code {code}"),
+        Exit::Signal(4) => "met an illegal instruction (SIGILL)".into(),
         Exit::Signal(signal) => format!("was killed by signal {signal}"),
         Exit::OutOfMemory => "was killed for lack of memory".into(),
         Exit::Unknown => "disappeared".into(),

@@ -22,6 +22,7 @@ use tenure_core::{Condition, ResultId, Sketch};
 
 use self::evidence::Evidence;
 use self::history::Event;
+pub(crate) use self::history::exit;
 use self::holders::{Copy, Holder};
 use self::standing::State;
 use crate::Survey;

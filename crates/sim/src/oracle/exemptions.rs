@@ -97,6 +97,7 @@ exemptions! {
     NodeNotAllocated,
     NodeAvoided,
     NodeFailedToStartWorkers,
+    NodeFailedTasks,
 }
 
 impl Exemption {

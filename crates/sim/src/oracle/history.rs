@@ -81,6 +81,8 @@ pub struct History {
     pub rebuilds: FxHashMap<NodeId, u64>,
     /// When each disk last refused a write.
     pub with_full_disks: FxHashMap<NodeId, Time>,
+    /// How many of each job's tasks have crashed or raised on each node, and when the last did.
+    pub failures: FxHashMap<(JobId, NodeId), (u32, Time)>,
     pub taken_for_silent_drivers: FxHashSet<NodeId>,
     /// Each node, with each other one whose profile it has been told.
     described: FxHashSet<(NodeId, NodeId)>,
@@ -94,6 +96,11 @@ pub struct History {
 }
 
 impl History {
+    pub fn task_failed(&mut self, worker: OwnerId, now: Time) {
+        let (count, last) = self.failures.entry((self.life(worker).job, worker.node)).or_default();
+        (*count, *last) = (*count + 1, now);
+    }
+
     pub fn knows(&self, process: OwnerId) -> bool {
         self.lives.contains_key(&process)
     }

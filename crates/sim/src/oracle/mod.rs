@@ -274,6 +274,7 @@ impl Oracle {
         match ending {
             Ending::Raised { .. } => {
                 self.update(task, |fate| fate.raises += 1);
+                self.history.task_failed(worker, env.now());
                 let told = self.history.life(worker).misled_about.clone();
                 self.call_of(task).expect("it ran").raised_after_being_told.borrow_mut().push(told);
             }
@@ -310,6 +311,9 @@ impl Oracle {
                 fate.deaths += u32::from(is_for_memory || death == Death::Crashed);
                 fate.memory_deaths += u32::from(is_for_memory);
             });
+            if matches!(death, Death::Crashed | Death::OutOfMemory | Death::ByKernel) {
+                self.history.task_failed(process, env.now());
+            }
         }
         env.coverage.count(match death {
             Death::Stillborn => "process: failed to start",

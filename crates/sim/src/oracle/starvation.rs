@@ -27,6 +27,14 @@ const AVOIDED_FOR: Duration = Duration::from_secs(20);
 /// A node on which a job's workers failed to start is tried again after this long.
 const BROKEN_FOR: Duration = Duration::from_secs(30);
 
+/// A node on which so many of a job's tasks have failed may be excluded, and then be on probation.
+const FAILURES_TO_EXCLUDE: u32 = 5;
+const LONGEST_EXCLUSION: Duration = Duration::from_secs(60);
+const PROBATION: Duration = Duration::from_secs(1200);
+
+/// A retry keeps away from a node on which its job's tasks have failed for no longer than this.
+const RETRY_AVOIDS_FOR: Duration = Duration::from_secs(300);
+
 /// An owner numbers from here its own copies of the inputs that it has borrowed.
 const FIRST_STAND_IN: Seq = Seq(1 << 63);
 
@@ -267,7 +275,29 @@ impl Oracle {
             (Exemption::NodeNotAllocated, had_no_head && !is_allocated),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
+            (Exemption::NodeFailedTasks, self.may_be_kept_from(call, idle, env)),
         ])
+    }
+
+    /// Whether the job's tasks have failed on the node often and lately enough for this one to keep away.
+    fn may_be_kept_from(&self, call: &Call, node: NodeId, env: &Env) -> bool {
+        let has_failed = |node, least, within| {
+            let since = env.ago(within + WAIT_LIMIT);
+            self.history
+                .failures
+                .get(&(call.job, node))
+                .is_some_and(|&(count, last)| count >= least && last > since)
+                || self.history.false_starts(call.job, since).any(|it| it == node)
+        };
+        let fate = call.fate.get();
+        let is_retry = fate.deaths + fate.raises > 0
+            || self
+                .history
+                .false_starts(call.job, call.submitted)
+                .any(|it| call.runners.borrow().contains(&it));
+        has_failed(node, FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
+            || (is_retry && has_failed(node, 1, RETRY_AVOIDS_FOR))
+            || (call.task.max_retries == Some(0) && has_failed(node, FAILURES_TO_EXCLUDE, PROBATION))
     }
 
     /// Whether, within the last 5 s, any two of the nodes could not talk, or one counted as dead.

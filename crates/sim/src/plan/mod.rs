@@ -142,6 +142,12 @@ pub enum Fault {
         slot: Slot,
         bytes_per_second: u64,
     },
+    /// Every task that starts on the node fails, as with a broken processor or a stale mount.
+    Sicken {
+        slot: Slot,
+        sickness: Sickness,
+        span: Duration,
+    },
     /// That part of the node takes `factor` times as long over everything.
     Slow {
         slot: Slot,
@@ -149,6 +155,14 @@ pub enum Fault {
         factor: u32,
         span: Duration,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sickness {
+    Crashes,
+    /// Only the tasks that retry exceptions raise one.
+    Raises,
+    NoWorkers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,6 +200,7 @@ impl Fault {
             | Self::Cut { span, .. }
             | Self::FillDisk(_, span)
             | Self::FailDisk(_, span)
+            | Self::Sicken { span, .. }
             | Self::Slow { span, .. } => span,
             Self::CrashWorker(_)
             | Self::DamageDisk(_)

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use tenure_core::{Resources, UNIT};
 
 use super::workload::Workload;
-use super::{Fault, Folder, Manner, NodePlan, Pace, Part, Place, Plan, Slot};
+use super::{Fault, Folder, Manner, NodePlan, Pace, Part, Place, Plan, Sickness, Slot};
 
 /// The named resource that some nodes offer and some tasks need.
 pub(super) const LICENCE: &str = "licence";
@@ -62,7 +62,20 @@ impl Plan {
         if rng.u8(..12) == 0 {
             plan.pace.changed_files = one_of(&mut rng, &[0.03, 0.2, 0.7]);
         }
+        if rng.u8(..8) == 0 {
+            plan.add_sickness(&mut rng, drivers, span);
+        }
         plan
+    }
+
+    fn add_sickness(&mut self, rng: &mut Rng, drivers: usize, span: Duration) {
+        let mut storm = Storm { rng, drivers, nodes: self.nodes.len() };
+        for _ in 0..storm.rng.usize(1..=2) {
+            let slot = storm.rng.usize(drivers..storm.nodes);
+            let sickness = one_of(storm.rng, &[Sickness::Crashes, Sickness::Raises, Sickness::NoWorkers]);
+            self.faults
+                .push((up_to(storm.rng, span / 2), Fault::Sicken { slot, sickness, span: storm.span() }));
+        }
     }
 
     /// Keeps owners busy for longer than reclaiming may take. By chance alone, most jobs end sooner.

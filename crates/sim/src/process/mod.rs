@@ -199,6 +199,14 @@ impl Process {
                 scene.env.coverage.count("driver: warned of a wait for a larger store");
                 Ok(())
             }
+            Reply::Warn(Warning::Excluded(exclusion)) => {
+                let was_sick = scene.env.sick.iter().any(|&(node, ..)| node == exclusion.node);
+                scene.env.coverage.count(match was_sick {
+                    true => "driver: warned of an exclusion, of a sick node",
+                    false => "driver: warned of an exclusion, of a healthy node",
+                });
+                Ok(())
+            }
             Reply::Warn(Warning::UnreadFailure(_)) => {
                 scene.env.coverage.count("driver: warned of an unread failure");
                 Ok(())

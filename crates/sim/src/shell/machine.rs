@@ -17,6 +17,7 @@ use super::store::Store;
 use crate::agenda::{Action, Alarm};
 use crate::env::Env;
 use crate::oracle::Oracle;
+use crate::plan::Sickness;
 use crate::plan::{Manner, NodePlan, Slot};
 use crate::process::{Death, Process, Scene};
 use crate::recording::NodeInput;
@@ -166,7 +167,7 @@ impl Machine {
         oracle.history.born(id, job.id, env.now());
         self.processes.insert(process, Process::new(id, job));
         oracle.history.most_workers = oracle.history.most_workers.max(self.workers().count());
-        let fails = env.chance(env.pace.failed_spawns);
+        let fails = env.chance(env.pace.failed_spawns) || env.is_sick(self.id, Sickness::NoWorkers);
         env.soon(env.pace.spawn, if fails { Action::Die(id, Death::Stillborn) } else { Action::Boot(id) });
         Ok(())
     }

@@ -41,6 +41,8 @@ pub(crate) struct Allocator {
     claims: BTreeMap<ClaimId, Submitters>,
     /// Only those that have a claim.
     pools: BTreeMap<NodePool, Partition>,
+    /// The nodes that each submitter has excluded for a job, if any. One submitter's word holds for the whole job.
+    excluded_by: BTreeMap<NodeId, Vec<(JobId, NodeId)>>,
     /// Whether any input has changed since the last rebalancing.
     is_stale: bool,
     /// Whether some job has said that an earlier head gave it nodes.
@@ -82,6 +84,7 @@ impl Allocator {
     /// The node has died or left, and with it any job whose driver it had.
     pub fn on_gone(&mut self, node: NodeId) {
         self.remove_runner(node);
+        self.set_excluded(node, Vec::new());
         let mut changed = Vec::new();
         for (claim, submitters) in &mut self.claims {
             if claim.job.driver() == node {
@@ -106,6 +109,8 @@ impl Allocator {
     }
 
     pub fn on_heartbeat(&mut self, node: NodeId, usage: &Usage) {
+        let in_force = usage.exclusions.iter().filter(|(_, left)| !left.is_zero());
+        self.set_excluded(node, in_force.map(|(it, _)| (it.job, it.node)).collect());
         if usage.draining.is_some() {
             return self.remove_runner(node);
         }
@@ -176,6 +181,13 @@ impl Allocator {
         self.is_stale = true;
     }
 
+    fn set_excluded(&mut self, submitter: NodeId, excluded: Vec<(JobId, NodeId)>) {
+        self.is_stale |= self.excluded_by.remove(&submitter).unwrap_or_default() != excluded;
+        if !excluded.is_empty() {
+            self.excluded_by.insert(submitter, excluded);
+        }
+    }
+
     fn remove_runner(&mut self, node: NodeId) {
         if self.runners.remove(&node).is_some() {
             self.pools.values_mut().for_each(|partition| partition.remove_node(node));
@@ -186,6 +198,7 @@ impl Allocator {
     fn rebalance(&mut self) {
         self.limit_to_fair_cpu();
         self.pools.retain(|pool, partition| {
+            partition.set_excluded(self.excluded_by.values().flatten().copied().collect());
             partition.rebalance(|node| self.runners[&node].idle_cpu);
             for (job, node) in partition.take_changes() {
                 self.claims_to_update.insert(ClaimId { job, pool: pool.clone() });

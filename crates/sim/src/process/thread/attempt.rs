@@ -25,6 +25,7 @@ pub struct Attempt {
     pub id: TaskId,
     /// How many times the task had started before.
     pub earlier_runs: u32,
+    pub is_new: bool,
     pub loaded_names: bool,
     pub abort: Option<Abort>,
     began: Time,
@@ -40,6 +41,7 @@ impl Attempt {
         Self {
             id,
             earlier_runs,
+            is_new: true,
             loaded_names: false,
             abort: None,
             began,
@@ -48,6 +50,10 @@ impl Attempt {
             outputs: Vec::new(),
             exception: None,
         }
+    }
+
+    pub fn retries_exceptions(&self) -> bool {
+        self.task.retry_exceptions
     }
 
     /// Makes outputs until one needs room in the store, and gives that one's size.

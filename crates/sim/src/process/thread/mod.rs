@@ -18,7 +18,7 @@ use super::{Scene, ThreadId};
 use crate::agenda::Action;
 use crate::env::Env;
 use crate::oracle::{Call, Submission, Value};
-use crate::plan::{Part, Program, Step};
+use crate::plan::{Part, Program, Sickness, Step};
 use crate::violation::Checked;
 
 pub enum Progress {
@@ -174,6 +174,17 @@ impl Thread {
 
     pub fn advance(&mut self, id: ThreadId, client: &mut Client, scene: &mut Scene) -> Checked<Progress> {
         let program = self.program.clone();
+        if let Role::Task(attempt) = &mut self.role
+            && std::mem::take(&mut attempt.is_new)
+        {
+            if scene.env.is_sick(client.id.node, Sickness::Crashes) {
+                scene.env.coverage.count("task: failed on a sick node");
+                return Ok(Progress::Crashed);
+            } else if attempt.retries_exceptions() && scene.env.is_sick(client.id.node, Sickness::Raises) {
+                scene.env.coverage.count("task: failed on a sick node");
+                self.abort(Abort::Raised);
+            }
+        }
         while !self.is_waiting() {
             scene.oracle.progress_at = scene.env.now();
             if matches!(self.role, Role::Main) {

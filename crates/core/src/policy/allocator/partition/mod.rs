@@ -24,6 +24,8 @@ const BESIDE_LONG_TASKS: u64 = UNIT / 16;
 pub(super) struct Partition {
     hosts: Map<NodeId, Host>,
     claims: Map<JobId, Claim>,
+    /// A job is given nothing on a node that it has excluded.
+    excluded: BTreeSet<(JobId, NodeId)>,
     capacity: u64,
     grants_made: u64,
     /// The grants that have changed since [`Self::take_changes`].
@@ -84,6 +86,16 @@ impl Partition {
         if let Some(claim) = self.claims.get_mut(&job) {
             claim.past.extend(nodes.iter().filter(|node| !claim.nodes.contains(node)));
         }
+    }
+
+    pub fn set_excluded(&mut self, excluded: BTreeSet<(JobId, NodeId)>) {
+        for &(job, node) in &excluded {
+            if self.claims.get(&job).is_some_and(|claim| claim.nodes.contains(&node)) {
+                let occupied = self.hosts[&node].grant_of(job).occupied;
+                self.set(node, Grant { job, held: occupied, occupied, expiring: occupied });
+            }
+        }
+        self.excluded = excluded;
     }
 
     pub fn remove_job(&mut self, job: JobId) {
@@ -196,7 +208,11 @@ impl Partition {
         let mut takers = self.takers(step);
         while let Some(Reverse((_, job))) = takers.pop() {
             let Claim { nodes, past, .. } = &self.claims[&job];
-            let with_room = nodes.iter().chain(past).copied().filter(|&node| self.room(node, step) > 0);
+            let with_room = nodes
+                .iter()
+                .chain(past)
+                .copied()
+                .filter(|&node| self.room(node, step) > 0 && !self.excluded.contains(&(job, node)));
             for node in with_room.collect::<Vec<_>>() {
                 if !self.claims[&job].wants_more(step) {
                     break;
@@ -221,7 +237,10 @@ impl Partition {
         while let Some(listed @ (.., node)) = nodes.pop() {
             // Its holders may have given their surplus elsewhere since it was listed.
             if appeal(self, node) == Some(listed) {
-                let Some(Reverse((_, job))) = takers.pop() else { return };
+                if takers.is_empty() {
+                    return;
+                }
+                let Some(job) = self.pop_taker(&mut takers, node) else { continue };
                 let has_taken = self.take(job, node, step);
                 let claim = &self.claims[&job];
                 takers.extend(claim.wants_more(step).then(|| Reverse((claim.fraction_of_target(), job))));
@@ -231,6 +250,17 @@ impl Partition {
             }
             nodes.extend(appeal(self, node));
         }
+    }
+
+    /// The neediest job that has not excluded the node.
+    fn pop_taker(&self, takers: &mut BinaryHeap<Reverse<(u128, JobId)>>, node: NodeId) -> Option<JobId> {
+        let mut passed_over = Vec::new();
+        while takers.peek().is_some_and(|&Reverse((_, job))| self.excluded.contains(&(job, node))) {
+            passed_over.extend(takers.pop());
+        }
+        let taker = takers.pop().map(|Reverse((_, job))| job);
+        takers.extend(passed_over);
+        taker
     }
 
     fn room(&self, node: NodeId, step: Step) -> u64 {

@@ -1,0 +1,180 @@
+//! Keeps a sick node from using up a task's retries.
+//!
+//! A retry avoids the nodes on which its task has failed. A failure on a node that is then excluded is refunded, and a
+//! task that has no retry left waits for that while it may still happen.
+//!
+//! Invariant: a failure is refunded only while a better node is live or expected back, so a task that fails everywhere
+//! fails in the end. With no node excluded, it runs exactly as often as `max_retries` says.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::books::Books;
+use super::tasks::Phase;
+use super::{failing, starting};
+use crate::context::Services;
+use crate::policy::Constraints;
+use crate::{Failure, NodeId, Symptom, TaskSeq, Time};
+
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+
+/// A retry waits this long for room on another node, if its own failure is all that speaks against the first.
+const PATIENCE: Duration = Duration::from_secs(2);
+const LAST_TRY_FACTOR: u32 = 3;
+
+/// A task's error is delayed by no more than this.
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
+
+/// What a run knows of its failures, once it has had one.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Setbacks {
+    /// Each node on which it has failed, with how many retries that has used.
+    by_node: BTreeMap<NodeId, u32>,
+    latest: Time,
+    is_last_try: bool,
+    is_under_review: bool,
+    /// The failure that it will end with, unless it gets a refund.
+    deferred: Option<Arc<Failure>>,
+}
+
+/// Records a failure of the task's current attempt. Returns whether the node was at fault, so that it does not count.
+pub(super) fn on_failed(
+    books: &mut Books,
+    seq: TaskSeq,
+    runner: NodeId,
+    symptom: Symptom,
+    services: &mut Services,
+) -> bool {
+    let (template, now) = (books.tasks.task(seq).template.clone(), services.cx.now);
+    let run = books.tasks.run(seq);
+    let setbacks = run.setbacks.get_or_insert_default();
+    let is_repeat = setbacks.by_node.contains_key(&runner);
+    setbacks.by_node.entry(runner).or_default();
+    setbacks.latest = now;
+    if !std::mem::replace(&mut setbacks.is_under_review, true) {
+        books.retries.push(now + REVIEW_EVERY, seq);
+    }
+    run.constrain().avoid = setbacks.by_node.keys().copied().collect();
+    services.placement.policy.on_failed(runner, &template, (symptom, is_repeat), now);
+
+    let may_retry = run.is_rebuild || template.max_retries != Some(0);
+    let is_at_fault = matches!(symptom, Symptom::NoWorker(_))
+        || (may_retry && services.placement.policy.fails_tasks(runner, template.job.id));
+    refund(books, seq, services);
+    let constraints = books.tasks.run(seq).constrain();
+    is_at_fault
+        && services.placement.can_do_better(&template, constraints, Some((runner, symptom)), &mut services.cx)
+}
+
+/// The failure has used one of the task's retries, and this many are left.
+pub(super) fn on_counted(books: &mut Books, seq: TaskSeq, runner: NodeId, left: u32) {
+    if let Some(setbacks) = &mut books.tasks.run(seq).setbacks {
+        *setbacks.by_node.entry(runner).or_default() += 1;
+        setbacks.is_last_try = left == 1;
+    }
+}
+
+pub(super) fn on_returned(books: &Books, seq: TaskSeq, runner: NodeId, services: &mut Services) {
+    let policy = &mut services.placement.policy;
+    if policy.has_seen_failures()
+        && let Some(task) = books.tasks.get(seq)
+        && let Some(run) = &task.run
+    {
+        let failed_on = run.setbacks.as_ref().map(|it| it.by_node.keys()).unwrap_or_default();
+        policy.on_succeeded(runner, &task.template, failed_on.copied(), services.cx.now);
+    }
+}
+
+/// The task has no retry left. Returns the failure if that is final, and otherwise keeps it for now.
+pub(super) fn defer(
+    books: &mut Books,
+    seq: TaskSeq,
+    failure: Arc<Failure>,
+    services: &Services,
+) -> Option<Arc<Failure>> {
+    if !may_get_refund(books, seq, services) {
+        return Some(failure);
+    }
+    let run = books.tasks.run(seq);
+    run.phase = Phase::Resting;
+    run.setbacks.as_mut().expect("it has failed").deferred = Some(failure);
+    None
+}
+
+pub(super) fn tick(books: &mut Books, services: &mut Services) {
+    while let Some(seq) = books.retries.pop_due(services.cx.now) {
+        if review(books, seq, services) {
+            books.retries.push(services.cx.now + REVIEW_EVERY, seq);
+        }
+    }
+}
+
+/// Returns whether the task should be looked at again.
+fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
+    let Some(task) = books.tasks.get(seq) else { return false };
+    let Some(setbacks) = task.run.as_ref().and_then(|run| run.setbacks.as_ref()) else { return false };
+    if let Some(failure) = setbacks.deferred.clone().filter(|_| task.phase() == Some(Phase::Resting)) {
+        if refund(books, seq, services) {
+            starting::restart(books, seq);
+        } else if !may_get_refund(books, seq, services) {
+            failing::fail(books, seq, failure, services);
+        }
+        return true;
+    }
+    let streak = services.placement.policy.longest_streak(task.template.job.id, setbacks.by_node.keys());
+    let factor = if setbacks.is_last_try { LAST_TRY_FACTOR } else { 1 };
+    let is_patient = services.cx.now - setbacks.latest < patience(streak).saturating_mul(factor);
+    if !is_patient {
+        stop_avoiding(books, seq, services);
+    }
+    is_patient
+}
+
+/// The other nodes may be busy for hours. But the more tasks have failed in a row on a node, the likelier the next will.
+fn patience(streak: u32) -> Duration {
+    PATIENCE.saturating_mul(streak.max(1).saturating_pow(2))
+}
+
+fn stop_avoiding(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let run = books.tasks.run(seq);
+    run.setbacks.as_mut().expect("it has failed").is_under_review = false;
+    run.constrain().avoid.clear();
+    run.constraints.take_if(|left| **left == *Constraints::NONE);
+    match run.phase {
+        Phase::Ready => starting::restart(books, seq),
+        Phase::Placed(node, attempt) => services.placement.constrain(node, attempt, run.constraints.clone()),
+        _ => {}
+    }
+}
+
+/// Gives back the retries that were used on nodes which are now known to be at fault. Returns whether there were any.
+fn refund(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
+    let task = books.tasks.task(seq);
+    let (template, run) = (&task.template, task.run.as_mut().expect("it has a run"));
+    let setbacks = run.setbacks.as_mut().expect("it has failed");
+    let Services { placement, cx, .. } = services;
+    let is_due = |(node, used): &(&NodeId, &mut u32)| {
+        **used > 0 && placement.policy.fails_tasks(**node, template.job.id)
+    };
+    let due: Vec<_> = setbacks.by_node.iter_mut().filter(is_due).map(|(_, used)| used).collect();
+    let constraints = run.constraints.as_deref().unwrap_or(Constraints::NONE);
+    if due.is_empty() || !placement.can_do_better(template, constraints, None, cx) {
+        return false;
+    }
+    run.failures -= due.into_iter().map(std::mem::take).sum::<u32>();
+    setbacks.deferred = None;
+    true
+}
+
+/// Whether other tasks are failing too on a node where this one has, and their retries may yet show that to be at fault.
+fn may_get_refund(books: &Books, seq: TaskSeq, services: &Services) -> bool {
+    let task = books.tasks.get(seq).expect("it has a run");
+    let run = task.run.as_ref().expect("it has a run");
+    let (policy, job) = (&services.placement.policy, task.template.job.id);
+    run.setbacks.as_ref().filter(|_| run.failures > 1).is_some_and(|setbacks| {
+        let streak = policy.longest_streak(job, setbacks.by_node.keys());
+        let waited = services.cx.now - setbacks.latest;
+        streak > 1 && policy.expects_evidence(job) && waited < patience(streak).min(LONGEST_DEFERRAL)
+    })
+}

@@ -1,0 +1,159 @@
+//! Nodes that fail every task, and jobs whose failures are no node's fault.
+
+use std::time::Duration;
+
+use tenure_sim::Report;
+use tenure_sim::plan::{Fault, Manner, Pick, Sickness, Step, Task};
+
+use crate::script::*;
+
+const SICKNESSES: [Sickness; 3] = [Sickness::Crashes, Sickness::Raises, Sickness::NoWorkers];
+const EXCLUDED: &str = "driver: warned of an exclusion";
+const WRONGLY_EXCLUDED: &str = "driver: warned of an exclusion, of a healthy node";
+
+fn task(steps: impl Into<Vec<Step>>, max_retries: u32, size: u64) -> Task {
+    let task = Task::new(steps.into(), vec![value(size, &[])]);
+    Task { max_retries: Some(max_retries), retry_exceptions: true, ..task }
+}
+
+fn many(task: Task, count: usize) -> Vec<Step> {
+    vec![submit(task, &[], &[]); count]
+}
+
+fn get_all(places: std::ops::Range<usize>) -> Vec<Step> {
+    vec![Step::Get(places.map(Pick::At).collect())]
+}
+
+/// The tasks begin after a second, and are all read.
+fn job(nodes: usize, tasks: Vec<Step>) -> Script {
+    let count = tasks.len();
+    Script::new(nodes, [vec![sleep(1.0)], tasks, get_all(0..count)].concat())
+}
+
+fn sicken(slot: usize, sickness: Sickness, seconds: u64) -> Fault {
+    Fault::Sicken { slot, sickness, span: Duration::from_secs(seconds) }
+}
+
+#[track_caller]
+fn nothing_failed(report: &Report) {
+    saw(report, "error", 0..=0);
+    saw(report, WRONGLY_EXCLUDED, 0..=0);
+}
+
+#[test]
+fn one_sick_node_in_three_is_excluded_and_fails_no_task() {
+    for (sickness, slot) in SICKNESSES.into_iter().flat_map(|it| [1, 2, 3].map(|slot| (it, slot))) {
+        job(3, many(task([sleep(0.05)], 1, SMALL), 200)).at(0.5, sicken(slot, sickness, 30)).check(
+            |report| {
+                nothing_failed(report);
+                saw(report, EXCLUDED, 1..=1);
+                saw(report, "task: failed on a sick node", ..30);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_task_that_fails_on_two_sick_nodes_is_refunded() {
+    for sickness in [Sickness::Crashes, Sickness::Raises] {
+        let script = job(6, many(task([sleep(0.3)], 1, SMALL), 100));
+        (5..=6).fold(script, |script, slot| script.at(0.5, sicken(slot, sickness, 30))).check(nothing_failed);
+    }
+}
+
+#[test]
+fn a_task_that_crashes_once_by_itself_keeps_the_retry_for_that() {
+    let tasks = many(task([sleep(0.1)], 1, SMALL), 200);
+    let script = job(3, tasks).at(0.5, sicken(1, Sickness::Crashes, 30));
+    script.at(3.0, Fault::CrashWorker(2)).check(nothing_failed);
+}
+
+#[test]
+fn a_job_whose_only_node_is_sick_moves_to_another() {
+    for (sickness, slot) in SICKNESSES.into_iter().flat_map(|it| [1, 2, 3].map(|slot| (it, slot))) {
+        let call = |place| [submit(task([sleep(0.005)], 1, SMALL), &[], &[]), get(place)];
+        let steps = [sleep(1.0)].into_iter().chain((0..100).flat_map(call));
+        Script::new(3, steps.collect::<Vec<_>>()).at(0.5, sicken(slot, sickness, 30)).check(|report| {
+            nothing_failed(report);
+            saw(report, "task: failed on a sick node", ..10);
+        });
+    }
+}
+
+#[test]
+fn chains_and_nested_tasks_get_past_a_sick_node() {
+    let step = task([sleep(0.02)], 1, SMALL);
+    let links = (0..190).map(|place| submit(step.clone(), &[place], &[]));
+    let chains = many(step.clone(), 10).into_iter().chain(links).collect();
+    let nested = many(task([many(step, 10), get_all(0..10)].concat(), 1, SMALL), 12);
+    for (tasks, sickness) in [chains, nested].iter().flat_map(|it: &Vec<_>| SICKNESSES.map(|how| (it, how))) {
+        job(3, tasks.clone()).at(0.5, sicken(3, sickness, 30)).check(nothing_failed);
+    }
+}
+
+#[test]
+fn results_are_rebuilt_beside_a_sick_node() {
+    for sickness in SICKNESSES {
+        let tasks = many(task([sleep(0.2)], 0, LARGE), 24);
+        let steps = [tasks, vec![sleep(8.0)], get_all(0..24)].concat();
+        let script = Script::new(3, steps).at(6.0, sicken(3, sickness, 30));
+        script.at(6.0, crash(1, Manner::Plain)).at(6.0, crash(2, Manner::Plain)).check(nothing_failed);
+    }
+}
+
+#[test]
+fn an_excluded_node_is_tried_again_ever_less_often_and_used_once_it_recovers() {
+    let script = job(3, many(task([sleep(1.0)], 1, SMALL), 600)).at(0.5, sicken(3, Sickness::Crashes, 60));
+    script.check(|report| {
+        nothing_failed(report);
+        saw(report, "task: failed on a sick node", ..26);
+        // On two nodes it would take 150 s.
+        assert!(report.took.as_secs() < 135, "{:?}", report.took);
+    });
+}
+
+#[test]
+fn a_task_with_no_retries_is_not_used_to_try_a_node_again() {
+    let (first, second) = (many(task([sleep(0.1)], 1, SMALL), 60), many(task([sleep(0.1)], 0, SMALL), 60));
+    let steps = [vec![sleep(1.0)], first, vec![sleep(15.0)], second, get_all(0..120)].concat();
+    Script::new(3, steps).at(0.5, sicken(3, Sickness::Crashes, 30)).check(nothing_failed);
+}
+
+#[test]
+fn a_restart_of_the_only_healthy_node_fails_no_task() {
+    let script = job(2, many(task([sleep(0.1)], 1, SMALL), 100)).at(0.5, sicken(2, Sickness::Crashes, 60));
+    let restart_after = Duration::from_secs(12);
+    script.at(3.0, Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after }).check(nothing_failed);
+}
+
+#[test]
+fn a_bug_that_fails_everywhere_excludes_nobody_and_uses_exactly_its_retries() {
+    for (nodes, count) in [(1, 10), (3, 1), (3, 60), (20, 6), (20, 60)] {
+        let bugs = many(task([Step::Crash { runs: u32::MAX }], 3, SMALL), count);
+        job(nodes, [bugs, many(task([sleep(0.1)], 3, SMALL), 20)].concat()).check(|report| {
+            saw(report, "process: crashed", 4 * count as u64..=4 * count as u64);
+            saw(report, EXCLUDED, 0..=0);
+        });
+    }
+}
+
+#[test]
+fn tasks_that_crash_once_wherever_they_are_exclude_nobody() {
+    let (flaky, sound) =
+        (task([Step::Crash { runs: 1 }, sleep(0.05)], 1, SMALL), task([sleep(0.05)], 1, SMALL));
+    let one_in_four = vec![[many(flaky.clone(), 1), many(sound.clone(), 3)].concat(); 40].concat();
+    let the_first_few = [many(flaky.clone(), 12), many(sound, 200)].concat();
+    for tasks in [many(flaky, 100), one_in_four, the_first_few] {
+        for nodes in [2, 4, 12] {
+            job(nodes, tasks.clone()).check(nothing_failed);
+        }
+    }
+}
+
+#[test]
+fn a_retry_goes_back_to_its_node_when_the_others_stay_busy() {
+    let long = many(task_on(2, [sleep(60.0)], value(SMALL, &[])), 2);
+    let flaky = many(task([Step::Crash { runs: 1 }], 3, SMALL), 1);
+    let steps = [long, vec![sleep(3.0)], flaky, vec![get(2)]].concat();
+    Script::new(2, steps).check(|report| assert!(report.took.as_secs() < 10, "{:?}", report.took));
+}
