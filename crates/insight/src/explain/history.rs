@@ -72,6 +72,9 @@ pub(crate) fn exit(exit: Exit) -> String {
         Exit::Signal(4) => "met an illegal instruction (SIGILL)".into(),
         Exit::Signal(signal) => format!("was killed by signal {signal}"),
         Exit::OutOfMemory => "was killed for lack of memory".into(),
+        Exit::TimedOut { limit_ms } => {
+            format!("was killed at the time limit of {}", words::span(f64::from(limit_ms) / 1e3))
+        }
         Exit::Unknown => "disappeared".into(),
     }
 }

@@ -20,5 +20,6 @@ mod quiet;
 mod script;
 mod seeds;
 mod sick;
+mod time_limits;
 mod trees;
 mod verdicts;
