@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use tenure_core::Platform;
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_link::Credentials;
 use tenure_node::{NodeOptions, RunningNode, Stopped};
@@ -41,7 +42,12 @@ pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Resu
     Ok(())
 }
 
-pub(crate) fn node(arguments: arguments::Node, credentials: Credentials, interpreter: PathBuf) -> Result<()> {
+pub(crate) fn node(
+    arguments: arguments::Node,
+    credentials: Credentials,
+    interpreter: PathBuf,
+    platform: Platform,
+) -> Result<()> {
     let mut signals = prepare(&credentials)?;
     let node = tenure_node::start(NodeOptions {
         host: arguments.host,
@@ -50,6 +56,7 @@ pub(crate) fn node(arguments: arguments::Node, credentials: Credentials, interpr
         cpus: arguments.cpus,
         resources: arguments.resources.unwrap_or_default(),
         store_bytes: arguments.store_memory,
+        platform,
         ..NodeOptions::new(arguments.address, credentials, interpreter)
     })?;
     info!(node = %node.id(), address = %node.address(), "the node is listening");

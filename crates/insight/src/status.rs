@@ -32,6 +32,7 @@ pub struct NodeStatus {
     pub hostname: String,
     pub pid: u32,
     pub has_driver: bool,
+    pub platform: String,
     pub cpus: Amount,
     pub cpus_in_use: Amount,
     /// Everything but CPUs, by name.
@@ -78,6 +79,7 @@ impl NodeStatus {
             hostname: profile.hostname.clone(),
             pid: profile.pid,
             has_driver: profile.has_driver,
+            platform: profile.platform.0.clone(),
             cpus: Amount(profile.resources.cpu),
             cpus_in_use: Amount(usage.resources_in_use.cpu),
             resources: named(&profile.resources),

@@ -226,6 +226,7 @@ impl Scenario {
             program: String::new(),
             started: Moment::default(),
             has_driver,
+            platform: Default::default(),
             resources,
             store_bytes: 1 << 20,
         }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, thread};
 
-use tenure_core::{AMOUNT_LIMIT, CPU_LIMIT, DISK_BASE, Profile, Resources, UNIT, to_units};
+use tenure_core::{AMOUNT_LIMIT, CPU_LIMIT, DISK_BASE, Platform, Profile, Resources, UNIT, to_units};
 use tenure_link::{Credentials, Heads};
 
 use crate::memory::Memory;
@@ -21,6 +21,8 @@ pub struct NodeOptions {
     pub credentials: Credentials,
     /// The Python that runs the workers.
     pub interpreter: PathBuf,
+    /// That of the workers.
+    pub platform: Platform,
     /// By default loopback if the head is on loopback, and otherwise the interface that reaches it.
     pub host: Option<IpAddr>,
     /// 0 is any free port.
@@ -48,6 +50,7 @@ impl NodeOptions {
             heads,
             credentials,
             interpreter,
+            platform: Platform::default(),
             host: None,
             port: 0,
             dir: None,
@@ -74,6 +77,7 @@ impl NodeOptions {
             has_driver: self.driver.is_some(),
             resources: self.offer(memory_bytes.saturating_sub(store_bytes))?,
             store_bytes,
+            platform: self.platform.clone(),
         })
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tenure_core::{Job, JobId, OwnerId, ProcessId, Reply, to_units};
+use tenure_core::{Job, JobId, OwnerId, Platform, ProcessId, Reply, to_units};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_insight::Cluster;
 use tenure_link::{Credentials, Heads, PythonVersion, Secret};
@@ -73,6 +73,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         resources: options.resources.into_iter().collect(),
         store_bytes: options.store_bytes,
         program: crate::text::short_name(&program(py)),
+        platform: if cpus == Some(0.0) { Platform::default() } else { platform(py)? },
         head_patience: Some(HEAD_PATIENCE),
         driver: Some(Box::new(Postman { mailbox: Arc::clone(&mailbox), offers: Arc::clone(&offers) })),
         ..NodeOptions::new(heads.clone(), credentials.clone(), interpreter(py)?)
@@ -152,6 +153,10 @@ fn program(py: Python<'_>) -> String {
 
 pub fn interpreter(py: Python<'_>) -> PyResult<PathBuf> {
     py.import("sys")?.getattr("executable")?.extract()
+}
+
+pub fn platform(py: Python<'_>) -> PyResult<Platform> {
+    py.import("tenure._platform")?.call_method0("describe")?.extract().map(Platform)
 }
 
 pub fn python_version(py: Python<'_>) -> PyResult<PythonVersion> {

@@ -65,5 +65,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
 fn run_command(py: Python<'_>, argv: Vec<OsString>) -> PyResult<i32> {
     tenure_store::reserve_standard_streams();
     let (interpreter, version) = (driver::interpreter(py)?, driver::python_version(py)?);
-    Ok(py.detach(|| tenure_cli::run(argv, interpreter, version)))
+    let platform = driver::platform(py)?;
+    Ok(py.detach(|| tenure_cli::run(argv, interpreter, version, platform)))
 }

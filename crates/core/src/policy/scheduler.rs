@@ -611,6 +611,7 @@ mod tests {
                 program: String::new(),
                 started: Default::default(),
                 has_driver: false,
+                platform: Default::default(),
                 store_bytes: 1 << 20,
             };
             scheduler.on_joined(NodeId(2), &Arc::new(profile), false);

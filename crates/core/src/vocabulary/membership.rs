@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Advice, DemandReport, Incarnation, JobId, Moment, NodeId, Resources};
+use crate::{Advice, DemandReport, Incarnation, JobId, Moment, NodeId, Platform, Resources};
 
 /// An incarnation, and how to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,6 +26,7 @@ pub struct Profile {
     pub has_driver: bool,
     pub resources: Resources,
     pub store_bytes: u64,
+    pub platform: Platform,
 }
 
 /// One line of the roster: the latest that is known of a node.

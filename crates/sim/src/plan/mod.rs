@@ -9,8 +9,8 @@ mod workload;
 use std::time::Duration;
 
 pub use program::*;
-use tenure_core::Resources;
 use tenure_core::timing::REMEMBRANCE;
+use tenure_core::{Platform, Resources};
 
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -48,7 +48,21 @@ pub struct NodePlan {
     /// The limit lasts until the faults are over.
     pub disk_bytes: u64,
     pub recipe_budget_bytes: u64,
+    pub platform: PlatformKind,
     pub driver: Option<Program>,
+}
+
+/// A kind of platform. Tasks' values depend on its `cpu`, and not on its `library`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PlatformKind {
+    pub cpu: u8,
+    pub library: u8,
+}
+
+impl PlatformKind {
+    pub(crate) fn describe(self) -> Platform {
+        Platform(format!("cpu={} library={}", self.cpu, self.library))
+    }
 }
 
 /// How long things usually take, and how often they go wrong in passing.

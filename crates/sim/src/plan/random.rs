@@ -9,7 +9,7 @@ use fastrand::Rng;
 use tenure_core::{Resources, UNIT};
 
 use super::workload::Workload;
-use super::{Fault, Folder, Manner, NodePlan, Pace, Part, Place, Plan, Slot};
+use super::{Fault, Folder, Manner, NodePlan, Pace, Part, Place, Plan, PlatformKind, Slot};
 
 /// The named resource that some nodes offer and some tasks need.
 pub(super) const LICENCE: &str = "licence";
@@ -61,6 +61,11 @@ impl Plan {
         }
         if rng.u8(..12) == 0 {
             plan.pace.changed_files = one_of(&mut rng, &[0.03, 0.2, 0.7]);
+        }
+        if rng.u8(..8) == 0 {
+            for node in &mut plan.nodes {
+                node.platform = PlatformKind { cpu: rng.u8(..2), library: rng.u8(..2) };
+            }
         }
         plan
     }
@@ -199,6 +204,7 @@ fn node(rng: &mut Rng, has_driver: bool) -> NodePlan {
         disk_bytes: if rng.u8(..20) == 0 { one_of(rng, &[0, 2 << 20]) } else { u64::MAX },
         // The smallest has lineage cut at every step, and the largest never.
         recipe_budget_bytes: one_of(rng, &[1 << 8, 1 << 12, 1 << 16, 1 << 40, 1 << 40]),
+        platform: PlatformKind::default(),
         driver: None,
     }
 }

@@ -67,6 +67,7 @@ impl Machine {
             has_driver: plan.driver.is_some(),
             resources: plan.resources.clone(),
             store_bytes: plan.store_bytes,
+            platform: plan.platform.describe(),
         };
         let recipe_budget_bytes = plan.recipe_budget_bytes;
         let clock_offset = Duration::from_secs(env.rng.u64(..3) * 50_000);

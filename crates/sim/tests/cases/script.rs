@@ -82,6 +82,7 @@ fn node(resources: Resources, driver: Option<Vec<Step>>) -> NodePlan {
         store_bytes: 1 << 30,
         disk_bytes: u64::MAX,
         recipe_budget_bytes: 1 << 40,
+        platform: Default::default(),
         driver,
     }
 }

@@ -37,6 +37,7 @@ impl Machine {
             program,
             started,
             has_driver: false,
+            platform: Default::default(),
             resources,
             store_bytes: 1 << 20,
         };

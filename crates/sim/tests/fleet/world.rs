@@ -120,6 +120,7 @@ impl<P: Program> World<P> {
             program: String::new(),
             started: Moment::default(),
             has_driver,
+            platform: Default::default(),
             resources,
             store_bytes: 64 << 30,
         };

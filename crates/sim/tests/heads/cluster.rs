@@ -57,6 +57,7 @@ impl Cluster {
             program: String::new(),
             started: Moment::default(),
             has_driver: false,
+            platform: Default::default(),
             resources,
             store_bytes: 1 << 20,
         };

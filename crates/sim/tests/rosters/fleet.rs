@@ -193,6 +193,7 @@ impl Machine {
             program: String::new(),
             started: Moment::default(),
             has_driver: false,
+            platform: Default::default(),
             resources: Resources::cpus(8),
             store_bytes: 1 << 30,
         };
