@@ -79,6 +79,10 @@ pub const DISK_OUTAGE_LIMIT: Duration = millis(300_000);
 /// it fits fails because the other nodes cannot start workers.
 pub const EXPECTED_BACK_FOR: Duration = millis(300_000);
 
+/// A value that only one kind of platform can rebuild is awaited this long after the last node of that kind has gone,
+/// since it may only be restarting. With the verdict before it, a reader has its error within 30 s.
+pub const PLATFORM_GRACE: Duration = millis(15_000);
+
 /// A task whose owner has died is interrupted, and its worker killed if it is still running after this.
 pub const ORPHAN_GRACE: Duration = millis(2_000);
 

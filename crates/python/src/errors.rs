@@ -46,6 +46,14 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
              Make it deterministic (seed its random numbers, and let no time or address affect its value \
              or the order of its dicts and rows), or give it verify=False to accept either."
         )),
+        Cause::UnlikePlatform { made_on, ran_on } => NondeterministicTaskError::new_err(format!(
+            "{subject} was run again on node {node} to replace a lost value, and returned a different one. \
+             That node is another kind of platform than the one that made the value: {}. Other processors \
+             and library versions may round differently, and no node of the first kind that fits the task \
+             is left. Start one and read the result again, make the nodes alike (NPY_DISABLE_CPU_FEATURES \
+             can hide newer features), or give the task verify=False to accept either value.",
+            made_on.differences(ran_on)
+        )),
         Cause::Corrupt => ObjectLostError::new_err(format!(
             "{subject} is lost: its only copy, on node {node}, is damaged, and no task can rebuild it. \
              Check that node's disk, and create the value again."

@@ -210,6 +210,7 @@ impl<'plan> World<'plan> {
         let plan = &self.plan.nodes[slot];
         let machine = self.machines.start(slot, plan, &mut self.env);
         self.oracle.history.store_bytes.insert(machine.id, plan.store_bytes);
+        self.oracle.history.plans.insert(machine.id, plan.clone());
         if plan.driver.is_some() {
             let job = Job { id: JobId::of_driver(machine.id), weight: UNIT, setup: Blob::default() };
             self.oracle.history.born(driver_of(machine.id), job.id, self.env.now());

@@ -4,19 +4,15 @@
 //! value may have been seen, no other replaces it. Outputs that could not be rebuilt from this owner's results alone
 //! go through `securing` first, and an attempt that has no outputs goes to `failing`.
 
-use std::sync::Arc;
-
 use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{exceptions, failing, hedging, lineage, securing, starting};
+use super::{exceptions, failing, hedging, lineage, securing, starting, verifying};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
-use crate::{
-    AttemptId, Body, Cause, Failure, Message, NodeId, Outcome, Output, Progress, Reach, Seq, Stop, TaskSeq,
-};
+use crate::{AttemptId, Body, Message, NodeId, Outcome, Output, Progress, Reach, Seq, Stop, TaskSeq};
 
 pub(super) enum RunEnd {
     Succeeded,
@@ -43,7 +39,8 @@ pub(super) fn on_ended(
             let is_unwanted = ended.is_void
                 || matches!(phase, None | Some(Phase::Securing { .. }))
                 || (!is_current
-                    && hedging::is_better_made_elsewhere(books, seq, runner, outputs, ran_us, services));
+                    && hedging::is_better_made_elsewhere(books, seq, runner, outputs, ran_us, services))
+                || verifying::try_another_platform(books, seq, runner, outputs, services);
             if is_unwanted {
                 discard(books, runner, ended, &outcome, &mut services.cx);
             } else {
@@ -134,7 +131,11 @@ fn accept(
         let result = seq.output(index);
         if is_news(books, seq, result, runner, output, services) {
             books.results.set(result, value(output, runner), &mut services.cx);
-            books.results.entry(result).stage = Stage::Securing(output.digest);
+            let before =
+                std::mem::replace(&mut books.results.entry(result).stage, Stage::Securing(output.digest));
+            if before != Stage::Finished(Some(output.digest)) {
+                books.tasks.task(seq).made_on = services.placement.policy.platforms().of(runner);
+            }
             books.results.hold(result);
             pending += if must_keep { securing::secure(books, ended, result, output, services) } else { 0 };
         } else if let Body::Stored { checksum, .. } = output.body {
@@ -193,16 +194,12 @@ fn is_news(
     {
         return false;
     }
-    // Of several outputs, one may have been seen and then forgotten. The rest must agree with it.
     let template = &books.tasks.get(task).expect("it has a run").template;
-    let is_fixed = template.verify && (entry.is_seen || template.returns > 1);
-    if !is_fixed || !matches!(entry.stage, Stage::Finished(Some(digest)) if digest != output.digest) {
+    if !verifying::contradicts(entry, output, template, &services.cx) {
         return true;
     }
-    let task = Some(template.name.clone());
-    let cause = Cause::Nondeterministic { opaque_type: output.opaque_type.clone() };
-    let failure = Failure { result: books.results.owner.result(result), task, node: runner, cause };
-    failing::fail_rebuild(books, result, &Arc::new(failure), services);
+    let failure = verifying::failure(books, task, result, runner, output, services);
+    failing::fail_rebuild(books, result, &failure, services);
     false
 }
 

@@ -17,6 +17,7 @@
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
+//! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 //! | `estates` | what outlasts a dead owner |
@@ -46,6 +47,7 @@ mod table;
 mod tasks;
 mod timers;
 mod unread;
+mod verifying;
 mod views;
 mod waiters;
 

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::books::Books;
 use super::entry::{Entry, Stage, Stored, Value};
 use crate::context::Services;
+use crate::policy::PlatformId;
 use crate::store::Taker;
 use crate::{Blob, Call, Checksum, CopyId, Digest, Effect, Map, ResultId, Seq, TaskSeq, Template};
 
@@ -52,6 +53,7 @@ struct History {
 struct Recipe {
     call: Call,
     depth: u16,
+    made_on: Option<PlatformId>,
     result: Seq,
     digest: Option<Digest>,
     is_seen: bool,
@@ -141,8 +143,8 @@ fn trace(Books { results, tasks, .. }: &Books, task: TaskSeq) -> Option<(History
         {
             frontier.remove(&handle);
             named.extend(ancestor.handles());
-            let (call, depth) = (ancestor.call(seq), ancestor.depth);
-            recipes.push(Recipe { call, depth, result: handle.seq, digest, is_seen: entry.is_seen });
+            let (call, depth, made_on) = (ancestor.call(seq), ancestor.depth, ancestor.made_on);
+            recipes.push(Recipe { call, depth, made_on, result: handle.seq, digest, is_seen: entry.is_seen });
         }
     }
     Some((History { inputs, carried, recipes }, frontier.into_keys().collect()))
@@ -174,7 +176,7 @@ pub(super) fn on_read(books: &mut Books, copy: CopyId, bytes: Option<Blob>, serv
 }
 
 fn unpack(Books { results, tasks, .. }: &mut Books, pack: &Pack, history: History) {
-    for Recipe { call, depth, result, digest, is_seen } in history.recipes.into_iter().rev() {
+    for Recipe { call, depth, made_on, result, digest, is_seen } in history.recipes.into_iter().rev() {
         // It may have been packed so lately that it has not gone yet.
         if results.get(result).is_some() {
             continue;
@@ -182,6 +184,7 @@ fn unpack(Books { results, tasks, .. }: &mut Books, pack: &Pack, history: Histor
         let template = pack.templates.iter().find(|each| each.id == call.template).expect("it was packed");
         let (task, entry) = (call.seq, Entry::new(Some(call.seq.index_of(result)), call.site));
         tasks.insert(call, template.clone(), depth, results);
+        tasks.task(task).made_on = made_on;
         (1..template.returns).for_each(|_| tasks.lose_dependent(task, results));
         results.insert(result, Entry { stage: Stage::Finished(digest), is_seen, ..entry });
         results.release(result);

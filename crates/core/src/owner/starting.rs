@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::books::Books;
 use super::entry::{Entry, Value};
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{failing, packs};
+use super::{failing, packs, verifying};
 use crate::context::Services;
 use crate::locator::Asker;
 use crate::policy::{Constraints, Ticket};
@@ -72,6 +72,7 @@ pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
 
 pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services) {
     books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
+    verifying::prefer_own_platform(books, task, services);
     books.tally.rebuilt += 1;
     books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
     services.cx.note_task(books.results.owner.task(task), Happening::Rebuilding);
@@ -221,7 +222,7 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
     };
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
-        && task.constraints().is_none()
+        && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);

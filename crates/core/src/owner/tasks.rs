@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::results::Results;
 use super::seq_map::SeqMap;
 use crate::context::Services;
-use crate::policy::Constraints;
+use crate::policy::{Constraints, PlatformId};
 use crate::timing::SLACK;
 use crate::{
     Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, TaskSeq, Template, Time,
@@ -52,6 +52,8 @@ pub(super) struct Task {
     /// The results that depend on it.
     dependents: u32,
     pub depth: u16,
+    /// The kind of platform that made its results' values.
+    pub made_on: Option<PlatformId>,
     /// How far ahead of its own number it stands in line.
     head_start: u32,
     pub site: SiteId,
@@ -205,6 +207,7 @@ impl Tasks {
                 covers: 0,
                 dependents,
                 depth,
+                made_on: None,
                 head_start,
                 site: call.site,
                 run: None,

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::health::Reason;
+use super::platforms::PlatformId;
 use super::seat::{Request, Seat};
 use crate::NodeId;
 
@@ -16,29 +17,44 @@ pub(crate) struct Constraints {
     pub store_bytes: u64,
     /// The nodes on which it has failed.
     pub avoid: BTreeSet<NodeId>,
+    /// The kind of platform that made the value which it is to rebuild.
+    pub platform: Option<PlatformId>,
+    /// The other kinds on which it has given a different value.
+    pub ruled_out: BTreeSet<PlatformId>,
 }
 
 impl Constraints {
-    pub const NONE: &Self = &Self { store_bytes: 0, avoid: BTreeSet::new() };
+    pub const NONE: &Self =
+        &Self { store_bytes: 0, avoid: BTreeSet::new(), platform: None, ruled_out: BTreeSet::new() };
+
+    pub(super) fn rules_out(&self, seat: &Seat) -> bool {
+        seat.platform.is_some_and(|kind| self.ruled_out.contains(&kind))
+    }
 }
 
 /// What speaks against one node for one task. They compare field by field, so the worst comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
+    is_ruled_out: bool,
     pub is_excluded_for_job: bool,
     is_avoided: bool,
     /// A task that has failed once is not used to find out whether a node has recovered.
     may_fail_again: bool,
     pub is_hard_to_reach: bool,
+    /// Most values are the same on any platform, so a suspect is not waited for until others have been tried.
+    is_unlike: bool,
 }
 
 impl Drawbacks {
     pub fn of(seat: &Seat, Request { claim, constraints, .. }: Request) -> Self {
         Self {
+            is_ruled_out: constraints.rules_out(seat),
             is_excluded_for_job: seat.health.failed_at(claim.job).is_some(),
             is_avoided: constraints.avoid.contains(&seat.node),
             may_fail_again: !constraints.avoid.is_empty() && seat.health.has_failed(claim.job),
             is_hard_to_reach: seat.health.has(Reason::HardToReach),
+            is_unlike: constraints.platform.is_some()
+                && (seat.platform != constraints.platform || seat.is_suspect),
         }
     }
 }

@@ -19,6 +19,7 @@
 //! | `paces` | how long tasks take, and which nodes are slow |
 //! | `stalls` | which nodes are so slow that nothing of theirs ends |
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
+//! | `platforms` | which nodes are of the kind that made a value |
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
@@ -31,6 +32,7 @@ mod headless;
 mod health;
 mod hubs;
 mod paces;
+mod platforms;
 mod pools;
 mod ready;
 mod recalls;
@@ -43,6 +45,7 @@ pub(crate) use allocator::Allocator;
 pub(crate) use claims::Borrowing;
 pub(crate) use constraints::Constraints;
 pub(crate) use hubs::Hubs;
+pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;
 pub(crate) use scheduler::{Scheduler, WithoutWorkers};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

@@ -15,6 +15,7 @@ use super::demand::wants_of;
 use super::fleet::Fleet;
 use super::health::Reason;
 use super::paces::Paces;
+use super::platforms::Platforms;
 use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::seat::{Request, Seat};
@@ -50,6 +51,7 @@ pub(crate) struct Scheduler {
     /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
     cpu_by_job: Map<JobId, u64>,
     absentees: Absentees,
+    platforms: Platforms,
     paces: Paces,
     stalls: Stalls,
     recalls: Recalls,
@@ -80,6 +82,7 @@ impl Scheduler {
             claims: Claims::default(),
             cpu_by_job: Map::default(),
             absentees: Absentees::default(),
+            platforms: Platforms::default(),
             paces: Paces::default(),
             stalls: Stalls::default(),
             recalls: Recalls::default(),
@@ -165,6 +168,14 @@ impl Scheduler {
         let request = self.request(template, &claim);
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
         !template.spread && waiting > 2 * self.fleet.allocated_cpus() && self.fleet.takes(node, doubled)
+    }
+
+    /// Whether no node could meet the task's constraints better than this one.
+    pub fn is_ideal(&self, node: NodeId, template: &Template, constraints: &Constraints) -> bool {
+        let claim = self.claim_of(template);
+        let request =
+            Request { constraints, store_bytes: constraints.store_bytes, ..self.request(template, &claim) };
+        self.fleet.seat(node).is_some_and(|seat| seat.fits(request) && seat.suits(request))
     }
 
     // Attempts
@@ -256,6 +267,7 @@ impl Scheduler {
 
     pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, is_suspect: bool) {
         self.fleet.add(node, profile, is_suspect);
+        self.fleet.update(node, |seat| seat.platform = self.platforms.add(node, profile));
         self.ready.unpark(&profile.resources);
     }
 
@@ -265,6 +277,7 @@ impl Scheduler {
 
     pub fn on_lost(&mut self, node: NodeId, lanes: &Lanes, now: Time) {
         self.fleet.remove(node);
+        self.platforms.remove(node, now);
         self.paces.forget(node);
         self.recalls.forget(node);
         lanes.iter().for_each(|lane| self.uncount(node, lane, now));
@@ -336,6 +349,7 @@ impl Scheduler {
 
     pub fn expire(&mut self, now: Time) {
         self.absentees.expire(now);
+        self.platforms.expire(now);
         self.fleet.expire_findings(now);
     }
 
@@ -417,6 +431,32 @@ impl Scheduler {
         }
         let fleet = &self.fleet;
         outstanding.keys().copied().filter(move |&node| is_roll_call || !fleet.is_contended(node))
+    }
+
+    // Platforms
+
+    pub fn platforms(&self) -> &Platforms {
+        &self.platforms
+    }
+
+    /// Whether a node that fits the task, and is live or may be restarting, is of a kind that it has not ruled out.
+    pub fn has_platform_left(&self, template: &Template, constraints: &Constraints) -> bool {
+        self.has_live_platform(template, constraints) || self.awaits_platform(template, constraints)
+    }
+
+    fn has_live_platform(&self, template: &Template, constraints: &Constraints) -> bool {
+        self.fleet.can_run(&template.needs, |seat| {
+            !constraints.rules_out(seat) && seat.profile.store_bytes >= constraints.store_bytes
+        })
+    }
+
+    /// Whether every live kind has been ruled out, and a node of the task's own may be restarting.
+    fn awaits_platform(&self, template: &Template, constraints: &Constraints) -> bool {
+        let fits =
+            |it: &Profile| it.resources.can_run(&template.needs) && it.store_bytes >= constraints.store_bytes;
+        !constraints.ruled_out.is_empty()
+            && !self.has_live_platform(template, constraints)
+            && constraints.platform.is_some_and(|kind| self.platforms.expected(kind).any(fits))
     }
 
     // Allocation
@@ -572,6 +612,9 @@ impl Scheduler {
     fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
         let task @ ReadyTask { ticket, template, .. } = queue.first();
         if self.absentees.is_pausing(template) && !self.has_sound_node_for(template) {
+            return None;
+        }
+        if self.awaits_platform(template, task.constraints()) {
             return None;
         }
         // If the larger stores have gone for good, the task must run again to fail with the right error.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::allocator::capacity;
 use super::constraints::{Constraints, Drawbacks};
 use super::health::{Health, Reason, State};
+use super::platforms::PlatformId;
 use crate::{ClaimId, JobId, Load, NodeId, Profile, Resources, UNIT};
 
 /// Windows that differ by less than about a sixteenth count as equally full.
@@ -17,6 +18,7 @@ const FILL_BITS: u32 = 5;
 pub(super) struct Seat {
     pub node: NodeId,
     pub profile: Arc<Profile>,
+    pub platform: Option<PlatformId>,
     /// What this node's lanes there need.
     mine: Resources,
     /// How many of those need no CPU.
@@ -97,6 +99,7 @@ impl Seat {
         Self {
             node,
             profile,
+            platform: None,
             mine: Resources::default(),
             cpuless_lanes: 0,
             load: Load::default(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, NodeId, OwnerId, Resources, ResultId};
+use crate::{Blob, NodeId, OwnerId, Platform, Resources, ResultId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Failure {
@@ -31,6 +31,11 @@ pub enum Cause {
     /// A rebuild's digest differed. If the value has this type in it, the two may have been equal even so.
     Nondeterministic {
         opaque_type: Option<Box<str>>,
+    },
+    /// A rebuild's digest differed on each kind of platform that was left, and last on `ran_on`.
+    UnlikePlatform {
+        made_on: Platform,
+        ran_on: Platform,
     },
     /// A value with no recipe failed its checksum, and there is no other copy.
     Corrupt,

@@ -119,6 +119,12 @@ fn failed(evidence: &Evidence, Failure { result, task, node, cause }: &Failure) 
         Cause::Nondeterministic { opaque_type: Some(name) } => {
             format!("ran again on {node}, and could not be verified because its value contains a {name}")
         }
+        Cause::UnlikePlatform { made_on, ran_on } => {
+            format!(
+                "gave a different value when it ran again on {node}, where {}",
+                made_on.differences(ran_on)
+            )
+        }
         Cause::Corrupt => format!("was damaged on {node}, and nothing can rebuild it; check that disk"),
         Cause::WorkerDied { times, exit } => {
             let remedy = if *exit == Exit::OutOfMemory { "; say what it needs with memory=" } else { "" };

@@ -104,7 +104,13 @@ impl Oracle {
             Cause::NoWorker(_) => {
                 grant(Exemption::NoWorkerStarts, call.is_some_and(|call| self.may_have_had_no_worker(call)))
             }
-            Cause::Nondeterministic { .. } => call.is_some_and(|call| self.has_differed(call)),
+            Cause::Nondeterministic { .. } => {
+                call.is_some_and(|call| self.has_differed_on_one_platform(call))
+            }
+            Cause::UnlikePlatform { ref made_on, ref ran_on } => grant(
+                Exemption::PlatformGone,
+                call.is_some_and(|call| self.has_lost_its_platform(call, made_on, ran_on, env)),
+            ),
             Cause::Corrupt => grant(Exemption::OnlyCopyDamaged, self.has_rotted_with(origin, origin.owner)),
             Cause::StoreFull(ref full) => {
                 let since = call.map_or(Time::default(), |call| call.submitted);
@@ -328,6 +334,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::OwnerLost => "error: owner lost",
         Cause::Freed => "error: freed",
         Cause::Nondeterministic { .. } => "error: nondeterministic",
+        Cause::UnlikePlatform { .. } => "error: unlike platform",
         Cause::Corrupt => "error: corrupt",
         Cause::WorkerDied { exit: Exit::OutOfMemory, .. } => "error: worker died for memory",
         Cause::WorkerDied { .. } => "error: worker died",

@@ -28,6 +28,7 @@ exemptions! {
     OnlyCopyDamaged,
     RecipesDamaged,
     RebuildKeepsFailing,
+    PlatformGone,
     NoWorkerStarts,
     DiskFull,
     ValueTooLarge,
@@ -95,6 +96,7 @@ exemptions! {
     NodeHasLessThanOneCpu,
     NodeAtWorkerLimit,
     NodeNotAllocated,
+    NodeOfAnotherPlatform,
     NodeAvoided,
     NodeFailedToStartWorkers,
 }

@@ -8,6 +8,7 @@ use tenure_core::{Incarnation, JobId, Member, NodeId, OwnerId, ResultId, TaskId,
 
 use super::Exemption;
 use crate::env::Env;
+use crate::plan::NodePlan;
 use crate::shell::Machines;
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
@@ -82,11 +83,12 @@ pub struct History {
     /// When each disk last refused a write.
     pub with_full_disks: FxHashMap<NodeId, Time>,
     pub taken_for_silent_drivers: FxHashSet<NodeId>,
-    /// Each node, with each other one whose profile it has been told.
-    described: FxHashSet<(NodeId, NodeId)>,
+    /// Each node, with each other one whose profile it has been told, and when that first was.
+    described: FxHashMap<(NodeId, NodeId), Time>,
     /// When each node was first told of each other one.
     introduced: FxHashMap<(NodeId, NodeId), Time>,
     pub store_bytes: FxHashMap<NodeId, u64>,
+    pub plans: FxHashMap<NodeId, NodePlan>,
     pub most_workers: usize,
     pub last_driver_step: Time,
     /// When the drivers came to the end of their programs.
@@ -216,6 +218,19 @@ impl History {
         self.declared.iter().filter(|(incarnation, _)| incarnation.node == node).map(|(_, &at)| at).max()
     }
 
+    pub fn first_declared_at(&self, node: NodeId) -> Option<Time> {
+        self.declared.iter().filter(|(incarnation, _)| incarnation.node == node).map(|(_, &at)| at).min()
+    }
+
+    pub fn plan_of(&self, node: NodeId) -> &NodePlan {
+        &self.plans[&node]
+    }
+
+    /// Whether another node had been told this one's profile by then.
+    pub fn was_described(&self, node: NodeId, to: NodeId, by: Time) -> bool {
+        self.described.get(&(to, node)).is_some_and(|&at| at < by)
+    }
+
     pub fn has_joined(&self, node: NodeId) -> bool {
         self.admitted.contains_key(&node)
     }
@@ -230,8 +245,10 @@ impl History {
         for Member { peer, profile, verdict } in lines {
             let pair = (node, peer.incarnation.node);
             self.introduced.entry(pair).or_insert(now);
-            self.described.extend(profile.is_some().then_some(pair));
-            if *verdict == Some(Verdict::Silent) && !self.described.contains(&pair) {
+            if profile.is_some() {
+                self.described.entry(pair).or_insert(now);
+            }
+            if *verdict == Some(Verdict::Silent) && !self.described.contains_key(&pair) {
                 self.taken_for_silent_drivers.insert(pair.1);
             }
         }

@@ -13,6 +13,7 @@ mod holds;
 mod inherited;
 mod kills;
 mod packs;
+mod platforms;
 mod rebuilds;
 mod reclaim;
 mod starvation;

@@ -162,7 +162,7 @@ impl Oracle {
                 .any(|(&node, &bytes)| bytes >= largest && is_expected_back(node))
     }
 
-    fn largest_value(&self, call: &Call) -> u64 {
+    pub(super) fn largest_value(&self, call: &Call) -> u64 {
         let inputs = self.input_values(call).map(|value| value.size);
         inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0)
     }
@@ -265,6 +265,7 @@ impl Oracle {
             (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, had_no_head && !is_allocated),
+            (Exemption::NodeOfAnotherPlatform, self.prefers_another_platform(call, idle)),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
         ])

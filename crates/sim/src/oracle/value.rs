@@ -8,13 +8,15 @@ use std::rc::Rc;
 
 use fastrand::Rng;
 use rustc_hash::FxBuildHasher;
-use tenure_core::{Blob, Checksum, Digest, ResultId};
+use tenure_core::{Blob, Checksum, Digest, NodeId, ResultId};
 
-use crate::plan::Nature;
+use crate::plan::{Nature, PlatformKind};
 
 #[derive(Debug)]
 pub struct Value {
     pub result: ResultId,
+    /// Where it was made.
+    pub node: NodeId,
     pub digest: Digest,
     pub checksum: Checksum,
     pub size: u64,
@@ -29,17 +31,18 @@ impl Value {
         inner: Vec<ResultId>,
         inputs: Vec<Rc<Value>>,
         nature: Nature,
+        (node, PlatformKind { cpu, .. }): (NodeId, PlatformKind),
         rng: &mut Rng,
     ) -> Self {
         let (meaning, pickling) = match nature {
-            Nature::Deterministic => (0, 0),
-            Nature::UnstableBytes => (0, rng.u64(..4)),
+            Nature::Deterministic => (cpu.into(), 0),
+            Nature::UnstableBytes => (cpu.into(), rng.u64(..4)),
             Nature::Random => (rng.u64(..), 0),
         };
         let mix = |sum, input: &Rc<Value>| FxBuildHasher.hash_one((sum, input.digest));
         let digest = Digest(inputs.iter().fold(FxBuildHasher.hash_one((result, meaning)), mix));
         let checksum = Checksum(FxBuildHasher.hash_one((digest, &inner, pickling)));
-        Self { result, digest, checksum, size: size + pickling, inner, inputs }
+        Self { result, node, digest, checksum, size: size + pickling, inner, inputs }
     }
 
     pub fn blob(&self) -> Blob {

@@ -10,7 +10,8 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request, TaskId, Warning};
+use crate::plan::PlatformKind;
+use tenure_core::{Event, Exit, Job, NodeId, OwnerId, Reply, Request, TaskId, Warning};
 
 use self::client::Client;
 pub use self::client::args;
@@ -29,6 +30,13 @@ pub struct Scene<'a> {
     pub env: &'a mut Env,
     pub oracle: &'a mut Oracle,
     pub store: &'a mut Store,
+}
+
+impl Scene<'_> {
+    /// The process's node, and its kind of platform.
+    pub fn place(&self) -> (NodeId, PlatformKind) {
+        (self.store.node, self.oracle.history.plan_of(self.store.node).platform)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

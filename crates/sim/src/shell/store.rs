@@ -35,7 +35,7 @@ struct Region {
 }
 
 pub struct Store {
-    node: NodeId,
+    pub node: NodeId,
     regions: BTreeMap<u64, Region>,
     /// The next read of the disk returns wrong bytes.
     pub will_misread: bool,

@@ -57,8 +57,15 @@ impl Attempt {
         {
             let result = self.id.output(self.outputs.len());
             let (inner, inputs) = (row.results(&contents.inner), self.inputs.clone());
-            let value =
-                Value::new(result, contents.size, inner, inputs, self.task.nature, &mut scene.env.rng);
+            let value = Value::new(
+                result,
+                contents.size,
+                inner,
+                inputs,
+                self.task.nature,
+                scene.place(),
+                &mut scene.env.rng,
+            );
             let size = value.size;
             self.outputs.push((scene.oracle.made(value), None));
             if size > CARRIED_BYTES {
@@ -94,8 +101,15 @@ impl Attempt {
     fn make_exception(&mut self, row: &Row, scene: &mut Scene) {
         let Some(contents) = self.task.outputs.first().filter(|_| scene.env.rng.bool()) else { return };
         let (size, inner) = (contents.size.min(CARRIED_BYTES), row.results(&contents.inner));
-        let value =
-            Value::new(self.id.exception(), size, inner, Vec::new(), Nature::Random, &mut scene.env.rng);
+        let value = Value::new(
+            self.id.exception(),
+            size,
+            inner,
+            Vec::new(),
+            Nature::Random,
+            scene.place(),
+            &mut scene.env.rng,
+        );
         self.exception = Some(scene.oracle.made(value));
     }
 

@@ -45,8 +45,15 @@ pub enum Question {
 impl Thread {
     pub(super) fn begin_put(&mut self, contents: &Contents, client: &mut Client, scene: &mut Scene) {
         let (result, inner) = (client.name(1), self.row.results(&contents.inner));
-        let value =
-            Value::new(result, contents.size, inner, Vec::new(), Nature::Deterministic, &mut scene.env.rng);
+        let value = Value::new(
+            result,
+            contents.size,
+            inner,
+            Vec::new(),
+            Nature::Deterministic,
+            scene.place(),
+            &mut scene.env.rng,
+        );
         let value = scene.oracle.made(value);
         if value.size < INLINE_BYTES {
             self.put(&value, None, client, scene);
