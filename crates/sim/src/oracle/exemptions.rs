@@ -73,6 +73,7 @@ exemptions! {
     KilledForMemory,
     FilesChanged,
     ForcedCancel,
+    TimeLimit,
     OrphanedTask,
     DriverGone,
     NodeDeclaredDead,

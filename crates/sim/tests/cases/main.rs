@@ -20,5 +20,6 @@ mod platforms;
 mod quiet;
 mod script;
 mod seeds;
+mod time_limits;
 mod trees;
 mod verdicts;
