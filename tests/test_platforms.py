@@ -1,7 +1,7 @@
 """Rebuilds on a fleet of unlike processors.
 
-An "older" node hides every optional feature from NumPy. Whether that changes `np.exp` depends on this machine, so
-a value also carries the features that its NumPy had. It then differs between the two kinds on any processor.
+An "older" node hides every optional feature from NumPy. Whether that changes `np.exp` depends on this
+machine, so a value also carries the features that its NumPy had. It then differs on any processor.
 """
 
 import os
