@@ -13,8 +13,8 @@ use super::{ending, exceptions, retries, securing, starting, unread};
 use crate::context::Services;
 use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
-    CARRIED_BYTES, Cancellation, Cause, Failure, FilesChanged, Happening, Message, NodeId, Outcome, ResultId,
-    Seq, Stop, StoreFull, Symptom, TaskSeq, Time,
+    CARRIED_BYTES, Cancellation, Cause, Exit, Failure, FilesChanged, Happening, Message, NodeId, Outcome,
+    ResultId, Seq, Stop, StoreFull, Symptom, TaskSeq, Time,
 };
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
@@ -53,7 +53,11 @@ pub(super) fn on_setback(
         return None;
     }
     // An exception that is in the runner's store, or has handles inside, is let go unless the task fails at once.
-    let can_defer = !matches!(outcome, Outcome::Raised { exception: Some(_), .. });
+    // And a time limit is a promise to end the task on time.
+    let can_defer = !matches!(
+        outcome,
+        Outcome::Raised { exception: Some(_), .. } | Outcome::WorkerDied(Exit::TimedOut { .. })
+    );
     let template = &books.tasks.task(seq).template;
     if let Outcome::NoRoom(StoreFull { size, capacity, .. }) = outcome
         && size > capacity

@@ -15,7 +15,7 @@ use super::tasks::Phase;
 use super::{failing, starting};
 use crate::context::Services;
 use crate::policy::Constraints;
-use crate::{Failure, NodeId, Symptom, TaskSeq, Time};
+use crate::{Exit, Failure, NodeId, Symptom, TaskSeq, Time};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
@@ -56,7 +56,12 @@ pub(super) fn on_failed(
         books.retries.push(now + REVIEW_EVERY, seq);
     }
     run.constrain().avoid = setbacks.by_node.keys().copied().collect();
-    services.placement.policy.on_failed(runner, &template, (symptom, is_repeat), now);
+    // While the fleet is overloaded, slowness is no evidence against a node.
+    if !(matches!(symptom, Symptom::WorkerDied(Exit::TimedOut { .. }))
+        && services.cx.suspicion.is_fleet_overloaded(now))
+    {
+        services.placement.policy.on_failed(runner, &template, (symptom, is_repeat), now);
+    }
 
     let may_retry = run.is_rebuild || template.max_retries != Some(0);
     let is_at_fault = matches!(symptom, Symptom::NoWorker(_))

@@ -16,6 +16,7 @@ use super::failures::{Evidence, Failures};
 use super::fleet::Fleet;
 use super::health::Reason;
 use super::paces::Paces;
+use super::platforms::Platforms;
 use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::seat::{Request, Seat};
@@ -55,6 +56,7 @@ pub(crate) struct Scheduler {
     cpu_by_job: Map<JobId, u64>,
     absentees: Absentees,
     failures: Failures,
+    platforms: Platforms,
     paces: Paces,
     stalls: Stalls,
     recalls: Recalls,
@@ -91,6 +93,7 @@ impl Scheduler {
             cpu_by_job: Map::default(),
             absentees: Absentees::default(),
             failures: Failures::default(),
+            platforms: Platforms::default(),
             paces: Paces::default(),
             stalls: Stalls::default(),
             recalls: Recalls::default(),
@@ -180,6 +183,14 @@ impl Scheduler {
         let request = self.request(template, &claim);
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
         !template.spread && waiting > 2 * self.fleet.allocated_cpus() && self.fleet.takes(node, doubled)
+    }
+
+    /// Whether no node could meet the task's constraints better than this one.
+    pub fn is_ideal(&self, node: NodeId, template: &Template, constraints: &Constraints) -> bool {
+        let claim = self.claim_of(template);
+        let request =
+            Request { constraints, store_bytes: constraints.store_bytes, ..self.request(template, &claim) };
+        self.fleet.seat(node).is_some_and(|seat| seat.fits(request) && seat.suits(request))
     }
 
     // Attempts
@@ -305,6 +316,7 @@ impl Scheduler {
 
     pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, is_suspect: bool) {
         self.fleet.add(node, profile, is_suspect);
+        self.fleet.update(node, |seat| seat.platform = self.platforms.add(node, profile));
         self.ready.unpark(&profile.resources);
     }
 
@@ -314,6 +326,7 @@ impl Scheduler {
 
     pub fn on_lost(&mut self, node: NodeId, lanes: &Lanes, now: Time) {
         self.fleet.remove(node);
+        self.platforms.remove(node, now);
         self.paces.forget(node);
         self.recalls.forget(node);
         lanes.iter().for_each(|lane| self.uncount(node, lane, now));
@@ -377,7 +390,9 @@ impl Scheduler {
 
     fn prospect_of(&self, template: &Template, constraints: &Constraints) -> Prospect {
         let is_sound = |seat: &Seat| {
-            !seat.health.has_failed(template.job.id) && seat.profile.store_bytes >= constraints.store_bytes
+            !seat.health.has_failed(template.job.id)
+                && seat.profile.store_bytes >= constraints.store_bytes
+                && !constraints.rules_out(seat)
         };
         if self.fleet.can_run(&template.needs, |seat| is_sound(seat) && !seat.is_suspect) {
             Prospect::Live
@@ -401,6 +416,7 @@ impl Scheduler {
     /// Call it on every tick. Returns the exclusions that drivers should be warned of.
     pub fn review_health(&mut self, outstanding: &Outstanding, now: Time) -> Vec<Exclusion> {
         self.absentees.expire(now);
+        self.platforms.expire(now);
         self.fleet.expire_findings(now);
         let sample = outstanding.values().flat_map(|lanes| lanes.iter().take(LANES_SAMPLED));
         self.failures.review(sample.map(|lane| &*lane.template), &mut self.fleet, now);
@@ -495,6 +511,32 @@ impl Scheduler {
         }
         let fleet = &self.fleet;
         outstanding.keys().copied().filter(move |&node| is_roll_call || !fleet.is_contended(node))
+    }
+
+    // Platforms
+
+    pub fn platforms(&self) -> &Platforms {
+        &self.platforms
+    }
+
+    /// Whether a node that fits the task, and is live or may be restarting, is of a kind that it has not ruled out.
+    pub fn has_platform_left(&self, template: &Template, constraints: &Constraints) -> bool {
+        self.has_live_platform(template, constraints) || self.awaits_platform(template, constraints)
+    }
+
+    fn has_live_platform(&self, template: &Template, constraints: &Constraints) -> bool {
+        self.fleet.can_run(&template.needs, |seat| {
+            !constraints.rules_out(seat) && seat.profile.store_bytes >= constraints.store_bytes
+        })
+    }
+
+    /// Whether every live kind has been ruled out, and a node of the task's own may be restarting.
+    fn awaits_platform(&self, template: &Template, constraints: &Constraints) -> bool {
+        let fits =
+            |it: &Profile| it.resources.can_run(&template.needs) && it.store_bytes >= constraints.store_bytes;
+        !constraints.ruled_out.is_empty()
+            && !self.has_live_platform(template, constraints)
+            && constraints.platform.is_some_and(|kind| self.platforms.expected(kind).any(fits))
     }
 
     // Allocation
@@ -659,6 +701,9 @@ impl Scheduler {
         if self.absentees.is_pausing() && is_waiting() {
             return None;
         }
+        if self.awaits_platform(template, task.constraints()) {
+            return None;
+        }
         // If the larger stores have gone for good, the task must run again to fail with the right error.
         let constraints @ &Constraints { store_bytes, .. } = task.constraints();
         let has_store = store_bytes > 0 && self.has_store_for(template, store_bytes);
@@ -711,6 +756,7 @@ mod tests {
                 program: String::new(),
                 started: Default::default(),
                 has_driver: false,
+                platform: Default::default(),
                 store_bytes: 1 << 20,
             };
             scheduler.on_joined(NodeId(2), &Arc::new(profile), false);

@@ -35,6 +35,9 @@ const PROBATION: Duration = Duration::from_secs(1200);
 /// A retry keeps away from a node on which its job's tasks have failed for no longer than this.
 const RETRY_AVOIDS_FOR: Duration = Duration::from_secs(300);
 
+/// A task that has used up its retries waits for a refund for no longer than this.
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
+
 /// An owner numbers from here its own copies of the inputs that it has borrowed.
 const FIRST_STAND_IN: Seq = Seq(1 << 63);
 
@@ -170,7 +173,7 @@ impl Oracle {
                 .any(|(&node, &bytes)| bytes >= largest && is_expected_back(node))
     }
 
-    fn largest_value(&self, call: &Call) -> u64 {
+    pub(super) fn largest_value(&self, call: &Call) -> u64 {
         let inputs = self.input_values(call).map(|value| value.size);
         inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0)
     }
@@ -233,7 +236,20 @@ impl Oracle {
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
             (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
+            (Exemption::TaskAwaitsRefund, self.may_await_refund(call, env)),
         ])
+    }
+
+    /// Whether the task has used up its retries, and others have lately failed on one of its nodes too.
+    fn may_await_refund(&self, call: &Call, env: &Env) -> bool {
+        let since = env.ago(LONGEST_DEFERRAL + WAIT_LIMIT);
+        let failures = self.history.failures.iter().filter(|((job, _), _)| *job == call.job);
+        let mut on_its_nodes = failures
+            .filter(|((_, node), _)| *node == call.id.owner.node || call.runners.borrow().contains(node));
+        call.task.max_retries != Some(0)
+            && self.is_spent(call)
+            && on_its_nodes.clone().any(|(_, &(count, _))| count > 1)
+            && on_its_nodes.any(|(_, &(_, last))| last > since)
     }
 
     /// The policy by which the idle node may not have been given the task.
@@ -273,6 +289,7 @@ impl Oracle {
             (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, had_no_head && !is_allocated),
+            (Exemption::NodeOfAnotherPlatform, self.prefers_another_platform(call, idle)),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
             (Exemption::NodeFailedTasks, self.may_be_kept_from(call, idle, env)),
@@ -290,7 +307,7 @@ impl Oracle {
                 || self.history.false_starts(call.job, since).any(|it| it == node)
         };
         let fate = call.fate.get();
-        let is_retry = fate.deaths + fate.raises > 0
+        let is_retry = fate.deaths + fate.raises + fate.timeouts > 0
             || self
                 .history
                 .false_starts(call.job, call.submitted)
