@@ -36,6 +36,8 @@ impl Constraints {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
     is_ruled_out: bool,
+    /// A suspect is waited for at first. But with no head, there may never be a verdict on it.
+    is_long_silent: bool,
     fails_the_job: bool,
     is_failing: bool,
     is_avoided: bool,
@@ -52,6 +54,7 @@ impl Drawbacks {
         let has_failed = || health.has_failed(job) || request.evidence.is_some_and(|it| it.streak(*node) > 0);
         Self {
             is_ruled_out: constraints.rules_out(seat),
+            is_long_silent: seat.is_suspect && !health.has(Reason::Suspected),
             fails_the_job: health.has(Reason::FailsTasks(job)) || health.has(Reason::NoWorkers(job)),
             is_failing: health.has(Reason::Failing(job)),
             is_avoided: avoid.contains(node),

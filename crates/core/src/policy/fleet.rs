@@ -334,8 +334,7 @@ impl Fleet {
         }
         let mut least = None::<Drawbacks>;
         self.can_run(request.needs, |seat| {
-            let is_candidate = seat.fits(request) && (!seat.is_suspect || seat.health.has(Reason::Suspected));
-            least = least.into_iter().chain(is_candidate.then(|| Drawbacks::of(seat, request))).min();
+            least = least.into_iter().chain(seat.fits(request).then(|| Drawbacks::of(seat, request))).min();
             least == Some(Drawbacks::default())
         });
         least
