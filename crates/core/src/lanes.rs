@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
+use crate::policy::Constraints;
 use crate::{AttemptId, FunctionId, JobId, Map, NodeId, NodePool, Outcome, TaskId, Template};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
@@ -35,6 +36,7 @@ struct Placed {
 pub(crate) struct Lane {
     /// That of its first attempt. All of them have the same needs.
     pub template: Arc<Template>,
+    pub constraints: Option<Arc<Constraints>>,
     pub ran_us: u64,
     /// `None` if it needs a resource so rare that its nodes are not allocated.
     pub demand: Option<LaneDemand>,
@@ -108,7 +110,16 @@ impl Lanes {
         self.attempts.insert(id, Placed { task, function, lane: id, follower: None, is_void: false });
         self.lanes.insert(
             id,
-            Lane { template, ran_us: 0, demand, front: id, len: 1, last: id, is_abandoned: false },
+            Lane {
+                template,
+                constraints: None,
+                ran_us: 0,
+                demand,
+                front: id,
+                len: 1,
+                last: id,
+                is_abandoned: false,
+            },
         );
     }
 
@@ -116,6 +127,10 @@ impl Lanes {
     pub fn describe(&self, attempt: AttemptId) -> Option<(TaskId, JobId, FunctionId)> {
         let placed = self.attempts.get(&attempt)?;
         Some((placed.task, self.lanes[&placed.lane].template.job.id, placed.function))
+    }
+
+    pub fn constrain(&mut self, lane: AttemptId, constraints: Option<Arc<Constraints>>) {
+        self.lanes.entry(lane).and_modify(|lane| lane.constraints = constraints);
     }
 
     pub fn task_of(&self, attempt: AttemptId) -> Option<TaskId> {
@@ -196,7 +211,7 @@ impl Lanes {
         sorted(self.attempts.iter().map(|(&id, placed)| (id, placed.task)))
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Lane> {
+    pub fn iter(&self) -> impl Iterator<Item = &Lane> + Clone {
         self.lanes.values()
     }
 

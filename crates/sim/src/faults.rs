@@ -61,6 +61,8 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
         Fault::FreezeWorker(slot, span) => {
             strike(slot, "fault: frozen worker", world).map(|node| freeze_worker(node, span, world))
         }
+        Fault::Sicken { slot, sickness, span } => strike(slot, "fault: sick node", world)
+            .map(|node| world.env.sick.push((node, sickness, world.env.agenda.now() + span))),
         Fault::Slow { slot, part, factor, span } => strike(slot, "fault: slow node", world)
             .map(|node| world.env.drags.add(node, part, factor, world.env.agenda.now() + span)),
     };

@@ -12,10 +12,10 @@ use smallvec::SmallVec;
 use super::books::Books;
 use super::entry::{Entry, Value};
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{failing, packs};
+use super::{failing, packs, verifying};
 use crate::context::Services;
 use crate::locator::Asker;
-use crate::policy::{Backup, Constraints, Ticket, Watched};
+use crate::policy::{Backup, Choice, Constraints, Ticket, Watched};
 use crate::timing::HICCUP;
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
@@ -73,6 +73,7 @@ pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
 
 pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services) {
     books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
+    verifying::prefer_own_platform(books, task, services);
     books.tally.rebuilt += 1;
     books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
     services.cx.note_task(books.results.owner.task(task), Happening::Rebuilding);
@@ -156,7 +157,9 @@ pub(super) fn enqueue_backup(books: &mut Books, straggler: &Watched, services: &
     if policy.should_back_up_elsewhere(straggler, &task.template) {
         Arc::make_mut(constraints.get_or_insert_default()).avoid.insert(straggler.node);
     }
-    policy.enqueue(Ticket { is_backup: true, ..ticket(books, seq) }, &task.template, constraints);
+    // It is late already, so no longer chain goes ahead of it.
+    let ticket = Ticket { is_backup: true, length: u8::MAX, is_measured: true, ..ticket(books, seq) };
+    policy.enqueue(ticket, &task.template, constraints);
     true
 }
 
@@ -192,12 +195,15 @@ pub(super) fn on_located(
     }
 }
 
-/// Sends a ready task to a node. `best` has room for it.
-pub(super) fn place(books: &mut Books, seq: TaskSeq, best: NodeId, services: &mut Services) {
+/// Sends a ready task to a node.
+pub(super) fn place(books: &mut Books, seq: TaskSeq, choice: Choice, services: &mut Services) {
     if books.tasks.phase(seq) != Some(Phase::Ready) {
         return;
     }
-    if !matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
+    // The ticket may be one from before the task's constraints changed.
+    if choice.constraints.as_ref() != books.tasks.task(seq).constraints()
+        || !matches!(readiness(books, seq, 0, None, services), Readiness::Ready)
+    {
         return restart(books, seq);
     }
     let (bytes, sources) = near(books, seq);
@@ -206,7 +212,7 @@ pub(super) fn place(books: &mut Books, seq: TaskSeq, best: NodeId, services: &mu
     let takes_turns = task.template.spread || task.run.as_deref().is_some_and(should_move);
     let policy = &mut services.placement.policy;
     let constraints = task.constraints().map_or(Constraints::NONE, Arc::as_ref);
-    let node = policy.choose(best, &task.template, constraints, (bytes, &sources), takes_turns);
+    let node = policy.choose(choice.node, &task.template, constraints, (bytes, &sources), takes_turns);
     send(books, seq, node, None, services);
     extend_lane(books, seq, services);
     for companion in companions(books, seq) {
@@ -223,7 +229,12 @@ pub(super) fn place(books: &mut Books, seq: TaskSeq, best: NodeId, services: &mu
 }
 
 /// Sends a backup attempt to a node, if it is still wanted.
-pub(super) fn place_backup(books: &mut Books, seq: TaskSeq, node: NodeId, services: &mut Services) {
+pub(super) fn place_backup(
+    books: &mut Books,
+    seq: TaskSeq,
+    Choice { node, .. }: Choice,
+    services: &mut Services,
+) {
     let Some(current @ Phase::Placed(_, straggler)) = books.tasks.phase(seq) else { return };
     let backup = services.placement.policy.watched(straggler).map(|it| it.backup);
     let Some(Backup::Started { at, sent: None }) = backup else { return };
@@ -259,7 +270,7 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
     };
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
-        && task.constraints().is_none()
+        && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
@@ -391,6 +402,9 @@ fn send(
     };
     services.cx.note_task(attempt.task, Happening::SentTo(node));
     services.placement.send(node, attempt, &task.template, &mut services.cx);
+    if let Some(constraints) = task.constraints() {
+        services.placement.constrain(node, id, Some(constraints.clone()));
+    }
     id
 }
 

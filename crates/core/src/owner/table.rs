@@ -13,10 +13,10 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, starting, unread};
+use super::{copies, ending, failing, hedging, lineage, packs, retries, starting, unread};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
-use crate::policy::{Ticket, Watched};
+use crate::policy::{Choice, Ticket, Watched};
 use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message, Need,
@@ -191,9 +191,9 @@ impl Owner {
         }
     }
 
-    pub fn place(&mut self, ticket: Ticket, best: NodeId, services: &mut Services) {
+    pub fn place(&mut self, ticket: Ticket, choice: Choice, services: &mut Services) {
         let place = if ticket.is_backup { starting::place_backup } else { starting::place };
-        place(&mut self.books, ticket.task.0, best, services);
+        place(&mut self.books, ticket.task.0, choice, services);
     }
 
     /// Returns whether a backup attempt has been queued.
@@ -406,6 +406,7 @@ impl Owner {
         lineage::expire(books, services.cx.now);
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
+        retries::tick(books, services);
     }
 
     // Looking

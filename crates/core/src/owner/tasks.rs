@@ -11,9 +11,10 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::results::Results;
+use super::retries::Setbacks;
 use super::seq_map::SeqMap;
 use crate::context::Services;
-use crate::policy::Constraints;
+use crate::policy::{Constraints, PlatformId};
 use crate::timing::SLACK;
 use crate::{
     Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, TaskSeq, Template, Time,
@@ -52,6 +53,8 @@ pub(super) struct Task {
     /// The results that depend on it.
     dependents: u32,
     pub depth: u16,
+    /// The kind of platform that made its results' values.
+    pub made_on: Option<PlatformId>,
     /// How far ahead of its own number it stands in line.
     head_start: u32,
     pub site: SiteId,
@@ -71,6 +74,7 @@ pub(super) struct Run {
     pub constraints: Option<Arc<Constraints>>,
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
+    pub setbacks: Option<Box<Setbacks>>,
     pub times_no_worker: u32,
     /// The exceptions that were not to be retried. A rebuild tries again all the same.
     pub times_raised: u32,
@@ -93,7 +97,7 @@ pub(super) enum Phase {
     Waiting {
         input: u32,
     },
-    /// For a disk that turned its output away to be worth trying again.
+    /// For a disk that turned its output away to be worth trying again, or for a retry to be refunded.
     Resting,
     /// For room on a node.
     Ready,
@@ -205,6 +209,7 @@ impl Tasks {
                 covers: 0,
                 dependents,
                 depth,
+                made_on: None,
                 head_start,
                 site: call.site,
                 run: None,
@@ -281,6 +286,7 @@ impl Tasks {
             inherited: Rank::default(),
             constraints: None,
             failures: 0,
+            setbacks: None,
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,

@@ -10,6 +10,7 @@
 //! | `ready` | which task goes next |
 //! | `fleet`, `seat` | which node has room for it |
 //! | `health` | which nodes are degraded or excluded |
+//! | `failures` | whether a node or the job is at fault when tasks fail |
 //! | `constraints` | which nodes one task should avoid or prefer |
 //! | `claims` | what this node asks of the allocator, drawing on the next three |
 //! | `pools` | which pool of nodes a task belongs in |
@@ -20,6 +21,7 @@
 //! | `task_times` | how long each function's tasks take |
 //! | `backups` | which running attempts get a second attempt |
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
+//! | `platforms` | which nodes are of the kind that made a value |
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
@@ -28,10 +30,12 @@ mod backups;
 mod claims;
 mod constraints;
 mod demand;
+mod failures;
 mod fleet;
 mod headless;
 mod health;
 mod hubs;
+mod platforms;
 mod pools;
 mod ready;
 mod recalls;
@@ -46,6 +50,7 @@ pub(crate) use backups::{Backup, Watched};
 pub(crate) use claims::Borrowing;
 pub(crate) use constraints::Constraints;
 pub(crate) use hubs::Hubs;
+pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;
-pub(crate) use scheduler::{Scheduler, WithoutWorkers};
+pub(crate) use scheduler::{Choice, Prospect, Scheduler};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use super::allocator::capacity;
 use super::constraints::{Constraints, Drawbacks};
+use super::failures::Evidence;
 use super::health::{Health, Reason, State};
+use super::platforms::PlatformId;
 use crate::{ClaimId, JobId, Load, NodeId, Profile, Resources, Time, UNIT};
 
 /// Windows that differ by less than about a sixteenth count as equally full.
@@ -18,6 +20,7 @@ const FILL_BITS: u32 = 5;
 pub(super) struct Seat {
     pub node: NodeId,
     pub profile: Arc<Profile>,
+    pub platform: Option<PlatformId>,
     /// What this node's lanes there need.
     mine: Resources,
     /// How many of those need no CPU.
@@ -59,6 +62,9 @@ pub(super) struct Request<'a> {
     pub claim: &'a ClaimId,
     pub needs: &'a Resources,
     pub constraints: &'a Constraints,
+    /// The job's failures, if they say anything about nodes.
+    pub evidence: Option<&'a Evidence>,
+    pub is_only_try: bool,
     /// The worst that it accepts.
     pub tolerated: Drawbacks,
     /// The smallest store that will do.
@@ -87,6 +93,8 @@ impl<'a> Request<'a> {
             claim,
             needs,
             constraints,
+            evidence: None,
+            is_only_try: false,
             tolerated,
             store_bytes: 0,
             inherits_resources: false,
@@ -100,6 +108,7 @@ impl Seat {
         Self {
             node,
             profile,
+            platform: None,
             mine: Resources::default(),
             cpuless_lanes: 0,
             load: Load::default(),

@@ -28,6 +28,7 @@ exemptions! {
     OnlyCopyDamaged,
     RecipesDamaged,
     RebuildKeepsFailing,
+    PlatformGone,
     NoWorkerStarts,
     DiskFull,
     ValueTooLarge,
@@ -92,13 +93,16 @@ exemptions! {
     TaskAwaitsLargerStore,
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
+    TaskAwaitsRefund,
     NodeAwaitsInputs,
     NodeSavesUp,
     NodeHasLessThanOneCpu,
     NodeAtWorkerLimit,
     NodeNotAllocated,
+    NodeOfAnotherPlatform,
     NodeAvoided,
     NodeFailedToStartWorkers,
+    NodeFailedTasks,
 }
 
 impl Exemption {

@@ -9,8 +9,8 @@ mod workload;
 use std::time::Duration;
 
 pub use program::*;
-use tenure_core::Resources;
 use tenure_core::timing::REMEMBRANCE;
+use tenure_core::{Platform, Resources};
 
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -48,7 +48,21 @@ pub struct NodePlan {
     /// The limit lasts until the faults are over.
     pub disk_bytes: u64,
     pub recipe_budget_bytes: u64,
+    pub platform: PlatformKind,
     pub driver: Option<Program>,
+}
+
+/// A kind of platform. Tasks' values depend on its `cpu`, and not on its `library`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PlatformKind {
+    pub cpu: u8,
+    pub library: u8,
+}
+
+impl PlatformKind {
+    pub(crate) fn describe(self) -> Platform {
+        Platform(format!("cpu={} library={}", self.cpu, self.library))
+    }
 }
 
 /// How long things usually take, and how often they go wrong in passing.
@@ -144,6 +158,12 @@ pub enum Fault {
     },
     /// One of the node's workers is stopped for this long: the oldest that is running a task, or else the oldest.
     FreezeWorker(Slot, Duration),
+    /// Every task that starts on the node fails, as with a broken processor or a stale mount.
+    Sicken {
+        slot: Slot,
+        sickness: Sickness,
+        span: Duration,
+    },
     /// That part of the node takes `factor` times as long over everything.
     Slow {
         slot: Slot,
@@ -151,6 +171,14 @@ pub enum Fault {
         factor: u32,
         span: Duration,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sickness {
+    Crashes,
+    /// Only the tasks that retry exceptions raise one.
+    Raises,
+    NoWorkers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,6 +217,7 @@ impl Fault {
             | Self::FillDisk(_, span)
             | Self::FreezeWorker(_, span)
             | Self::FailDisk(_, span)
+            | Self::Sicken { span, .. }
             | Self::Slow { span, .. } => span,
             Self::CrashWorker(_)
             | Self::DamageDisk(_)

@@ -10,7 +10,8 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tenure_core::{Event, Exit, Job, OwnerId, Reply, Request, TaskId, Time, Warning};
+use crate::plan::PlatformKind;
+use tenure_core::{Event, Exit, Job, NodeId, OwnerId, Reply, Request, Symptom, TaskId, Time, Warning};
 
 use self::client::Client;
 pub use self::client::args;
@@ -29,6 +30,13 @@ pub struct Scene<'a> {
     pub env: &'a mut Env,
     pub oracle: &'a mut Oracle,
     pub store: &'a mut Store,
+}
+
+impl Scene<'_> {
+    /// The process's node, and its kind of platform.
+    pub fn place(&self) -> (NodeId, PlatformKind) {
+        (self.store.node, self.oracle.history.plan_of(self.store.node).platform)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -199,6 +207,15 @@ impl Process {
             }
             Reply::Warn(Warning::NoStore { .. }) => {
                 scene.env.coverage.count("driver: warned of a wait for a larger store");
+                Ok(())
+            }
+            Reply::Warn(Warning::Excluded(exclusion)) => {
+                let was_sick = scene.env.sick.iter().any(|&(node, ..)| node == exclusion.node);
+                scene.env.coverage.count(match exclusion.symptom {
+                    _ if was_sick => "driver: warned of an exclusion, of a sick node",
+                    Symptom::NoWorker(_) => "driver: warned of an exclusion, after failed starts",
+                    _ => "driver: warned of an exclusion, of a healthy node",
+                });
                 Ok(())
             }
             Reply::Warn(Warning::UnreadFailure(_)) => {

@@ -25,6 +25,7 @@ pub struct Attempt {
     pub id: TaskId,
     /// How many times the task had started before.
     pub earlier_runs: u32,
+    pub is_new: bool,
     pub loaded_names: bool,
     pub abort: Option<Abort>,
     began: Time,
@@ -40,6 +41,7 @@ impl Attempt {
         Self {
             id,
             earlier_runs,
+            is_new: true,
             loaded_names: false,
             abort: None,
             began,
@@ -50,6 +52,10 @@ impl Attempt {
         }
     }
 
+    pub fn retries_exceptions(&self) -> bool {
+        self.task.retry_exceptions
+    }
+
     /// Makes outputs until one needs room in the store, and gives that one's size.
     pub fn make_outputs(&mut self, row: &Row, scene: &mut Scene) -> Option<u64> {
         while self.abort.is_none()
@@ -57,8 +63,15 @@ impl Attempt {
         {
             let result = self.id.output(self.outputs.len());
             let (inner, inputs) = (row.results(&contents.inner), self.inputs.clone());
-            let value =
-                Value::new(result, contents.size, inner, inputs, self.task.nature, &mut scene.env.rng);
+            let value = Value::new(
+                result,
+                contents.size,
+                inner,
+                inputs,
+                self.task.nature,
+                scene.place(),
+                &mut scene.env.rng,
+            );
             let size = value.size;
             self.outputs.push((scene.oracle.made(value), None));
             if size > CARRIED_BYTES {
@@ -94,8 +107,15 @@ impl Attempt {
     fn make_exception(&mut self, row: &Row, scene: &mut Scene) {
         let Some(contents) = self.task.outputs.first().filter(|_| scene.env.rng.bool()) else { return };
         let (size, inner) = (contents.size.min(CARRIED_BYTES), row.results(&contents.inner));
-        let value =
-            Value::new(self.id.exception(), size, inner, Vec::new(), Nature::Random, &mut scene.env.rng);
+        let value = Value::new(
+            self.id.exception(),
+            size,
+            inner,
+            Vec::new(),
+            Nature::Random,
+            scene.place(),
+            &mut scene.env.rng,
+        );
         self.exception = Some(scene.oracle.made(value));
     }
 
