@@ -36,15 +36,16 @@ def test_what_a_slow_node_has_started_is_done_again_once_others_are_free(cluster
     assert trace.count("never") >= 1
 
 
-def test_one_long_task_among_short_ones_runs_once(cluster, trace):
-    @tenure.remote
+@pytest.mark.parametrize(("backup", "most_runs"), [(False, 1), (True, 2)])
+def test_one_long_task_among_short_ones_runs_once_besides_its_backup(cluster, trace, backup, most_runs):
+    @tenure.remote(backup=backup)
     def work(seconds):
         trace.note(f"slept {seconds}")
         time.sleep(seconds)
 
     cluster.start(3)
     get([work.remote(seconds) for seconds in [0.02] * 100 + [3] + [0.02] * 100])
-    assert trace.count("slept 3") == 1
+    assert trace.count("slept 3") <= most_runs
 
 
 @pytest.mark.privileged

@@ -190,7 +190,7 @@ impl Placement {
     fn watch(&mut self, node: NodeId, id: AttemptId, since: Time, is_cold: bool) {
         if let Some((task, job, function)) = self.outstanding.get(&node).and_then(|lanes| lanes.describe(id))
         {
-            let (backup, slowest_start) = (Backup::NotBefore(since), Duration::ZERO);
+            let (backup, slowest_start) = (Backup::NotDue, Duration::ZERO);
             self.policy.watch(Watched {
                 id,
                 node,

@@ -243,7 +243,7 @@ pub(super) fn place_backup(
         books.tasks.run(seq).phase = current;
         Backup::Started { at, sent: Some((node, id)) }
     } else {
-        Backup::NotBefore(services.cx.now + HICCUP)
+        Backup::Due { from: services.cx.now + HICCUP }
     };
     services.placement.policy.set_backup(straggler, backup);
 }

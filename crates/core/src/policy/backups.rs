@@ -14,7 +14,7 @@ use std::time::Duration;
 use super::fleet::Fleet;
 use super::seat::Seat;
 use super::task_times::TaskTimes;
-use crate::timing::{FAR_SLOWER, HICCUP};
+use crate::timing::{FAR_SLOWER, HICCUP, TICK};
 use crate::{AttemptId, FunctionId, JobId, Map, NodeId, TaskId, Time};
 
 /// The budget is this fraction of the job's work.
@@ -55,15 +55,13 @@ pub(crate) struct Watched {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Backup {
-    NotBefore(Time),
+    /// It has yet to be a straggler while a CPU is idle.
+    NotDue,
     /// It waits only for the budget. The CPU that was idle for it may be busy by then, with work that an earlier backup
     /// has unblocked.
-    Due,
+    Due { from: Time },
     /// `sent` is `None` while it waits for a node.
-    Started {
-        at: Time,
-        sent: Option<(NodeId, AttemptId)>,
-    },
+    Started { at: Time, sent: Option<(NodeId, AttemptId)> },
     /// The task's owner wants none.
     Refused,
 }
@@ -139,13 +137,14 @@ impl Backups {
     ) -> BackupPlan {
         let patience = if has_idle_cpu { Duration::ZERO } else { IDLE_CPU_PATIENCE };
         for it in self.watched.values_mut() {
-            if matches!(it.backup, Backup::NotBefore(at) if at <= now)
+            if it.backup == Backup::NotDue
                 && it.limit(times, fleet).is_some_and(|limit| now - it.since > limit + patience)
             {
-                it.backup = Backup::Due;
+                it.backup = Backup::Due { from: now };
             }
         }
-        let mut due: Vec<_> = self.watched.values().filter(|it| it.backup == Backup::Due).copied().collect();
+        let is_due = |it: &&Watched| matches!(it.backup, Backup::Due { from } if from <= now);
+        let mut due: Vec<_> = self.watched.values().filter(is_due).copied().collect();
         due.sort_by_key(|it| (it.tries, it.since));
         let stop = self.stop_overruns(|job| due.iter().any(|it| it.job == job), times, now);
         let (mut plan, mut budgets) = (BackupPlan { start: Vec::new(), stop }, Map::default());
@@ -215,13 +214,16 @@ impl Watched {
         Some(late_after + HICCUP + start)
     }
 
-    /// A backup that has run and has not won shows that another is unlikely to.
+    /// A backup that has run and has not won shows that another is unlikely to. One that has not was usually recalled
+    /// for a free CPU.
     fn end_backup(&mut self, has_run: bool, times: &mut TaskTimes, now: Time) {
-        if has_run {
+        let pause = if has_run {
             self.charge(times, now);
-        }
-        let ran = now - self.since;
-        self.backup = Backup::NotBefore(now + if has_run { FAR_SLOWER * ran } else { ran / 2 });
+            FAR_SLOWER * (now - self.since)
+        } else {
+            TICK * self.tries.saturating_pow(2)
+        };
+        self.backup = Backup::Due { from: now + pause };
         self.tries += 1;
     }
 

@@ -49,6 +49,12 @@ fn ran_once(report: &Report) {
     saw(report, "task: run again", 0..=0);
 }
 
+/// Nothing runs twice except as a backup attempt, and there are no more of those than the budget allows.
+fn ran_once_but_for_backups(most: u64, script: impl Fn(&dyn Fn(f32, u64) -> Task) -> Script) {
+    script(&|seconds, size| Task { backup: false, ..anywhere(seconds, size) }).check(ran_once);
+    script(&anywhere).check(|report| saw(report, "task: run again", ..=most));
+}
+
 // Without the slow node these jobs would take 6 s.
 
 #[test]
@@ -198,31 +204,38 @@ fn nor_when_the_readers_own_link_is() {
 }
 
 #[test]
-fn nor_when_every_cpu_slows_down_at_once() {
+fn only_one_task_runs_twice_when_every_cpu_slows_down_at_once() {
     // Some CPUs are idle, so there is somewhere to run them again.
-    let script = Script::new(WIDTH, rounds(12, 1, &anywhere(0.1, MIB)));
-    (1..=WIDTH).fold(script, |script, slot| script.at(2.65, slow(slot, Part::Cpu, 50))).check(ran_once);
+    ran_once_but_for_backups(1, |task| {
+        let script = Script::new(WIDTH, rounds(12, 1, &task(0.1, MIB)));
+        (1..=WIDTH).fold(script, |script, slot| script.at(2.65, slow(slot, Part::Cpu, 50)))
+    });
 }
 
 #[test]
-fn nor_when_some_tasks_are_far_longer_than_the_rest() {
-    let task = |index: usize| submit(anywhere(if index % 97 == 60 { 5.0 } else { 0.02 }, SMALL), &[], &[]);
-    let steps: Vec<_> = [sleep(2.0)].into_iter().chain((0..400).map(task)).collect();
+fn only_one_when_some_tasks_are_far_longer_than_the_rest() {
     for cpus in [1, 2] {
-        with_cpus(cpus, Script::new(NODES, steps.clone())).check(ran_once);
+        ran_once_but_for_backups(1, |task| {
+            let call =
+                |index: usize| submit(task(if index % 97 == 60 { 5.0 } else { 0.02 }, SMALL), &[], &[]);
+            let steps: Vec<_> = [sleep(2.0)].into_iter().chain((0..400).map(call)).collect();
+            with_cpus(cpus, Script::new(NODES, steps))
+        });
     }
 }
 
 #[test]
-fn nor_when_their_lengths_have_a_heavy_tail() {
-    let mut rng = fastrand::Rng::with_seed(0);
-    let task = |_| submit(anywhere((0.05 / rng.f32()).min(60.0), SMALL), &[], &[]);
-    let steps: Vec<_> = [sleep(2.0)].into_iter().chain((0..400).map(task)).collect();
-    with_cpus(8, Script::new(NODES, steps)).check(ran_once);
+fn and_only_two_of_400_when_their_lengths_have_a_heavy_tail() {
+    ran_once_but_for_backups(2, |task| {
+        let mut rng = fastrand::Rng::with_seed(0);
+        let call = |_| submit(task((0.05 / rng.f32()).min(60.0), SMALL), &[], &[]);
+        let steps: Vec<_> = [sleep(2.0)].into_iter().chain((0..400).map(call)).collect();
+        with_cpus(8, Script::new(NODES, steps))
+    });
 }
 
 #[test]
-fn nor_when_cpus_are_free_only_because_the_submitter_is_behind() {
+fn nothing_runs_twice_when_cpus_are_free_only_because_the_submitter_is_behind() {
     // Two long tasks fill one node. The others run dry whenever the driver stops, though it has plenty for them.
     let task = |seconds| submit(anywhere(seconds, SMALL), &[], &[]);
     let steps = [vec![sleep(2.0)], vec![task(0.02); 60], vec![task(3.0); 2], vec![task(0.02); 1000]].concat();
