@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::borrows::Borrows;
 use crate::context::{Context, Signal};
-use crate::reads::{Item, ReadId};
+use crate::reads::Item;
 use crate::{Answer, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Sizes, TaskSeq};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,23 +125,16 @@ impl Locator {
         }
     }
 
-    /// Fails those reads of the node's results that `may_give_up`, and returns them. The questions stay.
-    pub fn presume_lost(
-        &mut self,
-        node: NodeId,
-        may_give_up: impl Fn(ReadId) -> bool,
-        cx: &mut Context,
-    ) -> Vec<ReadId> {
+    /// Tells some of those who wait for the node's results that their owner is lost, and returns them. The questions
+    /// stay, since the node may yet answer.
+    pub fn give_up(&mut self, node: NodeId, is_told: impl Fn(Asker) -> bool, cx: &mut Context) -> Vec<Asker> {
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
-            askers.retain(|asker| match asker {
-                Asker::Read(item) if may_give_up(item.read) => {
-                    cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
-                    told.push(item.read);
-                    false
-                }
-                _ => true,
-            });
+            for asker in askers.iter().filter(|&asker| is_told(asker)) {
+                cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+                told.push(asker);
+            }
+            askers.retain(|asker| !is_told(asker));
         }
         told
     }

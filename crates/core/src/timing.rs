@@ -41,6 +41,19 @@ pub const HICCUP: Duration = millis(1_000);
 /// The head's verdict comes after this much silence. It is most of promise 4's 10 seconds.
 pub const VERDICT_AFTER: Duration = millis(6_000);
 
+/// The verdict on a silent driver waits this long instead. It outlasts a stall of 15 s and the reconnection after it.
+pub const DRIVER_GRACE_PERIOD: Duration = millis(19_000);
+
+/// After that verdict, the driver's holds last this long in place of [`SLACK`]. With [`PARK_AFTER`], that makes 26 of
+/// promise 3's 30 seconds. A holder that comes later is still listed, since the driver's loans are retained.
+pub const SLACK_AFTER_GRACE_PERIOD: Duration = millis(4_000);
+
+/// After that verdict, the driver's results have this long to reach the disk, which also makes 26 seconds...
+pub const ORPHANS_LEAVE_MEMORY_WITHIN: Duration = millis(7_000);
+
+/// ...and stay there this long.
+pub const ORPHANS_KEPT_FOR: Duration = millis(600_000);
+
 /// A network cut may last this long before silence across it is taken for death. That applies to a head that is cut
 /// off from most members, and to a member that only its peers can reach.
 pub const LONGEST_CUT: Duration = millis(300_000);

@@ -102,10 +102,14 @@ impl Gates {
         self.closed.len()
     }
 
-    pub fn open_if_drivers(&mut self, id: u64, cx: &mut Context) {
-        if let Some(Closed { gate: Gate::Reply { process: ProcessId::DRIVER, by_name: false, .. }, .. }) =
-            self.closed.get(&id)
-        {
+    pub fn get(&self, claim: Claim) -> Option<Gate> {
+        let Claim::Gate(id) = claim else { return None };
+        Some(self.closed.get(&id)?.gate)
+    }
+
+    /// Opens a gate without waiting for its other claims.
+    pub fn open_early(&mut self, claim: Claim, cx: &mut Context) {
+        if let Claim::Gate(id) = claim {
             self.open(id, cx);
         }
     }

@@ -12,7 +12,7 @@ use gates::{Claim, Gates};
 pub(crate) use gates::{Gate, Promise};
 
 use crate::context::{Context, Signal};
-use crate::{Answer, Map, Message, Need, NodeId, OwnerId, Refusal, ResultId, Sizes};
+use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes};
 
 /// So many releases go at once, since a whole tick's worth would hold up the owner's other work.
 const RELEASE_BATCH: usize = 512;
@@ -246,9 +246,25 @@ impl Borrows {
     pub fn presume_lost(&mut self, node: NodeId, cx: &mut Context) {
         let claims = self.lenders.get(&node).into_iter().flat_map(|lender| lender.loans.values());
         for &claim in claims.flat_map(|loan| &loan.claims) {
-            if let Claim::Gate(id) = claim {
-                self.gates.open_if_drivers(id, cx);
+            if let Some(Gate::Reply { process: ProcessId::DRIVER, by_name: false, .. }) =
+                self.gates.get(claim)
+            {
+                self.gates.open_early(claim, cx);
             }
+        }
+    }
+
+    /// Stops the waits for a driver in its grace period that protect no handle: those for a loan that has been let go,
+    /// and those for a name, which gives a dead handle. The others go on, since it may return and free results.
+    pub fn on_silent_driver(&mut self, node: NodeId, is_told: impl Fn(ProcessId) -> bool, cx: &mut Context) {
+        self.presume_lost(node, cx);
+        for (&result, loan) in self.lenders.get_mut(&node).into_iter().flat_map(|lender| &mut lender.loans) {
+            let State::Asked { claims: covered } = &mut loan.state else { continue };
+            let is_name = |claim| matches!(self.gates.get(claim), Some(Gate::Reply { process, by_name: true, .. }) if is_told(process));
+            let is_over = |claim| loan.holds == 0 || is_name(claim);
+            *covered -= loan.claims[..*covered].iter().filter(|&&claim| is_over(claim)).count();
+            let ended = loan.claims.extract_if(.., |claim| is_over(*claim)).collect();
+            self.gates.resolve(ended, result, (loan.holds > 0).then_some(Refusal::OwnerLost), cx);
         }
     }
 

@@ -5,6 +5,8 @@
 //!
 //! The head's own view is not enough for a verdict. It asks other members to probe the silent one (SWIM's indirect
 //! probe), and gives no verdict while it is in a minority (`quorum.rs`) or the fleet is overloaded (`overload.rs`).
+//!
+//! A driver's verdict would cost its whole job, so it first has a grace period, in which it is only reported as silent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -13,8 +15,8 @@ use std::time::Duration;
 use super::arrears::Arrears;
 use super::overload::Overload;
 use super::quorum::{Census, Quorum};
-use crate::timing::{HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
-use crate::{ConnectionId, FromHead, Incarnation, NodeId, Peer, ProbeStamp, Time, Unheard, Usage};
+use crate::timing::{DRIVER_GRACE_PERIOD, HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
+use crate::{ConnectionId, FromHead, Incarnation, Member, NodeId, Peer, ProbeStamp, Time, Unheard, Usage};
 
 /// A node that has been silent this long has missed a heartbeat, and is quiet.
 const QUIET_AFTER: Duration = HEARTBEAT.saturating_mul(2);
@@ -80,11 +82,21 @@ struct Life {
     /// Its silence before this does not count: a peer has reached it, or the head was in a minority.
     cleared: Option<Duration>,
     contact: Contact,
+    grace: Grace,
     probed: Option<Time>,
     /// Of the indirect probes whose answers could still matter.
     stamps: Vec<ProbeStamp>,
     /// `None` until its first heartbeat.
     usage: Option<Usage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Grace {
+    /// It has workers, or is not known to be a driver.
+    None,
+    Unused,
+    /// Any other member would have had its verdict, so it no longer counts against the head's quorum either.
+    Running,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,9 +140,17 @@ impl Attendance {
 
     pub fn enrol(&mut self, peer: Peer) {
         let (heard, contact) = (self.listened, Contact::Awaited(None));
-        let life =
-            Life { peer, heard, cleared: None, contact, probed: None, stamps: Vec::new(), usage: None };
+        let (grace, stamps) = (Grace::None, Vec::new());
+        let life = Life { peer, heard, cleared: None, contact, grace, probed: None, stamps, usage: None };
         self.lives.insert(peer.incarnation.node, life);
+    }
+
+    /// A member may be enrolled before its profile is known.
+    pub fn on_roster_line(&mut self, line: &Member) {
+        let is_only_driver = line.profile.as_ref().is_some_and(|profile| profile.is_only_driver());
+        if let Some(life) = self.life(line.peer.incarnation).filter(|_| is_only_driver) {
+            life.grace = Grace::Unused;
+        }
     }
 
     pub fn strike(&mut self, node: NodeId) {
@@ -152,6 +172,7 @@ impl Attendance {
         let listened = self.listened;
         if let Some(life) = self.life(sender) {
             (life.heard, life.contact) = (listened, Contact::Connected(connection));
+            life.end_grace_period();
         }
     }
 
@@ -163,6 +184,7 @@ impl Attendance {
         if let Some(life) = self.life(sender) {
             life.heard = listened.min(life.heard.saturating_add(span).saturating_add(HEARTBEAT));
             (life.contact, life.usage) = (Contact::Connected(connection), Some(usage));
+            life.end_grace_period();
         }
     }
 
@@ -189,7 +211,7 @@ impl Attendance {
         }
         for (incarnation, silence) in by_head {
             if let Some(hearsay) = self.hearsay(incarnation) {
-                hearsay.silence = silence.clamp(hearsay.silence, VERDICT_AFTER);
+                hearsay.silence = silence.clamp(hearsay.silence, DRIVER_GRACE_PERIOD);
             }
         }
         for (incarnation, silence) in by_node {
@@ -204,6 +226,7 @@ impl Attendance {
     pub fn hear_probe(&mut self, reached: Incarnation, stamp: ProbeStamp) {
         if let Some(life) = self.life(reached).filter(|life| life.stamps.contains(&stamp)) {
             life.cleared = life.cleared.max(Some(stamp.0));
+            life.end_grace_period();
         }
     }
 
@@ -230,8 +253,20 @@ impl Attendance {
             }
             return Vec::new();
         }
-        let overdue = self.lives.values().filter(|life| life.is_overdue(self.listened));
-        overdue.map(|life| life.peer.incarnation).collect()
+        let mut overdue = Vec::new();
+        for life in self.lives.values_mut().filter(|life| life.is_silent_for(VERDICT_AFTER, self.listened)) {
+            if life.grace == Grace::None || life.is_silent_for(DRIVER_GRACE_PERIOD, self.listened) {
+                overdue.push(life.peer.incarnation);
+            } else {
+                life.grace = Grace::Running;
+            }
+        }
+        overdue
+    }
+
+    pub fn silent_drivers(&self) -> Vec<Incarnation> {
+        let silent = self.lives.values().filter(|life| life.grace == Grace::Running);
+        silent.map(|life| life.peer.incarnation).collect()
     }
 
     /// The requests for indirect probes that are due, each with the connection to send it on.
@@ -333,7 +368,7 @@ impl Attendance {
 
     fn census(&self, heard_within: Duration) -> Census {
         let entry = |life: &Life| (life.peer.address.ip(), life.is_heard_within(heard_within, self.listened));
-        Census::take(self.host, self.lives.values().map(entry))
+        Census::take(self.host, self.lives.values().filter(|life| life.grace != Grace::Running).map(entry))
     }
 
     /// Members find the head one by one when a cut heals, so each needs its full time from then.
@@ -398,12 +433,17 @@ impl Life {
             && listened - self.heard.max(restarted) < LONGEST_CUT
     }
 
-    fn is_overdue(&self, listened: Duration) -> bool {
+    fn end_grace_period(&mut self) {
+        if self.grace == Grace::Running {
+            self.grace = Grace::Unused;
+        }
+    }
+
+    fn is_silent_for(&self, span: Duration, listened: Duration) -> bool {
         let is_so_said = |hearsay: Hearsay| {
-            self.silence(listened) + hearsay.witnessed >= VERDICT_AFTER
-                && listened - hearsay.since >= LAST_CHANCE
+            self.silence(listened) + hearsay.witnessed >= span && listened - hearsay.since >= LAST_CHANCE
         };
-        listened - self.silent_since() >= VERDICT_AFTER || self.hearsay().is_some_and(is_so_said)
+        listened - self.silent_since() >= span || self.hearsay().is_some_and(is_so_said)
     }
 
     fn hearsay(&self) -> Option<Hearsay> {

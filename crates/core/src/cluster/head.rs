@@ -88,6 +88,8 @@ pub struct Head {
     quiet: Vec<(Incarnation, Duration)>,
     /// How many more nodes are to be told of that.
     witnesses_wanted: usize,
+    /// The drivers that were in their grace period at the last tick.
+    silent_drivers: Vec<Incarnation>,
     /// Whether a connection has closed, or the clock has ticked, since the last probes.
     may_probe: bool,
     effects: Vec<HeadEffect>,
@@ -111,6 +113,7 @@ impl Head {
         let (bulletin, roster) = Bulletin::replay(saved);
         let mut attendance = Attendance::new(host, now);
         roster.live_peers().for_each(|peer| attendance.enrol(peer));
+        roster.members().for_each(|line| attendance.on_roster_line(line));
         let mut allocator = Allocator::default();
         roster.members().for_each(|line| allocator.on_roster_line(line));
         Self {
@@ -126,6 +129,7 @@ impl Head {
             forget_at: now + remembrance,
             quiet: Vec::new(),
             witnesses_wanted: 0,
+            silent_drivers: Vec::new(),
             may_probe: false,
             effects: Vec::new(),
             roster,
@@ -243,7 +247,9 @@ impl Head {
                 let vouched = unreachable.into_iter().filter(|&node| self.attendance.vouches_for(node, now));
                 let (vouched, gives_verdicts) = (vouched.collect(), self.attendance.gives_verdicts(now));
                 let is_overloaded = self.attendance.is_fleet_overloaded();
-                self.send(connection, FromHead::Ack { gives_verdicts, is_overloaded, vouched, quiet });
+                let silent_drivers = self.silent_drivers.clone();
+                let ack = FromHead::Ack { gives_verdicts, is_overloaded, vouched, silent_drivers, quiet };
+                self.send(connection, ack);
             }
             (ToHead::Applied, Some(_)) => self.feeds.on_applied(connection, now),
             (ToHead::Reached(member, stamp), Some(_)) => self.attendance.hear_probe(member, stamp),
@@ -458,6 +464,7 @@ impl Head {
             self.send(prober, request);
         }
         self.quiet = self.attendance.quiet();
+        self.silent_drivers = self.attendance.silent_drivers();
         self.witnesses_wanted = WITNESSES_PER_TICK;
         self.may_probe = true;
     }
@@ -481,6 +488,7 @@ impl Head {
             self.attendance.enrol(peer);
         }
         let line = self.roster.get(node).expect("it has just been merged");
+        self.attendance.on_roster_line(line);
         self.allocator.on_roster_line(line);
         self.bulletin.post(line.clone());
     }

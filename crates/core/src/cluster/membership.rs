@@ -34,6 +34,7 @@ pub(crate) struct Membership {
     /// What peers have shown it since, and no update has confirmed.
     hearsay: BTreeMap<NodeId, Recency>,
     verdicts_expected_until: Time,
+    silent_drivers: Vec<Incarnation>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
 }
@@ -65,6 +66,7 @@ impl Membership {
             version: None,
             hearsay: BTreeMap::new(),
             verdicts_expected_until: Time::default(),
+            silent_drivers: Vec::new(),
             quiet: Default::default(),
         }
     }
@@ -81,6 +83,12 @@ impl Membership {
     /// Whether a head is in touch that would give a verdict on a silent peer.
     pub fn expects_verdicts(&self, now: Time) -> bool {
         now < self.verdicts_expected_until
+    }
+
+    /// Whether a head that is in touch says that this driver is silent, and has put off its verdict.
+    pub fn is_in_grace_period(&self, node: NodeId, cx: &Context) -> bool {
+        let is_listed = |&driver: &Incarnation| driver.node == node && cx.roster.is_alive(driver);
+        cx.now - self.quiet.1 < HEAD_SILENCE && self.silent_drivers.iter().any(is_listed)
     }
 
     pub fn on_connected(&mut self, cx: &mut Context) {
@@ -104,15 +112,17 @@ impl Membership {
 
     pub fn on_message(&mut self, message: &FromHead, cx: &mut Context) {
         self.connection.iter_mut().for_each(|connection| connection.unanswered = 0);
+        cx.suspicion.on_head_heard(cx.now);
         match *message {
             FromHead::Update(ref update) => self.on_update(update, cx),
             _ if self.connection.is_none() => {}
             FromHead::RosterRequest => self.say_hello(None, cx),
-            FromHead::Ack { gives_verdicts, is_overloaded, ref vouched, ref quiet } => {
+            FromHead::Ack { gives_verdicts, is_overloaded, ref vouched, ref silent_drivers, ref quiet } => {
                 if is_overloaded {
                     cx.suspicion.on_overload_reported(cx.now);
                 }
                 self.quiet = (quiet.clone(), cx.now);
+                self.silent_drivers.clone_from(silent_drivers);
                 vouched.iter().for_each(|&node| cx.suspicion.on_vouched(node, cx.now));
                 if gives_verdicts {
                     self.verdicts_expected_until = cx.now + HEAD_SILENCE;

@@ -19,6 +19,7 @@ mod changelog;
 pub mod election;
 mod feeds;
 mod head;
+mod isolation;
 mod membership;
 mod overload;
 mod quorum;

@@ -8,12 +8,14 @@
 //!
 //! A node to which many peers fall silent at once may itself be the slow one (Lifeguard, 2018), and running all their
 //! work again would add to its load. So it waits longer, and then suspects them one at a time. It waits much
-//! longer if late peers keep turning out to be alive (`overload.rs`).
+//! longer if late peers keep turning out to be alive (`overload.rs`). A driver that hears nobody at all suspects
+//! nobody (`isolation.rs`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::arrears::Arrears;
+use super::isolation::Isolation;
 use super::overload::Overload;
 use crate::timing::{HEAD_SILENCE, LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
 use crate::{Map, NodeId, Time};
@@ -40,6 +42,8 @@ pub(crate) struct Suspicion {
     last_heard: Map<NodeId, Time>,
     arrears: Arrears,
     overload: Overload<NodeId>,
+    /// `None` on a node with CPUs, which can run work again itself.
+    isolation: Option<Isolation>,
 }
 
 #[derive(Clone, Debug)]
@@ -67,6 +71,23 @@ pub(crate) struct Overdue {
 }
 
 impl Suspicion {
+    pub fn watch_for_isolation(&mut self) {
+        self.isolation = Some(Isolation::default());
+    }
+
+    pub fn on_head_heard(&mut self, now: Time) {
+        self.isolation.iter_mut().for_each(|isolation| isolation.on_heard(now));
+    }
+
+    /// If nobody is being heard, starts to watch one more of these members. Its answer would show that there is no cut.
+    pub fn test_isolation(&mut self, mut members: impl Iterator<Item = NodeId>, now: Time) {
+        if self.isolation.as_mut().is_some_and(|isolation| isolation.take_ping(now))
+            && let Some(member) = members.find(|member| !self.watches.contains_key(member))
+        {
+            self.expect(member, now);
+        }
+    }
+
     pub fn expect(&mut self, node: NodeId, now: Time) {
         self.watches.entry(node).or_insert(Watch::new(now));
     }
@@ -74,6 +95,7 @@ impl Suspicion {
     /// A message has come from the node. Returns whether it was a suspect.
     pub fn on_heard(&mut self, node: NodeId, now: Time) -> bool {
         self.last_heard.insert(node, now);
+        self.isolation.iter_mut().for_each(|isolation| isolation.on_heard(now));
         self.reassure(node);
         let Some(Watch { silent_since, talking_until, stage: Stage::Pinged { is_suspect, .. }, .. }) =
             self.watches.get_mut(&node)
@@ -179,14 +201,23 @@ impl Suspicion {
         self.overload.on_reported(now);
     }
 
-    /// If so, a slow peer is no reason to move work, and an idle node is no reason to take on more.
+    /// If so, a slow peer is no reason to move work, and an idle node is no reason to take on more. To a driver
+    /// that has been paused or cut off, the whole fleet seems slow, so that counts too.
     pub fn is_fleet_overloaded(&self, now: Time) -> bool {
-        self.overload.is_overloaded(now)
+        self.overload.is_overloaded(now) || self.is_isolated(now)
+    }
+
+    fn is_isolated(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_some_and(|isolation| isolation.is_isolated(now))
     }
 
     /// `gap` is the time since the last tick.
     pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
         self.excuse(gap, now);
+        if let Some(isolation) = &mut self.isolation {
+            let waited = self.watches.values().map(|watch| now - watch.unproven_since).max();
+            isolation.review(waited.unwrap_or_default(), gap, now);
+        }
         self.overload.review(|span| count_heard_within(&self.last_heard, span, now), now);
         let (mut overdue, (timeout, most_suspected)) = (Overdue::default(), self.limits(now));
         for (&node, watch) in &mut self.watches {
@@ -215,6 +246,9 @@ impl Suspicion {
     /// How long a peer may be silent, and how many may become suspects in one tick. The timeout grows with the share of
     /// peers that are late, to three times as long if all are.
     fn limits(&self, now: Time) -> (Duration, usize) {
+        if self.is_isolated(now) {
+            return (Duration::MAX, 0);
+        }
         if self.is_fleet_overloaded(now) {
             return (SUSPECT_IN_OVERLOAD_AFTER, 1);
         }

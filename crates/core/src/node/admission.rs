@@ -62,7 +62,7 @@ impl Node {
             Message::Located { result, .. } => is_senders(result.owner),
             Message::Free(copy) | Message::Divert { copy, .. } => is_senders(copy.result.owner),
             Message::Adopt(location) => is_senders(location.copy.result.owner),
-            Message::Denied(_, copies) | Message::Park(copies) => {
+            Message::Denied(_, copies) | Message::Park(copies) | Message::Claim(copies) => {
                 copies.iter().try_for_each(|copy| is_senders(copy.result.owner))
             }
             Message::OwnerGone(owner) => is_senders(*owner),

@@ -11,7 +11,7 @@ use crate::owner::Departure;
 use crate::runner::Doom;
 use crate::{
     Advice, Effect, Exit, FromHead, Incarnation, JobId, Member, Message, NodeId, Outcome, Peer, ProcessId,
-    RosterUpdate, ToHead, Verdict,
+    RosterUpdate, ToHead,
 };
 
 impl Node {
@@ -22,6 +22,8 @@ impl Node {
         placement.awaited(cx.now).for_each(|node| cx.expect(node));
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);
+        let members = cx.roster.live_peers().map(|peer| peer.incarnation.node);
+        cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), cx.now);
         self.presume_losses();
         self.on_overdue(overdue);
         // Work that had nowhere else to go may have somewhere now.
@@ -143,9 +145,10 @@ impl Node {
         if let Some(dead) = change.died {
             self.on_verdict(&dead);
         }
-        let Services { cx, borrows, placement, .. } = &mut self.services;
+        let Services { cx, borrows, placement, store, .. } = &mut self.services;
         if change.joined && was_dead {
             borrows.ask_again(of.node, cx);
+            store.on_driver_rejoined(of.node, cx);
         }
         if let Some(Member { profile: Some(profile), verdict: None, .. }) = cx.roster.get(of.node) {
             placement.on_joined(of.node, profile, cx);
@@ -158,16 +161,16 @@ impl Node {
         // Its job's workers go first. If they saw the driver's death they might catch the error, and
         // turn it into a different result for a driver that comes back.
         self.kill_workers(|job| job.driver() == node);
-        let may_return =
-            dead.verdict == Some(Verdict::Silent) && dead.profile.as_ref().is_none_or(|it| it.has_driver);
+        let departure = Departure::of(dead);
         self.services.placement.expect_back(node, &self.services.cx);
-        self.part_from(node, if may_return { Departure::MayReturn } else { Departure::Final });
+        self.part_from(node, departure);
+        self.owners.on_copies_lost(node, &mut self.services);
         let Services { cx, borrows, locator, store, .. } = &mut self.services;
         cx.effects.push(Effect::Forget(dead.peer.incarnation));
-        store.free_owners(|owner| owner.node == node);
+        store.on_verdict(node, departure != Departure::Final, cx);
         borrows.on_verdict(node, cx);
         locator.on_verdict(node, cx);
-        self.runner.on_verdict(node, cx);
+        self.runner.on_loss_confirmed(node, cx);
         // It may have been the cover for anything that is unlisted here.
         borrows.flush(cx);
         self.route_signals();
@@ -203,6 +206,9 @@ impl Node {
             borrows.ask_again(node, cx);
         }
         locator.ask_again(cx);
+        if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
+            driver.claim_copies(cx);
+        }
         placement.policy.report_again();
         self.membership.on_reborn(cx);
     }
@@ -217,7 +223,7 @@ impl Node {
         services.prints.forget(JobId::of_driver(node));
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
-        self.owners.on_lost(node, departure, services);
+        self.owners.strike_holder(node, departure, services.cx.now);
         for ended in services.placement.on_lost(node, services.cx.now) {
             self.owners.prolong_cover(ended.task, services);
             self.owners.on_ended(node, ended, Outcome::HandedBack, services);

@@ -7,6 +7,7 @@
 //! | `messages` | what nodes say, this one included |
 //! | `signals` | what one part has to tell another |
 //! | `fates` | suspicions, verdicts, and deaths of processes |
+//! | `grace` | what other jobs are told of a silent driver, before its verdict |
 //! | `presumption` | reads that give up on an owner without a verdict |
 //! | `parking` | memory that silent peers hold without a verdict |
 //! | `last_warnings` | unread failures, to a driver that is leaving |
@@ -14,6 +15,7 @@
 
 mod admission;
 mod fates;
+mod grace;
 mod inquiries;
 mod last_warnings;
 mod messages;
@@ -97,6 +99,9 @@ impl Node {
             trees: Trees::new(address.ip()),
         };
         services.placement.on_joined(id, &Arc::new(profile.clone()), &services.cx);
+        if profile.is_only_driver() {
+            services.cx.suspicion.watch_for_isolation();
+        }
         let mut owners = Owners::new(id, recipe_budget_bytes);
         if profile.has_driver {
             owners.open(ProcessId::DRIVER, JobId::of_driver(id));

@@ -31,11 +31,12 @@ impl Node {
         }
         self.parking.review_at = cx.now + REVIEW_EVERY;
         // A peer that merely holds a result is otherwise never pinged, since the head watches it.
-        if !self.membership.expects_verdicts(cx.now) {
-            self.owners
-                .holders()
-                .chain(store.owners().map(|owner| owner.node))
-                .for_each(|node| cx.expect(node));
+        // A driver in its grace period is, or losing the head late in that period would leave too little time.
+        let has_head = self.membership.expects_verdicts(cx.now);
+        for node in self.owners.holders().chain(store.owners().map(|owner| owner.node)) {
+            if !has_head || self.membership.is_in_grace_period(node, cx) {
+                cx.expect(node);
+            }
         }
         let silent: Set<_> = cx.suspicion.missing_for(PARK_SILENT_AFTER, cx.now).collect();
         let is_due = cx.now >= self.parking.sweep_at || !silent.is_subset(&self.parking.silent);

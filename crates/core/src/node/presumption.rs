@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use super::Node;
 use crate::context::{Context, Services};
-use crate::reads::ReadId;
+use crate::locator::Asker;
+use crate::reads::{Item, ReadId};
 use crate::timing::{PRESUME_LOST_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
 use crate::{JobId, ProcessId, Time};
 
@@ -25,18 +26,24 @@ pub(super) struct Bearings(BTreeMap<JobId, Time>);
 
 impl Node {
     pub(super) fn presume_losses(&mut self) {
+        let confirmed = self.give_up_on_silent_drivers();
         let Self { services: Services { cx, borrows, locator, .. }, reads, runner, bearings, .. } = self;
         bearings.take(reads.readers().filter_map(|process| runner.job_of(process)), cx);
-        let lost: Vec<_> = cx.suspicion.missing_for(PRESUME_LOST_AFTER, cx.now).collect();
+        let missing = cx.suspicion.missing_for(PRESUME_LOST_AFTER, cx.now);
+        let lost: Vec<_> = missing.filter(|node| !confirmed.contains(node)).collect();
         for &node in &lost {
             let now = cx.now;
             let may_give_up = |read: ReadId| match runner.job_of(read.process) {
                 Some(job) => reads.is_open(read) && bearings.is_in_touch(job, now),
                 None => read.process == ProcessId::DRIVER,
             };
-            let told = locator.presume_lost(node, may_give_up, cx);
-            for read in told.into_iter().filter(|read| read.process != ProcessId::DRIVER) {
-                runner.on_presumed(read, node, cx);
+            let is_told = |asker| matches!(asker, Asker::Read(item) if may_give_up(item.read));
+            for asker in locator.give_up(node, is_told, cx) {
+                if let Asker::Read(Item { read, .. }) = asker
+                    && read.process != ProcessId::DRIVER
+                {
+                    runner.on_presumed(read, node, cx);
+                }
             }
             borrows.presume_lost(node, cx);
         }

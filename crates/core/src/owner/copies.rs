@@ -10,6 +10,9 @@ use crate::context::{Context, Services};
 use crate::store::Keeping;
 use crate::{CopyId, Happening, Message, NodeId, Seq};
 
+/// The most copies that one message claims, so that it fits in a batch.
+const CLAIM_BATCH: usize = 4096;
+
 pub(super) fn is_listed(books: &Books, copy: CopyId, node: NodeId) -> bool {
     let stored = books.results.get(copy.result.seq).and_then(Entry::stored);
     stored.is_some_and(|stored| stored.checksum == copy.checksum && stored.copies.contains(&node))
@@ -62,6 +65,16 @@ pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Servi
         if books.results.entry(seq).task_holds > 0 {
             starting::demand(books, seq, services);
         }
+    }
+}
+
+/// The owner has outlived a verdict, and other nodes have kept what they could of its copies. It goes on listing them
+/// all, so that nothing is rebuilt until a node says that its copy is gone.
+pub(super) fn claim_all(Books { results, .. }: &Books, cx: &mut Context) {
+    for node in results.nodes_with_copies().filter(|&node| node != results.owner.node) {
+        let copy = |seq| Some(results.copy(seq, results.get(seq)?.stored()?.checksum));
+        let copies: Vec<_> = results.stored_on(node).filter_map(copy).collect();
+        copies.chunks(CLAIM_BATCH).for_each(|batch| cx.send(node, Message::Claim(batch.to_vec())));
     }
 }
 

@@ -3,12 +3,14 @@
 //! Each listing is one hold. A node is listed only for a result that is still held, so nothing that has
 //! been freed comes back. A dead node's holds outlast it by the slack, for the sake of those it covered.
 
+use std::time::Duration;
+
 use super::results::Results;
 use super::seq_map::SeqSet;
 use super::timers::Timers;
 use crate::context::Context;
-use crate::timing::{DORMANCY, SLACK};
-use crate::{Holding, Map, Message, NodeId, Seq, Sizes, Time};
+use crate::timing::{DORMANCY, SLACK, SLACK_AFTER_GRACE_PERIOD};
+use crate::{Holding, Map, Member, Message, NodeId, Seq, Sizes, Time, Verdict};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Holders {
@@ -25,7 +27,21 @@ pub(super) struct Holders {
 pub(crate) enum Departure {
     Final,
     /// It has a driver, and was only silent.
-    MayReturn,
+    MayReturn {
+        slack: Duration,
+    },
+}
+
+impl Departure {
+    /// A node of unknown kind is taken for a driver.
+    pub fn of(dead: &Member) -> Self {
+        match &dead.profile {
+            _ if dead.verdict != Some(Verdict::Silent) => Self::Final,
+            Some(profile) if !profile.has_driver => Self::Final,
+            Some(profile) if profile.is_only_driver() => Self::MayReturn { slack: SLACK_AFTER_GRACE_PERIOD },
+            _ => Self::MayReturn { slack: SLACK },
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -63,10 +79,14 @@ impl Holders {
     /// Strikes a dead node from every list that it is on.
     pub fn strike(&mut self, node: NodeId, departure: Departure, results: &mut Results, now: Time) {
         let Some(held) = self.listed.remove(&node) else { return };
-        if departure == Departure::MayReturn {
-            held.iter().for_each(|seq| self.retain_for(node, seq, results, now));
-        }
-        self.lingering.push(now + SLACK, held);
+        let slack = match departure {
+            Departure::Final => SLACK,
+            Departure::MayReturn { slack } => {
+                held.iter().for_each(|seq| self.retain_for(node, seq, results, now));
+                slack
+            }
+        };
+        self.lingering.push(now + slack, held);
     }
 
     pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = Seq> {

@@ -59,7 +59,7 @@ pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, Set, Sizes, Stop, TaskId};
+use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, Set, Sizes, Stop, TaskId, Time};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -170,8 +170,16 @@ impl Owners {
         self.each().for_each(Owner::on_cleared);
     }
 
-    pub fn on_lost(&mut self, node: NodeId, departure: Departure, services: &mut Services) {
-        self.each().for_each(|owner| owner.on_lost(node, departure, services));
+    pub fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {
+        self.each().for_each(|owner| owner.strike_holder(node, departure, now));
+    }
+
+    pub fn on_copies_lost(&mut self, node: NodeId, services: &mut Services) {
+        self.each().for_each(|owner| owner.on_copies_lost(node, services));
+    }
+
+    pub fn job_of(&self, process: ProcessId) -> Option<JobId> {
+        self.living.get(&process).map(Owner::job)
     }
 
     /// The nodes that are listed for any result here, perhaps with repeats.

@@ -302,10 +302,16 @@ impl Owner {
         self.books.waiters.wake_stranded();
     }
 
-    /// The node has nothing of this owner's any more, and holds nothing.
-    pub(super) fn on_lost(&mut self, node: NodeId, departure: Departure, services: &mut Services) {
-        self.holders.strike(node, departure, &mut self.books.results, services.cx.now);
+    pub(super) fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {
+        self.holders.strike(node, departure, &mut self.books.results, now);
+    }
+
+    pub(super) fn on_copies_lost(&mut self, node: NodeId, services: &mut Services) {
         copies::on_node_lost(&mut self.books, node, services);
+    }
+
+    pub fn claim_copies(&self, cx: &mut Context) {
+        copies::claim_all(&self.books, cx);
     }
 
     pub(super) fn prolong_cover(&mut self, task: TaskSeq, services: &mut Services) {

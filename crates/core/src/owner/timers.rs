@@ -1,4 +1,4 @@
-//! Things that fall due in the order in which they were added.
+//! Things that fall due later, the earliest first.
 
 use std::collections::VecDeque;
 
@@ -14,9 +14,10 @@ impl<T> Default for Timers<T> {
 }
 
 impl<T> Timers<T> {
-    /// It waits for all that were added before it, so each should be given the same delay.
+    /// Nearly always it is due after all the others, which costs no search.
     pub fn push(&mut self, due: Time, item: T) {
-        self.0.push_back((due, item));
+        let earlier = self.0.iter().rposition(|(other, _)| *other <= due);
+        self.0.insert(earlier.map_or(0, |index| index + 1), (due, item));
     }
 
     pub fn pop_due(&mut self, now: Time) -> Option<T> {

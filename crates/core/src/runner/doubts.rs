@@ -25,8 +25,8 @@ impl Runner {
         }
     }
 
-    /// Those who were told of this node's loss were only told early.
-    pub fn on_verdict(&mut self, node: NodeId, cx: &Context) {
+    /// The head has confirmed the loss, so the workers that were told of it are no longer in doubt.
+    pub fn on_loss_confirmed(&mut self, node: NodeId, cx: &Context) {
         let told = self.pool.iter_mut().filter_map(|worker| worker.doubts.remove(&node).then_some(worker));
         let suspended: Vec<_> = told.filter(|it| it.state == State::Suspended).map(|it| it.id).collect();
         suspended.into_iter().for_each(|process| self.pool.rest(process, cx.now));

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::copies::Copy;
 use super::shelf::Shelf;
 use crate::context::Context;
 use crate::{CopyId, Message, NodeId, Round, Time};
@@ -35,7 +36,7 @@ impl Audit {
             shelf.copies.of_owners(|_| true).skip(self.done).take(COPIES_AT_A_TIME).collect();
         self.done = if copies.len() < COPIES_AT_A_TIME { 0 } else { self.done + copies.len() };
         let mut by_node = BTreeMap::<NodeId, Vec<CopyId>>::new();
-        for copy in copies {
+        for copy in copies.into_iter().filter(|&id| !shelf.copies.get(id).is_some_and(Copy::is_orphan)) {
             by_node.entry(copy.result.owner.node).or_default().push(copy);
         }
         for (node, copies) in by_node {

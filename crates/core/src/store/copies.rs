@@ -18,6 +18,8 @@ pub(super) enum Kind {
     Cached,
     /// Made here, or kept for a local owner. It may be the only one, so it is spilled instead.
     Primary,
+    /// Its owner is a driver that has been declared dead, and may return (`orphans.rs`).
+    Orphan,
 }
 
 #[derive(Clone, Debug)]
@@ -53,7 +55,13 @@ struct Share {
     bytes: u64,
     count: usize,
     /// Oldest first, for each kind. An entry whose copy has gone or moved is skipped when it comes up.
-    lines: [VecDeque<(CopyId, u64)>; 2],
+    lines: [VecDeque<(CopyId, u64)>; 3],
+}
+
+impl Copy {
+    pub fn is_orphan(&self) -> bool {
+        self.kind == Kind::Orphan
+    }
 }
 
 impl Copies {
@@ -61,7 +69,7 @@ impl Copies {
         self.by_owner.get(&id.result.owner)?.copies.get(&(id.result.seq, id.checksum))
     }
 
-    /// To change a copy's extent or kind, insert it again.
+    /// To change a copy's extent, insert it again.
     pub fn get_mut(&mut self, id: CopyId) -> Option<&mut Copy> {
         self.by_owner.get_mut(&id.result.owner)?.copies.get_mut(&(id.result.seq, id.checksum))
     }
@@ -82,6 +90,11 @@ impl Copies {
         }
         self.enqueue(id);
         replaced
+    }
+
+    pub fn set_kind(&mut self, id: CopyId, kind: Kind) {
+        self.get_mut(id).expect("it is here").kind = kind;
+        self.enqueue(id);
     }
 
     pub fn remove(&mut self, id: CopyId) -> Option<Copy> {

@@ -13,6 +13,7 @@
 //! | `arrivals`, `sources`, `forwarding` | downloads, and uploads of what is still arriving |
 //! | `meters` | which sources are slow |
 //! | `handover` | emptying a node that is draining |
+//! | `orphans` | what is kept for a driver that has been declared dead |
 //! | `audit` | the backstop against leaks |
 
 mod arrivals;
@@ -23,6 +24,7 @@ mod forwarding;
 mod handover;
 mod health;
 mod meters;
+mod orphans;
 mod restored;
 mod room;
 mod shelf;
@@ -34,6 +36,7 @@ use audit::Audit;
 use copies::Kind;
 use forwarding::{Deferred, Forward, Prospect};
 use handover::Handover;
+use orphans::Orphans;
 use room::{Applicant, Purpose, Room};
 use shelf::{Access, Finished, Lookup, Shelf};
 use smallvec::smallvec;
@@ -116,6 +119,7 @@ pub(crate) struct Store {
     room: Room,
     arrivals: Arrivals,
     handover: Handover,
+    orphans: Orphans,
     audit: Audit,
     uploads: Map<TransferId, Extent>,
     forwards: Vec<Forward>,
@@ -129,6 +133,7 @@ impl Store {
             room: Room::new(budget),
             arrivals: Arrivals::default(),
             handover: Handover::default(),
+            orphans: Orphans::default(),
             audit: Audit::default(),
             uploads: Map::default(),
             forwards: Vec::new(),
@@ -175,7 +180,7 @@ impl Store {
 
     /// Makes sure that the copy in this pinned extent is not dropped for lack of room.
     fn make_primary(&mut self, copy: CopyId, extent: Extent, job: JobId) {
-        if self.shelf.copies.get(copy).is_none_or(|found| found.kind == Kind::Cached) {
+        if self.shelf.copies.get(copy).is_none_or(|found| found.kind != Kind::Primary) {
             self.pin(extent);
             self.insert(copy, extent, job);
         }
@@ -269,6 +274,20 @@ impl Store {
         self.shelf.copies.remove_owners(is_gone, &mut self.shelf.extents);
     }
 
+    /// Frees the copies of a dead node's results, except those that its driver would want if it returned.
+    pub fn on_verdict(&mut self, node: NodeId, may_return: bool, cx: &Context) {
+        self.free_owners(|owner| owner.node == node && !(may_return && owner.process == ProcessId::DRIVER));
+        self.orphans.on_verdict(node, &mut self.shelf, cx.now);
+    }
+
+    pub fn on_driver_rejoined(&mut self, node: NodeId, cx: &Context) {
+        self.orphans.on_rejoined(node, cx.now);
+    }
+
+    pub fn on_claimed(&mut self, copies: Vec<CopyId>, cx: &mut Context) {
+        copies.into_iter().for_each(|copy| orphans::claim(copy, &mut self.shelf, cx));
+    }
+
     /// A process or a peer could not read the copy, or found it damaged. If the damage is here, it is dropped.
     pub fn doubt(&mut self, copy: CopyId, cx: &mut Context) {
         self.arrivals.verify(copy, &mut self.shelf, cx);
@@ -287,6 +306,8 @@ impl Store {
 
     /// Offers copies to their owners. Returns whether none is left, and nobody is reading one.
     pub fn hand_over(&mut self, cx: &mut Context) -> bool {
+        // Nobody is there to find them a new home.
+        self.orphans.drop_all(&mut self.shelf);
         self.handover.advance(&self.shelf.copies, cx) && self.uploads.is_empty()
     }
 
@@ -419,6 +440,7 @@ impl Store {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.orphans.tick(&mut self.shelf, cx);
         self.arrivals.tick(&self.shelf, cx);
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);
         self.shelf.restored.expire(&mut self.shelf.extents, cx.now);
@@ -481,6 +503,7 @@ impl Store {
         self.room.waiting() > 0
             || self.arrivals.is_waiting()
             || !self.forwards.is_empty()
+            || self.orphans.is_spilling()
             || self.shelf.extents.is_trimming()
     }
 

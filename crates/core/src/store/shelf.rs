@@ -23,6 +23,8 @@ pub(super) struct Shelf {
     pub spilling_bytes: u64,
     pub spilled_bytes_total: u64,
     disk_rests_until: Time,
+    /// The disk has refused something other than an orphan, since the last tick.
+    pub is_disk_wanted: bool,
     pub next_round: Round,
 }
 
@@ -74,6 +76,7 @@ impl Shelf {
             spilling_bytes: 0,
             spilled_bytes_total: 0,
             disk_rests_until: Time::default(),
+            is_disk_wanted: false,
             next_round: Round::default(),
         }
     }
@@ -223,6 +226,12 @@ impl Shelf {
 
     fn on_disk_full(&mut self, unspilled: Option<CopyId>, cx: &Context) {
         self.disk_rests_until = cx.now + DISK_REST;
-        unspilled.into_iter().for_each(|id| self.copies.enqueue(id));
+        match unspilled {
+            Some(id) if self.copies.get(id).is_some_and(Copy::is_orphan) => self.remove(id),
+            _ => {
+                self.is_disk_wanted = true;
+                unspilled.into_iter().for_each(|id| self.copies.enqueue(id));
+            }
+        }
     }
 }

@@ -28,6 +28,14 @@ pub struct Profile {
     pub store_bytes: u64,
 }
 
+impl Profile {
+    /// Whether it has a driver and no CPUs. No worker then depends on a prompt verdict, so its silence is given a grace
+    /// period.
+    pub fn is_only_driver(&self) -> bool {
+        self.has_driver && self.resources.cpu == 0
+    }
+}
+
 /// One line of the roster: the latest that is known of a node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Member {
@@ -210,6 +218,8 @@ pub enum FromHead {
         is_overloaded: bool,
         /// Those of its `unreachable` peers on which the head would give a verdict in time, if they died.
         vouched: Vec<NodeId>,
+        /// The drivers that would have had their verdict by now, but for their grace period.
+        silent_drivers: Vec<Incarnation>,
         /// For the next head: who has been silent, and how long. Only a few nodes are given it.
         quiet: Vec<(Incarnation, Duration)>,
     },

@@ -72,6 +72,8 @@ pub enum Message {
     Copied(CopyId),
     Dropped(CopyId),
     Free(CopyId),
+    /// From a driver that has outlived a verdict: it still lists these copies. Each that is gone is answered by `Dropped`.
+    Claim(Vec<CopyId>),
     /// Move these to disk: only silent nodes hold them.
     Park(Vec<CopyId>),
     /// To a source: what it sent failed the checksum.

@@ -12,8 +12,13 @@ use tokio::time::sleep;
 use crate::harness::{NOWHERE, Node, credentials, member, numbered, until};
 use crate::proxy::{Fault, Proxy, can_drop_dials};
 
-const ACK: FromHead =
-    FromHead::Ack { gives_verdicts: true, is_overloaded: false, vouched: Vec::new(), quiet: Vec::new() };
+const ACK: FromHead = FromHead::Ack {
+    gives_verdicts: true,
+    is_overloaded: false,
+    vouched: Vec::new(),
+    silent_drivers: Vec::new(),
+    quiet: Vec::new(),
+};
 
 /// A head that acknowledges everything.
 fn start_head() -> SocketAddr {

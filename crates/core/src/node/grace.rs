@@ -1,0 +1,40 @@
+//! Promise 4 during a silent driver's grace period.
+//!
+//! The head puts off its verdict on a driver, because a verdict ends the job's workers and all that they own. It reports
+//! the silence at the usual time instead, and other jobs are then told that the driver's results are lost. For them
+//! that is as final as a verdict: their tasks fail, and what their workers make of the error counts.
+//!
+//! Nothing is freed, and every link and listing stays, so the driver has nothing to repair when it returns. Its own
+//! job is told nothing, and waits.
+
+use std::time::Duration;
+
+use super::Node;
+use crate::context::Services;
+use crate::locator::Asker;
+use crate::timing::PING_AFTER;
+use crate::{JobId, NodeId, ProcessId};
+
+/// The head's report may be old. A driver that is back answers a ping within this time.
+const CONFIRM_FOR: Duration = PING_AFTER.saturating_mul(2);
+
+impl Node {
+    /// Fails what other jobs have asked of the drivers that are silent, and returns those drivers.
+    pub(super) fn give_up_on_silent_drivers(&mut self) -> Vec<NodeId> {
+        let Self { services: Services { cx, borrows, locator, .. }, membership, owners, runner, .. } = self;
+        let unproven = cx.suspicion.unproven_for(CONFIRM_FOR, cx.now);
+        let silent: Vec<_> = unproven.filter(|&node| membership.is_in_grace_period(node, cx)).collect();
+        for &driver in &silent {
+            let is_of_another_job =
+                |process: ProcessId| owners.job_of(process) != Some(JobId::of_driver(driver));
+            let is_told = |asker| match asker {
+                Asker::Read(item) => is_of_another_job(item.read.process),
+                Asker::Task { owner, .. } => is_of_another_job(owner),
+            };
+            locator.give_up(driver, is_told, cx);
+            borrows.on_silent_driver(driver, is_of_another_job, cx);
+            runner.on_loss_confirmed(driver, cx);
+        }
+        silent
+    }
+}

@@ -1,0 +1,99 @@
+//! The results of a driver that was declared dead for its silence. They are kept on disk, in case it returns.
+//!
+//! An orphan is the one kind of copy that its owner need not list, so it costs others nothing: it leaves shared memory
+//! within promise 3's limit, whether or not it has reached the disk, and it is dropped when anything else needs the
+//! disk. A driver that returns claims the copies that it still lists, and is told which of them are gone.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::copies::{Copy, Kind};
+use super::shelf::Shelf;
+use crate::context::Context;
+use crate::timing::{ORPHANS_KEPT_FOR, ORPHANS_LEAVE_MEMORY_WITHIN};
+use crate::{CopyId, Message, NodeId, OwnerId, ProcessId, Time};
+
+/// A driver sends its claims as it rejoins. What is unclaimed after this long, it has no use for.
+const CLAIMS_ARRIVE_WITHIN: Duration = Duration::from_secs(20);
+
+/// No more is queued for the disk at once, since a write that has been queued cannot be called off.
+const SPILL_WINDOW_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Orphans {
+    /// When each driver's orphans are dropped.
+    expiries: BTreeMap<NodeId, Time>,
+    /// Those that have yet to be written to disk, each with the time by which it must have left shared memory.
+    unspilled: VecDeque<(Time, CopyId)>,
+}
+
+impl Orphans {
+    /// A cached copy is dropped, since some other node has the primary.
+    pub fn on_verdict(&mut self, driver: NodeId, shelf: &mut Shelf, now: Time) {
+        for id in copies_of(driver, shelf) {
+            if shelf.copies.get(id).is_some_and(|copy| copy.kind == Kind::Cached) {
+                shelf.remove(id);
+            } else {
+                shelf.copies.set_kind(id, Kind::Orphan);
+                self.unspilled.push_back((now + ORPHANS_LEAVE_MEMORY_WITHIN, id));
+                self.expiries.insert(driver, now + ORPHANS_KEPT_FOR);
+            }
+        }
+    }
+
+    pub fn on_rejoined(&mut self, driver: NodeId, now: Time) {
+        if let Some(expiry) = self.expiries.get_mut(&driver) {
+            *expiry = now + CLAIMS_ARRIVE_WITHIN;
+        }
+    }
+
+    pub fn tick(&mut self, shelf: &mut Shelf, cx: &mut Context) {
+        if std::mem::take(&mut shelf.is_disk_wanted) {
+            self.drop_all(shelf);
+        }
+        for (driver, _) in self.expiries.extract_if(.., |_, expiry| *expiry <= cx.now) {
+            drop_orphans_of(driver, shelf);
+        }
+        while let Some(&(deadline, id)) = self.unspilled.front() {
+            if shelf.copies.get(id).is_some_and(|copy| copy.is_orphan() && !copy.extent.is_on_disk()) {
+                if cx.now >= deadline || shelf.is_disk_full(cx.now) {
+                    shelf.remove(id);
+                } else if shelf.spilling_bytes < SPILL_WINDOW_BYTES {
+                    shelf.spill(id, false, cx);
+                } else {
+                    break;
+                }
+            }
+            self.unspilled.pop_front();
+        }
+    }
+
+    pub fn drop_all(&mut self, shelf: &mut Shelf) {
+        std::mem::take(&mut self.expiries).into_keys().for_each(|driver| drop_orphans_of(driver, shelf));
+    }
+
+    pub fn is_spilling(&self) -> bool {
+        !self.unspilled.is_empty()
+    }
+}
+
+/// The owner still lists this copy. Whatever this node had reported to its earlier incarnation may have been lost.
+pub(super) fn claim(id: CopyId, shelf: &mut Shelf, cx: &mut Context) {
+    match shelf.copies.get(id).map(|copy| copy.kind) {
+        Some(Kind::Orphan) => shelf.copies.set_kind(id, Kind::Primary),
+        Some(Kind::Primary | Kind::Cached) => {}
+        None => cx.send(id.result.owner.node, Message::Dropped(id)),
+    }
+}
+
+fn copies_of(driver: NodeId, shelf: &Shelf) -> Vec<CopyId> {
+    shelf.copies.of_owners(|owner| owner == OwnerId { node: driver, process: ProcessId::DRIVER }).collect()
+}
+
+fn drop_orphans_of(driver: NodeId, shelf: &mut Shelf) {
+    for id in copies_of(driver, shelf) {
+        if shelf.copies.get(id).is_some_and(Copy::is_orphan) {
+            shelf.remove(id);
+        }
+    }
+}
