@@ -27,6 +27,8 @@ const WORK_LIMIT: Duration = Duration::from_secs(3 * 3600);
 const TIDY_LIMIT: Duration = Duration::from_secs(180);
 /// What a silent driver borrowed is retained for an hour.
 const LOAN_LIMIT: Duration = Duration::from_secs(3600);
+/// Its own results are kept on disk for ten minutes.
+const ORPHAN_LIMIT: Duration = Duration::from_secs(600);
 /// Many times what the largest plan takes. It also bounds the memory that a replay needs.
 const MOST_ACTIONS: u32 = 2_000_000;
 
@@ -206,7 +208,13 @@ fn tidy_up(world: &mut World) -> Checked {
         for (node, mess) in lasting.filter(|_| has_stalled(began, TIDY_LIMIT, world)) {
             let may_be_loans =
                 !has_stalled(began, TIDY_LIMIT + LOAN_LIMIT, world) && world.oracle.may_keep_loans(node);
-            let exemption = may_be_loans.then_some(Exemption::LoansOfSilentDriver);
+            let machine = world.machines.get(node).expect("it is running");
+            let may_be_orphans = !has_stalled(began, TIDY_LIMIT + ORPHAN_LIMIT, world)
+                && world.oracle.keeps_only_orphans(machine, &world.machines);
+            let exemption = Exemption::first_of([
+                (Exemption::ResultsOfSilentDriver, may_be_orphans),
+                (Exemption::LoansOfSilentDriver, may_be_loans),
+            ]);
             ensure!(world.env.exemptions.grant(exemption, node), NoLeftovers, None, "{mess}");
         }
         ensure!(world.env.now() - began < WORK_LIMIT, NoLeftovers, None, "the cluster never comes to rest");

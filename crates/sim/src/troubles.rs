@@ -117,15 +117,15 @@ impl Troubles {
         })
     }
 
-    /// When the node was last paused, behind, short of disk or cut off from anybody.
+    /// When the node was last behind, short of disk or cut off from anybody.
     pub fn troubled_until(&self, node: NodeId) -> Time {
         self.end_of(|trouble| match trouble {
-            Trouble::Paused(site) | Trouble::Behind(site, _) => site == Site::Node(node),
+            Trouble::Behind(site, _) => site == Site::Node(node),
             Trouble::Cut { from, to } => {
                 [from, to].iter().any(|end| end.is_none_or(|it| it == Site::Node(node)))
             }
             Trouble::DiskFull(full) | Trouble::DiskFailing(full) => full == node,
-            Trouble::HeadDown | Trouble::HeadInMinority => false,
+            Trouble::Paused(_) | Trouble::HeadDown | Trouble::HeadInMinority => false,
         })
     }
 

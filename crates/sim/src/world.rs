@@ -211,6 +211,7 @@ impl<'plan> World<'plan> {
         let machine = self.machines.start(slot, plan, &mut self.env);
         self.oracle.history.store_bytes.insert(machine.id, plan.store_bytes);
         if plan.driver.is_some() {
+            self.oracle.history.only_drivers.extend((plan.resources.cpu == 0).then_some(machine.id));
             let job = Job { id: JobId::of_driver(machine.id), weight: UNIT, setup: Blob::default() };
             self.oracle.history.born(driver_of(machine.id), job.id, self.env.now());
             machine.processes.insert(ProcessId::DRIVER, Process::new(driver_of(machine.id), Arc::new(job)));

@@ -108,13 +108,16 @@ impl Suspicion {
 
     /// Returns whether the answer was so late that the node is to be pinged again.
     pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
+        let is_own_fault = self.is_isolated(now);
         let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
         else {
             return false;
         };
         let is_stale = now - *at > FRESH;
         if is_stale {
-            self.overload.on_late_answer(node, now);
+            if !is_own_fault {
+                self.overload.on_late_answer(node, now);
+            }
             *unproven_since = std::mem::replace(at, now).max(*unproven_since);
         } else {
             self.watches.remove(&node);

@@ -148,7 +148,10 @@ impl Node {
         let Services { cx, borrows, placement, store, .. } = &mut self.services;
         if change.joined && was_dead {
             borrows.ask_again(of.node, cx);
-            store.on_driver_rejoined(of.node, cx);
+        }
+        // Its orphans may have outlasted the memory of its verdict.
+        if change.joined {
+            store.on_joined(of.node, cx);
         }
         if let Some(Member { profile: Some(profile), verdict: None, .. }) = cx.roster.get(of.node) {
             placement.on_joined(of.node, profile, cx);

@@ -292,6 +292,11 @@ impl Node {
         self.services.placement.policy.is_in_scope(job, node)
     }
 
+    /// The owners that have copies here, in either tier.
+    pub fn owners_of_copies(&self) -> impl Iterator<Item = OwnerId> {
+        self.services.store.owners()
+    }
+
     pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
         self.services.store.copies_in_memory()
     }

@@ -280,7 +280,7 @@ impl Store {
         self.orphans.on_verdict(node, &mut self.shelf, cx.now);
     }
 
-    pub fn on_driver_rejoined(&mut self, node: NodeId, cx: &Context) {
+    pub fn on_joined(&mut self, node: NodeId, cx: &Context) {
         self.orphans.on_rejoined(node, cx.now);
     }
 

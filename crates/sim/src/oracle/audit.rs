@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::timing::DORMANCY;
+use tenure_core::timing::{DORMANCY, DRIVER_GRACE_PERIOD, VERDICT_AFTER};
 use tenure_core::{NodeId, OwnerId, ResultId, Time};
 
 use super::holds::Hold;
@@ -18,7 +18,7 @@ use crate::{driver_of, is_driver};
 const OWNER_LOST_LIMIT: Duration = Duration::from_secs(10);
 
 /// How long a hold that began in troubled times may take to come right, or to be ended by a kill.
-const AFTERMATH: Duration = Duration::from_secs(10);
+pub(super) const AFTERMATH: Duration = Duration::from_secs(10);
 
 /// A worker that cannot reach the owner for nearly all the slack may be too late to be listed.
 const TOO_LONG: Duration = Duration::from_secs(8);
@@ -192,11 +192,17 @@ impl Oracle {
         let since = since.max(paused).max(from_owner).max(isolated);
         let unread = env.troubles.worst_arrears(here, since) + env.troubles.worst_arrears(there, since);
         let is_recent = |end: Time| env.now() - end <= OWNER_LOST_LIMIT;
+        let is_own_driver = owner == driver_of(self.history.life(reader).job.driver());
+        let has_grace = is_own_driver && self.history.only_drivers.contains(&owner.node);
         Exemption::first_of([
             (Exemption::ReaderPaused, is_recent(paused)),
             (Exemption::OwnersNodeUnreachable, is_recent(from_owner)),
             (Exemption::WorkerIsolated, is_recent(isolated)),
             (Exemption::NodeBehind, died_alone && is_recent(since + unread)),
+            (
+                Exemption::OwnDriverInGracePeriod,
+                has_grace && is_recent(since + (DRIVER_GRACE_PERIOD - VERDICT_AFTER)),
+            ),
         ])
     }
 

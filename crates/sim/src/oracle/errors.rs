@@ -6,6 +6,7 @@ use rustc_hash::FxHashSet;
 use tenure_core::timing::DISK_REST;
 use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, StoreFull, Time};
 
+use super::audit::AFTERMATH;
 use super::{Call, Exemption, Fate, Oracle, Read};
 use crate::env::Env;
 use crate::troubles::Site;
@@ -160,10 +161,10 @@ impl Oracle {
         env.exemptions.grant(exemption, (reader, result))
     }
 
-    /// Whether the owner has been declared dead, and the reader may not have had the news that it is back.
+    /// Whether the owner has been declared dead or reported as silent, and the reader may not have had the news that it is back.
     pub(super) fn may_seem_outlawed(&self, owner: OwnerId, reader: OwnerId, env: &Env) -> bool {
         let deaf_until = env.troubles.end_of(|it| it.parts(Site::Node(reader.node), Site::Head));
-        let back = self.history.outlawed_until(owner.node);
+        let back = self.history.seemed_dead_until(owner.node);
         back.is_some_and(|back| back.max(deaf_until) >= env.ago(SILENCE_WINDOW))
     }
 
@@ -173,7 +174,8 @@ impl Oracle {
         let (owner, made) = (ancestor.owner, self.results[&ancestor].announced.unwrap_or_default());
         let is_foreign = |result: ResultId| self.history.life(result.owner).job.driver() != owner.node;
         let may_be_told = || !is_driver(owner) || self.lineage(output).into_iter().any(is_foreign);
-        self.history.is_dead(owner) || self.was_outlawed(owner, made) && may_be_told()
+        let seemed_dead = self.history.seemed_dead_until(owner.node).is_some_and(|end| end + AFTERMATH > made);
+        self.history.is_dead(owner) || seemed_dead && may_be_told()
     }
 
     fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {

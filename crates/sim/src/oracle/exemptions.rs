@@ -53,11 +53,13 @@ exemptions! {
     ReclaimAwaitsDisk,
     BytesInUse,
     LoansOfSilentDriver,
+    ResultsOfSilentDriver,
 
     // Promise 4: a read fails late, or succeeds.
     ReaderPaused,
     OwnersNodeUnreachable,
     WorkerIsolated,
+    OwnDriverInGracePeriod,
     NodeBehind,
     AnswerInFlight,
 

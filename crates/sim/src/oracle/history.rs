@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_core::timing::VERDICT_AFTER;
 use tenure_core::{Incarnation, JobId, Member, NodeId, OwnerId, ResultId, TaskId, Time, Verdict};
 
 use super::Exemption;
@@ -16,6 +17,8 @@ use crate::violation::{Checked, ensure};
 /// The time in which no head was listening takes up none of the window.
 const LEAST_SILENCE: Duration = Duration::from_secs(3);
 const SILENCE_WINDOW: Duration = Duration::from_secs(10);
+/// A driver with no CPUs loses nothing in a silence of this long.
+const LEAST_DRIVERS_SILENCE: Duration = Duration::from_secs(15);
 const GRAIN: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
@@ -73,6 +76,10 @@ pub struct History {
     /// The verdicts on nodes that were in fact alive.
     sentences: Vec<Sentence>,
     declared: FxHashMap<Incarnation, Time>,
+    /// When the head last reported each live driver as silent, in its grace period.
+    reported_silent: FxHashMap<NodeId, Time>,
+    /// The nodes that have a driver and no CPUs.
+    pub only_drivers: FxHashSet<NodeId>,
     /// When each node was first welcomed.
     admitted: FxHashMap<NodeId, Time>,
     /// When each node last went without draining, or had its connections reset.
@@ -195,11 +202,33 @@ impl History {
         env.coverage.count(if has_driver { "verdict: live driver" } else { "verdict: live node" });
         self.sentences.push(Sentence { incarnation, rejoined: None });
 
-        let silence = silence_of(site, env);
-        let is_fair = verdict == Verdict::Silent && silence >= LEAST_SILENCE;
+        let has_grace = member.profile.as_ref().is_some_and(|profile| profile.is_only_driver());
+        let least = if has_grace { LEAST_DRIVERS_SILENCE } else { LEAST_SILENCE };
+        let silence = silence_of(site, SILENCE_WINDOW + least - LEAST_SILENCE, env);
+        let is_fair = verdict == Verdict::Silent && silence >= least;
         ensure!(is_fair, NoFalseDeath, None, "{site} is declared {verdict:?} after {silence:?} of trouble");
         env.exemptions.grant(Exemption::NodeDeclaredDead, incarnation);
         Ok(())
+    }
+
+    /// Checks the head's report of a silent driver. It begins only when any other node could have had its verdict.
+    pub fn review_grace_period(&mut self, driver: Incarnation, machines: &Machines, env: &mut Env) -> Checked {
+        if machines.get(driver.node).is_none_or(|it| it.core.incarnation() != driver) {
+            return Ok(());
+        }
+        let (site, now) = (Site::Node(driver.node), env.now());
+        if self.reported_silent.insert(driver.node, now).is_none_or(|last| now - last > VERDICT_AFTER) {
+            env.coverage.count("head: reported a live driver as silent");
+            let silence = silence_of(site, SILENCE_WINDOW, env);
+            let is_fair = self.only_drivers.contains(&driver.node) && silence >= LEAST_SILENCE;
+            ensure!(is_fair, NoFalseDeath, None, "{site} is reported as silent after {silence:?} of trouble");
+        }
+        Ok(())
+    }
+
+    /// When other jobs could last be told that the node was dead while it lived.
+    pub fn seemed_dead_until(&self, node: NodeId) -> Option<Time> {
+        self.outlawed_until(node).max(self.reported_silent.get(&node).copied())
     }
 
     pub fn joined(&mut self, incarnation: Incarnation, now: Time) {
@@ -249,21 +278,21 @@ impl History {
 
     /// Whether others may rightly take the process for dead.
     pub fn has_looked_dead(&self, process: OwnerId) -> bool {
-        self.is_dead(process) || self.outlawed_until(process.node).is_some()
+        self.is_dead(process) || self.seemed_dead_until(process.node).is_some()
     }
 }
 
 /// How long the node has lately been kept from the head, by troubles that were not the head's own.
-fn silence_of(site: Site, env: &Env) -> Duration {
+fn silence_of(site: Site, span: Duration, env: &Env) -> Duration {
     let is_the_heads = |trouble| {
         matches!(trouble, Trouble::HeadDown | Trouble::Paused(Site::Head) | Trouble::Behind(Site::Head, _))
     };
     let is_its_own = |trouble| !is_the_heads(trouble) && Trouble::parts(trouble, site, Site::Head);
-    let since = env.ago(SILENCE_WINDOW);
+    let since = env.ago(span);
     let moments =
         (0..env.now().micros).rev().step_by(GRAIN.as_micros() as usize).map(|micros| Time { micros });
     let listening = moments.filter(|&at| !env.troubles.is_on(at, is_the_heads));
-    let window = listening.take(SILENCE_WINDOW.div_duration_f64(GRAIN) as usize);
+    let window = listening.take(span.div_duration_f64(GRAIN) as usize);
     let earlier = window.filter(|&at| at < since && env.troubles.is_on(at, is_its_own));
     env.troubles.total(since, env.now(), is_its_own) + GRAIN * earlier.count() as u32
 }

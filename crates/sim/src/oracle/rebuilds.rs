@@ -11,6 +11,7 @@ use tenure_core::NodeId;
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
 use crate::shell::{Machines, Transfers};
+use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
 impl Oracle {
@@ -43,10 +44,14 @@ impl Oracle {
         let mut nodes: FxHashSet<_> = call.outputs().flat_map(|output| self.nodes_that_had(output)).collect();
         nodes.extend(transfers.readers_of(is_output));
         let was_disturbed = |&node: &NodeId| {
+            // A driver finds its results where it left them, however long it was paused, and even after a verdict.
+            let is_owning_driver = node == call.id.owner.node && self.history.only_drivers.contains(&node);
+            let was_away = env.troubles.end_of(|it| it == Trouble::Paused(Site::Node(node))) > call.submitted
+                || self.was_outlawed(crate::driver_of(node), call.submitted);
             self.history.disturbed_at.get(&node).is_some_and(|&at| at >= call.submitted)
                 || env.troubles.troubled_until(node) > call.submitted
                 || env.drags.was_slow(node, call.submitted)
-                || self.was_outlawed(crate::driver_of(node), call.submitted)
+                || was_away && !is_owning_driver
         };
         let was_damaged = transfers.has_failed(is_output)
             || call.outputs().any(|it| !self.results[&it].rotten_on.is_empty());

@@ -9,12 +9,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{Extent, NodeId, ResultId, Time};
+use tenure_core::{Extent, NodeId, OwnerId, ResultId, Time};
 
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
 use crate::plan::Plan;
-use crate::shell::{Machines, Transfers};
+use crate::shell::{Machine, Machines, Transfers};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
@@ -181,6 +181,19 @@ impl Oracle {
             self.names_loaded.iter().filter(|(by, _)| silent.contains(by)).map(|&(_, result)| result);
         let had = had.chain(loaded);
         silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
+    }
+
+    /// Whether all that the node has left is on disk, and is of drivers that went silent and never came back.
+    pub fn keeps_only_orphans(&self, machine: &Machine, machines: &Machines) -> bool {
+        let is_gone_in_silence = |owner: OwnerId| {
+            crate::is_driver(owner)
+                && !machines.is_running(owner.node)
+                && self.history.taken_for_silent_drivers.contains(&owner.node)
+        };
+        let tables = machine.core.leftovers();
+        machine.core.usage().store_bytes == 0
+            && matches!(tables[..], [("copies", copies), ("extents", extents)] if copies == extents)
+            && machine.core.owners_of_copies().all(is_gone_in_silence)
     }
 
     /// After 30 s of rest no task can be pending, and a store has no extent that is not a referenced

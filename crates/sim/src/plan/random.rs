@@ -62,7 +62,30 @@ impl Plan {
         if rng.u8(..12) == 0 {
             plan.pace.changed_files = one_of(&mut rng, &[0.03, 0.2, 0.7]);
         }
+        if rng.u8(..6) == 0 {
+            plan.add_silent_drivers(&mut rng, &workload, drivers, span);
+        }
         plan
+    }
+
+    /// Silences a driver once or twice in a row: within its grace period, near the verdict, or for minutes.
+    fn add_silent_drivers(&mut self, rng: &mut Rng, workload: &Workload, drivers: usize, span: Duration) {
+        for program in self.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
+            *program = [&[workload.loan(rng)], &program[..]].concat().into();
+        }
+        let (place, mut at) = (Place::Node(rng.usize(..drivers)), up_to(rng, span));
+        for _ in 0..rng.usize(1..=2) {
+            let millis = one_of(rng, &[(6_000, 15_000), (15_000, 22_000), (22_000, 40_000), (40_000, 110_000)]);
+            let span = Duration::from_millis(rng.u64(millis.0..millis.1));
+            if rng.bool() {
+                self.faults.push((at, Fault::Pause(place, span)));
+            } else {
+                self.faults.push((at, Fault::Cut { from: Some(place), to: None, span }));
+                self.faults.push((at, Fault::Cut { from: None, to: Some(place), span }));
+            }
+            let soon = Duration::from_millis(one_of(rng, &[2, 50, 3_000]));
+            at += span + up_to(rng, soon);
+        }
     }
 
     /// Keeps owners busy for longer than reclaiming may take. By chance alone, most jobs end sooner.

@@ -192,6 +192,11 @@ impl HeadServer {
                 }
                 HeadEffect::Send(id, message) => {
                     self.check_none_is_revived(&message)?;
+                    if let FromHead::Ack { silent_drivers, .. } = &message {
+                        for &driver in silent_drivers {
+                            oracle.history.review_grace_period(driver, machines, env)?;
+                        }
+                    }
                     if let Some(connection) = self.connections.get_mut(&id) {
                         connection.down.push_back(message);
                         env.soon(env.pace.link, Action::FromHead(connection.node, id));
