@@ -16,16 +16,16 @@ from support import MIB, OWNER_LOST_LIMIT_S, RECLAIM_LIMIT_S
 from support.tasks import digest, echo, finish, get, lend, noise
 from support.trace import eventually
 
-OUTAGE_S = 60
 SATURATION_S = 300
 TRANSFER_BYTES = 200_000_000
 
 
 @pytest.mark.privileged
 @pytest.mark.timeout(300)
-def test_a_driver_cut_off_for_a_minute_finishes_its_job_with_the_right_answer():
+@pytest.mark.parametrize("outage_s", [15, 60])
+def test_a_driver_that_is_cut_off_gets_the_right_answer_and_repeats_no_finished_work(outage_s):
     os.environ["ACCEPTANCE_ISOLATED"] = "1"  # the sandbox has a network of its own
-    passed, detail = sandbox.run("support.cut_off:play", [OUTAGE_S], "tenure", seconds=270)
+    passed, detail = sandbox.run("support.cut_off:play", [outage_s], "tenure", seconds=270)
     assert passed, detail
 
 

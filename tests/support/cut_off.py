@@ -8,7 +8,7 @@ from harness.sandbox import scratch
 from harness.stage import Stage
 
 import tenure
-from support import KIB
+from support import KIB, RECLAIM_LIMIT_S
 from support.tasks import digest, finish, get, noise
 from support.trace import Trace, eventually
 
@@ -16,6 +16,7 @@ CHAINS, DEPTH, STATE_BYTES = 12, 20, 256 * KIB
 
 
 def play(outage_s: float) -> str:
+    """The steps that had finished must not run again. Nor must any other, if the driver is back within its grace period."""
     stage, trace = Stage(seed=0, networked=True), Trace(scratch())
     stage.add_nodes(2)
     host = stage.network.add_host()
@@ -27,14 +28,17 @@ def play(outage_s: float) -> str:
     heal = stage.network.unplug(host)
     heal_at = time.monotonic() + outage_s
     trace.open("halfway")
-    eventually(lambda: stage.cluster.usage().store_objects == 0, "the silent driver's results to be freed")
+    if outage_s > RECLAIM_LIMIT_S:
+        eventually(lambda: stage.cluster.usage().store_objects == 0, "empty stores", RECLAIM_LIMIT_S)
     driver.call(carry_on)
     time.sleep(heal_at - time.monotonic())
     heal()
 
     assert driver.call(read_job) == expected()
-    assert trace.count("step") > CHAINS * DEPTH, "nothing was rebuilt"
-    return f"{trace.count('step')} runs of {CHAINS * DEPTH} steps"
+    before, after = trace.count("step before the cut"), trace.count("step")
+    assert before == CHAINS * DEPTH // 2, "finished steps were run again"
+    assert (after > before) if outage_s > RECLAIM_LIMIT_S else (after == before), f"{after} runs of {before} steps"
+    return f"{before + after} runs of {CHAINS * DEPTH} steps"
 
 
 def advance(state: np.ndarray, curve: np.ndarray) -> np.ndarray:
@@ -42,10 +46,10 @@ def advance(state: np.ndarray, curve: np.ndarray) -> np.ndarray:
 
 
 @tenure.remote(max_retries=0)
-def step(trace: Trace, state: np.ndarray, curves: list, gated: bool) -> np.ndarray:
+def step(trace: Trace, state: np.ndarray, curves: list, depth: int) -> np.ndarray:
     """It would turn an error that it should never see into a wrong answer."""
-    trace.note("step")
-    if gated:
+    trace.note("step before the cut" if depth < DEPTH // 2 else "step")
+    if depth == DEPTH // 2:
         trace.stop_at("halfway")
     try:
         return advance(state, tenure.get(curves[0]))
@@ -59,7 +63,7 @@ def start_job(trace: Trace) -> None:
     for depth in range(DEPTH):
         if depth == DEPTH // 2:
             finish(*states)
-        states = [step.remote(trace, state, [curve], depth == DEPTH // 2) for state in states]
+        states = [step.remote(trace, state, [curve], depth) for state in states]
     puppet.held.update(curve=curve, states=states, waiting=states[0].future())
 
 

@@ -174,7 +174,8 @@ impl Oracle {
         let (owner, made) = (ancestor.owner, self.results[&ancestor].announced.unwrap_or_default());
         let is_foreign = |result: ResultId| self.history.life(result.owner).job.driver() != owner.node;
         let may_be_told = || !is_driver(owner) || self.lineage(output).into_iter().any(is_foreign);
-        let seemed_dead = self.history.seemed_dead_until(owner.node).is_some_and(|end| end + AFTERMATH > made);
+        let seemed_dead =
+            self.history.seemed_dead_until(owner.node).is_some_and(|end| end + AFTERMATH > made);
         self.history.is_dead(owner) || seemed_dead && may_be_told()
     }
 

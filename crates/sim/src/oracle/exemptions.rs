@@ -80,6 +80,7 @@ exemptions! {
 
     // A value is rebuilt, perhaps needlessly.
     RebuildAfterFault,
+    RebuildAfterEviction,
     RebuildAfterSecondRun,
     RebuildOfSlowDownload,
 

@@ -212,7 +212,12 @@ impl History {
     }
 
     /// Checks the head's report of a silent driver. It begins only when any other node could have had its verdict.
-    pub fn review_grace_period(&mut self, driver: Incarnation, machines: &Machines, env: &mut Env) -> Checked {
+    pub fn review_grace_period(
+        &mut self,
+        driver: Incarnation,
+        machines: &Machines,
+        env: &mut Env,
+    ) -> Checked {
         if machines.get(driver.node).is_none_or(|it| it.core.incarnation() != driver) {
             return Ok(());
         }

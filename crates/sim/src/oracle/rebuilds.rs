@@ -7,6 +7,7 @@
 
 use rustc_hash::FxHashSet;
 use tenure_core::NodeId;
+use tenure_core::timing::ORPHANS_KEPT_FOR;
 
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
@@ -55,8 +56,13 @@ impl Oracle {
         };
         let was_damaged = transfers.has_failed(is_output)
             || call.outputs().any(|it| !self.results[&it].rotten_on.is_empty());
+        let is_pause = |trouble| trouble == Trouble::Paused(Site::Node(call.id.owner.node));
+        let was_evicted = self.was_outlawed(call.id.owner, call.submitted)
+            && (env.troubles.total(call.submitted, env.now(), is_pause) >= ORPHANS_KEPT_FOR
+                || nodes.iter().any(|&node| self.history.disk_was_full(node, call.submitted)));
         Exemption::first_of([
             (Exemption::RebuildAfterFault, was_damaged || nodes.iter().any(was_disturbed)),
+            (Exemption::RebuildAfterEviction, was_evicted),
             // The `Free` for an output that was not accepted may hit the same bytes from the next run on that
             // node.
             (Exemption::RebuildAfterSecondRun, call.fate.get().ran_twice_on_a_node),

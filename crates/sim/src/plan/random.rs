@@ -75,7 +75,8 @@ impl Plan {
         }
         let (place, mut at) = (Place::Node(rng.usize(..drivers)), up_to(rng, span));
         for _ in 0..rng.usize(1..=2) {
-            let millis = one_of(rng, &[(6_000, 15_000), (15_000, 22_000), (22_000, 40_000), (40_000, 110_000)]);
+            let millis =
+                one_of(rng, &[(6_000, 15_000), (15_000, 22_000), (22_000, 40_000), (40_000, 110_000)]);
             let span = Duration::from_millis(rng.u64(millis.0..millis.1));
             if rng.bool() {
                 self.faults.push((at, Fault::Pause(place, span)));

@@ -70,6 +70,7 @@ fn a_value_is_held_until_its_reader_is_listed_for_the_handle_inside() {
 fn a_loan_stands_if_its_driver_is_back_within_the_slack() {
     Script::new(1, [sleep(0.5), Step::Load(0), sleep(30.0), get(0), release(0)])
         .driver([put(LARGE, &[]), publish(0), sleep(1.0), release(0), sleep(40.0)])
+        .without_grace_period(2)
         .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs(8)))
         .check(|report| {
             saw(report, "verdict: live driver", 1..=1);
@@ -185,6 +186,7 @@ fn a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed
     let (from, to) = (Some(Place::Node(0)), Some(Place::Node(2)));
     Script::new(1, [sleep(10.0), Step::Load(0), sleep(30.0), get(0)])
         .driver([put(LARGE, &[]), publish(0), sleep(15.0), release(0), sleep(60.0)])
+        .without_grace_period(2)
         .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs(12)))
         .at(13.0, Fault::Cut { from, to, span: Duration::from_secs(5) })
         .check(|report| saw(report, "hold: name's owner lost", 1..=1));
@@ -202,6 +204,7 @@ fn what_only_an_attempt_covered_at_a_drivers_verdict_is_there_for_a_borrower_tha
     };
     Script::new(2, [sleep(1.0), submit(borrow, &[], &[]), release(0), sleep(120.0)])
         .driver([put(LARGE, &[]), sleep(0.5), submit(wrap, &[], &[0]), release(0), release(1), sleep(120.0)])
+        .without_grace_period(3)
         .at(0.4, cut(1, 10))
         .at(0.4, cut(2, 60))
         .at(1.5, Fault::Pause(Place::Node(3), Duration::from_secs(8)))

@@ -136,6 +136,7 @@ fn comes_home_after(apart: Duration, then: &[Step]) -> Script {
     let wrap = [sleep(0.5), Step::Load(0), sleep(later), put(SMALL, &[0]), publish(1), sleep(30.0)];
     Script::new(1, [&lend[..], &[sleep(later), Step::Load(0)], then].concat())
         .driver([&wrap[..], &[release(0), release(1)]].concat())
+        .without_grace_period(0)
         .at(2.0, Fault::Pause(Place::Node(0), Duration::from_secs(8)))
         .at(2.0, Fault::Cut { from: Some(Place::Node(2)), to: Some(Place::Node(0)), span: apart })
 }
@@ -227,6 +228,7 @@ fn a_handle_that_was_unpacked_while_its_driver_seemed_dead_can_come_home() {
     Script::new(1, [&lend[..], &[Step::Load(0), get(1), get(2), release(1), release(2)]].concat())
         .driver([&wrap[..], &[sleep(60.0)]].concat())
         .driver([&unpack[..], &[put(SMALL, &[1]), publish(2), sleep(30.0), release(1), release(2)]].concat())
+        .without_grace_period(0)
         .at(2.0, Fault::Pause(Place::Node(0), Duration::from_secs(12)))
         .at(13.0, Fault::Cut { from, to, span: SLACK + Duration::from_secs(5) })
         .check(|report| saw(report, "get: values", 3..=3));
@@ -321,7 +323,7 @@ fn a_read_that_was_given_up_rebuilds_nothing_that_is_no_longer_held() {
     let peek = Step::Peek(vec![Pick::At(0)], Duration::from_millis(100));
     // The driver wakes to hear, in one turn, that both tasks have ended and that their values are lost.
     let mut script = Script::new(
-        1,
+        4,
         [
             slow,
             submit(task_on(1, [], value(SMALL, &[])), &[0], &[]),
@@ -331,10 +333,11 @@ fn a_read_that_was_given_up_rebuilds_nothing_that_is_no_longer_held() {
             sleep(30.0),
         ],
     )
-    .at(0.5, Fault::Pause(Place::Node(0), Duration::from_secs(8)));
+    .at(0.5, Fault::Pause(Place::Node(0), Duration::from_secs(8)))
+    .at(1.5, Fault::Pause(Place::Node(1), Duration::from_secs(8)));
     script.0.pace.poll = Duration::from_millis(5);
     script.check(|report| {
-        saw(report, "verdict: live driver", 1..=1);
+        saw(report, "verdict: live node", 1..=1);
         saw(report, "task: rebuilt", ..1);
     });
 }
@@ -348,8 +351,9 @@ fn a_result_that_is_held_again_before_it_is_swept_can_be_read() {
     let give_up = [peek(0), peek(3), publish(0), release(0)];
     let read_again = [sleep(8.8), Step::Load(0), get(4), sleep(30.0)];
     // The driver must wake to hear, in one turn, that all four have ended and then that their values are lost.
-    let mut script = Script::new(1, [&tasks[..], &give_up, &read_again].concat())
-        .at(0.5, Fault::Pause(Place::Node(0), Duration::from_secs(8)));
+    let mut script = Script::new(4, [&tasks[..], &give_up, &read_again].concat())
+        .at(0.5, Fault::Pause(Place::Node(0), Duration::from_secs(8)))
+        .at(2.2, Fault::Pause(Place::Node(1), Duration::from_millis(6_500)));
     script.0.pace.poll = Duration::from_millis(5);
     for seed in 0..400 {
         script.0.seed = seed;

@@ -19,5 +19,6 @@ mod packs;
 mod quiet;
 mod script;
 mod seeds;
+mod silent_drivers;
 mod trees;
 mod verdicts;

@@ -40,6 +40,12 @@ impl Script {
         self
     }
 
+    /// Gives the driver in this slot a CPU, so that its verdict comes after 6 s like any node's.
+    pub fn without_grace_period(mut self, slot: Slot) -> Self {
+        self.0.nodes[slot].resources = Resources::cpus(1);
+        self
+    }
+
     pub fn at(mut self, seconds: f32, fault: Fault) -> Self {
         self.0.faults.push((Duration::from_secs_f32(seconds), fault));
         self

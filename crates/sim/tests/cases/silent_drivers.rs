@@ -1,0 +1,247 @@
+//! A driver that stalls or is cut off: its grace period, what is kept after its verdict, and what other jobs are told.
+
+use std::time::Duration;
+
+use tenure_sim::plan::Manner::{Plain, Silent};
+use tenure_sim::plan::{Fault, Folder, Part, Pick, Place, Slot, Step, Task};
+
+use crate::script::*;
+
+#[derive(Clone, Copy)]
+enum Silence {
+    Stall,
+    Cut,
+}
+
+const SILENCES: [Silence; 2] = [Silence::Stall, Silence::Cut];
+
+fn seconds(count: f32) -> Duration {
+    Duration::from_secs_f32(count)
+}
+
+impl Script {
+    fn silence(self, how: Silence, slot: Slot, at: f32, span: f32) -> Self {
+        let (place, span) = (Place::Node(slot), seconds(span));
+        match how {
+            Silence::Stall => self.at(at, Fault::Pause(place, span)),
+            Silence::Cut => self
+                .at(at, Fault::Cut { from: Some(place), to: None, span })
+                .at(at, Fault::Cut { from: None, to: Some(place), span }),
+        }
+    }
+}
+
+/// By 2 s the driver has a result on each of nodes 1 to 3, each the end of a chain of two. They are in places 1, 3 and 5.
+fn with_results(then: impl Into<Vec<Step>>) -> Script {
+    let chain = |slot: Slot| {
+        let first = 2 * (slot - 1);
+        [submit(leaf(slot), &[], &[]), submit(leaf(slot), &[first], &[]), finish(first + 1), release(first)]
+    };
+    Script::new(3, (1..=3).flat_map(chain).chain(then.into()).collect::<Vec<_>>())
+}
+
+/// The same, and it begins to read them at 4 s.
+fn reading_results() -> Script {
+    with_results([sleep(4.0), Step::Get([1, 3, 5].map(Pick::At).into())])
+}
+
+fn loses_nothing(script: Script) {
+    script.check(|report| {
+        saw(report, "task: run again", ..1);
+        saw(report, "error", ..1);
+    });
+}
+
+/// A job with a handle that a worker owns, tasks in flight and queued, and a worker that reads the driver's value.
+fn busy_job(then_sleeps: f32) -> Script {
+    let nested = task_on(1, [submit(leaf(2), &[], &[]), put(LARGE, &[])], value(SMALL, &[0, 1]));
+    let reader = task_on(2, [sleep(4.0), get(0)], value(LARGE, &[]));
+    let start = [submit(nested, &[], &[]), get(0), put(LARGE, &[]), submit(reader, &[], &[3])];
+    let slow = (0..6).map(|_| submit(task_on(3, [sleep(2.5)], value(LARGE, &[])), &[], &[]));
+    Script::new(3, start.into_iter().chain(slow).chain([sleep(then_sleeps)]).collect::<Vec<_>>())
+}
+
+#[test]
+fn a_silence_of_fifteen_seconds_costs_no_work_no_worker_and_no_handle() {
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [3.0, 7.0, 10.0, 15.0].map(|span| (how, span))) {
+        busy_job(20.0).silence(how, 0, 2.0, span).check(|report| {
+            saw(report, "task: run again", ..1);
+            saw(report, "process: killed", ..1);
+            saw(report, "error", ..1);
+        });
+    }
+}
+
+#[test]
+fn a_second_silence_has_a_grace_period_of_its_own() {
+    for how in SILENCES {
+        loses_nothing(busy_job(40.0).silence(how, 0, 2.0, 15.0).silence(how, 0, 19.0, 15.0));
+    }
+}
+
+#[test]
+fn the_grace_period_outlasts_a_restart_of_the_head() {
+    for (how, at) in SILENCES.into_iter().flat_map(|how| [1.5, 5.0, 9.0, 16.0].map(|at| (how, at))) {
+        let restart =
+            Fault::CrashHead { manner: Plain, restart_after: seconds(1.0), folder: Folder::Current };
+        loses_nothing(busy_job(25.0).silence(how, 0, 2.0, 15.0).at(at, restart));
+    }
+}
+
+#[test]
+fn finished_results_are_not_computed_again_after_up_to_ten_minutes() {
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [19.5, 22.0, 60.0, 600.0].map(|span| (how, span)))
+    {
+        loses_nothing(reading_results().silence(how, 0, 3.0, span));
+    }
+}
+
+#[test]
+fn results_outlast_two_verdicts_in_a_row() {
+    for (how, between) in SILENCES.into_iter().flat_map(|how| [0.0005, 0.01, 5.0].map(|gap| (how, gap))) {
+        let script = with_results([sleep(620.0)]).silence(how, 0, 3.0, 500.0);
+        loses_nothing(script.silence(how, 0, 503.0 + between, 100.0));
+    }
+}
+
+#[test]
+fn results_outlast_a_head_that_loses_its_folder() {
+    let restart = Fault::CrashHead { manner: Silent, restart_after: seconds(5.0), folder: Folder::Empty };
+    for (how, at) in SILENCES.into_iter().flat_map(|how| [4.0, 18.0, 40.0].map(|at| (how, at))) {
+        loses_nothing(reading_results().silence(how, 0, 3.0, 60.0).at(at, restart));
+    }
+}
+
+#[test]
+fn results_are_rebuilt_after_a_longer_silence() {
+    reading_results().silence(Silence::Stall, 0, 3.0, 640.0).check(|report| {
+        saw(report, "task: rebuilt", 6..=6);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn only_what_was_on_a_node_that_died_meanwhile_is_rebuilt() {
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [15.0, 60.0].map(|span| (how, span))) {
+        reading_results().silence(how, 0, 3.0, span).at(10.0, crash(2, Silent)).check(|report| {
+            saw(report, "task: rebuilt", 2..=2);
+            saw(report, "error", ..1);
+        });
+    }
+}
+
+/// The oracle checks that they have left memory within 30 s.
+#[test]
+fn a_dead_drivers_results_leave_memory_though_the_disk_is_full_or_slow() {
+    let span = seconds(100.0);
+    for fault in [Fault::FillDisk(1, span), Fault::Slow { slot: 1, part: Part::Disk, factor: 1_000, span }] {
+        with_results([sleep(100.0)]).at(2.5, fault).at(3.0, crash(0, Silent)).check(|_| {});
+    }
+}
+
+#[test]
+fn a_driver_is_told_of_the_results_that_did_not_fit_on_a_disk() {
+    let script = with_results([sleep(100.0), submit(leaf(1), &[1], &[]), finish(6)]);
+    script.at(2.5, Fault::FillDisk(1, seconds(50.0))).silence(Silence::Stall, 0, 3.0, 40.0).check(|report| {
+        saw(report, "task: rebuilt", 2..=2);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn a_silent_drivers_results_give_up_the_disk_to_another_job() {
+    let mut other = vec![sleep(40.0)];
+    other.extend((0..3).flat_map(|place| [submit(leaf(1), &[], &[]), finish(place)]));
+    let mut script = with_results([sleep(100.0)]).driver(other).silence(Silence::Stall, 0, 3.0, 80.0);
+    (script.0.nodes[1].store_bytes, script.0.nodes[1].disk_bytes) = (5 * LARGE / 2, 3 * LARGE / 2);
+    script.check(|report| {
+        saw(report, "disk: full", 1..);
+        saw(report, "task: rebuilt", 2..=2);
+        saw(report, "error", ..1);
+    });
+}
+
+/// The driver in slot 0 borrows a value of the one in slot 3, which goes silent at 2 s. From 3 s on it does `then`.
+fn borrower(then: impl Into<Vec<Step>>) -> Script {
+    let steps = [&[sleep(1.0), Step::Load(0), sleep(2.0)], &then.into()[..]].concat();
+    Script::new(2, steps).driver([put(LARGE, &[]), publish(0), sleep(60.0)])
+}
+
+/// It must have failed 10 s into the silence.
+fn fails_in_time(task: Task, inputs: &[usize], carried: &[usize]) -> [Step; 4] {
+    [submit(task, inputs, carried), Step::Peek(vec![Pick::At(1)], seconds(8.5)), release(0), release(1)]
+}
+
+#[test]
+fn tasks_of_other_jobs_fail_in_time_without_a_verdict() {
+    let reader = task_on(1, [get(0)], value(SMALL, &[]));
+    for (steps, errors) in [(fails_in_time(leaf(1), &[0], &[]), 1), (fails_in_time(reader, &[], &[0]), 2)] {
+        let script = || borrower(steps.clone());
+        for script in [script().at(2.0, crash(3, Silent)), script().silence(Silence::Stall, 3, 2.0, 15.0)] {
+            script.check(|report| {
+                saw(report, "get: expired", ..1);
+                saw(report, "error", errors..=errors);
+                saw(report, "task: run again", ..1);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_borrower_that_was_told_of_a_loss_can_read_once_the_driver_is_back() {
+    let peek = Step::Peek(vec![Pick::At(0)], seconds(8.5));
+    borrower([peek, sleep(15.0), get(0), release(0)]).silence(Silence::Stall, 3, 2.0, 15.0).check(|report| {
+        saw(report, "error: owner lost", 1..=1);
+        saw(report, "get: values", 1..);
+        saw(report, "verdict: live", ..1);
+    });
+}
+
+#[test]
+fn a_name_is_refused_during_its_owners_grace_period() {
+    borrower([release(0), sleep(1.0), Step::Load(0)]).silence(Silence::Stall, 3, 3.5, 15.0).check(|report| {
+        saw(report, "hold: name's owner lost", 1..=1);
+        saw(report, "verdict: live", ..1);
+    });
+}
+
+/// The oracle checks that the value has left memory within 30 s.
+#[test]
+fn what_a_dead_driver_borrowed_is_reclaimed_in_time_even_if_the_head_goes_during_the_grace_period() {
+    let lend = [put(LARGE, &[]), publish(0), sleep(2.0), release(0), sleep(100.0)];
+    let script = || {
+        Script::new(2, [sleep(1.0), Step::Load(0), sleep(100.0)])
+            .driver(lend.clone())
+            .at(3.0, crash(0, Silent))
+    };
+    script().check(|report| saw(report, "disk: spilled", 1..=1));
+    for at in [8.0, 15.0, 21.4] {
+        let no_head =
+            Fault::CrashHead { manner: Silent, restart_after: seconds(60.0), folder: Folder::Current };
+        script().at(at, no_head).check(|report| saw(report, "disk: spilled", 1..=1));
+    }
+}
+
+#[test]
+fn a_driver_in_its_grace_period_does_not_put_the_head_in_a_minority() {
+    let script = Script::new(1, [sleep(40.0)]).driver([sleep(40.0)]);
+    let dies = Fault::CrashNode { slot: 1, manner: Silent, restart_after: seconds(60.0) };
+    script
+        .at(1.0, crash(2, Silent))
+        .at(8.0, dies)
+        .check(|report| saw(report, "verdict: silently dead", 2..=2));
+}
+
+/// The oracle checks that the rebuild does not wait.
+#[test]
+fn a_driver_that_has_no_head_does_not_take_its_only_nodes_death_for_a_cut() {
+    let anywhere = Task::new([], vec![value(LARGE, &[])]);
+    let mut script = Script::new(2, [submit(anywhere, &[], &[]), finish(0), sleep(8.0), get(0)]);
+    script.0.nodes[2].starts_after = seconds(2.0);
+    let no_head = Fault::CrashHead { manner: Silent, restart_after: seconds(60.0), folder: Folder::Current };
+    let dies = Fault::CrashNode { slot: 1, manner: Silent, restart_after: seconds(60.0) };
+    script
+        .at(4.0, no_head)
+        .at(5.0, dies)
+        .check(|report| assert!(report.took < seconds(13.0), "{:?}", report.took));
+}
