@@ -26,6 +26,7 @@ pub(super) struct Isolation {
     heard_anybody: Time,
     /// How long the driver had waited and heard nobody, at the last tick.
     silence: Duration,
+    reviewed: Time,
     until: Time,
     next_ping: Time,
 }
@@ -37,6 +38,7 @@ impl Isolation {
 
     /// `waited` is the longest that any peer has been waited for, and `gap` is the time since the last tick.
     pub fn review(&mut self, waited: Duration, gap: Duration, now: Time) {
+        self.reviewed = now;
         self.silence = waited.min(now - self.heard_anybody);
         if self.silence.max(gap) >= CUT_OFF_AFTER {
             self.until = now + RECONNECTING_TAKES;
@@ -45,8 +47,9 @@ impl Isolation {
         }
     }
 
+    /// After a pause, events may come ahead of the first tick.
     pub fn is_isolated(&self, now: Time) -> bool {
-        now < self.until
+        now < self.until || now - self.reviewed >= CUT_OFF_AFTER
     }
 
     /// Whether to ping one more member now. The pings back off, so a long cut does not dial the whole fleet.

@@ -112,7 +112,10 @@ impl Membership {
 
     pub fn on_message(&mut self, message: &FromHead, cx: &mut Context) {
         self.connection.iter_mut().for_each(|connection| connection.unanswered = 0);
-        cx.suspicion.on_head_heard(cx.now);
+        // Until it is admitted it sends its peers nothing, so it is as good as cut off.
+        if self.is_admitted() {
+            cx.suspicion.on_head_heard(cx.now);
+        }
         match *message {
             FromHead::Update(ref update) => self.on_update(update, cx),
             _ if self.connection.is_none() => {}

@@ -210,7 +210,8 @@ impl Suspicion {
         self.overload.is_overloaded(now) || self.is_isolated(now)
     }
 
-    fn is_isolated(&self, now: Time) -> bool {
+    /// Whether this is a driver that is, or has just been, paused or cut off.
+    pub fn is_isolated(&self, now: Time) -> bool {
         self.isolation.as_ref().is_some_and(|isolation| isolation.is_isolated(now))
     }
 

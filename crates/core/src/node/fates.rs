@@ -39,7 +39,9 @@ impl Node {
     }
 
     pub(super) fn on_link_broke(&mut self, peer: Incarnation) {
-        if self.is_alive(peer) && peer.node != self.services.cx.me.node {
+        // A driver that has been away may have been declared dead, and live peers then refuse its links too.
+        let is_evidence = !self.services.cx.suspicion.is_isolated(self.services.cx.now);
+        if is_evidence && self.is_alive(peer) && peer.node != self.services.cx.me.node {
             let overdue = self.services.cx.suspicion.suspect(peer.node, self.services.cx.now);
             self.on_overdue(overdue);
             self.abandon_attempts(peer.node);
@@ -186,6 +188,8 @@ impl Node {
         self.kill_workers(|_| true);
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
         peers.iter().for_each(|&node| self.part_from(node, Departure::Final));
+        // No peer is a suspect any more, and the driver still lists its copies on them.
+        self.owners.on_cleared();
         self.route_signals();
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
             driver.on_reborn(self.services.cx.now);

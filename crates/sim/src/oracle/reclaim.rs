@@ -190,9 +190,14 @@ impl Oracle {
                 && !machines.is_running(owner.node)
                 && self.history.taken_for_silent_drivers.contains(&owner.node)
         };
-        let tables = machine.core.leftovers();
-        machine.core.usage().store_bytes == 0
-            && matches!(tables[..], [("copies", copies), ("extents", extents)] if copies == extents)
+        let has_only_copies = match machine.core.leftovers()[..] {
+            [("copies", copies), ("extents", extents)] => copies == extents,
+            // They have just expired, and the disk has yet to be trimmed.
+            [] => self.history.taken_for_silent_drivers.iter().any(|&node| !machines.is_running(node)),
+            _ => false,
+        };
+        has_only_copies
+            && machine.core.usage().store_bytes == 0
             && machine.core.owners_of_copies().all(is_gone_in_silence)
     }
 
