@@ -9,6 +9,8 @@
 //! | `scheduler` | which task goes to which node, drawing on the files below |
 //! | `ready` | which task goes next |
 //! | `fleet`, `seat` | which node has room for it |
+//! | `health` | which nodes are degraded or excluded |
+//! | `constraints` | which nodes one task should avoid or prefer |
 //! | `claims` | what this node asks of the allocator, drawing on the next three |
 //! | `pools` | which pool of nodes a task belongs in |
 //! | `demand` | how many nodes a job should ask the head for |
@@ -17,16 +19,20 @@
 //! | `paces` | how long tasks take, and which nodes are slow |
 //! | `stalls` | which nodes are so slow that nothing of theirs ends |
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
+//! | `platforms` | which nodes are of the kind that made a value |
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
 mod allocator;
 mod claims;
+mod constraints;
 mod demand;
 mod fleet;
 mod headless;
+mod health;
 mod hubs;
 mod paces;
+mod platforms;
 mod pools;
 mod ready;
 mod recalls;
@@ -37,7 +43,9 @@ mod trees;
 
 pub(crate) use allocator::Allocator;
 pub(crate) use claims::Borrowing;
+pub(crate) use constraints::Constraints;
 pub(crate) use hubs::Hubs;
+pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;
 pub(crate) use scheduler::{Scheduler, WithoutWorkers};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

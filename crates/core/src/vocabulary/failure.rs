@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, NodeId, OwnerId, Resources, ResultId};
+use crate::{Blob, NodeId, OwnerId, Platform, Resources, ResultId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Failure {
@@ -32,6 +32,11 @@ pub enum Cause {
     Nondeterministic {
         opaque_type: Option<Box<str>>,
     },
+    /// A rebuild's digest differed on each kind of platform that was left, and last on `ran_on`.
+    UnlikePlatform {
+        made_on: Platform,
+        ran_on: Platform,
+    },
     /// A value with no recipe failed its checksum, and there is no other copy.
     Corrupt,
     /// Its worker died this many times, the last of them so.
@@ -54,6 +59,10 @@ pub enum Exit {
     OutOfMemory,
     /// It could not be started, or nobody saw how it ended.
     Unknown,
+    /// Its node killed it, because its task had run for this long.
+    TimedOut {
+        limit_ms: u32,
+    },
 }
 
 impl Exit {

@@ -28,6 +28,7 @@ exemptions! {
     OnlyCopyDamaged,
     RecipesDamaged,
     RebuildKeepsFailing,
+    PlatformGone,
     NoWorkerStarts,
     DiskFull,
     ValueTooLarge,
@@ -74,6 +75,7 @@ exemptions! {
     KilledForMemory,
     FilesChanged,
     ForcedCancel,
+    TimeLimit,
     OrphanedTask,
     DriverGone,
     NodeDeclaredDead,
@@ -98,6 +100,7 @@ exemptions! {
     NodeHasLessThanOneCpu,
     NodeAtWorkerLimit,
     NodeNotAllocated,
+    NodeOfAnotherPlatform,
     NodeAvoided,
     NodeFailedToStartWorkers,
 }

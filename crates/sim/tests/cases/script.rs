@@ -88,6 +88,7 @@ fn node(resources: Resources, driver: Option<Vec<Step>>) -> NodePlan {
         store_bytes: 1 << 30,
         disk_bytes: u64::MAX,
         recipe_budget_bytes: 1 << 40,
+        platform: Default::default(),
         driver,
     }
 }
@@ -149,6 +150,11 @@ pub fn publish(place: usize) -> Step {
 
 pub fn fork(shared: &[usize], steps: impl Into<Vec<Step>>) -> Step {
     Step::Fork(picks(shared), steps.into().into())
+}
+
+/// A task's sleep, on those of its runs only.
+pub fn stall(runs: std::ops::Range<u32>, seconds: f32) -> Step {
+    Step::Stall { runs, span: Duration::from_secs_f32(seconds) }
 }
 
 pub fn sleep(seconds: f32) -> Step {

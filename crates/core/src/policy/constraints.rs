@@ -1,0 +1,60 @@
+//! What one task has learned about where it should run, and how a node falls short of that.
+//!
+//! A task goes only to the nodes that have the least [`Drawbacks`] of all that fit it. It waits for room on those, also
+//! outside its job's allocation. So a preference orders the nodes, and never rules them all out.
+
+use std::collections::BTreeSet;
+
+use super::health::Reason;
+use super::platforms::PlatformId;
+use super::seat::{Request, Seat};
+use crate::NodeId;
+
+/// Nearly every task has none. Tasks with different constraints wait in different queues.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Constraints {
+    /// The size of a value of the task's that has proved too large for some node's store, or zero.
+    pub store_bytes: u64,
+    /// The nodes on which it has failed.
+    pub avoid: BTreeSet<NodeId>,
+    /// The kind of platform that made the value which it is to rebuild.
+    pub platform: Option<PlatformId>,
+    /// The other kinds on which it has given a different value.
+    pub ruled_out: BTreeSet<PlatformId>,
+}
+
+impl Constraints {
+    pub const NONE: &Self =
+        &Self { store_bytes: 0, avoid: BTreeSet::new(), platform: None, ruled_out: BTreeSet::new() };
+
+    pub(super) fn rules_out(&self, seat: &Seat) -> bool {
+        seat.platform.is_some_and(|kind| self.ruled_out.contains(&kind))
+    }
+}
+
+/// What speaks against one node for one task. They compare field by field, so the worst comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Drawbacks {
+    is_ruled_out: bool,
+    pub is_excluded_for_job: bool,
+    is_avoided: bool,
+    /// A task that has failed once is not used to find out whether a node has recovered.
+    may_fail_again: bool,
+    pub is_hard_to_reach: bool,
+    /// Most values are the same on any platform, so a suspect is not waited for until others have been tried.
+    is_unlike: bool,
+}
+
+impl Drawbacks {
+    pub fn of(seat: &Seat, Request { claim, constraints, .. }: Request) -> Self {
+        Self {
+            is_ruled_out: constraints.rules_out(seat),
+            is_excluded_for_job: seat.health.failed_at(claim.job).is_some(),
+            is_avoided: constraints.avoid.contains(&seat.node),
+            may_fail_again: !constraints.avoid.is_empty() && seat.health.has_failed(claim.job),
+            is_hard_to_reach: seat.health.has(Reason::HardToReach),
+            is_unlike: constraints.platform.is_some()
+                && (seat.platform != constraints.platform || seat.is_suspect),
+        }
+    }
+}
