@@ -108,7 +108,8 @@ impl Suspicion {
 
     /// Returns whether the answer was so late that the node is to be pinged again.
     pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
-        let is_own_fault = self.is_isolated(now);
+        // An answer that this node was not there to read says nothing about the fleet.
+        let is_own_fault = self.is_isolated(now) || self.arrears.is_behind(now);
         let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
         else {
             return false;
