@@ -36,9 +36,12 @@ impl Constraints {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
     is_ruled_out: bool,
-    pub is_excluded_for_job: bool,
+    /// A suspect is waited for at first. But with no head, there may never be a verdict on it.
+    is_long_silent: bool,
+    fails_the_job: bool,
+    is_failing: bool,
     is_avoided: bool,
-    /// A task that has failed once is not used to find out whether a node has recovered.
+    /// A task that has failed once, or has no retries, is not used to find out whether a node has recovered.
     may_fail_again: bool,
     pub is_hard_to_reach: bool,
     /// Most values are the same on any platform, so a suspect is not waited for until others have been tried.
@@ -46,15 +49,24 @@ pub(super) struct Drawbacks {
 }
 
 impl Drawbacks {
-    pub fn of(seat: &Seat, Request { claim, constraints, .. }: Request) -> Self {
+    pub fn of(seat @ Seat { node, health, .. }: &Seat, request: Request) -> Self {
+        let (job, constraints @ Constraints { avoid, .. }) = (request.claim.job, request.constraints);
+        let has_failed = || health.has_failed(job) || request.evidence.is_some_and(|it| it.streak(*node) > 0);
         Self {
             is_ruled_out: constraints.rules_out(seat),
-            is_excluded_for_job: seat.health.failed_at(claim.job).is_some(),
-            is_avoided: constraints.avoid.contains(&seat.node),
-            may_fail_again: !constraints.avoid.is_empty() && seat.health.has_failed(claim.job),
-            is_hard_to_reach: seat.health.has(Reason::HardToReach),
+            is_long_silent: seat.is_suspect && !health.has(Reason::Suspected),
+            fails_the_job: health.has(Reason::FailsTasks(job)) || health.has(Reason::NoWorkers(job)),
+            is_failing: health.has(Reason::Failing(job)),
+            is_avoided: avoid.contains(node),
+            may_fail_again: (!avoid.is_empty() && has_failed())
+                || (request.is_only_try && health.doubts(Reason::FailsTasks(job))),
+            is_hard_to_reach: health.has(Reason::HardToReach),
             is_unlike: constraints.platform.is_some()
                 && (seat.platform != constraints.platform || seat.is_suspect),
         }
+    }
+
+    pub fn is_excluded_for_job(self) -> bool {
+        self.fails_the_job || self.is_failing
     }
 }

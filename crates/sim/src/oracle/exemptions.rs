@@ -95,6 +95,7 @@ exemptions! {
     TaskAwaitsLargerStore,
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
+    TaskAwaitsRefund,
     NodeAwaitsInputs,
     NodeSavesUp,
     NodeHasLessThanOneCpu,
@@ -103,6 +104,7 @@ exemptions! {
     NodeOfAnotherPlatform,
     NodeAvoided,
     NodeFailedToStartWorkers,
+    NodeFailedTasks,
 }
 
 impl Exemption {

@@ -30,6 +30,7 @@ impl Oracle {
         }
         if let Some(task) = self.overran(worker, env) {
             self.update(task, |fate| fate.timeouts += 1);
+            self.history.task_failed(worker, env.now());
         }
         if machines.get(worker.node).is_some_and(|machine| machine.core.has_inherited(worker)) {
             self.inherited(worker, env);

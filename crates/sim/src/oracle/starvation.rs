@@ -27,6 +27,17 @@ const AVOIDED_FOR: Duration = Duration::from_secs(20);
 /// A node on which a job's workers failed to start is tried again after this long.
 const BROKEN_FOR: Duration = Duration::from_secs(30);
 
+/// A node on which so many of a job's tasks have failed may be excluded, and then be on probation.
+const FAILURES_TO_EXCLUDE: u32 = 5;
+const LONGEST_EXCLUSION: Duration = Duration::from_secs(60);
+const PROBATION: Duration = Duration::from_secs(1200);
+
+/// A retry keeps away from a node on which its job's tasks have failed for no longer than this.
+const RETRY_AVOIDS_FOR: Duration = Duration::from_secs(300);
+
+/// A task that has used up its retries waits for a refund for no longer than this.
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
+
 /// An owner numbers from here its own copies of the inputs that it has borrowed.
 const FIRST_STAND_IN: Seq = Seq(1 << 63);
 
@@ -225,7 +236,20 @@ impl Oracle {
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
             (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
+            (Exemption::TaskAwaitsRefund, self.may_await_refund(call, env)),
         ])
+    }
+
+    /// Whether the task has used up its retries, and others have lately failed on one of its nodes too.
+    fn may_await_refund(&self, call: &Call, env: &Env) -> bool {
+        let since = env.ago(LONGEST_DEFERRAL + WAIT_LIMIT);
+        let failures = self.history.failures.iter().filter(|((job, _), _)| *job == call.job);
+        let mut on_its_nodes = failures
+            .filter(|((_, node), _)| *node == call.id.owner.node || call.runners.borrow().contains(node));
+        call.task.max_retries != Some(0)
+            && self.is_spent(call)
+            && on_its_nodes.clone().any(|(_, &(count, _))| count > 1)
+            && on_its_nodes.any(|(_, &(_, last))| last > since)
     }
 
     /// The policy by which the idle node may not have been given the task.
@@ -268,7 +292,29 @@ impl Oracle {
             (Exemption::NodeOfAnotherPlatform, self.prefers_another_platform(call, idle)),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
+            (Exemption::NodeFailedTasks, self.may_be_kept_from(call, idle, env)),
         ])
+    }
+
+    /// Whether the job's tasks have failed on the node often and lately enough for this one to keep away.
+    fn may_be_kept_from(&self, call: &Call, node: NodeId, env: &Env) -> bool {
+        let has_failed = |node, least, within| {
+            let since = env.ago(within + WAIT_LIMIT);
+            self.history
+                .failures
+                .get(&(call.job, node))
+                .is_some_and(|&(count, last)| count >= least && last > since)
+                || self.history.false_starts(call.job, since).any(|it| it == node)
+        };
+        let fate = call.fate.get();
+        let is_retry = fate.deaths + fate.raises + fate.timeouts > 0
+            || self
+                .history
+                .false_starts(call.job, call.submitted)
+                .any(|it| call.runners.borrow().contains(&it));
+        has_failed(node, FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
+            || (is_retry && has_failed(node, 1, RETRY_AVOIDS_FOR))
+            || (call.task.max_retries == Some(0) && has_failed(node, FAILURES_TO_EXCLUDE, PROBATION))
     }
 
     /// Whether, within the last 5 s, any two of the nodes could not talk, or one counted as dead.
