@@ -54,11 +54,13 @@ exemptions! {
     ReclaimAwaitsDisk,
     BytesInUse,
     LoansOfSilentDriver,
+    ResultsOfSilentDriver,
 
     // Promise 4: a read fails late, or succeeds.
     ReaderPaused,
     OwnersNodeUnreachable,
     WorkerIsolated,
+    OwnDriverInGracePeriod,
     NodeBehind,
     AnswerInFlight,
 
@@ -81,6 +83,7 @@ exemptions! {
 
     // A value is rebuilt, perhaps needlessly.
     RebuildAfterFault,
+    RebuildAfterEviction,
     RebuildAfterSecondRun,
     RebuildOfSlowDownload,
 

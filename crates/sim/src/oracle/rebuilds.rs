@@ -7,10 +7,12 @@
 
 use rustc_hash::FxHashSet;
 use tenure_core::NodeId;
+use tenure_core::timing::ORPHANS_KEPT_FOR;
 
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
 use crate::shell::{Machines, Transfers};
+use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
 impl Oracle {
@@ -43,15 +45,24 @@ impl Oracle {
         let mut nodes: FxHashSet<_> = call.outputs().flat_map(|output| self.nodes_that_had(output)).collect();
         nodes.extend(transfers.readers_of(is_output));
         let was_disturbed = |&node: &NodeId| {
+            // A driver finds its results where it left them, however long it was paused, and even after a verdict.
+            let is_owning_driver = node == call.id.owner.node && self.history.only_drivers.contains(&node);
+            let was_away = env.troubles.end_of(|it| it == Trouble::Paused(Site::Node(node))) > call.submitted
+                || self.was_outlawed(crate::driver_of(node), call.submitted);
             self.history.disturbed_at.get(&node).is_some_and(|&at| at >= call.submitted)
                 || env.troubles.troubled_until(node) > call.submitted
                 || env.drags.was_slow(node, call.submitted)
-                || self.was_outlawed(crate::driver_of(node), call.submitted)
+                || was_away && !is_owning_driver
         };
         let was_damaged = transfers.has_failed(is_output)
             || call.outputs().any(|it| !self.results[&it].rotten_on.is_empty());
+        let is_pause = |trouble| trouble == Trouble::Paused(Site::Node(call.id.owner.node));
+        let was_evicted = self.was_outlawed(call.id.owner, call.submitted)
+            && (env.troubles.total(call.submitted, env.now(), is_pause) >= ORPHANS_KEPT_FOR
+                || nodes.iter().any(|&node| self.history.disk_was_full(node, call.submitted)));
         Exemption::first_of([
             (Exemption::RebuildAfterFault, was_damaged || nodes.iter().any(was_disturbed)),
+            (Exemption::RebuildAfterEviction, was_evicted),
             // The `Free` for an output that was not accepted may hit the same bytes from the next run on that
             // node.
             (Exemption::RebuildAfterSecondRun, call.fate.get().ran_twice_on_a_node),

@@ -22,6 +22,7 @@ mod quiet;
 mod script;
 mod seeds;
 mod sick;
+mod silent_drivers;
 mod time_limits;
 mod trees;
 mod verdicts;
