@@ -297,6 +297,7 @@ impl Placement {
     pub fn sizes(&self) -> Sizes {
         vec![
             ("ready tasks", self.policy.ready_tasks()),
+            ("watched attempts", self.policy.watched_attempts()),
             ("attempts", self.outstanding.values().map(Lanes::len).sum()),
         ]
     }

@@ -87,8 +87,8 @@ impl Backups {
         self.watched.get(&id)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.watched.is_empty()
+    pub fn len(&self) -> usize {
+        self.watched.len() + self.stragglers.len()
     }
 
     /// An attempt that is watched already keeps its backup.

@@ -474,6 +474,10 @@ impl Scheduler {
         self.stragglers.backups.get(attempt)
     }
 
+    pub fn watched_attempts(&self) -> usize {
+        self.stragglers.backups.len()
+    }
+
     pub fn watch(&mut self, attempt: Watched) {
         let slowest_start = self.fleet.seat(attempt.node).map_or(Duration::ZERO, |seat| seat.slowest_start);
         self.stragglers.backups.watch(Watched { slowest_start, ..attempt });
@@ -496,7 +500,7 @@ impl Scheduler {
     }
 
     pub fn plan_backups(&mut self, outstanding: &Outstanding, now: Time) -> BackupPlan {
-        if self.stragglers.backups.is_empty() {
+        if self.watched_attempts() == 0 {
             return BackupPlan::default();
         }
         self.stragglers.review(&self.fleet, self.has_cpu_to_spare(outstanding), now)
