@@ -135,17 +135,7 @@ impl Backups {
         has_idle_cpu: bool,
         now: Time,
     ) -> BackupPlan {
-        let patience = if has_idle_cpu { Duration::ZERO } else { IDLE_CPU_PATIENCE };
-        for it in self.watched.values_mut() {
-            if it.backup == Backup::NotDue
-                && it.limit(times, fleet).is_some_and(|limit| now - it.since > limit + patience)
-            {
-                it.backup = Backup::Due { from: now };
-            }
-        }
-        let is_due = |it: &&Watched| matches!(it.backup, Backup::Due { from } if from <= now);
-        let mut due: Vec<_> = self.watched.values().filter(is_due).copied().collect();
-        due.sort_by_key(|it| (it.tries, it.since));
+        let due = self.find_due(times, fleet, has_idle_cpu, now);
         let stop = self.stop_overruns(|job| due.iter().any(|it| it.job == job), times, now);
         let (mut plan, mut budgets) = (BackupPlan { start: Vec::new(), stop }, Map::default());
         for straggler in &due {
@@ -167,6 +157,23 @@ impl Backups {
         plan
     }
 
+    /// The stragglers that are waiting for a backup, in the order in which they should get one.
+    fn find_due(&mut self, times: &TaskTimes, fleet: &Fleet, has_idle_cpu: bool, now: Time) -> Vec<Watched> {
+        let patience = if has_idle_cpu { Duration::ZERO } else { IDLE_CPU_PATIENCE };
+        let mut due = Vec::new();
+        for watched in self.watched.values_mut() {
+            let over = watched.limit(times, fleet).and_then(|limit| (now - watched.since).checked_sub(limit));
+            if watched.backup == Backup::NotDue && over >= Some(patience) {
+                watched.backup = Backup::Due { from: now };
+            }
+            if over.is_some() && matches!(watched.backup, Backup::Due { from } if from <= now) {
+                due.push(*watched);
+            }
+        }
+        due.sort_by_key(|it| (it.tries, it.since));
+        due
+    }
+
     /// A backup that has lasted as long as its straggler had is probably of a long task. It goes on only if it is its
     /// job's only backup, and no other straggler is waiting for one.
     fn stop_overruns(
@@ -182,7 +189,9 @@ impl Backups {
         let mut stopped = Vec::new();
         for watched in self.watched.values_mut() {
             let Backup::Started { at, sent } = watched.backup else { continue };
-            if now - at > (at - watched.since).max(HICCUP)
+            // The backup may need a new worker.
+            let start = times.get(watched.function).map_or(Duration::ZERO, |it| it.longest_cold());
+            if now - at > (at - watched.since).max(HICCUP + start)
                 && (counts[&watched.job] > 1 || has_waiting(watched.job))
             {
                 watched.end_backup(sent.is_some(), times, now);
