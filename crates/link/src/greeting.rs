@@ -29,6 +29,8 @@ pub enum Purpose {
     /// Only to hear that the node is there.
     Probe(NodeId),
     Inquiry(NodeId),
+    /// Probe the caller, which is this node at this address, and accept only if that gets through.
+    CallBack(NodeId, SocketAddr),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -28,7 +28,7 @@ use crate::policy::Backoff;
 use crate::search::Search;
 use crate::throttle::Throttle;
 use crate::wire::{Gauge, Turn, Wire};
-use crate::{Credentials, Heads, Listener, frame, tunnel};
+use crate::{Credentials, Heads, Listener, callback, frame, tunnel};
 
 /// The largest frame is a whole roster.
 pub(crate) const GAUGE: Gauge = Gauge { frame_limit_bytes: 64 << 20, buffer_bytes: 4096 };
@@ -167,9 +167,9 @@ pub async fn serve_as_head<Serving, Browsing>(
     Serving: Future<Output = ()> + Send + 'static,
 {
     let budget = Budget::for_head();
-    let shared = budget.clone();
+    let (shared, us) = (budget.clone(), credentials.clone());
     let answer = move |call: Call| {
-        let (serve, is_member, budget) = (serve.clone(), is_member.clone(), shared.clone());
+        let (serve, is_member, budget, us) = (serve.clone(), is_member.clone(), shared.clone(), us.clone());
         async move {
             match call.purpose {
                 Purpose::Head => serve(NodeCall { call, descriptor: budget.count_head_call() }).await,
@@ -177,6 +177,7 @@ pub async fn serve_as_head<Serving, Browsing>(
                     let is_member = is_member(to);
                     tunnel::relay(call, to, is_member, &budget).await
                 }
+                Purpose::CallBack(node, address) => callback::answer(call, node, address, &us).await,
                 _ => call.rebuff(Rebuff::SomebodyElse).await,
             }
         }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Weak;
 
-use tenure_core::{Event, Incarnation, Inquiry, Peer, ToHead, TransferId, Wanted};
+use tenure_core::{Event, Incarnation, Inquiry, Peer, ToHead, TransferId, Unreachable, Wanted};
 use tokio::sync::mpsc;
 
 use crate::bulk::Grants;
@@ -20,6 +20,7 @@ const CAPACITY: usize = 1024;
 pub(crate) enum Inbound {
     Event(Event),
     RelaysWanted,
+    CalledBack(Result<(), Unreachable>),
     TunnelWanted(SocketAddr, Permit),
     /// Only the loop knows which incarnations are dead, so it answers these calls.
     ControlCall {

@@ -4,7 +4,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | A proven, framed connection | `secret`, `credentials`, `transport`, [`frame`], `wire`, [`greeting`] |
-//! | Making and taking them | `dial`, `route`, `search`, `listener`, `tunnel`, `budget` |
+//! | Making and taking them | `dial`, `route`, `search`, `listener`, `tunnel`, `callback`, `budget` |
 //! | Deciding when to | [`policy`], with what `delivery` learns from the kernel |
 //! | What they carry | [`control`] messages, [`bulk`] bytes, an `inquiry`, talk with the `head`, `heartbeats`, and its `roster` |
 //! | A node's end of it all | [`Network`] |
@@ -14,6 +14,7 @@ mod alarm;
 mod arrears;
 mod budget;
 pub mod bulk;
+mod callback;
 pub mod control;
 mod credentials;
 mod delivery;
@@ -40,6 +41,7 @@ mod wire;
 
 pub use address::{AddressError, Heads};
 pub use arrears::ArrearsGauge;
+pub use callback::check_loopback;
 pub use credentials::{Credentials, PROTOCOL, PythonVersion, Versions, ViewingKey};
 pub use dial::{DialError, is_gone};
 pub use head::{HeadError, NodeCall, serve_as_head};

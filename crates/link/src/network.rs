@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use tenure_core::{
     Download, DownloadError, Event, Extent, Incarnation, Inquiry, Message, NodeId, Peer, ToHead, TransferId,
+    Unreachable,
 };
 use tenure_store::Arena;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -31,7 +32,8 @@ use crate::inbox::{self, Inbound, Inbox, Post};
 use crate::listener::{Call, PortGuard};
 use crate::route::Router;
 use crate::{
-    BindError, Credentials, HeadError, Heads, Inquirer, Listener, Permit, delivery, head, inquiry, tunnel,
+    BindError, Credentials, HeadError, Heads, Inquirer, Listener, Permit, callback, delivery, head, inquiry,
+    tunnel,
 };
 
 /// How long a stopping node waits for its goodbyes to go out.
@@ -56,6 +58,8 @@ pub enum Notice {
     /// A peer asks this node to relay to this address.
     TunnelWanted(SocketAddr, Permit),
     Inquiry(Inquiry, Inquirer),
+    /// See [`Network::check_reachability`].
+    CalledBack(Result<(), Unreachable>),
     /// This node cannot join: what is at the head's address has another secret or version, or is no head.
     Fatal(HeadError),
 }
@@ -70,7 +74,7 @@ pub struct Network {
     downloads: Downloads,
     uploads: FxHashMap<TransferId, Grants>,
     head: HeadLine,
-    _background: Background,
+    background: Background,
     _port: PortGuard,
 }
 
@@ -111,8 +115,9 @@ impl Network {
         let (post, inbox) = inbox::channel();
         let (uploader, calls) = (Uploader::new(arena.clone(), post.clone()), post.clone());
         let budget = Budget::for_node();
-        let shared = budget.clone();
-        let answer = move |call| answer(call, id, uploader.clone(), calls.clone(), shared.clone());
+        let (shared, us) = (budget.clone(), credentials.clone());
+        let answer =
+            move |call| answer(call, id, uploader.clone(), calls.clone(), shared.clone(), us.clone());
         background.handle().spawn(listener.serve(credentials.clone(), budget, answer, |_| async {}));
 
         let head = HeadLine::open(credentials.clone(), heads.clone())?;
@@ -128,7 +133,7 @@ impl Network {
             uploads: FxHashMap::default(),
             head,
             router,
-            _background: background,
+            background,
             _port,
         })
     }
@@ -136,6 +141,11 @@ impl Network {
     /// Where other nodes reach this one.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// From now on, checks every few seconds that the cluster can connect to this node.
+    pub fn check_reachability(&self) {
+        self.background.handle().spawn(callback::keep_checking(self.id, self.address, self.router.clone()));
     }
 
     pub fn send(&mut self, from: Incarnation, to: Peer, messages: &[Message]) {
@@ -258,6 +268,7 @@ impl Network {
         let event = match inbound {
             Inbound::Event(event) => event,
             Inbound::RelaysWanted => return Some(Notice::RelaysWanted),
+            Inbound::CalledBack(result) => return Some(Notice::CalledBack(result)),
             Inbound::TunnelWanted(to, permit) => return Some(Notice::TunnelWanted(to, permit)),
             Inbound::Inquiry(inquiry, inquirer) => return Some(Notice::Inquiry(inquiry, inquirer)),
             Inbound::ControlCall { call, from, to, generation } => {
@@ -327,7 +338,14 @@ impl HeadLine {
     }
 }
 
-async fn answer(call: Call, us: NodeId, uploader: Uploader, post: Post, budget: Arc<Budget>) {
+async fn answer(
+    call: Call,
+    us: NodeId,
+    uploader: Uploader,
+    post: Post,
+    budget: Arc<Budget>,
+    credentials: Credentials,
+) {
     match call.purpose {
         Purpose::Control { from, to, generation, .. } if to.node == us => {
             post.send(Inbound::ControlCall { call: Box::new(call), from, to, generation }).await;
@@ -340,6 +358,7 @@ async fn answer(call: Call, us: NodeId, uploader: Uploader, post: Post, budget: 
             post.send(Inbound::TunnelWanted(to, Permit(permit))).await;
             tunnel::relay(call, to, is_member.await.unwrap_or(false), &budget).await
         }
+        Purpose::CallBack(node, address) => callback::answer(call, node, address, &credentials).await,
         Purpose::Head => call.rebuff(Rebuff::NotAHead).await,
         Purpose::Control { .. } | Purpose::Bulk(_) | Purpose::Probe(_) | Purpose::Inquiry(_) => {
             call.rebuff(Rebuff::SomebodyElse).await

@@ -1,7 +1,8 @@
 //! Finding a way to a node: a turn to dial, and then the direct path or a relay, as [`crate::policy`] decides.
 //!
 //! Only a failure to connect sends a dial round. A paused node's kernel still connects, so it is
-//! dialled once and waited for, and no relay is troubled.
+//! dialled once and waited for, and no relay is troubled. A first refusal is reported at once, since the process is
+//! probably gone. If the peer is still wanted after that, it has had no verdict, so a firewall may be what refuses.
 
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
@@ -27,8 +28,8 @@ const NAMING_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What all of a node's dials to other nodes share.
 pub(crate) struct Router {
-    credentials: Credentials,
-    heads: Heads,
+    pub(crate) credentials: Credentials,
+    pub(crate) heads: Heads,
     pub(crate) relays: watch::Sender<Vec<Peer>>,
     pub(crate) post: Post,
     policy: Mutex<Policy>,
@@ -84,7 +85,7 @@ impl Router {
         let (waiter, turn) = oneshot::channel();
         let ticket =
             self.change_queue(|queue| queue.push(peer.address.ip(), priority, waiter, Instant::now()));
-        let permit = DialPermit { router: self, peer, ticket };
+        let permit = DialPermit { router: self, peer, priority, ticket };
         turn.await.expect("a waiter leaves the queue only with its turn, or its permit");
         permit
     }
@@ -143,13 +144,18 @@ impl Router {
     }
 
     async fn choose_relay(&self, target: Peer) -> Option<Relay> {
+        let nodes = self.name_relays().await;
+        self.policy().relays.choose(target, &nodes, Instant::now())
+    }
+
+    pub(crate) async fn name_relays(&self) -> Vec<Peer> {
         let mut named = self.relays.subscribe();
         let naming = async {
             self.post.send(Inbound::RelaysWanted).await;
             named.changed().await
         };
         let _ = timeout(NAMING_TIMEOUT, naming).await;
-        self.policy().relays.choose(target, &named.borrow(), Instant::now())
+        named.borrow().clone()
     }
 
     async fn open_tunnel(&self, relay: Relay, peer: Peer) -> Option<Transport> {
@@ -168,6 +174,7 @@ impl Router {
 pub(crate) struct DialPermit {
     router: Arc<Router>,
     peer: Peer,
+    priority: Priority,
     ticket: Ticket,
 }
 
@@ -186,6 +193,9 @@ impl DialPermit {
                 biased;
                 connected = &mut direct => match connected {
                     Err(error @ DialError::Unreachable(_)) => detour.await.ok_or(error)?,
+                    Err(DialError::Refused) if self.priority == Priority::Retry => {
+                        detour.await.ok_or(DialError::Refused)?
+                    }
                     connected => connected?,
                 },
                 tunnel = &mut detour => match tunnel {

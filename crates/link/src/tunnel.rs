@@ -20,7 +20,7 @@ const BUFFER_BYTES: usize = 64 * 1024;
 
 /// When a machine goes silent, all who were talking to it ask for a tunnel there, and in the end they all ask the head.
 /// Each would hold two of its descriptors until the dial timed out, and leave none for heartbeats.
-static ONWARD_DIALS: Semaphore = Semaphore::const_new(128);
+pub(crate) static ONWARD_DIALS: Semaphore = Semaphore::const_new(128);
 
 /// The way to answer a caller that wants a tunnel. Dropping it refuses.
 #[derive(Debug)]
@@ -59,7 +59,7 @@ pub(crate) async fn relay(call: Call, to: SocketAddr, is_member: bool, budget: &
 }
 
 /// A member may advertise any address. Even so, what listens on the relay's loopback is not for other machines.
-fn may_reach(caller: Option<IpAddr>, to: IpAddr) -> bool {
+pub(crate) fn may_reach(caller: Option<IpAddr>, to: IpAddr) -> bool {
     let is_local = |host: IpAddr| host.to_canonical().is_loopback() || host.to_canonical().is_unspecified();
     !is_local(to) || caller.is_some_and(is_local)
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tenure_core::Unreachable;
 use tenure_link::{BindError, HeadError, Heads};
 
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +32,8 @@ pub enum Stopped {
     NoHead { heads: Heads, waited: Duration, trouble: String },
     #[error(transparent)]
     Refused(Arc<HeadError>),
+    #[error("{0}")]
+    Unreachable(Unreachable),
     #[error("the node stopped on an internal error: {0}; this is a bug in tenure, please report it")]
     Panicked(String),
 }

@@ -19,6 +19,7 @@ mod lull;
 mod memory;
 mod options;
 mod phase;
+mod reachability;
 mod running;
 mod shell;
 mod stderr;

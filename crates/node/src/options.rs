@@ -35,6 +35,8 @@ pub struct NodeOptions {
     pub store_bytes: Option<u64>,
     /// How long to wait to join for the first time. By default, for ever.
     pub head_patience: Option<Duration>,
+    /// Whether to check that the cluster can connect to this node, and stop at the start if it cannot.
+    pub checks_reachability: bool,
     /// The driver that embeds this node, if any.
     pub driver: Option<Box<dyn Driver>>,
     /// What to call that driver's job.
@@ -55,6 +57,7 @@ impl NodeOptions {
             resources: BTreeMap::new(),
             store_bytes: None,
             head_patience: None,
+            checks_reachability: false,
             driver: None,
             program: String::new(),
         }

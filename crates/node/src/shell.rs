@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use tenure_core::{Effect, Event, Inquiry, Node, NodeConfig, NodeId, ProcessId, Reply, Report, Time};
+use tenure_core::{
+    Effect, Event, Inquiry, Node, NodeConfig, NodeId, ProcessId, Reply, Report, Time, Warning,
+};
 use tenure_link::{ArrearsGauge, Heads, Inquirer, Network, NetworkOptions, Notice};
 use tenure_store::Arena;
 use tokio::runtime::Handle;
@@ -25,6 +27,7 @@ use crate::logs::LogKeeper;
 use crate::lull::LullWatch;
 use crate::memory::Memory;
 use crate::phase::{Phase, SharedPhase};
+use crate::reachability::{Reachability, Step};
 use crate::wire::Pass;
 use crate::workers::{Launch, Workers};
 use crate::{Driver, NodeOptions, Requests, StartError, Stopped, calendar};
@@ -61,6 +64,7 @@ pub struct Shell {
     lulls: LullWatch,
     /// Present until the node first joins, if it is not to wait for ever.
     patience: Option<(Heads, Duration)>,
+    reachability: Reachability,
     /// The notice that ended the last rest.
     notice: Option<Notice>,
     /// When there were last no notices left over.
@@ -88,6 +92,12 @@ impl Shell {
             credentials: options.credentials.clone(),
             arena: tether.arena.clone(),
         })?;
+        let mut reachability = Reachability::default();
+        if options.checks_reachability {
+            network.check_reachability();
+        } else {
+            reachability.assume();
+        }
         let launch = Launch {
             interpreter: options.interpreter.clone(),
             pass: Pass { heads: options.heads.clone(), secret: options.credentials.secret().clone() },
@@ -117,6 +127,7 @@ impl Shell {
             alarm: Alarm::new()?,
             lulls: LullWatch::new(Instant::now()),
             patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
+            reachability,
             notice: None,
             caught_up: Instant::now(),
             arrears: ArrearsGauge::new(Handle::current()),
@@ -141,6 +152,9 @@ impl Shell {
             if self.core.is_drained() {
                 tracing::info!("drained");
                 break Stopped::Asked;
+            }
+            if let Err(why) = self.review_reachability() {
+                break why;
             }
             self.answer_one();
             self.rest(deadline).await;
@@ -182,6 +196,7 @@ impl Shell {
                 Some(Notice::Inquiry(inquiry, inquirer)) => {
                     self.inquiries.push_back((inquiry, inquirer));
                 }
+                Some(Notice::CalledBack(result)) => self.reachability.on_checked(result),
                 Some(Notice::Fatal(error)) => return Err(Stopped::Refused(Arc::new(error))),
                 None => {
                     self.caught_up = now;
@@ -194,8 +209,26 @@ impl Shell {
         Ok(())
     }
 
+    fn review_reachability(&mut self) -> Result<(), Stopped> {
+        match self.reachability.next_step(self.network.address(), self.core.runners()) {
+            Some(Step::Start) => {
+                self.patience = None;
+                self.tether.phase.set(Phase::Joined);
+            }
+            Some(Step::Stop(why)) => return Err(Stopped::Unreachable(why)),
+            Some(Step::Warn(why)) => self.replies.push(Reply::Warn(Warning::Unreachable(why))),
+            None => {}
+        }
+        Ok(())
+    }
+
     fn check_patience(&mut self) -> Result<(), Stopped> {
         match self.patience.take_if(|(_, patience)| self.born.elapsed() >= *patience) {
+            // A head that is too busy to call back is no reason to stop.
+            Some(_) if self.reachability.is_admitted() => {
+                self.reachability.assume();
+                Ok(())
+            }
             Some((heads, waited)) => {
                 let trouble = self
                     .network
@@ -256,8 +289,7 @@ impl Shell {
             }
             Effect::Joined(incarnation) => {
                 tracing::info!(node = %incarnation.node, incarnation = incarnation.number, "joined the cluster");
-                self.patience = None;
-                self.tether.phase.set(Phase::Joined);
+                self.reachability.on_admitted();
             }
 
             Effect::Reply(ProcessId::DRIVER, reply) => self.replies.push(reply),
@@ -313,7 +345,11 @@ impl Shell {
             if let Poll::Ready(notice) = next_notice.as_mut().poll(cx) {
                 self.notice = Some(notice);
             }
-            if self.notice.is_some() || !self.events.is_empty() || !self.inquiries.is_empty() {
+            if self.notice.is_some()
+                || !self.events.is_empty()
+                || !self.inquiries.is_empty()
+                || !self.replies.is_empty()
+            {
                 cx.waker().wake_by_ref();
             }
             self.tether.requests.wake_when_ready(cx);

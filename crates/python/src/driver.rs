@@ -74,6 +74,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         store_bytes: options.store_bytes,
         program: crate::text::short_name(&program(py)),
         head_patience: Some(HEAD_PATIENCE),
+        checks_reachability: head.is_none(),
         driver: Some(Box::new(Postman { mailbox: Arc::clone(&mailbox), offers: Arc::clone(&offers) })),
         ..NodeOptions::new(heads.clone(), credentials.clone(), interpreter(py)?)
     })

@@ -124,6 +124,7 @@ impl Notices {
                  store. A node that has left may only be restarting, so the task waits for that, for up to {} s.",
                 EXPECTED_BACK_FOR.as_secs()
             ),
+            Warning::Unreachable(why) => format!("{why}. Until then, tasks that need those values wait."),
             Warning::OutputDropped { lines } => format!(
                 "{lines} lines of tasks' output were dropped, because this driver could not show them fast enough. \
                  `tenure logs` has the latest."

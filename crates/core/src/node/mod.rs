@@ -209,6 +209,13 @@ impl Node {
         roster.live_peers().filter(|peer| is_fit(peer.incarnation.node)).collect()
     }
 
+    /// The live peers that run tasks.
+    pub fn runners(&self) -> impl Iterator<Item = Peer> {
+        let live = self.services.cx.roster.members().filter(|member| member.verdict.is_none());
+        live.filter(|member| member.profile.as_ref().is_some_and(|it| it.resources.runs_tasks()))
+            .map(|member| member.peer)
+    }
+
     /// Whether a live peer advertises this address. A node relays to no other.
     pub fn has_peer_at(&self, address: SocketAddr) -> bool {
         self.services.cx.roster.live_peers().any(|peer| peer.address == address)

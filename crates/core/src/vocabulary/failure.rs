@@ -1,5 +1,7 @@
 //! Why a result has no value. A dependent task fails with the very same failure. And why one has none yet.
 
+use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -73,15 +75,58 @@ pub struct StoreFull {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Warning {
     /// This task waits, because no live node fits it.
-    Unplaceable { task: String, needs: Resources },
+    Unplaceable {
+        task: String,
+        needs: Resources,
+    },
     /// None that fits it can start a worker, but one that has left is expected back. The last to try ended so.
-    NoWorkers { task: String, node: NodeId, exit: Exit },
+    NoWorkers {
+        task: String,
+        node: NodeId,
+        exit: Exit,
+    },
     /// A task failed, and nobody read the error while they could.
     UnreadFailure(Arc<Failure>),
     /// So many lines of output, or warnings, were dropped because the driver was too far behind.
-    OutputDropped { lines: u64 },
+    OutputDropped {
+        lines: u64,
+    },
     /// None that fits this task has a store that can take a value of this size, but one that has left is expected back.
-    NoStore { task: String, size: u64 },
+    NoStore {
+        task: String,
+        size: u64,
+    },
+    Unreachable(Unreachable),
+}
+
+/// Why nodes cannot connect to a driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Unreachable {
+    /// Neither the head nor the nodes that were asked got through to this address.
+    Blocked(SocketAddr),
+    /// It listens on a loopback address, and this node is on another machine.
+    Loopback { address: SocketAddr, node: SocketAddr },
+}
+
+impl fmt::Display for Unreachable {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Blocked(address) => write!(
+                f,
+                "the cluster cannot reach this driver at {address}, and nodes must connect to it to fetch its \
+                 values. Open TCP port {} on this machine's firewall to the nodes and the head (TENURE_PORT fixes \
+                 the port, which is otherwise any free one). Behind NAT, in a container with a private network or \
+                 through a forwarded port, run the driver on the cluster's network instead",
+                address.port()
+            ),
+            Self::Loopback { address, node } => write!(
+                f,
+                "the node at {node} cannot reach this driver, which listens on {address} because it was given a \
+                 loopback address for the head. Nodes must connect to it to fetch its values. Give init, or \
+                 TENURE_ADDRESS, the address that the other machines use for the head"
+            ),
+        }
+    }
 }
 
 impl Warning {
@@ -95,7 +140,7 @@ impl Warning {
                 Cause::Raised { summary, .. } => size_of::<Failure>() + summary.len(),
                 _ => size_of::<Failure>(),
             },
-            Self::OutputDropped { .. } => 0,
+            Self::OutputDropped { .. } | Self::Unreachable(_) => 0,
         }
     }
 }

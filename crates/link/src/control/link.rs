@@ -243,7 +243,9 @@ impl Link {
             Ok(wire) => self.adopt(Connection { wire, rank, is_relayed: false }),
             Err(error) => {
                 debug!(peer = %self.peer.address, "cannot open a link: {error}");
-                if error.shows_absence() {
+                // A peer that is reached through a relay is not absent: a firewall refuses the direct path.
+                let is_tunnelled = self.connection.as_ref().is_some_and(|it| it.wire.is_tunnelled());
+                if error.shows_absence() && !is_tunnelled {
                     self.router.post.event(Event::LinkBroke(self.peer.incarnation)).await;
                 }
             }

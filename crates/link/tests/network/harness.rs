@@ -117,7 +117,7 @@ impl Node {
         loop {
             match self.notice().await {
                 Notice::Event(event) => return event,
-                Notice::RelaysWanted | Notice::TunnelWanted(..) => {}
+                Notice::RelaysWanted | Notice::TunnelWanted(..) | Notice::CalledBack(_) => {}
                 Notice::Fatal(error) => panic!("{error}"),
                 Notice::Inquiry(inquiry, _) => panic!("nobody asked {inquiry:?}"),
             }

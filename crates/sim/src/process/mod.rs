@@ -203,7 +203,9 @@ impl Process {
                 scene.env.coverage.count("driver: warned of an unread failure");
                 Ok(())
             }
-            Reply::Print { .. } | Reply::Warn(Warning::OutputDropped { .. }) => Ok(()),
+            Reply::Print { .. } | Reply::Warn(Warning::OutputDropped { .. } | Warning::Unreachable(_)) => {
+                Ok(())
+            }
             reply @ (Reply::Wanted(..) | Reply::Supplied { .. }) => {
                 Err(violation!(ShellContract, None, "nobody asked for {reply:?}"))
             }
