@@ -5,6 +5,7 @@ from typing import Any
 __all__ = [
     "ClusterConnectionError",
     "GetTimeoutError",
+    "NodeCrashedError",
     "NondeterministicTaskError",
     "ObjectFreedError",
     "ObjectLostError",
@@ -74,6 +75,10 @@ class NondeterministicTaskError(ObjectLostError):
 
 class WorkerCrashedError(TenureError):
     """The task's worker died under it, and `max_retries` is used up."""
+
+
+class NodeCrashedError(WorkerCrashedError):
+    """The task killed or froze one node after another, and is not tried again."""
 
 
 class WorkerStartError(WorkerCrashedError):

@@ -41,6 +41,7 @@ mod processes;
 mod reads;
 mod runner;
 mod store;
+mod supervised;
 pub mod timing;
 mod vocabulary;
 

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use crate::cluster::Membership;
 use crate::context::Context;
 use crate::lanes::{Ended, Lanes, Outstanding};
-use crate::policy::{Borrowing, Scheduler, Ticket, WithoutWorkers};
+use crate::policy::{Borrowing, OutageId, Outages, Scheduler, Strike, Ticket, WithoutWorkers};
+use crate::supervised::Supervised;
 use crate::{
     Attempt, AttemptId, Defined, Definition, Effect, Exit, Load, Map, Message, NodeId, Outcome, OwnerId,
     Profile, Set, Sizes, TaskId, Template, Time, ToHead, Warning,
@@ -16,6 +17,8 @@ use crate::{
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
     pub policy: Scheduler,
+    pub outages: Outages,
+    pub supervised: Supervised,
     outstanding: Outstanding,
     defined: Map<NodeId, Defined>,
     /// They get no more attempts, though they may have some outstanding.
@@ -26,7 +29,8 @@ pub(crate) struct Placement {
 impl Placement {
     pub fn new(me: NodeId) -> Self {
         let (outstanding, defined, draining, next_attempt) = Default::default();
-        Self { policy: Scheduler::new(me), outstanding, defined, draining, next_attempt }
+        let (outages, supervised) = Default::default();
+        Self { policy: Scheduler::new(me), outages, supervised, outstanding, defined, draining, next_attempt }
     }
 
     // Attempts
@@ -67,6 +71,9 @@ impl Placement {
                 cx.send(node, Message::UndefineAll);
             }
             cx.send(node, Message::Define(template.clone()));
+        }
+        if let Some(supervision) = attempt.supervision {
+            self.supervised.on_sent(node, attempt.id, supervision);
         }
         cx.send(node, Message::Run(attempt));
     }
@@ -150,6 +157,7 @@ impl Placement {
     pub fn on_draining(&mut self, node: NodeId, cx: &Context) {
         if !self.is_draining(node) {
             self.expect_back(node, cx);
+            self.outages.withdraw(node);
             self.draining.insert(node);
             self.policy.on_draining(node);
         }
@@ -180,8 +188,27 @@ impl Placement {
         self.outstanding.get(&node).into_iter().flat_map(Lanes::attempts).map(|(_, task)| task)
     }
 
+    /// Each attempt there that may have been the cause of the node's outage.
+    pub fn strikes(
+        &mut self,
+        node: NodeId,
+        outage: OutageId,
+        cx: &Context,
+    ) -> Vec<(AttemptId, TaskId, Strike)> {
+        let attempts = self.outstanding.get(&node).into_iter().flat_map(Lanes::attempts);
+        let strikes: Vec<_> = attempts
+            .filter_map(|(id, task)| Some((id, task, self.supervised.strike(node, id, outage, cx)?)))
+            .collect();
+        if strikes.iter().any(|(.., strike)| strike.was_isolated) {
+            self.outages.explain(outage);
+        }
+        strikes
+    }
+
     /// Forgets a node, and returns the attempts that it will never end.
     pub fn on_lost(&mut self, node: NodeId, now: Time) -> Vec<Ended> {
+        self.outages.withdraw(node);
+        self.supervised.on_lost(node);
         self.defined.remove(&node);
         self.draining.remove(&node);
         let lanes = self.outstanding.remove(&node).unwrap_or_default();
@@ -192,7 +219,7 @@ impl Placement {
 
     /// The nodes that should be heard from.
     pub fn awaited(&mut self, now: Time) -> impl Iterator<Item = NodeId> {
-        self.policy.awaited(&self.outstanding, now)
+        self.policy.awaited(&self.outstanding, now).chain(self.supervised.isolating(now))
     }
 
     /// The nodes whose work should now be done again elsewhere.
@@ -227,6 +254,8 @@ impl Placement {
     /// `is_waiting` tells a ticket from a stale one.
     pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
         self.policy.expire(cx.now);
+        let runners = self.policy.runners().saturating_sub(self.supervised.isolating(cx.now).count());
+        self.outages.tick(runners, &cx.suspicion, cx.now);
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
             cx.send(template.job.id.driver(), Message::Warn(warning));
@@ -240,6 +269,7 @@ impl Placement {
     pub fn sizes(&self) -> Sizes {
         vec![
             ("ready tasks", self.policy.ready_tasks()),
+            ("supervised attempts", self.supervised.len()),
             ("attempts", self.outstanding.values().map(Lanes::len).sum()),
         ]
     }

@@ -10,6 +10,7 @@ use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ProcessId, Refusal, Res
 
 import_exception!(tenure.exceptions, ClusterConnectionError);
 import_exception!(tenure.exceptions, GetTimeoutError);
+import_exception!(tenure.exceptions, NodeCrashedError);
 import_exception!(tenure.exceptions, NondeterministicTaskError);
 import_exception!(tenure.exceptions, ObjectFreedError);
 import_exception!(tenure.exceptions, ObjectLostError);
@@ -69,6 +70,12 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
              Look for a crash or a call to exit in the task and in that node's log, or raise max_retries.",
             how_it_ended(*exit),
             how_often(*times)
+        )),
+        Cause::NodesCrashed(nodes) => NodeCrashedError::new_err(format!(
+            "{subject} failed: it kills or freezes the node that runs it. That happened on {}, which is too often \
+             to be chance, so it is not tried again, whatever max_retries says. Look in those machines' system \
+             logs, and for what the task or the tasks that it submits do to memory, devices or other processes.",
+            nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(", ")
         )),
         Cause::NoWorker(exit) => {
             WorkerStartError::new_err(format!("{subject} could not begin: {}", no_workers(*node, *exit)))

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tenure_core::{ConnectionId, Event, Incarnation, NodeId, OwnerId, Peer, Time};
 
-use crate::plan::{Fault, Folder, Slot};
+use crate::plan::{Fault, Folder, Harm, Slot};
 use crate::process::{Death, ThreadId};
 use crate::troubles::Site;
 
@@ -50,6 +50,7 @@ pub enum Action {
     Arm(Fault),
     /// The faults that lie in wait strike.
     Strike,
+    BringDown(NodeId, Harm),
     StartNode(Slot),
     StartHead(Folder),
 }

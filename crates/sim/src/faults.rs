@@ -5,7 +5,7 @@ use std::time::Duration;
 use tenure_core::{Event, FromHead, NodeId, OwnerId};
 
 use crate::agenda::Action;
-use crate::plan::{DRAIN_TIMEOUT, Fault, Manner, Place, Slot};
+use crate::plan::{DRAIN_TIMEOUT, Fault, Harm, Manner, Place, Slot};
 use crate::process::Death;
 use crate::troubles::{Site, Trouble};
 use crate::violation::Checked;
@@ -62,6 +62,16 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             .map(|node| world.env.drags.add(node, part, factor, world.env.agenda.now() + span)),
     };
     Ok(())
+}
+
+/// What a poison task does to its node.
+pub fn bring_down(node: NodeId, harm: Harm, world: &mut World) -> Checked {
+    let Some(slot) = world.machines.get(node).map(|machine| machine.slot) else { return Ok(()) };
+    world.env.coverage.count("task: brought its node down");
+    match harm {
+        Harm::Crash { manner, restart_after } => crash_node(slot, manner, restart_after, world),
+        Harm::Freeze(span) => inject(Fault::Pause(Place::Node(slot), span), world),
+    }
 }
 
 fn site(place: Place, world: &World) -> Option<Site> {

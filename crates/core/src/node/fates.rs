@@ -8,10 +8,11 @@ use super::Node;
 use crate::cluster::Overdue;
 use crate::context::Services;
 use crate::owner::Departure;
+use crate::policy::{OutageId, Outages};
 use crate::runner::Doom;
 use crate::{
     Advice, Effect, Exit, FromHead, Incarnation, JobId, Member, Message, NodeId, Outcome, Peer, ProcessId,
-    RosterUpdate, ToHead, Verdict,
+    RosterUpdate, Time, ToHead, Verdict,
 };
 
 impl Node {
@@ -47,6 +48,7 @@ impl Node {
     pub(super) fn on_heard(&mut self, node: NodeId) {
         if self.services.cx.suspicion.on_heard(node, self.services.cx.now) {
             self.services.placement.policy.on_cleared(node);
+            self.services.placement.outages.withdraw(node);
             self.owners.on_cleared();
         }
     }
@@ -61,9 +63,24 @@ impl Node {
     fn on_overdue(&mut self, Overdue { to_ping, suspected }: Overdue) {
         let Services { cx, placement, store, .. } = &mut self.services;
         to_ping.into_iter().for_each(|node| cx.send(node, Message::Ping));
-        for node in suspected {
+        for &node in &suspected {
             placement.policy.on_suspected(node, &cx.suspicion, cx.now);
             store.abort_downloads(|source| source == node, cx);
+        }
+        suspected.into_iter().for_each(|node| self.note_outage(node, Outages::on_suspected));
+    }
+
+    /// `record` enters it in the log. A draining node is expected to go.
+    fn note_outage(&mut self, node: NodeId, record: fn(&mut Outages, NodeId, Time) -> OutageId) {
+        let Services { cx, placement, .. } = &mut self.services;
+        if !placement.policy.is_runner(node) {
+            return;
+        }
+        let outage = record(&mut placement.outages, node, cx.now);
+        for (attempt, task, strike) in placement.strikes(node, outage, cx) {
+            if let Some(owner) = self.owners.get_mut(task.owner) {
+                owner.on_strike(node, attempt, task.seq, strike);
+            }
         }
     }
 
@@ -160,6 +177,7 @@ impl Node {
         self.kill_workers(|job| job.driver() == node);
         let may_return =
             dead.verdict == Some(Verdict::Silent) && dead.profile.as_ref().is_none_or(|it| it.has_driver);
+        self.note_outage(node, Outages::on_verdict);
         self.services.placement.expect_back(node, &self.services.cx);
         self.part_from(node, if may_return { Departure::MayReturn } else { Departure::Final });
         let Services { cx, borrows, locator, store, .. } = &mut self.services;

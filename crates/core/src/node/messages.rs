@@ -92,6 +92,11 @@ impl Node {
             Message::Promote { attempt, rank } => {
                 self.runner.on_promote(slot(attempt), rank, services.cx.now)
             }
+            Message::Prepared(attempt) => {
+                services.placement.supervised.on_prepared(from, attempt, &mut services.cx)
+            }
+            Message::Begin(attempt) => self.runner.on_begin(slot(attempt), services),
+            Message::EndIsolation(attempt) => self.runner.end_isolation(slot(attempt)),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.on_load(from, load, &mut services.cx),
 
@@ -187,6 +192,7 @@ impl Node {
             .placement
             .on_ended(from, attempt, &outcome, self.services.cx.now)
             .expect("an attempt ends once");
+        self.services.placement.supervised.on_ended(from, attempt, &mut self.services.cx);
         self.owners.on_ended(from, ended, outcome, &mut self.services);
     }
 

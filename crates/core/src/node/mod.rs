@@ -289,6 +289,11 @@ impl Node {
         self.runner.is_saving_up()
     }
 
+    /// Whether this node starts nothing but one attempt that is suspected of bringing nodes down.
+    pub fn is_isolating(&self) -> bool {
+        self.runner.is_isolating()
+    }
+
     /// Whether that node is among those that this one has been allocated for the job, or has borrowed.
     pub fn may_use(&self, job: JobId, node: NodeId) -> bool {
         self.services.placement.policy.is_in_scope(job, node)

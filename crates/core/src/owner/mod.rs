@@ -17,6 +17,7 @@
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
+//! | `poison` | tasks whose nodes fail under them |
 //! | `exceptions` | the exceptions that are kept as values |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
 //! | `estates` | what outlasts a dead owner |
@@ -37,6 +38,7 @@ mod holders;
 mod lineage;
 mod packs;
 mod parking;
+mod poison;
 mod results;
 mod securing;
 mod seq_map;

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::books::Books;
 use super::entry::{Entry, Value};
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{failing, packs};
+use super::{failing, packs, poison};
 use crate::context::Services;
 use crate::locator::Asker;
 use crate::policy::{Constraints, Ticket};
@@ -89,6 +89,9 @@ pub(super) fn restart(books: &mut Books, seq: TaskSeq) {
 /// Moves a waiting task on as far as its inputs allow.
 pub(super) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
+    if !poison::may_run(books, seq, services) {
+        return;
+    }
     match readiness(books, seq, from as usize, None, services) {
         Readiness::Failed(failure) => failing::inherit(books, seq, failure, services),
         Readiness::Ready => enqueue(books, seq, services),
@@ -221,7 +224,7 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
     };
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
-        && task.constraints().is_none()
+        && task.run.as_ref().is_some_and(|run| run.constraints.is_none() && run.strikes.is_none())
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
@@ -350,6 +353,7 @@ fn send(
         args: task.args.clone(),
         follows: leader.map(|(_, attempt)| attempt),
         is_sole_reader,
+        supervision: task.run.as_ref().and_then(|run| run.supervision),
         rank: task.rank(),
     };
     services.cx.note_task(attempt.task, Happening::SentTo(node));

@@ -13,9 +13,10 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, starting, unread};
+use super::{copies, ending, failing, hedging, lineage, packs, poison, starting, unread};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
+use crate::policy::Strike;
 use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message, Need,
@@ -221,6 +222,10 @@ impl Owner {
             starting::restart(&mut self.books, task);
             cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
         }
+    }
+
+    pub fn on_strike(&mut self, runner: NodeId, attempt: AttemptId, task: TaskSeq, strike: Strike) {
+        poison::on_strike(&mut self.books, task, (runner, attempt), strike);
     }
 
     /// The owner's node is listed for the handles in an output, or has been refused one.

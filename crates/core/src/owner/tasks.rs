@@ -13,10 +13,11 @@ use smallvec::SmallVec;
 use super::results::Results;
 use super::seq_map::SeqMap;
 use crate::context::Services;
-use crate::policy::Constraints;
+use crate::policy::{Constraints, Strikes};
 use crate::timing::SLACK;
 use crate::{
-    Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, TaskSeq, Template, Time,
+    Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Supervision, TaskSeq,
+    Template, Time,
 };
 
 /// A chain that never ends must not stay ahead of everything else for ever.
@@ -69,6 +70,9 @@ pub(super) struct Run {
     pub inherited: Rank,
     /// Where it should run, if anything has been learned of that.
     pub constraints: Option<Arc<Constraints>>,
+    /// The outages of its nodes, and how they say that its next attempt should run.
+    pub strikes: Option<Box<Strikes>>,
+    pub supervision: Option<Supervision>,
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
     pub times_no_worker: u32,
@@ -93,7 +97,7 @@ pub(super) enum Phase {
     Waiting {
         input: u32,
     },
-    /// For a disk that turned its output away to be worth trying again.
+    /// For a disk that turned its output away to be worth trying again, or to see whether nodes fail without it.
     Resting,
     /// For room on a node.
     Ready,
@@ -280,6 +284,8 @@ impl Tasks {
             has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
             inherited: Rank::default(),
             constraints: None,
+            strikes: None,
+            supervision: None,
             failures: 0,
             times_no_worker: 0,
             times_raised: 0,

@@ -16,10 +16,12 @@ pub(crate) struct Constraints {
     pub store_bytes: u64,
     /// The nodes on which it has failed.
     pub avoid: BTreeSet<NodeId>,
+    /// It is to be isolated, which would hold up whatever else its node has to do.
+    pub prefers_idle_node: bool,
 }
 
 impl Constraints {
-    pub const NONE: &Self = &Self { store_bytes: 0, avoid: BTreeSet::new() };
+    pub const NONE: &Self = &Self { store_bytes: 0, avoid: BTreeSet::new(), prefers_idle_node: false };
 }
 
 /// What speaks against one node for one task. They compare field by field, so the worst comes first.
@@ -30,6 +32,7 @@ pub(super) struct Drawbacks {
     /// A task that has failed once is not used to find out whether a node has recovered.
     may_fail_again: bool,
     pub is_hard_to_reach: bool,
+    is_busy: bool,
 }
 
 impl Drawbacks {
@@ -39,6 +42,8 @@ impl Drawbacks {
             is_avoided: constraints.avoid.contains(&seat.node),
             may_fail_again: !constraints.avoid.is_empty() && seat.health.has_failed(claim.job),
             is_hard_to_reach: seat.health.has(Reason::HardToReach),
+            is_busy: constraints.prefers_idle_node
+                && (seat.has_lanes() || seat.load.others > 0 || !seat.is_well()),
         }
     }
 }

@@ -451,6 +451,10 @@ impl Fleet {
         self.nodes.get(&node).is_some_and(|seat| seat.takes(request))
     }
 
+    pub fn len(&self) -> usize {
+        self.nodes.len()
+    }
+
     pub fn totals(&self) -> Totals {
         self.totals
     }

@@ -19,6 +19,7 @@
 //! | `paces` | how long tasks take, and which nodes are slow |
 //! | `stalls` | which nodes are so slow that nothing of theirs ends |
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
+//! | `strikes`, `outages` | whether a task is the reason that its nodes fail. This alone can end a task, with an error |
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
@@ -30,6 +31,7 @@ mod fleet;
 mod headless;
 mod health;
 mod hubs;
+mod outages;
 mod paces;
 mod pools;
 mod ready;
@@ -37,12 +39,15 @@ mod recalls;
 mod scheduler;
 mod seat;
 mod stalls;
+mod strikes;
 mod trees;
 
 pub(crate) use allocator::Allocator;
 pub(crate) use claims::Borrowing;
 pub(crate) use constraints::Constraints;
 pub(crate) use hubs::Hubs;
+pub(crate) use outages::{OutageId, Outages};
 pub(crate) use ready::Ticket;
 pub(crate) use scheduler::{Scheduler, WithoutWorkers};
+pub(crate) use strikes::{Ruling, Strike, Strikes};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

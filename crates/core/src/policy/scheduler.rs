@@ -383,6 +383,15 @@ impl Scheduler {
         self.fleet.seat(node).is_some_and(Seat::is_well)
     }
 
+    /// Whether the node runs tasks, and is neither dead nor draining.
+    pub fn is_runner(&self, node: NodeId) -> bool {
+        self.fleet.seat(node).is_some()
+    }
+
+    pub fn runners(&self) -> usize {
+        self.fleet.len()
+    }
+
     pub fn is_in_scope(&self, job: JobId, node: NodeId) -> bool {
         self.fleet.seat(node).is_some_and(|seat| seat.claims.iter().any(|claim| claim.job == job))
     }

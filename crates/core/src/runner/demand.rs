@@ -30,6 +30,7 @@ pub(super) struct Demand {
     submitters: BTreeMap<NodeId, Submitter>,
     active: u64,
     backfill: u64,
+    is_isolating: bool,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
     warned: BTreeSet<NodeId>,
@@ -49,7 +50,17 @@ struct Submitter {
 impl Demand {
     pub fn new(cpus: u64) -> Self {
         let (submitters, changed, warned, last_invited, shortages) = Default::default();
-        Self { cpus, submitters, active: 0, backfill: 0, changed, warned, last_invited, shortages }
+        Self {
+            cpus,
+            submitters,
+            active: 0,
+            backfill: 0,
+            is_isolating: false,
+            changed,
+            warned,
+            last_invited,
+            shortages,
+        }
     }
 
     pub fn shift(&mut self, node: NodeId, needs: &Resources, from: Activity, to: Activity) {
@@ -68,6 +79,13 @@ impl Demand {
     /// See [`Load::backfill`].
     pub fn set_backfill(&mut self, cpu: u64) {
         if std::mem::replace(&mut self.backfill, cpu) != cpu {
+            self.changed.extend(self.submitters.keys());
+        }
+    }
+
+    /// While an attempt is isolated, other nodes are told that every CPU is taken, so that they recall their work.
+    pub fn set_isolating(&mut self, is_isolating: bool) {
+        if std::mem::replace(&mut self.is_isolating, is_isolating) != is_isolating {
             self.changed.extend(self.submitters.keys());
         }
     }
@@ -113,6 +131,7 @@ impl Demand {
             let submitter = self.submitters.entry(node).or_default();
             // Beyond a full node and a short queue, the exact figure changes nothing.
             let others = (self.active - submitter.active).min(self.cpus + self.cpus.max(UNIT));
+            let others = if self.is_isolating && node != cx.me.node { others.max(self.cpus) } else { others };
             // Slow transfers widen a window only so far, or they would draw in the whole job.
             let load = Load {
                 others,

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use super::pool::Pool;
+use super::queue::Place;
 use super::reservation::Reservation;
 use super::slot::{Leader, SlotId, Stage};
 use super::slots::Slots;
@@ -116,6 +117,8 @@ impl Dispatch {
         let heads = slots
             .queue
             .heads(now, is_cold, |job, needs| (needs.cpu == 0 || !is_full) && !roster.is_dead(job.driver()));
+        let heads =
+            if slots.isolation.is_on() { admitted_to_isolation(slots, pool, services) } else { heads };
         let mut has_reserved = false;
         for place in heads {
             let (template, rank) = (slots.slot(place.slot).template.clone(), place.rank.0);
@@ -163,6 +166,19 @@ pub(super) fn assign(
     pool.worker(process).assign(id, slots.slot(id), services);
 }
 
+/// They go ahead of whatever else is queued.
+fn admitted_to_isolation(slots: &Slots, pool: &Pool, services: &Services) -> Vec<Place> {
+    let admitted =
+        slots.queue.backwards().filter(|&(_, id, _)| slots.isolation.admits(id, slots, pool, services));
+    let mut places: Vec<_> = admitted
+        .filter_map(|(_, id, _)| Some((id, slots.get(id)?)))
+        .filter(|(_, slot)| !services.cx.roster.is_dead(slot.template.job.id.driver()))
+        .map(|(id, slot)| slot.place(id))
+        .collect();
+    places.sort_unstable();
+    places
+}
+
 /// Whether a task would need the CPU of one that may be about to want it back. That is worth a spare worker
 /// for each CPU, but a new process costs more than most reads take.
 fn is_only_briefly_free(rank: Rank, needs: &Resources, slots: &Slots, pool: &Pool, now: Time) -> bool {
@@ -188,6 +204,7 @@ fn next_in_line(
     let job = worker.job.id;
     if worker.line.len() >= LINE_LIMIT
         || !worker.doubts.is_empty()
+        || slots.isolation.is_on()
         || slots.queue.must_yield(job, services.cx.now)
     {
         return None;

@@ -42,9 +42,11 @@ impl Runner {
         let slot = self.slots.slot(id);
         slot.halt = slot.halt.max(Some(halt));
         match slot.stage {
-            Stage::Following | Stage::Fetching { .. } | Stage::Queued | Stage::Shelved => {
-                self.slots.end(id, Outcome::HandedBack, services)
-            }
+            Stage::Following
+            | Stage::Fetching { .. }
+            | Stage::AwaitingLeave
+            | Stage::Queued
+            | Stage::Shelved => self.slots.end(id, Outcome::HandedBack, services),
             // Whether it has started is known only once the turnstile has been closed.
             Stage::Assigned(process) => self.pool.worker(process).revoke(&mut services.cx),
             Stage::Listing(_) => {}

@@ -6,6 +6,7 @@
 //! | `recent`, `unsettled` | what outlasts it: outputs for a late follower, and the handles inside them |
 //! | `halting` | attempts that are no longer wanted |
 //! | `time_limits` | attempts that run for longer than they may |
+//! | `isolation` | attempts that are suspected of bringing nodes down |
 //! | `doubts` | attempts that may have acted on a wrong `OwnerLostError` |
 //! | `queue`, `dispatch`, `reservation` | whose turn it is |
 //! | `pool`, `worker`, `worker_limit` | the processes, what they have been given, and how many there may be |
@@ -18,6 +19,7 @@ mod demand;
 mod dispatch;
 mod doubts;
 mod halting;
+mod isolation;
 mod lives;
 mod outputs;
 mod pool;
@@ -115,6 +117,14 @@ impl Runner {
         }
     }
 
+    pub fn on_begin(&mut self, id: SlotId, services: &mut Services) {
+        self.slots.on_begin(id, services);
+    }
+
+    pub fn end_isolation(&mut self, id: SlotId) {
+        self.slots.isolation.end(id);
+    }
+
     pub fn on_settled(&mut self, id: SlotId, services: &mut Services) {
         self.slots.unsettled.settle(id, services);
     }
@@ -186,6 +196,7 @@ impl Runner {
 
     /// Starts all that can start, and says when to be called again if that is soon.
     pub fn poll(&mut self, services: &mut Services) -> Option<Time> {
+        isolation::advance(&mut self.slots, &mut self.pool, services);
         let wake = self.dispatch.run(&mut self.slots, &mut self.pool, services);
         self.slots.demand.set_backfill(self.dispatch.backfill(&self.slots, &self.pool));
         self.slots.demand.report(&mut services.cx);
@@ -235,6 +246,11 @@ impl Runner {
         self.dispatch.is_saving_up()
     }
 
+    /// Whether it starts nothing but one isolated attempt.
+    pub fn is_isolating(&self) -> bool {
+        self.slots.isolation.is_on()
+    }
+
     /// Whether it has drained, and every outcome has been heard.
     pub fn has_parted(&self) -> bool {
         self.service.has_ended()
@@ -251,6 +267,7 @@ impl Runner {
 
     pub fn needs_ticks(&self) -> bool {
         self.dispatch.needs_ticks(&self.slots, &self.pool)
+            || self.is_isolating()
             || self.slots.demand.has_invitations()
             || self.slots.demand.has_shortages()
             || !self.slots.shelved.is_empty()

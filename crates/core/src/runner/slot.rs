@@ -52,6 +52,8 @@ pub(super) enum Stage {
         missing: usize,
         since: Time,
     },
+    /// It is supervised, and waits for its isolation or for its submitter to let it begin.
+    AwaitingLeave,
     Queued,
     Assigned(ProcessId),
     /// It has run, and is void.

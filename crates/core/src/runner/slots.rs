@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use super::demand::{Activity, Demand};
 use super::halting::Halt;
+use super::isolation::Isolation;
 use super::queue::Queue;
 use super::recent::{Outputs, Recent};
 use super::slot::{Leader, Slot, SlotId, Stage};
@@ -15,8 +16,8 @@ use crate::borrows::Gate;
 use crate::context::Services;
 use crate::store::{Taker, Unavailable};
 use crate::{
-    Attempt, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Rank, Reach, Sizes, Template,
-    Time, View,
+    Attempt, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Rank, Reach, Sizes,
+    Supervision, Template, Time, View,
 };
 
 /// Inputs that come more slowly than this count against the node.
@@ -27,6 +28,7 @@ pub(super) struct Slots {
     all: Map<SlotId, Box<Slot>>,
     pub queue: Queue,
     pub demand: Demand,
+    pub isolation: Isolation,
     /// How many outcomes wait for this node to be listed.
     pub withheld: usize,
     arrivals: u64,
@@ -38,8 +40,18 @@ pub(super) struct Slots {
 
 impl Slots {
     pub fn new(cpus: u64) -> Self {
-        let (all, queue, recent, unsettled, shelved) = Default::default();
-        Self { all, queue, demand: Demand::new(cpus), withheld: 0, arrivals: 0, recent, unsettled, shelved }
+        let (all, queue, recent, unsettled, shelved, isolation) = Default::default();
+        Self {
+            all,
+            queue,
+            demand: Demand::new(cpus),
+            isolation,
+            withheld: 0,
+            arrivals: 0,
+            recent,
+            unsettled,
+            shelved,
+        }
     }
 
     pub fn get(&self, id: SlotId) -> Option<&Slot> {
@@ -123,6 +135,15 @@ impl Slots {
             }
             Err(Unavailable::NoSource) => self.end(id, Outcome::InputMissing, services),
             Err(Unavailable::NoRoom(full)) => self.end(id, Outcome::NoRoom(full), services),
+        }
+    }
+
+    /// The submitter lets a supervised attempt begin, unless it has been handed back meanwhile.
+    pub fn on_begin(&mut self, id: SlotId, services: &mut Services) {
+        if self.get(id).is_some_and(|slot| slot.stage == Stage::AwaitingLeave) {
+            self.slot(id).attempt.supervision = None;
+            self.isolation.on_begin(id, services.cx.now);
+            self.await_inputs(id, 0, services.cx.now, services);
         }
     }
 
@@ -213,11 +234,19 @@ impl Slots {
         ]
     }
 
-    fn await_inputs(&mut self, id: SlotId, missing: usize, since: Time, services: &Services) {
+    fn await_inputs(&mut self, id: SlotId, missing: usize, since: Time, services: &mut Services) {
         let slot = self.all.get_mut(&id).expect("it has not ended");
         if missing > 0 {
             slot.stage = Stage::Fetching { missing, since };
             return self.set_activity(id, Activity::Fetching);
+        }
+        if let Some(supervision) = slot.attempt.supervision {
+            slot.stage = Stage::AwaitingLeave;
+            match supervision {
+                Supervision::Confirmed => services.cx.send(id.submitter, Message::Prepared(id.attempt)),
+                Supervision::Isolated(terms) => self.isolation.request(id, terms, services.cx.now),
+            }
+            return self.set_activity(id, Activity::Active);
         }
         slot.stage = Stage::Queued;
         let size = |input: &Input| if let Input::Stored(location) = input { location.size } else { 0 };

@@ -41,6 +41,8 @@ pub enum Cause {
         times: u32,
         exit: Exit,
     },
+    /// These nodes died or froze under it, one after another, which is too many to be chance.
+    NodesCrashed(Vec<NodeId>),
     /// No node that fits it could start a worker. The last to try ended so.
     NoWorker(Exit),
     StoreFull(StoreFull),

@@ -57,6 +57,11 @@ pub enum Message {
         attempt: AttemptId,
         how: Stop,
     },
+    /// A supervised attempt has its inputs, and its node to itself if it is to be isolated. Answered by `Begin`.
+    Prepared(AttemptId),
+    Begin(AttemptId),
+    /// The owner's node has this isolated attempt's outcome.
+    EndIsolation(AttemptId),
     /// Raises an attempt's rank.
     Promote {
         attempt: AttemptId,
@@ -193,7 +198,41 @@ pub struct Attempt {
     pub follows: Option<AttemptId>,
     /// Whether nothing else holds those outputs, so that nobody can be waiting to hear of them.
     pub is_sole_reader: bool,
+    pub supervision: Option<Supervision>,
     pub rank: Rank,
+}
+
+/// How to run a task that was on a node which failed, so that its owner can tell whether it was the cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Supervision {
+    /// It begins only when its owner's node has answered `Prepared`.
+    Confirmed,
+    /// The same, and its node starts nothing else for a while.
+    Isolated(IsolationTerms),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IsolationTerms {
+    /// The longest that one of the task's nodes has survived it.
+    survived_ms: u32,
+}
+
+impl Supervision {
+    pub(crate) fn isolated(survived: Duration) -> Self {
+        Self::Isolated(IsolationTerms { survived_ms: survived.as_millis().try_into().unwrap_or(u32::MAX) })
+    }
+}
+
+impl IsolationTerms {
+    /// A task that has been running for this long is not one of the same kind, and may stay.
+    pub(crate) fn settles_after(self) -> Duration {
+        2 * Duration::from_millis(self.survived_ms.into()) + Duration::from_secs(1)
+    }
+
+    /// It leaves time for a new worker to import the task's modules.
+    pub(crate) fn lasts(self) -> Duration {
+        3 * Duration::from_millis(self.survived_ms.into()) + Duration::from_secs(5)
+    }
 }
 
 /// The order in which a job's attempts start: the greatest first.

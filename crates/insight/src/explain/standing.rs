@@ -128,6 +128,9 @@ fn failed(evidence: &Evidence, Failure { result, task, node, cause }: &Failure) 
                 history::exit(*exit)
             )
         }
+        Cause::NodesCrashed(nodes) => {
+            format!("brought down {}, the last of them {node}", count(nodes.len() as u32, "node"))
+        }
         Cause::NoWorker(exit) => {
             format!("had no worker that could start, the last of which {} on {node}", history::exit(*exit))
         }

@@ -106,6 +106,7 @@ impl Oracle {
                 };
                 such_deaths > 0 && call.is_some_and(|call| self.is_spent(call))
             }
+            Cause::NodesCrashed(_) => is_poison(fate),
             Cause::NoWorker(_) => {
                 grant(Exemption::NoWorkerStarts, call.is_some_and(|call| self.may_have_had_no_worker(call)))
             }
@@ -121,7 +122,8 @@ impl Oracle {
             }
         };
         ensure!(is_allowed, ErrorsHaveCause, origin, "nothing that happened allows the error: {fate:?}");
-        let has_run_badly = matches!(failure.cause, Cause::Raised { .. } | Cause::WorkerDied { .. });
+        let has_run_badly =
+            matches!(failure.cause, Cause::Raised { .. } | Cause::WorkerDied { .. } | Cause::NodesCrashed(_));
         grant(Exemption::RebuildKeepsFailing, has_run_badly && self.results[&origin].handed_out.is_some());
         Ok(())
     }
@@ -300,6 +302,7 @@ impl Oracle {
             self.raises(call) > 0 && !call.task.retry_exceptions
                 || self.is_spent(call)
                 || self.has_differed(call)
+                || is_poison(call.fate.get())
                 || keeps_changing_files(call)
         };
         let was_turned_away = is_maker(&|call| call.fate.get().found_no_room);
@@ -323,6 +326,11 @@ impl Oracle {
     }
 }
 
+/// Other faults may have taken some of a poison task's nodes before it could, but not those that it had to itself.
+fn is_poison(fate: Fate) -> bool {
+    fate.nodes_downed >= 2
+}
+
 fn keeps_changing_files(call: &Call) -> bool {
     call.task.max_retries.is_some_and(|most| call.fate.get().file_changes > most.max(FILE_RETRIES))
 }
@@ -337,6 +345,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::WorkerDied { exit: Exit::OutOfMemory, .. } => "error: worker died for memory",
         Cause::WorkerDied { exit: Exit::TimedOut { .. }, .. } => "error: timed out",
         Cause::WorkerDied { .. } => "error: worker died",
+        Cause::NodesCrashed(_) => "error: nodes crashed",
         Cause::NoWorker(_) => "error: no worker",
         Cause::StoreFull(_) => "error: store full",
         Cause::Cancelled => "error: cancelled",

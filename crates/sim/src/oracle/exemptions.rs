@@ -91,6 +91,8 @@ exemptions! {
     TaskAwaitsLargerStore,
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
+    TaskHeldBack,
+    NodeIsolatesTask,
     NodeAwaitsInputs,
     NodeSavesUp,
     NodeHasLessThanOneCpu,

@@ -88,6 +88,8 @@ struct Fate {
     memory_deaths: u32,
     /// How often its worker was killed after it had run for as long as it may.
     timeouts: u32,
+    /// How many times it, or a task that descends from it, has brought a node down.
+    nodes_downed: u32,
     found_no_room: bool,
     /// How many of its runs were void because files changed.
     file_changes: u32,
@@ -296,6 +298,12 @@ impl Oracle {
             fate.cancelled_recursively |= recursive;
             fate.cancelled_by_force |= force;
         });
+    }
+
+    pub fn brought_node_down(&mut self, task: TaskId) {
+        for task in std::iter::successors(Some(task), |&task| self.call_of(task)?.parent) {
+            self.update(task, |fate| fate.nodes_downed += 1);
+        }
     }
 
     pub fn missed(&mut self, task: TaskId, given: ResultId) {

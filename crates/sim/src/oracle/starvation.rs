@@ -27,6 +27,9 @@ const AVOIDED_FOR: Duration = Duration::from_secs(20);
 /// A node on which a job's workers failed to start is tried again after this long.
 const BROKEN_FOR: Duration = Duration::from_secs(30);
 
+/// A task that may be what brings its nodes down is held back for this long, from when the last was missed.
+const HELD_BACK_FOR: Duration = Duration::from_secs(60).saturating_add(VERDICT_AFTER);
+
 /// An owner numbers from here its own copies of the inputs that it has borrowed.
 const FIRST_STAND_IN: Seq = Seq(1 << 63);
 
@@ -39,6 +42,8 @@ pub(super) struct Waits {
     avoided_at: FxHashMap<(NodeId, NodeId), Time>,
     /// When each runner was last seen to hold a reservation.
     saved_up_at: FxHashMap<NodeId, Time>,
+    /// When each runner was last seen to isolate an attempt.
+    isolated_at: FxHashMap<NodeId, Time>,
 }
 
 impl Waits {
@@ -96,6 +101,9 @@ impl Oracle {
             }
             if machine.core.is_saving_up() {
                 self.waits.saved_up_at.insert(machine.id, now);
+            }
+            if machine.core.is_isolating() {
+                self.waits.isolated_at.insert(machine.id, now);
             }
             let avoiders = submitters.iter().filter_map(|&node| machines.get(node));
             for avoider in avoiders.filter(|it| it.core.is_avoiding(machine.id)) {
@@ -225,7 +233,19 @@ impl Oracle {
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
             (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
+            (Exemption::TaskHeldBack, self.may_be_held_back(call, env)),
         ])
+    }
+
+    /// Whether four of its attempts went to nodes that have since failed or fallen silent, one of them lately.
+    fn may_be_held_back(&self, call: &Call, env: &Env) -> bool {
+        let failed_at = |&node: &NodeId| {
+            let troubled = env.troubles.hindered_until(&[Site::Node(node), Site::Node(call.id.owner.node)]);
+            self.history.disturbed_at.get(&node).map_or(troubled, |&at| at.max(troubled))
+        };
+        let mut runners = call.runners.borrow().clone();
+        runners.retain(|node| failed_at(node) > call.submitted);
+        runners.len() >= 4 && runners.iter().any(|node| failed_at(node) > env.ago(HELD_BACK_FOR + WAIT_LIMIT))
     }
 
     /// The policy by which the idle node may not have been given the task.
@@ -260,6 +280,7 @@ impl Oracle {
         let was_sent = machines.running().any(|it| it.core.has_attempt_of(call.id));
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
+            (Exemption::NodeIsolatesTask, self.waits.isolated_at.get(&idle) > Some(&env.ago(WAIT_LIMIT))),
             (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
             (Exemption::NodeSavesUp, has_saved_up && there.any(|other| !free.can_run(&other.task.needs))),
             (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),

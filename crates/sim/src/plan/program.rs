@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use tenure_core::Resources;
 
+use super::Manner;
+
 pub type Program = Arc<[Step]>;
 
 /// Chooses a handle from the row, where a dropped one leaves a gap.
@@ -67,8 +69,19 @@ pub enum Step {
         runs: Range<u32>,
         span: Duration,
     },
+    /// The task does this to its node, on every run but its first `after_runs`. It goes on if it is still alive.
+    BringDown {
+        harm: Harm,
+        after_runs: u32,
+    },
     /// The driver shuts down.
     Leave,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Harm {
+    Crash { manner: Manner, restart_after: Duration },
+    Freeze(Duration),
 }
 
 /// What to make a value of.

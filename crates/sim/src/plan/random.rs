@@ -9,7 +9,7 @@ use fastrand::Rng;
 use tenure_core::{Resources, UNIT};
 
 use super::workload::Workload;
-use super::{Fault, Folder, Manner, NodePlan, Pace, Part, Place, Plan, Slot};
+use super::{Fault, Folder, Harm, Manner, NodePlan, Pace, Part, Place, Plan, Slot};
 
 /// The named resource that some nodes offer and some tasks need.
 pub(super) const LICENCE: &str = "licence";
@@ -62,7 +62,24 @@ impl Plan {
         if rng.u8(..12) == 0 {
             plan.pace.changed_files = one_of(&mut rng, &[0.03, 0.2, 0.7]);
         }
+        if rng.u8(..10) == 0 {
+            plan.add_poison(&mut rng, &workload, span);
+        }
         plan
+    }
+
+    /// Gives the first driver tasks that bring down whichever node runs them.
+    fn add_poison(&mut self, rng: &mut Rng, workload: &Workload, span: Duration) {
+        let program = self.nodes[0].driver.as_mut().expect("the drivers have the first slots");
+        for _ in 0..one_of(rng, &[1, 1, 1, 2, 4]) {
+            let lasts = Duration::from_millis(one_of(rng, &[100, 2_000, 9_000, 20_000]));
+            let harm = match one_of(rng, &[Some(Manner::Plain), Some(Manner::Silent), None]) {
+                Some(manner) => Harm::Crash { manner, restart_after: lasts },
+                None => Harm::Freeze(lasts),
+            };
+            let after = up_to(rng, span);
+            *program = [&[workload.poison(rng, harm, after)], &program[..]].concat().into();
+        }
     }
 
     /// Keeps owners busy for longer than reclaiming may take. By chance alone, most jobs end sooner.

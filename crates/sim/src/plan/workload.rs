@@ -10,7 +10,7 @@ use fastrand::Rng;
 use tenure_core::{CARRIED_BYTES, INLINE_BYTES, UNIT};
 
 use super::random::{LICENCE, one_of, up_to};
-use super::{Contents, Nature, Pick, Program, Step, Task};
+use super::{Contents, Harm, Nature, Pick, Program, Step, Task};
 
 /// How many tasks may lie between a driver and a task.
 const MAX_DEPTH: u32 = 3;
@@ -168,6 +168,29 @@ impl Workload {
             steps =
                 vec![Step::Submit { task, inputs: Vec::new(), carried: Vec::new() }, Step::Get(vec![LATEST])];
         }
+        Step::Fork(Vec::new(), steps.into())
+    }
+
+    /// A thread that submits a chain with a poison task in it, and reads every link. A task may do that for it.
+    pub fn poison(&self, rng: &mut Rng, harm: Harm, after: Duration) -> Step {
+        let output = || vec![Contents { size: 2_000, inner: Vec::new() }];
+        let links = one_of(rng, &[1, 1, 3, 8]);
+        let (culprit, mut steps) = (rng.usize(..links), Vec::new());
+        for link in 0..links {
+            let mut work = vec![Step::Sleep(up_to(rng, self.task_time))];
+            let after_runs = u32::from(rng.u8(..8) == 0);
+            work.extend((link == culprit).then_some(Step::BringDown { harm, after_runs }));
+            let task =
+                Task { max_retries: one_of(rng, &[None, Some(0), Some(3)]), ..Task::new(work, output()) };
+            steps.push(Step::Submit { task: Arc::new(task), inputs: vec![LATEST], carried: Vec::new() });
+        }
+        steps.extend((0..links).map(|link| Step::Get(vec![Pick::At(link)])));
+        if rng.u8(..4) == 0 {
+            let task = Arc::new(Task::new(steps, output()));
+            steps =
+                vec![Step::Submit { task, inputs: Vec::new(), carried: Vec::new() }, Step::Get(vec![LATEST])];
+        }
+        steps.insert(0, Step::Sleep(after));
         Step::Fork(Vec::new(), steps.into())
     }
 

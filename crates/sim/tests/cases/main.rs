@@ -16,6 +16,7 @@ mod inherited;
 mod laggards;
 mod memory;
 mod packs;
+mod poison;
 mod quiet;
 mod script;
 mod seeds;

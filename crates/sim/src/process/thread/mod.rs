@@ -18,7 +18,7 @@ use super::{Scene, ThreadId};
 use crate::agenda::Action;
 use crate::env::Env;
 use crate::oracle::{Call, Submission, Value};
-use crate::plan::{Part, Program, Step};
+use crate::plan::{Harm, Part, Program, Step};
 use crate::violation::Checked;
 
 pub enum Progress {
@@ -239,8 +239,18 @@ impl Thread {
             Step::Stall { ref runs, span } if runs.contains(&earlier_runs) => {
                 self.set_alarm(Some(span), scene.env)
             }
+            Step::BringDown { harm, after_runs } if earlier_runs >= after_runs => {
+                scene.oracle.brought_node_down(self.attempt()?.id);
+                scene.env.agenda.after(Duration::ZERO, Action::BringDown(client.id.node, harm));
+                let frozen_for = if let Harm::Freeze(span) = harm { span } else { Duration::ZERO };
+                self.set_alarm(Some(frozen_for + Duration::from_secs(1)), scene.env);
+            }
             Step::Leave => scene.env.agenda.after(Duration::ZERO, Action::Stop(client.id.node)),
-            Step::Load(_) | Step::Raise { .. } | Step::Crash { .. } | Step::Stall { .. } => {}
+            Step::Load(_)
+            | Step::BringDown { .. }
+            | Step::Raise { .. }
+            | Step::Crash { .. }
+            | Step::Stall { .. } => {}
         }
         None
     }

@@ -1,0 +1,103 @@
+//! The runners that this node has seen die or fall silent, and how much running time they did so in.
+//!
+//! That gives the *background rate* of outages, against which [`strikes`](super::strikes) weighs those that hit one
+//! task. An outage counts from the first suspicion, and is withdrawn if the node speaks again before its verdict.
+
+use std::collections::BTreeMap;
+
+use crate::cluster::Suspicion;
+use crate::timing::PRESUME_LOST_AFTER;
+use crate::{NodeId, Time};
+
+const MOST_REMEMBERED: usize = 1024;
+
+/// Later outages have higher ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct OutageId(u64);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Outages {
+    log: BTreeMap<OutageId, Outage>,
+    /// Those that have had no verdict.
+    open: BTreeMap<NodeId, OutageId>,
+    last_id: OutageId,
+    /// The running time of all nodes until `counted_to`, apart from any that was spent on isolated attempts.
+    node_seconds: f64,
+    counted_to: Time,
+    /// How many nodes have been adding to that since.
+    nodes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Outage {
+    pub node: NodeId,
+    pub at: Time,
+    pub node_seconds_before: f64,
+    /// The node has had its verdict, or has long been silent with no head to give one.
+    pub is_confirmed: bool,
+    /// The node was running an isolated attempt, or a task that has since been found to bring nodes down.
+    pub has_other_cause: bool,
+}
+
+impl Outages {
+    pub fn on_suspected(&mut self, node: NodeId, now: Time) -> OutageId {
+        self.withdraw(node);
+        self.last_id.0 += 1;
+        let node_seconds_before = self.node_seconds(now);
+        let outage =
+            Outage { node, at: now, node_seconds_before, is_confirmed: false, has_other_cause: false };
+        self.log.insert(self.last_id, outage);
+        self.open.insert(node, self.last_id);
+        if self.log.len() > MOST_REMEMBERED {
+            self.log.pop_first();
+        }
+        self.last_id
+    }
+
+    pub fn on_verdict(&mut self, node: NodeId, now: Time) -> OutageId {
+        let id = self.open.get(&node).copied().unwrap_or_else(|| self.on_suspected(node, now));
+        self.open.remove(&node);
+        self.log.entry(id).and_modify(|outage| outage.is_confirmed = true);
+        id
+    }
+
+    /// The node has spoken, or its silence is no longer a sign of anything.
+    pub fn withdraw(&mut self, node: NodeId) {
+        if let Some(id) = self.open.remove(&node) {
+            self.log.remove(&id);
+        }
+    }
+
+    /// Leaves an outage out of the background rate.
+    pub fn explain(&mut self, id: OutageId) {
+        self.log.entry(id).and_modify(|outage| outage.has_other_cause = true);
+    }
+
+    /// `runners` counts the suspects, but not the nodes that are running isolated attempts.
+    pub fn tick(&mut self, runners: usize, suspicion: &Suspicion, now: Time) {
+        (self.node_seconds, self.counted_to) = (self.node_seconds(now), now);
+        self.nodes = runners.saturating_sub(self.open.len());
+        if self.open.is_empty() {
+            return;
+        }
+        // A head that has lost half of its members gives no verdicts, and one task may be the reason.
+        let missing: Vec<_> = suspicion.missing_for(PRESUME_LOST_AFTER, now).collect();
+        for (node, &id) in &self.open {
+            let is_confirmed = missing.contains(node) && !suspicion.is_fleet_overloaded(now);
+            self.log.entry(id).and_modify(|outage| outage.is_confirmed = is_confirmed);
+        }
+    }
+
+    pub(super) fn get(&self, id: OutageId) -> Option<&Outage> {
+        self.log.get(&id)
+    }
+
+    pub(super) fn latest_first(&self) -> impl Iterator<Item = (OutageId, &Outage)> {
+        self.log.iter().rev().map(|(&id, outage)| (id, outage))
+    }
+
+    /// For a time in the future, it assumes that no node comes or goes.
+    pub(super) fn node_seconds(&self, at: Time) -> f64 {
+        self.node_seconds + self.nodes as f64 * (at - self.counted_to).as_secs_f64()
+    }
+}

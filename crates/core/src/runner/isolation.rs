@@ -1,0 +1,129 @@
+//! Running one attempt apart from all others, so that it alone can be blamed if this node fails.
+//!
+//! The node starts nothing else until what is running has ended, or has run for far longer than the attempt's earlier
+//! nodes survived. It then starts only the attempt and the tasks that it submits here. Every step has a time limit, so
+//! neither a silent submitter nor a long task holds the node for ever.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::pool::Pool;
+use super::slot::{SlotId, Stage};
+use super::slots::Slots;
+use super::worker::{State, Worker};
+use crate::context::Services;
+use crate::{IsolationTerms, Message, Outcome, Time};
+
+/// How long an attempt waits for its turn, or the node for a submitter's answer or for resources.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Isolation {
+    current: Option<Isolated>,
+    /// With when each came.
+    waiting: VecDeque<(SlotId, IsolationTerms, Time)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Isolated {
+    id: SlotId,
+    terms: IsolationTerms,
+    step: Step,
+    deadline: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    /// Waiting for the other tasks.
+    Clearing,
+    /// Waiting for the submitter's `Begin`.
+    Prepared,
+    /// It lasts until the submitter has the outcome, which would be lost if the next task brought the node down.
+    Running { since: Time },
+}
+
+impl Isolation {
+    pub fn request(&mut self, id: SlotId, terms: IsolationTerms, now: Time) {
+        self.waiting.push_back((id, terms, now));
+    }
+
+    pub fn on_begin(&mut self, id: SlotId, now: Time) {
+        if let Some(current) = self.current.as_mut().filter(|it| it.id == id) {
+            (current.step, current.deadline) = (Step::Running { since: now }, now + current.terms.lasts());
+        }
+    }
+
+    pub fn end(&mut self, id: SlotId) {
+        self.current.take_if(|current| current.id == id);
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.current.is_some()
+    }
+
+    /// Whether a queued attempt may start while the isolation is on.
+    pub fn admits(&self, id: SlotId, slots: &Slots, pool: &Pool, services: &Services) -> bool {
+        let Some(Isolated { id: isolated, step: Step::Running { since }, .. }) = self.current else {
+            return false;
+        };
+        let owner = slots.get(id).map(|slot| slot.attempt.task.owner);
+        let parent = owner.filter(|it| it.node == services.cx.me.node).and_then(|it| pool.get(it.process));
+        id == isolated || parent.is_some_and(|worker| worker.state == State::Busy && worker.since >= since)
+    }
+}
+
+/// Takes the steps that are due.
+pub(super) fn advance(slots: &mut Slots, pool: &mut Pool, services: &mut Services) {
+    let now = services.cx.now;
+    if let Some(mut current) = slots.isolation.current {
+        if slots.get(current.id).is_none() {
+            let has_run = matches!(current.step, Step::Running { .. });
+            current.deadline = current.deadline.min(if has_run { now + PATIENCE } else { now });
+        }
+        slots.isolation.current = Some(current).filter(|it| now < it.deadline);
+        if !slots.isolation.is_on() {
+            hand_back_if_unbegun(current.id, slots, services);
+        }
+    }
+    while let Some(&(id, terms, since)) = slots.isolation.waiting.front() {
+        if slots.isolation.is_on() && now - since < PATIENCE {
+            break;
+        }
+        slots.isolation.waiting.pop_front();
+        if slots.isolation.is_on() {
+            hand_back_if_unbegun(id, slots, services);
+        } else if slots.get(id).is_some() {
+            let deadline = now + terms.settles_after() + PATIENCE;
+            slots.isolation.current = Some(Isolated { id, terms, step: Step::Clearing, deadline });
+        }
+    }
+    clear_node(slots, pool, services);
+    slots.demand.set_isolating(slots.isolation.is_on());
+}
+
+fn clear_node(slots: &mut Slots, pool: &mut Pool, services: &mut Services) {
+    let Some(current @ Isolated { id, terms, step: Step::Clearing, .. }) = slots.isolation.current else {
+        return;
+    };
+    let cx = &mut services.cx;
+    pool.iter_mut().filter(|worker| worker.has_turns_to_spare()).for_each(|worker| worker.revoke(cx));
+    let has_settled = |worker: &Worker| {
+        worker.state == State::Busy
+            && worker.line.len() == 1
+            && cx.now - worker.since >= terms.settles_after()
+    };
+    let slot = slots.slot(id);
+    if pool.iter().all(|worker| worker.grant.is_none() || has_settled(worker))
+        && pool.fits(&slot.template.needs, slot.attempt.rank)
+    {
+        slots.isolation.current =
+            Some(Isolated { step: Step::Prepared, deadline: cx.now + PATIENCE, ..current });
+        cx.send(id.submitter, Message::Prepared(id.attempt));
+    }
+}
+
+fn hand_back_if_unbegun(id: SlotId, slots: &mut Slots, services: &mut Services) {
+    if slots.get(id).is_some_and(|slot| slot.stage == Stage::AwaitingLeave) {
+        slots.end(id, Outcome::HandedBack, services);
+    }
+}

@@ -1,0 +1,178 @@
+//! Tasks that bring down whichever node runs them, and innocent tasks on nodes that fail.
+//!
+//! The oracle allows `NodeCrashedError` only for a task that has brought a node down, so every case also checks that
+//! the other tasks finish.
+
+use std::ops::RangeBounds;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tenure_sim::Report;
+use tenure_sim::plan::{Fault, Harm, Manner, Place, Step, Task};
+
+use crate::script::*;
+
+const LONG: Duration = Duration::from_secs(100);
+const HARMS: [Harm; 3] = [
+    Harm::Crash { manner: Manner::Plain, restart_after: LONG },
+    Harm::Crash { manner: Manner::Silent, restart_after: LONG },
+    Harm::Freeze(LONG),
+];
+const BRIEF_CRASH: Harm = Harm::Crash { manner: Manner::Plain, restart_after: Duration::from_secs(1) };
+
+fn innocent(seconds: f32) -> Task {
+    Task { max_retries: Some(0), ..Task::new([sleep(seconds)], vec![value(SMALL, &[])]) }
+}
+
+fn poison(after_seconds: f32, harm: Harm) -> Task {
+    let steps = [sleep(after_seconds), Step::BringDown { harm, after_runs: 0 }];
+    Task { max_retries: None, ..Task::new(steps, vec![value(SMALL, &[])]) }
+}
+
+/// Submits them all once the cluster is up, and reads each.
+fn run_all(tasks: impl IntoIterator<Item = Task>) -> Vec<Step> {
+    let submits: Vec<_> = tasks.into_iter().map(|task| submit(task, &[], &[])).collect();
+    let gets = (0..submits.len()).map(get);
+    [sleep(3.0)].into_iter().chain(submits).chain(gets).collect()
+}
+
+#[track_caller]
+fn failed_after(report: &Report, nodes: impl RangeBounds<u64>) {
+    saw(report, "error: nodes crashed", 1..);
+    saw(report, "task: brought its node down", nodes);
+}
+
+#[test]
+fn a_poison_task_fails_after_four_nodes() {
+    for (harm, nodes) in HARMS.into_iter().flat_map(|harm| [(harm, 4), (harm, 8), (harm, 16)]) {
+        Script::new(nodes, run_all([poison(0.0, harm)])).check(|report| failed_after(report, 4..=4));
+    }
+}
+
+#[test]
+fn so_does_one_that_takes_its_time() {
+    for (harm, seconds) in HARMS.into_iter().flat_map(|harm| [(harm, 2.0), (harm, 15.0)]) {
+        Script::new(16, run_all([poison(seconds, harm)])).check(|report| failed_after(report, 4..=4));
+    }
+}
+
+#[test]
+fn so_does_one_on_a_few_nodes_that_restart() {
+    for nodes in 1..=3 {
+        Script::new(nodes, run_all([poison(0.1, BRIEF_CRASH)])).check(|report| failed_after(report, 4..=4));
+    }
+}
+
+#[test]
+fn its_neighbours_finish_whether_they_were_queued_or_running() {
+    for (harm, (count, seconds)) in HARMS.into_iter().flat_map(|it| [(it, (600, 0.0002)), (it, (30, 8.0))]) {
+        let mut tasks = vec![innocent(seconds); count];
+        tasks[count / 2] = poison(0.0, harm);
+        Script::new(8, run_all(tasks)).check(|report| failed_after(report, 4..=4));
+    }
+}
+
+#[test]
+fn in_a_chain_it_is_told_from_the_steps_around_it() {
+    for harm in HARMS {
+        let link = |index| if index == 10 { poison(0.0, harm) } else { innocent(0.001) };
+        let links = (0..20).map(|index| submit(link(index), &[index], &[]));
+        let steps = [sleep(3.0), put(SMALL, &[])].into_iter().chain(links).chain([get(10), get(20)]);
+        Script::new(8, steps.collect::<Vec<_>>()).check(|report| failed_after(report, 4..=4));
+    }
+}
+
+#[test]
+fn another_jobs_tasks_finish() {
+    for harm in HARMS {
+        let script = Script::new(6, run_all(vec![innocent(20.0); 8]));
+        script.driver(run_all([poison(0.5, harm)])).check(|report| failed_after(report, 4..=4));
+    }
+}
+
+#[test]
+fn one_that_a_task_submits_fails_or_takes_that_task_with_it() {
+    for harm in HARMS {
+        let parent = Task::new([submit(poison(0.0, harm), &[], &[]), get(0)], vec![value(SMALL, &[])]);
+        Script::new(16, run_all([parent])).check(|report| failed_after(report, 4..=7));
+    }
+}
+
+#[test]
+fn a_few_of_them_cost_at_most_four_nodes_each() {
+    let mut tasks = vec![innocent(0.05); 200];
+    [20, 21, 150].into_iter().for_each(|index| tasks[index] = poison(0.0, HARMS[0]));
+    Script::new(16, run_all(tasks)).check(|report| failed_after(report, ..=12));
+}
+
+#[test]
+fn a_hundred_of_them_all_fail_in_the_end() {
+    let tasks = (0..200).map(|index| if index % 2 == 0 { poison(0.02, BRIEF_CRASH) } else { innocent(0.1) });
+    let report = passes(&Script::new(8, run_all(tasks)).0);
+    eprintln!("DOWN {}", report.coverage.total("task: brought its node down"));
+    failed_after(&report, ..=800);
+}
+
+#[test]
+fn a_rebuild_that_has_become_poison_fails_too() {
+    let task = Task::new([Step::BringDown { harm: BRIEF_CRASH, after_runs: 1 }], vec![value(LARGE, &[])]);
+    let script =
+        Script::new(2, [sleep(3.0), submit(task, &[], &[]), finish(0), sleep(10.0), get(0), release(0)]);
+    let script = script.at(5.0, crash(1, Manner::Plain)).at(5.0, crash(2, Manner::Plain));
+    script.check(|report| failed_after(report, 4..=4));
+}
+
+/// A fault every `every` seconds on average, on a node drawn at random, from the moment that the tasks start.
+fn with_churn(mut script: Script, nodes: usize, every: f32, seed: u64) -> Script {
+    let (mut rng, mut at) = (Rng::with_seed(seed), 3.0);
+    while at < 120.0 {
+        at += every * (0.25 + 1.5 * rng.f32());
+        let (slot, span) = (rng.usize(1..=nodes), Duration::from_secs(rng.u64(1..12)));
+        let fault = match rng.u8(..4) {
+            0 => Fault::Pause(Place::Node(slot), span),
+            1 => Fault::Cut { from: Some(Place::Node(slot)), to: Some(Place::Node(0)), span },
+            _ => crash(slot, Manner::Plain),
+        };
+        script = script.at(at, fault);
+    }
+    script.0.seed = seed;
+    script
+}
+
+#[test]
+fn no_task_fails_under_constant_churn() {
+    let seeds = std::env::var("TENURE_CHURN_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
+    for (nodes, every, seconds) in [(4, 4.0, 30.0), (8, 1.5, 10.0), (16, 1.0, 60.0)] {
+        for seed in 0..seeds {
+            let script = Script::new(nodes, run_all(vec![innocent(seconds); 2 * nodes]));
+            saw(&passes(&with_churn(script, nodes, every, seed).0), "error", 0..=0);
+        }
+    }
+}
+
+#[test]
+fn a_poison_task_still_fails_under_constant_churn() {
+    for seed in 0..12 {
+        let steps = [vec![sleep(20.0)], run_all([poison(0.0, BRIEF_CRASH)])].concat();
+        failed_after(&passes(&with_churn(Script::new(8, steps), 8, 2.0, seed).0), ..=7);
+    }
+}
+
+#[test]
+fn no_task_fails_when_its_nodes_die_together_again_and_again() {
+    let mut script = Script::new(4, run_all(vec![innocent(5.0); 8]));
+    for (round, slot) in (0..6).flat_map(|round| (1..=4).map(move |slot| (round, slot))) {
+        script = script.at(4.0 + 2.0 * round as f32, crash(slot, Manner::Plain));
+    }
+    script.check(|report| saw(report, "error", 0..=0));
+}
+
+#[test]
+fn no_task_fails_when_it_is_cut_off_from_one_node_after_another() {
+    let mut script = Script::new(6, run_all([innocent(30.0)]));
+    for (round, slot) in (0..5).flat_map(|round| (1..=6).map(move |slot| (round, slot))) {
+        let (from, to) = (Some(Place::Node(slot)), Some(Place::Node(0)));
+        script = script.at(4.0 + 4.0 * round as f32, Fault::Cut { from, to, span: Duration::from_secs(3) });
+    }
+    script.check(|report| saw(report, "error", 0..=0));
+}
