@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use tenure_core::{ConnectionId, Event, Incarnation, NodeId, OwnerId, Peer, Time};
+use tenure_core::{ConnectionId, Event, Incarnation, NodeId, OwnerId, Peer, TaskId, Time};
 
 use crate::plan::{Fault, Folder, Harm, Slot};
 use crate::process::{Death, ThreadId};
@@ -50,7 +50,7 @@ pub enum Action {
     Arm(Fault),
     /// The faults that lie in wait strike.
     Strike,
-    BringDown(NodeId, Harm),
+    BringDown(NodeId, TaskId, Harm),
     StartNode(Slot),
     StartHead(Folder),
 }

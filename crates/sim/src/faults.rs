@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_core::{Event, FromHead, NodeId, OwnerId};
+use tenure_core::{Event, FromHead, NodeId, OwnerId, TaskId};
 
 use crate::agenda::Action;
 use crate::plan::{DRAIN_TIMEOUT, Fault, Harm, Manner, Place, Slot};
@@ -64,9 +64,11 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
     Ok(())
 }
 
-/// What a poison task does to its node.
-pub fn bring_down(node: NodeId, harm: Harm, world: &mut World) -> Checked {
-    let Some(slot) = world.machines.get(node).map(|machine| machine.slot) else { return Ok(()) };
+/// What a poison task does to its node. It spares a driver's, since nobody outlives that to stop the task.
+pub fn bring_down(node: NodeId, task: TaskId, harm: Harm, world: &mut World) -> Checked {
+    let slot = world.machines.get(node).map(|machine| machine.slot);
+    let Some(slot) = slot.filter(|&slot| world.plan.nodes[slot].driver.is_none()) else { return Ok(()) };
+    world.oracle.brought_node_down(task);
     world.env.coverage.count("task: brought its node down");
     match harm {
         Harm::Crash { manner, restart_after } => crash_node(slot, manner, restart_after, world),

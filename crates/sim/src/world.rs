@@ -145,7 +145,7 @@ impl<'plan> World<'plan> {
             Action::Strike => {
                 std::mem::take(&mut self.armed).into_iter().try_for_each(|it| faults::inject(it, self))?
             }
-            Action::BringDown(node, harm) => faults::bring_down(node, harm, self)?,
+            Action::BringDown(node, task, harm) => faults::bring_down(node, task, harm, self)?,
             Action::StartNode(slot) => self.start_node(slot),
             Action::StartHead(folder) => head.start(folder, self.plan.remembrance(), env),
         }

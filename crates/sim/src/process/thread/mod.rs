@@ -240,8 +240,8 @@ impl Thread {
                 self.set_alarm(Some(span), scene.env)
             }
             Step::BringDown { harm, after_runs } if earlier_runs >= after_runs => {
-                scene.oracle.brought_node_down(self.attempt()?.id);
-                scene.env.agenda.after(Duration::ZERO, Action::BringDown(client.id.node, harm));
+                let task = self.attempt()?.id;
+                scene.env.agenda.after(Duration::ZERO, Action::BringDown(client.id.node, task, harm));
                 let frozen_for = if let Harm::Freeze(span) = harm { span } else { Duration::ZERO };
                 self.set_alarm(Some(frozen_for + Duration::from_secs(1)), scene.env);
             }
