@@ -1,10 +1,12 @@
 //! What an owner does with a task whose nodes fail under it, as [`Strikes`](crate::policy::Strikes) advises.
 
+use std::sync::Arc;
+
 use super::books::Books;
 use super::tasks::Phase;
 use super::{failing, starting};
 use crate::context::Services;
-use crate::policy::{Ruling, Strike};
+use crate::policy::{Apart, Ruling, Strike};
 use crate::timing::PING_AFTER;
 use crate::{AttemptId, Cause, NodeId, ProcessId, Supervision, TaskSeq};
 
@@ -30,15 +32,16 @@ pub(super) fn may_run(books: &mut Books, seq: TaskSeq, services: &mut Services) 
     let run = books.tasks.run(seq);
     let Some(strikes) = &mut run.strikes else { return true };
     match strikes.rule(&mut services.placement.outages, now) {
-        None => (run.strikes, run.supervision) = (None, None),
+        None => {
+            (run.strikes, run.supervision) = (None, None);
+            run.constraints.iter_mut().for_each(|it| Arc::make_mut(it).apart = None);
+        }
         Some(Ruling::Run(supervision)) => {
             run.supervision = Some(supervision);
-            let constraints = run.constrain();
-            constraints.prefers_idle_node = matches!(supervision, Supervision::Isolated(_));
-            // The strikes would be lost with the owner, and whoever runs its task again would start from none.
-            if owner.process != ProcessId::DRIVER {
-                constraints.avoid.insert(owner.node);
-            }
+            run.constrain().apart = match supervision {
+                Supervision::Confirmed => (owner.process != ProcessId::DRIVER).then_some(Apart::FromOwner),
+                Supervision::Isolated(_) => Some(Apart::FromAll),
+            };
         }
         Some(Ruling::HoldBack) => {
             run.phase = Phase::Resting;

@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 
 use super::health::Reason;
+use super::platforms::PlatformId;
 use super::seat::{Request, Seat};
-use crate::NodeId;
+use crate::{ClaimId, NodeId};
 
 /// Nearly every task has none. Tasks with different constraints wait in different queues.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -16,34 +17,71 @@ pub(crate) struct Constraints {
     pub store_bytes: u64,
     /// The nodes on which it has failed.
     pub avoid: BTreeSet<NodeId>,
-    /// It is to be isolated, which would hold up whatever else its node has to do.
-    pub prefers_idle_node: bool,
+    /// The kind of platform that made the value which it is to rebuild.
+    pub platform: Option<PlatformId>,
+    /// The other kinds on which it has given a different value.
+    pub ruled_out: BTreeSet<PlatformId>,
+    pub apart: Option<Apart>,
+}
+
+/// What a task that may bring its node down should keep away from, if it can do so without waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Apart {
+    /// The worker that owns it. Its strikes would be lost with that, and the next owner would start from none.
+    FromOwner,
+    /// All other work too, which its isolation would hold up.
+    FromAll,
 }
 
 impl Constraints {
-    pub const NONE: &Self = &Self { store_bytes: 0, avoid: BTreeSet::new(), prefers_idle_node: false };
+    pub const NONE: &Self = &Self {
+        store_bytes: 0,
+        avoid: BTreeSet::new(),
+        platform: None,
+        ruled_out: BTreeSet::new(),
+        apart: None,
+    };
+
+    pub(super) fn rules_out(&self, seat: &Seat) -> bool {
+        seat.platform.is_some_and(|kind| self.ruled_out.contains(&kind))
+    }
 }
 
 /// What speaks against one node for one task. They compare field by field, so the worst comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
+    is_ruled_out: bool,
     pub is_excluded_for_job: bool,
     is_avoided: bool,
     /// A task that has failed once is not used to find out whether a node has recovered.
     may_fail_again: bool,
     pub is_hard_to_reach: bool,
-    is_busy: bool,
+    /// Most values are the same on any platform, so a suspect is not waited for until others have been tried.
+    is_unlike: bool,
+    is_not_apart: bool,
+}
+
+impl Apart {
+    fn is_met_by(self, seat: &Seat, claim: &ClaimId) -> bool {
+        let is_free = match self {
+            Self::FromOwner => seat.claims.contains(claim) && seat.fill() == 0,
+            Self::FromAll => !seat.has_lanes() && seat.load.others == 0,
+        };
+        is_free && seat.is_well_for(claim.job) && !seat.is_this_node()
+    }
 }
 
 impl Drawbacks {
     pub fn of(seat: &Seat, Request { claim, constraints, .. }: Request) -> Self {
         Self {
+            is_ruled_out: constraints.rules_out(seat),
             is_excluded_for_job: seat.health.failed_at(claim.job).is_some(),
             is_avoided: constraints.avoid.contains(&seat.node),
             may_fail_again: !constraints.avoid.is_empty() && seat.health.has_failed(claim.job),
             is_hard_to_reach: seat.health.has(Reason::HardToReach),
-            is_busy: constraints.prefers_idle_node
-                && (seat.has_lanes() || seat.load.others > 0 || !seat.is_well()),
+            is_unlike: constraints.platform.is_some()
+                && (seat.platform != constraints.platform || seat.is_suspect),
+            is_not_apart: constraints.apart.is_some_and(|apart| !apart.is_met_by(seat, claim)),
         }
     }
 }

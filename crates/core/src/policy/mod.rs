@@ -20,6 +20,7 @@
 //! | `stalls` | which nodes are so slow that nothing of theirs ends |
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
 //! | `strikes`, `outages` | whether a task is the reason that its nodes fail. This alone can end a task, with an error |
+//! | `platforms` | which nodes are of the kind that made a value |
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
@@ -33,6 +34,7 @@ mod health;
 mod hubs;
 mod outages;
 mod paces;
+mod platforms;
 mod pools;
 mod ready;
 mod recalls;
@@ -44,9 +46,10 @@ mod trees;
 
 pub(crate) use allocator::Allocator;
 pub(crate) use claims::Borrowing;
-pub(crate) use constraints::Constraints;
+pub(crate) use constraints::{Apart, Constraints};
 pub(crate) use hubs::Hubs;
 pub(crate) use outages::{OutageId, Outages};
+pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;
 pub(crate) use scheduler::{Scheduler, WithoutWorkers};
 pub(crate) use strikes::{Ruling, Strike, Strikes};

@@ -109,8 +109,7 @@ fn a_few_of_them_cost_at_most_four_nodes_each() {
 fn a_hundred_of_them_all_fail_in_the_end() {
     let tasks = (0..200).map(|index| if index % 2 == 0 { poison(0.02, BRIEF_CRASH) } else { innocent(0.1) });
     let report = passes(&Script::new(8, run_all(tasks)).0);
-    eprintln!("DOWN {}", report.coverage.total("task: brought its node down"));
-    failed_after(&report, ..=800);
+    failed_after(&report, ..=500);
 }
 
 #[test]
