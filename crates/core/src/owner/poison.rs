@@ -21,7 +21,7 @@ pub(super) fn on_strike(books: &mut Books, seq: TaskSeq, attempt: (NodeId, Attem
     let strikes = run.strikes.get_or_insert_default();
     strikes.add(strike);
     // An attempt is otherwise given up only when another node is well, and the task may have left none.
-    if phase == Phase::Ready || (phase == Phase::Placed(attempt.0, attempt.1) && strikes.are_enough()) {
+    if phase == Phase::Ready || (phase == Phase::Placed(attempt.0, attempt.1) && strikes.call_for_hold()) {
         starting::restart(books, seq);
     }
 }

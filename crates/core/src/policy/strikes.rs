@@ -3,8 +3,10 @@
 //! A *strike* is an outage of a node that had an attempt of the task. The first proves nothing, since all of that node's
 //! tasks get one. So the later attempts are [supervised](Supervision): each counts only if it began on a node that was
 //! answering, and its length is known. If such strikes are unlikely to be chance, the next attempts are isolated,
-//! which tells the task from its neighbours. It fails only when isolated attempts have been struck too, and other nodes
-//! have not gone on failing while it was held back. `journal/poison-tasks.md` has the reasons for the numbers.
+//! which tells the task from its neighbours. If one of those is struck too, the task is held back, to see whether nodes
+//! go on failing without it. It fails only if they do not, and then another isolated attempt is struck.
+//!
+//! `journal/poison-tasks.md` has the reasons for the numbers.
 
 use std::time::Duration;
 
@@ -32,7 +34,7 @@ const SUDDEN: Duration = Duration::from_secs(1);
 /// Times are not known more finely than this.
 const SHORTEST: Duration = Duration::from_millis(50);
 
-/// How long a task is held back before it can fail, at first. Each further strike doubles it.
+/// How long a task is held back after an isolated attempt is first struck. Each further strike doubles it.
 const FIRST_HOLD: std::ops::RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from_secs(20);
 const LONGEST_HOLD: Duration = Duration::from_secs(60);
 
@@ -72,10 +74,8 @@ impl Strikes {
     }
 
     /// Whether the next ruling may be to hold the task back or to fail it.
-    pub fn are_enough(&self) -> bool {
-        self.0.len() >= FEWEST
-            && self.0.last().is_some_and(|last| last.was_isolated)
-            && self.0.iter().filter(|strike| strike.was_isolated).count() >= FEWEST_ISOLATED
+    pub fn call_for_hold(&self) -> bool {
+        self.0.len() >= FEWEST - 1 && self.0.last().is_some_and(|last| last.was_isolated)
     }
 
     /// `None` if all of their outages have been withdrawn.
@@ -83,17 +83,17 @@ impl Strikes {
         self.0.retain(|strike| outages.get(strike.outage).is_some());
         let last = outage_of(self.0.last()?, outages).at;
         let other_outages = self.count_other_outages(outages);
-        if self.are_enough() {
+        if self.call_for_hold() {
             let limit = (FAIL_AT / (1.0 + other_outages).powi(3)).max(ALWAYS_FAIL_AT);
             let is_decisive = |at| self.least_chance(outages, at) <= limit;
             let are_confirmed = self.0.iter().all(|strike| outage_of(strike, outages).is_confirmed);
-            let has_waited = now - last >= self.shortest_hold();
-            if has_waited && are_confirmed && is_decisive(now) {
+            if now - last >= SUDDEN && are_confirmed && is_decisive(now) {
                 let nodes = self.0.iter().map(|strike| outage_of(strike, outages).node).collect();
                 self.0.iter().for_each(|strike| outages.explain(strike.outage));
                 return Some(Ruling::Fail(nodes));
             }
-            if !has_waited || (now - last < LONGEST_HOLD && is_decisive(last + LONGEST_HOLD)) {
+            let may_become_decisive = now - last < LONGEST_HOLD && is_decisive(last + LONGEST_HOLD);
+            if now - last < self.shortest_hold() || may_become_decisive {
                 return Some(Ruling::HoldBack);
             }
         }
@@ -107,11 +107,11 @@ impl Strikes {
         }))
     }
 
-    /// Long enough for nodes that are failing at random to fail again.
+    /// Long enough for nodes that are failing at random to fail again, or for a burst of failures to end.
     fn shortest_hold(&self) -> Duration {
-        let ran: Duration = self.0.iter().rev().take(FEWEST - 1).map(Strike::length).sum();
-        let first = (2 * ran).clamp(*FIRST_HOLD.start(), *FIRST_HOLD.end());
-        (first * (1 << (self.0.len() - FEWEST))).min(LONGEST_HOLD)
+        let ran: Duration = self.0.iter().rev().take(FEWEST_ISOLATED).map(Strike::length).sum();
+        let first = (3 * ran).clamp(*FIRST_HOLD.start(), *FIRST_HOLD.end());
+        (first * (1 << (self.0.len() + 1 - FEWEST))).min(LONGEST_HOLD)
     }
 
     fn count_other_outages(&self, outages: &Outages) -> f64 {
@@ -122,7 +122,11 @@ impl Strikes {
 
     /// The latest strikes may say more than all of them, if the cluster has become calmer.
     fn least_chance(&self, outages: &Outages, until: Time) -> f64 {
-        (0..=self.0.len() - FEWEST).map(|first| chance(&self.0[first..], outages, until)).fold(1.0, f64::min)
+        let latest = (0..self.0.len()).map(|first| &self.0[first..]).filter(|strikes| {
+            let isolated = strikes.iter().filter(|strike| strike.was_isolated).count();
+            strikes.len() >= FEWEST && isolated >= FEWEST_ISOLATED
+        });
+        latest.map(|strikes| chance(strikes, outages, until)).fold(1.0, f64::min)
     }
 }
 

@@ -24,13 +24,20 @@ pub(super) enum Activity {
     Blocked,
 }
 
+/// Which submitters are told that others want every CPU, because an attempt is isolated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Closed {
+    ToOthers,
+    ToAll,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Demand {
     cpus: u64,
     submitters: BTreeMap<NodeId, Submitter>,
     active: u64,
     backfill: u64,
-    is_isolating: bool,
+    closed: Option<Closed>,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
     warned: BTreeSet<NodeId>,
@@ -55,7 +62,7 @@ impl Demand {
             submitters,
             active: 0,
             backfill: 0,
-            is_isolating: false,
+            closed: None,
             changed,
             warned,
             last_invited,
@@ -83,9 +90,12 @@ impl Demand {
         }
     }
 
-    /// While an attempt is isolated, other nodes are told that every CPU is taken, so that they recall their work.
-    pub fn set_isolating(&mut self, is_isolating: bool) {
-        if std::mem::replace(&mut self.is_isolating, is_isolating) != is_isolating {
+    pub fn closed(&self) -> Option<Closed> {
+        self.closed
+    }
+
+    pub fn set_closed(&mut self, closed: Option<Closed>) {
+        if std::mem::replace(&mut self.closed, closed) != closed {
             self.changed.extend(self.submitters.keys());
         }
     }
@@ -131,7 +141,8 @@ impl Demand {
             let submitter = self.submitters.entry(node).or_default();
             // Beyond a full node and a short queue, the exact figure changes nothing.
             let others = (self.active - submitter.active).min(self.cpus + self.cpus.max(UNIT));
-            let others = if self.is_isolating && node != cx.me.node { others.max(self.cpus) } else { others };
+            let is_closed = self.closed.is_some_and(|closed| closed == Closed::ToAll || node != cx.me.node);
+            let others = if is_closed { others.max(self.cpus) } else { others };
             // Slow transfers widen a window only so far, or they would draw in the whole job.
             let load = Load {
                 others,

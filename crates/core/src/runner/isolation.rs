@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::demand::Closed;
 use super::pool::Pool;
 use super::slot::{SlotId, Stage};
 use super::slots::Slots;
@@ -98,7 +99,21 @@ pub(super) fn advance(slots: &mut Slots, pool: &mut Pool, services: &mut Service
         }
     }
     clear_node(slots, pool, services);
-    slots.demand.set_isolating(slots.isolation.is_on());
+    report(slots, pool, services);
+}
+
+/// Other nodes are told that every CPU is taken, so that they recall their work. This node is told only if it has work
+/// to recall, since the isolated attempt's own tasks should stay with it.
+fn report(slots: &mut Slots, pool: &Pool, services: &Services) {
+    if !slots.isolation.is_on() {
+        return slots.demand.set_closed(None);
+    }
+    let is_held_up = |id: SlotId| {
+        id.submitter == services.cx.me.node && !slots.isolation.admits(id, slots, pool, services)
+    };
+    let holds_up_own = slots.queue.backwards().any(|(_, id, _)| is_held_up(id));
+    let closed = Some(if holds_up_own { Closed::ToAll } else { Closed::ToOthers });
+    slots.demand.set_closed(closed.max(slots.demand.closed()));
 }
 
 fn clear_node(slots: &mut Slots, pool: &mut Pool, services: &mut Services) {

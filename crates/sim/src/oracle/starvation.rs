@@ -233,19 +233,19 @@ impl Oracle {
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
             (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
-            (Exemption::TaskHeldBack, self.may_be_held_back(call, env)),
+            (Exemption::TaskHeldBack, self.may_be_held_back(call, machines, env)),
         ])
     }
 
-    /// Whether four of its attempts went to nodes that have since failed or fallen silent, one of them lately.
-    fn may_be_held_back(&self, call: &Call, env: &Env) -> bool {
+    /// Whether three of its attempts went to nodes that have since failed or fallen silent, one of them lately.
+    fn may_be_held_back(&self, call: &Call, machines: &Machines, env: &Env) -> bool {
         let failed_at = |&node: &NodeId| {
             let troubled = env.troubles.hindered_until(&[Site::Node(node), Site::Node(call.id.owner.node)]);
             self.history.disturbed_at.get(&node).map_or(troubled, |&at| at.max(troubled))
         };
         let mut runners = call.runners.borrow().clone();
-        runners.retain(|node| failed_at(node) > call.submitted);
-        runners.len() >= 4 && runners.iter().any(|node| failed_at(node) > env.ago(HELD_BACK_FOR + WAIT_LIMIT))
+        runners.retain(|node| !machines.is_running(*node) || failed_at(node) > call.submitted);
+        runners.len() >= 3 && runners.iter().any(|node| failed_at(node) > env.ago(HELD_BACK_FOR + WAIT_LIMIT))
     }
 
     /// The policy by which the idle node may not have been given the task.
