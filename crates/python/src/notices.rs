@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::EXPECTED_BACK_FOR;
 use tenure_core::{NodeId, Printed, Reply, Warning};
 
@@ -31,6 +31,8 @@ pub struct Notices {
     windows: VecDeque<(Instant, Line)>,
     bytes: usize,
     unread: UnreadFailures,
+    /// Every node whose workers submit tasks may report the same one.
+    excluded: FxHashSet<NodeId>,
 }
 
 impl Notices {
@@ -125,6 +127,13 @@ impl Notices {
                 EXPECTED_BACK_FOR.as_secs()
             ),
             Warning::Unreachable(why) => format!("{why}. Until then, tasks that need those values wait."),
+            Warning::Excluded(exclusion) if !self.excluded.insert(exclusion.node) => return String::new(),
+            Warning::Excluded(exclusion) => format!(
+                "node {} is excluded from this job: {}. Those failures use up no retries, and the node will be tried \
+                 again later. `tenure status` lists it, and its log may say more.",
+                exclusion.node,
+                tenure_insight::why_excluded(&exclusion)
+            ),
             Warning::OutputDropped { lines } => format!(
                 "{lines} lines of tasks' output were dropped, because this driver could not show them fast enough. \
                  `tenure logs` has the latest."

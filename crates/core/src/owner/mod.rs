@@ -17,6 +17,7 @@
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
+//! | `retries` | where a task runs again, and which of its failures count |
 //! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
@@ -41,6 +42,7 @@ mod packs;
 mod parking;
 mod poison;
 mod results;
+mod retries;
 mod securing;
 mod seq_map;
 mod stand_ins;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::results::Results;
+use super::retries::Setbacks;
 use super::seq_map::SeqMap;
 use crate::context::Services;
 use crate::policy::{Constraints, PlatformId, Strikes};
@@ -77,6 +78,7 @@ pub(super) struct Run {
     pub supervision: Option<Supervision>,
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
+    pub setbacks: Option<Box<Setbacks>>,
     pub times_no_worker: u32,
     /// The exceptions that were not to be retried. A rebuild tries again all the same.
     pub times_raised: u32,
@@ -99,7 +101,8 @@ pub(super) enum Phase {
     Waiting {
         input: u32,
     },
-    /// For a disk that turned its output away to be worth trying again, or to see whether nodes fail without it.
+    /// For a disk that turned its output away to be worth trying again, for a retry to be refunded, or to see whether
+    /// nodes fail without it.
     Resting,
     /// For room on a node.
     Ready,
@@ -290,6 +293,7 @@ impl Tasks {
             strikes: None,
             supervision: None,
             failures: 0,
+            setbacks: None,
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,

@@ -99,7 +99,9 @@ impl Strikes {
         }
         let supervised = &self.0[1..];
         let is_suspicious = supervised.last().is_some_and(|last| {
-            last.length() < SUDDEN || chance(&self.0, outages, now) <= ISOLATE_AT / (1.0 + other_outages)
+            // Each strike gives bad luck another chance to look like guilt.
+            let limit = ISOLATE_AT / (supervised.len() as f64 * (1.0 + other_outages));
+            last.length() < SUDDEN || chance(&self.0, outages, now) <= limit
         });
         Some(Ruling::Run(match supervised.iter().map(Strike::length).max() {
             Some(longest) if is_suspicious => Supervision::isolated(longest),

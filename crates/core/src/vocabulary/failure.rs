@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, NodeId, OwnerId, Platform, Resources, ResultId};
+use crate::{Blob, JobId, NodeId, OwnerId, Platform, Resources, ResultId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Failure {
@@ -82,6 +82,25 @@ pub struct StoreFull {
     pub largest: Vec<(OwnerId, u64)>,
 }
 
+/// A job avoids a node, because its tasks fail there and succeed elsewhere.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exclusion {
+    pub job: JobId,
+    pub node: NodeId,
+    /// The name of the last task to fail there before it was excluded, and how it did.
+    pub task: String,
+    pub symptom: Symptom,
+}
+
+/// A way for an attempt to fail that may be its node's fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Symptom {
+    /// An exception after which the task is run again.
+    Raised,
+    WorkerDied(Exit),
+    NoWorker(Exit),
+}
+
 /// What a job's driver is to tell its user.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Warning {
@@ -107,6 +126,7 @@ pub enum Warning {
         task: String,
         size: u64,
     },
+    Excluded(Exclusion),
     Unreachable(Unreachable),
 }
 
@@ -151,6 +171,7 @@ impl Warning {
                 Cause::Raised { summary, .. } => size_of::<Failure>() + summary.len(),
                 _ => size_of::<Failure>(),
             },
+            Self::Excluded(exclusion) => exclusion.task.len(),
             Self::OutputDropped { .. } | Self::Unreachable(_) => 0,
         }
     }

@@ -213,7 +213,7 @@ impl Oracle {
     }
 
     /// Only its own worker's deaths use up a task's retries, and its exceptions if it asks for that.
-    fn is_spent(&self, call: &Call) -> bool {
+    pub(super) fn is_spent(&self, call: &Call) -> bool {
         let fate = call.fate.get();
         let raises = if call.task.retry_exceptions { self.raises(call) } else { 0 };
         let least =

@@ -92,6 +92,7 @@ exemptions! {
     TaskAwaitsLargerStore,
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
+    TaskAwaitsRefund,
     TaskHeldBack,
     NodeIsolatesTask,
     NodeAwaitsInputs,
@@ -102,6 +103,7 @@ exemptions! {
     NodeOfAnotherPlatform,
     NodeAvoided,
     NodeFailedToStartWorkers,
+    NodeFailedTasks,
 }
 
 impl Exemption {

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use tenure_core::{Resources, UNIT};
 
 use super::workload::Workload;
-use super::{Fault, Folder, Harm, Manner, NodePlan, Pace, Part, Place, Plan, PlatformKind, Slot};
+use super::{Fault, Folder, Harm, Manner, NodePlan, Pace, Part, Place, Plan, PlatformKind, Sickness, Slot};
 
 /// The named resource that some nodes offer and some tasks need.
 pub(super) const LICENCE: &str = "licence";
@@ -67,6 +67,9 @@ impl Plan {
                 node.platform = PlatformKind { cpu: rng.u8(..2), library: rng.u8(..2) };
             }
         }
+        if rng.u8(..8) == 0 {
+            plan.add_sickness(&mut rng, drivers, span);
+        }
         if rng.u8(..10) == 0 {
             plan.add_poison(&mut rng, &workload, span);
         }
@@ -84,6 +87,16 @@ impl Plan {
             };
             let after = up_to(rng, span);
             *program = [&[workload.poison(rng, harm, after)], &program[..]].concat().into();
+        }
+    }
+
+    fn add_sickness(&mut self, rng: &mut Rng, drivers: usize, span: Duration) {
+        let mut storm = Storm { rng, drivers, nodes: self.nodes.len() };
+        for _ in 0..storm.rng.usize(1..=2) {
+            let slot = storm.rng.usize(drivers..storm.nodes);
+            let sickness = one_of(storm.rng, &[Sickness::Crashes, Sickness::Raises, Sickness::NoWorkers]);
+            self.faults
+                .push((up_to(storm.rng, span / 2), Fault::Sicken { slot, sickness, span: storm.span() }));
         }
     }
 

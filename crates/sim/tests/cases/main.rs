@@ -21,6 +21,7 @@ mod poison;
 mod quiet;
 mod script;
 mod seeds;
+mod sick;
 mod time_limits;
 mod trees;
 mod verdicts;
