@@ -108,6 +108,8 @@ struct Entry {
     announced: Option<Time>,
     /// Whatever any attempt has made for it.
     values: Vec<Rc<Value>>,
+    /// Each node that has made a value for it, with that value's digest.
+    makers: Vec<(NodeId, Digest)>,
     /// Set once a reader has seen its value, or a value that was made from it.
     handed_out: Option<Digest>,
     rotten_on: Vec<NodeId>,
@@ -338,6 +340,7 @@ impl Oracle {
     }
 
     pub fn made(&mut self, value: Value) -> Rc<Value> {
+        self.results.entry(value.result).or_default().makers.push((value.node, value.digest));
         let values = &mut self.results.entry(value.result).or_default().values;
         let known = self.values.entry(value.checksum).or_insert_with(|| {
             values.push(Rc::new(value));

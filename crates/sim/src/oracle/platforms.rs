@@ -13,10 +13,15 @@ const RESTART_GRACE: Duration = Duration::from_secs(15);
 impl Oracle {
     /// Whether the task has given different values on one kind of platform.
     pub(super) fn has_differed_on_one_platform(&self, call: &Call) -> bool {
-        let values = &self.results[&call.id.first_output()].values;
         let kind = |node| self.history.plan_of(node).platform;
-        values.iter().any(|one| {
-            values.iter().any(|other| one.digest != other.digest && kind(one.node) == kind(other.node))
+        self.disagreements(call).any(|(one, other)| kind(one) == kind(other))
+    }
+
+    /// The pairs of nodes, in both orders, on which the task has given different values.
+    fn disagreements(&self, call: &Call) -> impl Iterator<Item = (NodeId, NodeId)> {
+        let makers = &self.results[&call.id.first_output()].makers;
+        makers.iter().flat_map(move |&(one, digest)| {
+            makers.iter().filter(move |other| other.1 != digest).map(move |&(other, _)| (one, other))
         })
     }
 
@@ -30,10 +35,9 @@ impl Oracle {
         let is_of = |node, platform: &Platform| self.history.plan_of(node).platform.describe() == *platform;
         let was_lost =
             |node| self.history.first_declared_at(node).is_some_and(|at| at + RESTART_GRACE <= env.now());
-        let values = &self.results[&call.id.first_output()].values;
-        let mut firsts = values.iter().filter(|first| is_of(first.node, made_on) && was_lost(first.node));
-        let has_differed =
-            firsts.any(|first| values.iter().any(|it| it.digest != first.digest && is_of(it.node, ran_on)));
+        let has_differed = self
+            .disagreements(call)
+            .any(|(first, last)| is_of(first, made_on) && was_lost(first) && is_of(last, ran_on));
         let could_have_run_it = |&node: &NodeId| {
             let plan = self.history.plan_of(node);
             is_of(node, made_on)
@@ -48,6 +52,6 @@ impl Oracle {
     /// Whether the task has made a value on another kind of platform than this node's.
     pub(super) fn prefers_another_platform(&self, call: &Call, node: NodeId) -> bool {
         let kind = |node| self.history.plan_of(node).platform;
-        self.results[&call.id.first_output()].values.iter().any(|value| kind(value.node) != kind(node))
+        self.results[&call.id.first_output()].makers.iter().any(|&(maker, _)| kind(maker) != kind(node))
     }
 }
