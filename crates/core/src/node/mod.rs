@@ -7,6 +7,7 @@
 //! | `messages` | what nodes say, this one included |
 //! | `signals` | what one part has to tell another |
 //! | `fates` | suspicions, verdicts, and deaths of processes |
+//! | `grace` | what other jobs are told of a silent driver, before its verdict |
 //! | `presumption` | reads that give up on an owner without a verdict |
 //! | `parking` | memory that silent peers hold without a verdict |
 //! | `last_warnings` | unread failures, to a driver that is leaving |
@@ -14,6 +15,7 @@
 
 mod admission;
 mod fates;
+mod grace;
 mod inquiries;
 mod last_warnings;
 mod messages;
@@ -97,6 +99,9 @@ impl Node {
             trees: Trees::new(address.ip()),
         };
         services.placement.on_joined(id, &Arc::new(profile.clone()), &services.cx);
+        if profile.is_only_driver() {
+            services.cx.suspicion.watch_for_isolation();
+        }
         let mut owners = Owners::new(id, recipe_budget_bytes);
         if profile.has_driver {
             owners.open(ProcessId::DRIVER, JobId::of_driver(id));
@@ -218,6 +223,7 @@ impl Node {
         let (mut usage, tally) = (self.services.store.usage(), self.owners.tally());
         self.runner.report(&mut usage, self.services.cx.now);
         usage.messages_total = self.services.cx.messages_total;
+        usage.exclusions = self.services.placement.policy.exclusions(self.services.cx.now);
         usage.draining = self.runner.is_draining().then(|| Remains {
             tasks: self.runner.attempts() as u64,
             copies: self.services.store.copies() as u64,
@@ -287,6 +293,11 @@ impl Node {
         self.services.placement.policy.is_in_scope(job, node)
     }
 
+    /// The owners that have copies here, in either tier.
+    pub fn owners_of_copies(&self) -> impl Iterator<Item = OwnerId> {
+        self.services.store.owners()
+    }
+
     pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
         self.services.store.copies_in_memory()
     }
@@ -339,9 +350,10 @@ impl Node {
         };
         self.services.placement.policy.put_long_chains_first(links);
         let mut round = self.services.placement.policy.begin_round(self.services.cx.now);
-        while let Some((Ticket { owner, task, .. }, best)) = self.services.placement.policy.next(&mut round) {
+        while let Some((Ticket { owner, task, .. }, choice)) = self.services.placement.policy.next(&mut round)
+        {
             if let Some(owner) = self.owners.of(owner) {
-                owner.place(task.0, best, &mut self.services);
+                owner.place(task.0, choice, &mut self.services);
             }
         }
     }

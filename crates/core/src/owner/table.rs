@@ -13,9 +13,10 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, starting, unread};
+use super::{copies, ending, failing, hedging, lineage, packs, retries, starting, unread};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
+use crate::policy::Choice;
 use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message, Need,
@@ -187,8 +188,8 @@ impl Owner {
         self.books.tasks.phase(task) == Some(Phase::Ready)
     }
 
-    pub fn place(&mut self, task: TaskSeq, best: NodeId, services: &mut Services) {
-        starting::place(&mut self.books, task, best, services);
+    pub fn place(&mut self, task: TaskSeq, choice: Choice, services: &mut Services) {
+        starting::place(&mut self.books, task, choice, services);
     }
 
     pub fn on_located(&mut self, task: TaskSeq, input: ResultId, answer: Answer, services: &mut Services) {
@@ -302,10 +303,16 @@ impl Owner {
         self.books.waiters.wake_stranded();
     }
 
-    /// The node has nothing of this owner's any more, and holds nothing.
-    pub(super) fn on_lost(&mut self, node: NodeId, departure: Departure, services: &mut Services) {
-        self.holders.strike(node, departure, &mut self.books.results, services.cx.now);
+    pub(super) fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {
+        self.holders.strike(node, departure, &mut self.books.results, now);
+    }
+
+    pub(super) fn on_copies_lost(&mut self, node: NodeId, services: &mut Services) {
         copies::on_node_lost(&mut self.books, node, services);
+    }
+
+    pub fn claim_copies(&self, cx: &mut Context) {
+        copies::claim_all(&self.books, cx);
     }
 
     pub(super) fn prolong_cover(&mut self, task: TaskSeq, services: &mut Services) {
@@ -396,6 +403,7 @@ impl Owner {
         lineage::expire(books, services.cx.now);
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
+        retries::tick(books, services);
     }
 
     // Looking

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Advice, DemandReport, Incarnation, JobId, Moment, NodeId, Platform, Resources};
+use crate::{Advice, DemandReport, Exclusion, Incarnation, JobId, Moment, NodeId, Platform, Resources};
 
 /// An incarnation, and how to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,6 +27,14 @@ pub struct Profile {
     pub resources: Resources,
     pub store_bytes: u64,
     pub platform: Platform,
+}
+
+impl Profile {
+    /// Whether it has a driver and no CPUs. No worker then depends on a prompt verdict, so its silence is given a grace
+    /// period.
+    pub fn is_only_driver(&self) -> bool {
+        self.has_driver && self.resources.cpu == 0
+    }
 }
 
 /// One line of the roster: the latest that is known of a node.
@@ -130,6 +138,8 @@ pub struct Usage {
     pub draining: Option<Remains>,
     /// To and from other nodes. One that lists many results counts once.
     pub messages_total: u64,
+    /// The nodes that it has excluded, each with the time until it is tried again. That is zero while it is on probation.
+    pub exclusions: Vec<(Exclusion, Duration)>,
 }
 
 /// What a draining node has yet to be rid of.
@@ -211,6 +221,8 @@ pub enum FromHead {
         is_overloaded: bool,
         /// Those of its `unreachable` peers on which the head would give a verdict in time, if they died.
         vouched: Vec<NodeId>,
+        /// The drivers that would have had their verdict by now, but for their grace period.
+        silent_drivers: Vec<Incarnation>,
         /// For the next head: who has been silent, and how long. Only a few nodes are given it.
         quiet: Vec<(Incarnation, Duration)>,
     },

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::plan::PlatformKind;
-use tenure_core::{Event, Exit, Job, NodeId, OwnerId, Reply, Request, TaskId, Warning};
+use tenure_core::{Event, Exit, Job, NodeId, OwnerId, Reply, Request, Symptom, TaskId, Warning};
 
 use self::client::Client;
 pub use self::client::args;
@@ -205,6 +205,15 @@ impl Process {
             }
             Reply::Warn(Warning::NoStore { .. }) => {
                 scene.env.coverage.count("driver: warned of a wait for a larger store");
+                Ok(())
+            }
+            Reply::Warn(Warning::Excluded(exclusion)) => {
+                let was_sick = scene.env.sick.iter().any(|&(node, ..)| node == exclusion.node);
+                scene.env.coverage.count(match exclusion.symptom {
+                    _ if was_sick => "driver: warned of an exclusion, of a sick node",
+                    Symptom::NoWorker(_) => "driver: warned of an exclusion, after failed starts",
+                    _ => "driver: warned of an exclusion, of a healthy node",
+                });
                 Ok(())
             }
             Reply::Warn(Warning::UnreadFailure(_)) => {

@@ -20,6 +20,8 @@ mod platforms;
 mod quiet;
 mod script;
 mod seeds;
+mod sick;
+mod silent_drivers;
 mod time_limits;
 mod trees;
 mod verdicts;
