@@ -26,13 +26,16 @@ const HEAD_START_LIMIT: u64 = 1 << 22;
 /// About what a task and the entry of one result take, besides its arguments and handles.
 const OVERHEAD_BYTES: u64 = 280;
 
+/// Code is counted in these, so that a task needs only 16 bits for it. Larger code than that allows is not in a template.
+const CODE_UNIT_BYTES: usize = 16;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tasks {
     /// By their first outputs.
     all: SeqMap<Task>,
     bytes: u64,
     /// The code of a template that has been defined since the last call.
-    new_code_bytes: u32,
+    new_code_units: u16,
     /// How many of them are covering.
     covering: usize,
     /// The covers of attempts that died with their node, and when each ends.
@@ -43,8 +46,8 @@ pub(super) struct Tasks {
 pub(super) struct Task {
     pub template: Arc<Template>,
     pub args: Blob,
-    /// Its template's code, if it is the first call. A program may make a new closure for each.
-    code_bytes: u32,
+    /// Its template's code in [`CODE_UNIT_BYTES`], if it is the first call. A program may make a new closure for each.
+    code_units: u16,
     /// The inputs, and then the carried handles. A borrowed input with a stand-in counts as carried.
     handles: Box<[ResultId]>,
     inputs: u32,
@@ -130,7 +133,9 @@ impl Task {
     }
 
     pub fn bytes(&self) -> u64 {
-        OVERHEAD_BYTES + u64::from(self.code_bytes) + (self.args.len() + size_of_val(self.inputs())) as u64
+        OVERHEAD_BYTES
+            + (usize::from(self.code_units) * CODE_UNIT_BYTES + self.args.len() + size_of_val(self.inputs()))
+                as u64
     }
 
     pub fn phase(&self) -> Option<Phase> {
@@ -184,7 +189,7 @@ impl Run {
 
 impl Tasks {
     pub fn on_defined(&mut self, template: &Template) {
-        self.new_code_bytes = template.code.len().try_into().unwrap_or(u32::MAX);
+        self.new_code_units = template.code.len().div_ceil(CODE_UNIT_BYTES).try_into().unwrap_or(u16::MAX);
     }
 
     pub fn insert(&mut self, call: Call, template: Arc<Template>, depth: u16, results: &mut Results) {
@@ -203,7 +208,7 @@ impl Tasks {
             Task {
                 template,
                 args: call.args,
-                code_bytes: std::mem::take(&mut self.new_code_bytes),
+                code_units: std::mem::take(&mut self.new_code_units),
                 handles,
                 inputs,
                 covers: 0,

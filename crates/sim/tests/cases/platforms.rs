@@ -47,23 +47,30 @@ fn rebuilds_once(script: Script) {
     });
 }
 
+/// The node that made a chain dies, and only one of the others is of its kind. That is each in turn, so that it
+/// cannot be chosen by chance.
+fn with_one_alike() -> impl Iterator<Item = Script> {
+    (1..=3).map(|alike| {
+        let kinds = [0, 1, 2, 3].map(|index| (u8::from(index != 0 && index != alike), 0));
+        fleet(&kinds, 1, &[&chain(|_| anywhere()), &read_after(20.0)]).at(10.0, gone(1, NEVER_S))
+    })
+}
+
 #[test]
 fn a_chain_is_rebuilt_on_the_kind_of_platform_that_made_it() {
-    let kinds = [(0, 0), (1, 0), (1, 0), (1, 0), (1, 0), (0, 0)];
-    rebuilds_once(fleet(&kinds, 1, &[&chain(|_| anywhere()), &read_after(20.0)]).at(10.0, gone(1, NEVER_S)));
+    with_one_alike().for_each(rebuilds_once);
 }
 
 #[test]
 fn a_packed_history_remembers_its_platform() {
-    let kinds = [(0, 0), (1, 0), (1, 0), (0, 0)];
-    let mut script =
-        fleet(&kinds, 1, &[&chain(|_| anywhere()), &read_after(20.0)]).at(10.0, gone(1, NEVER_S));
-    script.0.nodes[0].recipe_budget_bytes = 1024;
-    script.check(|report| {
-        saw(report, "pack: read", 1..);
-        saw(report, "task: run again", LINKS as u64 + 1..=LINKS as u64 + 1);
-        saw(report, "error", ..1);
-    });
+    for mut script in with_one_alike() {
+        script.0.nodes[0].recipe_budget_bytes = 1024;
+        script.check(|report| {
+            saw(report, "pack: read", 1..);
+            saw(report, "task: run again", LINKS as u64 + 1..=LINKS as u64 + 1);
+            saw(report, "error", ..1);
+        });
+    }
 }
 
 #[test]
