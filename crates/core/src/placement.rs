@@ -8,7 +8,10 @@ use std::time::Duration;
 use crate::cluster::Membership;
 use crate::context::Context;
 use crate::lanes::{Ended, Lanes, Outstanding};
-use crate::policy::{Backup, Borrowing, Constraints, Prospect, Scheduler, Ticket, Watched};
+use crate::policy::{
+    Backup, Borrowing, Constraints, OutageId, Outages, Prospect, Scheduler, Strike, Ticket, Watched,
+};
+use crate::supervised::Supervised;
 use crate::{
     Attempt, AttemptId, Defined, Definition, Effect, Map, Message, NodeId, Outcome, OwnerId, Profile,
     RunState, Set, Sizes, Stop, Symptom, TaskId, Template, Time, ToHead, Warning,
@@ -17,6 +20,8 @@ use crate::{
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
     pub policy: Scheduler,
+    pub outages: Outages,
+    pub supervised: Supervised,
     outstanding: Outstanding,
     defined: Map<NodeId, Defined>,
     /// They get no more attempts, though they may have some outstanding.
@@ -27,7 +32,8 @@ pub(crate) struct Placement {
 impl Placement {
     pub fn new(me: NodeId) -> Self {
         let (outstanding, defined, draining, next_attempt) = Default::default();
-        Self { policy: Scheduler::new(me), outstanding, defined, draining, next_attempt }
+        let (outages, supervised) = Default::default();
+        Self { policy: Scheduler::new(me), outages, supervised, outstanding, defined, draining, next_attempt }
     }
 
     // Attempts
@@ -57,6 +63,9 @@ impl Placement {
                 cx.send(node, Message::UndefineAll);
             }
             cx.send(node, Message::Define(template.clone()));
+        }
+        if let Some(supervision) = attempt.supervision {
+            self.supervised.on_sent(node, attempt.id, supervision);
         }
         cx.send(node, Message::Run(attempt));
     }
@@ -217,6 +226,7 @@ impl Placement {
     pub fn on_draining(&mut self, node: NodeId, cx: &Context) {
         if !self.is_draining(node) {
             self.expect_back(node, cx);
+            self.outages.withdraw(node);
             self.draining.insert(node);
             self.policy.on_draining(node);
         }
@@ -240,8 +250,27 @@ impl Placement {
         self.outstanding.get(&node).into_iter().flat_map(Lanes::attempts).map(|(_, task)| task)
     }
 
+    /// Each attempt there that may have been the cause of the node's outage.
+    pub fn strikes(
+        &mut self,
+        node: NodeId,
+        outage: OutageId,
+        cx: &Context,
+    ) -> Vec<(AttemptId, TaskId, Strike)> {
+        let attempts = self.outstanding.get(&node).into_iter().flat_map(Lanes::attempts);
+        let strikes: Vec<_> = attempts
+            .filter_map(|(id, task)| Some((id, task, self.supervised.strike(node, id, outage, cx)?)))
+            .collect();
+        if strikes.iter().any(|(.., strike)| strike.was_isolated) {
+            self.outages.explain(outage);
+        }
+        strikes
+    }
+
     /// Forgets a node, and returns the attempts that it will never end.
     pub fn on_lost(&mut self, node: NodeId, now: Time) -> Vec<Ended> {
+        self.outages.withdraw(node);
+        self.supervised.on_lost(node);
         self.defined.remove(&node);
         self.draining.remove(&node);
         let lanes = self.outstanding.remove(&node).unwrap_or_default();
@@ -252,7 +281,7 @@ impl Placement {
 
     /// The nodes that should be heard from.
     pub fn awaited(&mut self, now: Time) -> impl Iterator<Item = NodeId> {
-        self.policy.awaited(&self.outstanding, now)
+        self.policy.awaited(&self.outstanding, now).chain(self.supervised.isolating(now))
     }
 
     // Clocks
@@ -284,6 +313,8 @@ impl Placement {
         for exclusion in self.policy.review_health(&self.outstanding, cx.now) {
             cx.send(exclusion.job.driver(), Message::Warn(Warning::Excluded(exclusion)));
         }
+        let runners = self.policy.runners().saturating_sub(self.supervised.isolating(cx.now).count());
+        self.outages.tick(runners, &cx.suspicion, cx.now);
         for template in self.policy.review_ready(is_waiting, cx.now) {
             let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
             cx.send(template.job.id.driver(), Message::Warn(warning));
@@ -298,6 +329,7 @@ impl Placement {
         vec![
             ("ready tasks", self.policy.ready_tasks()),
             ("watched attempts", self.policy.watched_attempts()),
+            ("supervised attempts", self.supervised.len()),
             ("attempts", self.outstanding.values().map(Lanes::len).sum()),
         ]
     }

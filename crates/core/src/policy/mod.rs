@@ -21,6 +21,7 @@
 //! | `task_times` | how long each function's tasks take |
 //! | `backups` | which running attempts get a second attempt |
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
+//! | `strikes`, `outages` | whether a task is the reason that its nodes fail. This alone can end a task, with an error |
 //! | `platforms` | which nodes are of the kind that made a value |
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
@@ -35,6 +36,7 @@ mod fleet;
 mod headless;
 mod health;
 mod hubs;
+mod outages;
 mod platforms;
 mod pools;
 mod ready;
@@ -42,15 +44,18 @@ mod recalls;
 mod scheduler;
 mod seat;
 mod stragglers;
+mod strikes;
 mod task_times;
 mod trees;
 
 pub(crate) use allocator::Allocator;
 pub(crate) use backups::{Backup, Watched};
 pub(crate) use claims::Borrowing;
-pub(crate) use constraints::Constraints;
+pub(crate) use constraints::{Apart, Constraints};
 pub(crate) use hubs::Hubs;
+pub(crate) use outages::{OutageId, Outages};
 pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;
 pub(crate) use scheduler::{Choice, Prospect, Scheduler};
+pub(crate) use strikes::{Ruling, Strike, Strikes};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

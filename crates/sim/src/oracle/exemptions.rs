@@ -97,6 +97,8 @@ exemptions! {
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
     TaskAwaitsRefund,
+    TaskHeldBack,
+    NodeIsolatesTask,
     NodeAwaitsInputs,
     NodeSavesUp,
     NodeHasLessThanOneCpu,

@@ -89,6 +89,8 @@ struct Fate {
     memory_deaths: u32,
     /// How often its worker was killed after it had run for as long as it may.
     timeouts: u32,
+    /// How many times it, or a task that descends from it, has brought a node down.
+    nodes_downed: u32,
     found_no_room: bool,
     /// How many of its runs were void because files changed.
     file_changes: u32,
@@ -108,6 +110,8 @@ struct Entry {
     announced: Option<Time>,
     /// Whatever any attempt has made for it.
     values: Vec<Rc<Value>>,
+    /// Each node that has made a value for it, with that value's digest.
+    makers: Vec<(NodeId, Digest)>,
     /// Set once a reader has seen its value, or a value that was made from it.
     handed_out: Option<Digest>,
     rotten_on: Vec<NodeId>,
@@ -300,6 +304,12 @@ impl Oracle {
         });
     }
 
+    pub fn brought_node_down(&mut self, task: TaskId) {
+        for task in std::iter::successors(Some(task), |&task| self.call_of(task)?.parent) {
+            self.update(task, |fate| fate.nodes_downed += 1);
+        }
+    }
+
     pub fn missed(&mut self, task: TaskId, given: ResultId) {
         self.update(task, |fate| fate.missed = Some(given));
     }
@@ -342,6 +352,7 @@ impl Oracle {
     }
 
     pub fn made(&mut self, value: Value) -> Rc<Value> {
+        self.results.entry(value.result).or_default().makers.push((value.node, value.digest));
         let values = &mut self.results.entry(value.result).or_default().values;
         let known = self.values.entry(value.checksum).or_insert_with(|| {
             values.push(Rc::new(value));
