@@ -17,7 +17,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::fleet::Fleet;
 use super::health::Reason;
-use crate::{Exclusion, JobId, NodeId, Set, Symptom, Template, Time};
+use crate::{Exclusion, Exit, JobId, NodeId, Set, Symptom, Template, Time};
 
 /// A run of failures stands out if it is this long, plus a multiple of the longest that another node has recovered from.
 const OUTLIER_FAILURES: u32 = 5;
@@ -33,6 +33,9 @@ const WIDESPREAD_MARGIN: usize = 4;
 /// The retries that would show whose fault it was may be long, and may have to wait for a CPU.
 const FAILURES_LAST: Duration = Duration::from_secs(300);
 const RECOVERIES_LAST: Duration = Duration::from_secs(30);
+
+/// A node that is short of memory kills one worker at a time, so short tasks still succeed between the kills.
+const SHORTAGE_LASTS: Duration = Duration::from_secs(1);
 
 const FUNCTIONS_LIMIT: usize = 1024;
 
@@ -123,7 +126,8 @@ impl Failures {
         now: Time,
     ) {
         let Some(evidence) = self.0.get_mut(&template.job.id) else { return };
-        if !evidence.functions.contains(&function_of(template)) {
+        let is_luck = evidence.failing.get(&node).is_some_and(|streak| streak.is_short_of_memory(now));
+        if is_luck || !evidence.functions.contains(&function_of(template)) {
             return;
         }
         if let Some(Streak { tasks, .. }) = evidence.failing.remove(&node) {
@@ -211,6 +215,12 @@ impl Evidence {
     fn exclude(&mut self, job: JobId, node: NodeId, fleet: &mut Fleet, now: Time) {
         let (_, task, symptom) = self.failing.remove(&node).expect("it is failing").latest;
         fleet.exclude(Exclusion { job, node, task, symptom }, now);
+    }
+}
+
+impl Streak {
+    fn is_short_of_memory(&self, now: Time) -> bool {
+        matches!(self.latest, (at, _, Symptom::WorkerDied(Exit::OutOfMemory)) if now - at < SHORTAGE_LASTS)
     }
 }
 

@@ -230,3 +230,38 @@ impl Finding {
         self.observed + if self.stage == Stage::InForce { self.lasts } else { REMEMBERED_FOR }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+    use crate::fixtures::at_ms;
+
+    #[test]
+    fn one_jobs_failed_starts_exclude_a_node_for_no_other() {
+        let [mine, other] = [1, 2].map(|node| JobId::of_driver(NodeId(node)));
+        let mut health = Health::default();
+        health.observe(Reason::NoWorkers(mine), at_ms(0));
+        health.on_success(other);
+        assert_eq!([health.state_for(mine), health.state_for(other)], [State::Excluded, State::Healthy]);
+    }
+
+    #[test]
+    fn an_exclusion_that_recurs_lasts_twice_as_long_up_to_a_limit() {
+        let reason = Reason::FailsTasks(JobId::of_driver(NodeId(1)));
+        let (mut health, mut second) = (Health::default(), 0);
+        let lasted = [(); 5].map(|()| {
+            let began = second;
+            health.observe(reason, at_ms(1000 * second));
+            while health.has(reason) {
+                second += 1;
+                health.expire(at_ms(1000 * second));
+            }
+            second - began
+        });
+        assert_eq!(lasted, [10, 20, 40, 60, 60]);
+        assert!(health.doubts(reason));
+        health.expire(at_ms(1000 * second) + REMEMBERED_FOR);
+        assert!(health.is_empty());
+    }
+}

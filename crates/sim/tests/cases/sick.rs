@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::Report;
-use tenure_sim::plan::{Fault, Manner, Pick, Sickness, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Manner, Pick, Sickness, Step, Task};
 
 use crate::script::*;
 
@@ -156,4 +156,20 @@ fn a_retry_goes_back_to_its_node_when_the_others_stay_busy() {
     let flaky = many(task([Step::Crash { runs: 1 }], 3, SMALL), 1);
     let steps = [long, vec![sleep(3.0)], flaky, vec![get(2)]].concat();
     Script::new(2, steps).check(|report| assert!(report.took.as_secs() < 10, "{:?}", report.took));
+}
+
+#[test]
+fn an_excluded_node_is_tried_when_the_only_other_is_silent_and_no_verdict_comes() {
+    let restart_after = Duration::from_secs(100);
+    let steps = [
+        many(task([sleep(0.1)], 3, SMALL), 10),
+        vec![sleep(5.0)],
+        many(task([], 3, SMALL), 1),
+        vec![get(10)],
+    ];
+    Script::new(2, [vec![sleep(1.0)], steps.concat()].concat())
+        .at(0.5, sicken(2, Sickness::NoWorkers, 3))
+        .at(4.0, Fault::CrashHead { manner: Manner::Plain, restart_after, folder: Folder::Current })
+        .at(5.0, Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after })
+        .check(|report| assert!(report.took.as_secs() < 20, "{:?}", report.took));
 }

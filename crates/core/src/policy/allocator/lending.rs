@@ -4,11 +4,11 @@
 //! use. Lending covers every such mistake. The head keeps no record of a loan: the borrower gives the node up when it
 //! finds others using it. Offers are limited in rate, since in an overloaded fleet many nodes only look idle.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::submitters::{Submitter, Submitters};
 use super::{Advice, RunnerState};
-use crate::{ClaimId, Map, NodeId, Time};
+use crate::{ClaimId, JobId, Map, NodeId, Time};
 
 /// A submitter is offered as many idle nodes at a time as it has been allocated, or this many if that is more.
 const FEWEST_OFFERS: usize = 4;
@@ -26,6 +26,7 @@ struct Borrower<'a> {
 pub(super) fn lend_idle_nodes(
     runners: &mut Map<NodeId, RunnerState>,
     claims: &mut BTreeMap<ClaimId, Submitters>,
+    excluded: &BTreeSet<(JobId, NodeId)>,
     now: Time,
 ) -> impl Iterator<Item = (NodeId, Advice)> {
     let submitters = claims.iter_mut().flat_map(|(claim, it)| it.iter_mut().map(move |each| (claim, each)));
@@ -37,7 +38,9 @@ pub(super) fn lend_idle_nodes(
     waiting.sort_by_key(|it| (it.submitter.last_offer, it.allocated()));
     let (mut waiting, mut served) = (VecDeque::from(waiting), Vec::new());
     for (&node, runner) in runners.iter_mut().filter(|(_, it)| it.idle_beats >= IDLE_AFTER_BEATS) {
-        let index = waiting.iter().position(|borrower| borrower.could_use(node, runner));
+        let index = waiting
+            .iter()
+            .position(|it| it.could_use(node, runner) && !excluded.contains(&(it.claim.job, node)));
         let Some(mut borrower) = index.and_then(|index| waiting.remove(index)) else { continue };
         borrower.offered.push(node);
         (borrower.submitter.last_offer, runner.idle_beats) = (now, 0);

@@ -162,7 +162,8 @@ impl Allocator {
         }
         if now >= self.next_lending {
             self.next_lending = now + LEND_EVERY;
-            advice.extend(lending::lend_idle_nodes(&mut self.runners, &mut self.claims, now));
+            let excluded = self.excluded();
+            advice.extend(lending::lend_idle_nodes(&mut self.runners, &mut self.claims, &excluded, now));
         }
         advice
     }
@@ -181,6 +182,10 @@ impl Allocator {
         self.is_stale = true;
     }
 
+    fn excluded(&self) -> BTreeSet<(JobId, NodeId)> {
+        self.excluded_by.values().flatten().copied().collect()
+    }
+
     fn set_excluded(&mut self, submitter: NodeId, excluded: Vec<(JobId, NodeId)>) {
         self.is_stale |= self.excluded_by.remove(&submitter).unwrap_or_default() != excluded;
         if !excluded.is_empty() {
@@ -197,8 +202,9 @@ impl Allocator {
 
     fn rebalance(&mut self) {
         self.limit_to_fair_cpu();
+        let excluded = self.excluded();
         self.pools.retain(|pool, partition| {
-            partition.set_excluded(self.excluded_by.values().flatten().copied().collect());
+            partition.set_excluded(excluded.clone());
             partition.rebalance(|node| self.runners[&node].idle_cpu);
             for (job, node) in partition.take_changes() {
                 self.claims_to_update.insert(ClaimId { job, pool: pool.clone() });

@@ -139,3 +139,16 @@ fn check(partition: &Partition, seed: u64) {
         assert!(is_overbooked || claim.held >= claim.target * 7 / 10, "seed {seed}: {claim:?}");
     }
 }
+
+#[test]
+fn a_job_is_given_another_node_for_one_that_it_has_excluded_and_other_jobs_may_have_that() {
+    let mut partition = fleet(2, 1);
+    ask(&mut partition, 0, 1);
+    let first = nodes_of(&partition, 0);
+    partition.set_excluded(first.iter().map(|&node| (job(0), node)).collect());
+    ask(&mut partition, 0, PLENTY);
+    assert_eq!(share_of(&partition, 0), UNIT);
+    assert!(nodes_of(&partition, 0).is_disjoint(&first));
+    ask(&mut partition, 1, PLENTY);
+    assert_eq!(nodes_of(&partition, 1), first);
+}
