@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tenure_core::{Event, FromHead, NodeId, OwnerId};
+use tenure_core::{Event, FromHead, NodeId, OwnerId, TaskId};
 
 use crate::agenda::Action;
-use crate::plan::{DRAIN_TIMEOUT, Fault, Manner, Place, Slot};
+use crate::plan::{DRAIN_TIMEOUT, Fault, Harm, Manner, Place, Slot};
 use crate::process::Death;
 use crate::troubles::{Site, Trouble};
 use crate::violation::Checked;
@@ -64,6 +64,18 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             .map(|node| world.env.drags.add(node, part, factor, world.env.agenda.now() + span)),
     };
     Ok(())
+}
+
+/// What a poison task does to its node. It spares a driver's, since nobody outlives that to stop the task.
+pub fn bring_down(node: NodeId, task: TaskId, harm: Harm, world: &mut World) -> Checked {
+    let slot = world.machines.get(node).map(|machine| machine.slot);
+    let Some(slot) = slot.filter(|&slot| world.plan.nodes[slot].driver.is_none()) else { return Ok(()) };
+    world.oracle.brought_node_down(task);
+    world.env.coverage.count("task: brought its node down");
+    match harm {
+        Harm::Crash { manner, restart_after } => crash_node(slot, manner, restart_after, world),
+        Harm::Freeze(span) => inject(Fault::Pause(Place::Node(slot), span), world),
+    }
 }
 
 fn site(place: Place, world: &World) -> Option<Site> {

@@ -146,6 +146,7 @@ impl<'plan> World<'plan> {
             Action::Strike => {
                 std::mem::take(&mut self.armed).into_iter().try_for_each(|it| faults::inject(it, self))?
             }
+            Action::BringDown(node, task, harm) => faults::bring_down(node, task, harm, self)?,
             Action::StartNode(slot) => self.start_node(slot),
             Action::StartHead(folder) => head.start(folder, self.plan.remembrance(), env),
         }
@@ -213,6 +214,7 @@ impl<'plan> World<'plan> {
         self.oracle.history.store_bytes.insert(machine.id, plan.store_bytes);
         self.oracle.history.plans.insert(machine.id, plan.clone());
         if plan.driver.is_some() {
+            self.oracle.history.only_drivers.extend((plan.resources.cpu == 0).then_some(machine.id));
             let job = Job { id: JobId::of_driver(machine.id), weight: UNIT, setup: Blob::default() };
             self.oracle.history.born(driver_of(machine.id), job.id, self.env.now());
             machine.processes.insert(ProcessId::DRIVER, Process::new(driver_of(machine.id), Arc::new(job)));

@@ -8,10 +8,11 @@ use super::Node;
 use crate::cluster::Overdue;
 use crate::context::Services;
 use crate::owner::Departure;
+use crate::policy::{OutageId, Outages};
 use crate::runner::Doom;
 use crate::{
     Advice, Effect, Exit, FromHead, Incarnation, JobId, Member, Message, NodeId, Outcome, Peer, ProcessId,
-    RosterUpdate, ToHead, Verdict,
+    RosterUpdate, Time, ToHead,
 };
 
 impl Node {
@@ -22,6 +23,8 @@ impl Node {
         placement.awaited(cx.now).for_each(|node| cx.expect(node));
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);
+        let members = cx.roster.live_peers().map(|peer| peer.incarnation.node);
+        cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), cx.now);
         self.presume_losses();
         self.on_overdue(overdue);
         // Work that had nowhere else to go may have somewhere now.
@@ -37,7 +40,9 @@ impl Node {
     }
 
     pub(super) fn on_link_broke(&mut self, peer: Incarnation) {
-        if self.is_alive(peer) && peer.node != self.services.cx.me.node {
+        // A driver that has been away may have been declared dead, and live peers then refuse its links too.
+        let is_evidence = !self.services.cx.suspicion.is_isolated(self.services.cx.now);
+        if is_evidence && self.is_alive(peer) && peer.node != self.services.cx.me.node {
             let overdue = self.services.cx.suspicion.suspect(peer.node, self.services.cx.now);
             self.on_overdue(overdue);
             self.abandon_attempts(peer.node);
@@ -47,6 +52,7 @@ impl Node {
     pub(super) fn on_heard(&mut self, node: NodeId) {
         if self.services.cx.suspicion.on_heard(node, self.services.cx.now) {
             self.services.placement.policy.on_cleared(node);
+            self.services.placement.outages.withdraw(node);
             self.owners.on_cleared();
         }
     }
@@ -61,9 +67,24 @@ impl Node {
     fn on_overdue(&mut self, Overdue { to_ping, suspected }: Overdue) {
         let Services { cx, placement, store, .. } = &mut self.services;
         to_ping.into_iter().for_each(|node| cx.send(node, Message::Ping));
-        for node in suspected {
+        for &node in &suspected {
             placement.policy.on_suspected(node, &cx.suspicion, cx.now);
             store.abort_downloads(|source| source == node, cx);
+        }
+        suspected.into_iter().for_each(|node| self.note_outage(node, Outages::on_suspected));
+    }
+
+    /// `record` enters it in the log. A draining node is expected to go.
+    fn note_outage(&mut self, node: NodeId, record: fn(&mut Outages, NodeId, Time) -> OutageId) {
+        let Services { cx, placement, .. } = &mut self.services;
+        if !placement.policy.is_runner(node) {
+            return;
+        }
+        let outage = record(&mut placement.outages, node, cx.now);
+        for (attempt, task, strike) in placement.strikes(node, outage, cx) {
+            if let Some(owner) = self.owners.get_mut(task.owner) {
+                owner.on_strike(node, attempt, task.seq, strike);
+            }
         }
     }
 
@@ -143,9 +164,13 @@ impl Node {
         if let Some(dead) = change.died {
             self.on_verdict(&dead);
         }
-        let Services { cx, borrows, placement, .. } = &mut self.services;
+        let Services { cx, borrows, placement, store, .. } = &mut self.services;
         if change.joined && was_dead {
             borrows.ask_again(of.node, cx);
+        }
+        // Its orphans may have outlasted the memory of its verdict.
+        if change.joined {
+            store.on_joined(of.node, cx);
         }
         if let Some(Member { profile: Some(profile), verdict: None, .. }) = cx.roster.get(of.node) {
             placement.on_joined(of.node, profile, cx);
@@ -158,16 +183,17 @@ impl Node {
         // Its job's workers go first. If they saw the driver's death they might catch the error, and
         // turn it into a different result for a driver that comes back.
         self.kill_workers(|job| job.driver() == node);
-        let may_return =
-            dead.verdict == Some(Verdict::Silent) && dead.profile.as_ref().is_none_or(|it| it.has_driver);
+        let departure = Departure::of(dead);
+        self.note_outage(node, Outages::on_verdict);
         self.services.placement.expect_back(node, &self.services.cx);
-        self.part_from(node, if may_return { Departure::MayReturn } else { Departure::Final });
+        self.part_from(node, departure);
+        self.owners.on_copies_lost(node, &mut self.services);
         let Services { cx, borrows, locator, store, .. } = &mut self.services;
         cx.effects.push(Effect::Forget(dead.peer.incarnation));
-        store.free_owners(|owner| owner.node == node);
+        store.on_verdict(node, departure != Departure::Final, cx);
         borrows.on_verdict(node, cx);
         locator.on_verdict(node, cx);
-        self.runner.on_verdict(node, cx);
+        self.runner.on_loss_confirmed(node, cx);
         // It may have been the cover for anything that is unlisted here.
         borrows.flush(cx);
         self.route_signals();
@@ -180,6 +206,8 @@ impl Node {
         self.kill_workers(|_| true);
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
         peers.iter().for_each(|&node| self.part_from(node, Departure::Final));
+        // No peer is a suspect any more, and the driver still lists its copies on them.
+        self.owners.on_cleared();
         self.route_signals();
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
             driver.on_reborn(self.services.cx.now);
@@ -203,6 +231,9 @@ impl Node {
             borrows.ask_again(node, cx);
         }
         locator.ask_again(cx);
+        if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
+            driver.claim_copies(cx);
+        }
         placement.policy.report_again();
         self.membership.on_reborn(cx);
     }
@@ -217,7 +248,7 @@ impl Node {
         services.prints.forget(JobId::of_driver(node));
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         self.runner.on_submitter_gone(node, services);
-        self.owners.on_lost(node, departure, services);
+        self.owners.strike_holder(node, departure, services.cx.now);
         for ended in services.placement.on_lost(node, services.cx.now) {
             self.owners.prolong_cover(ended.task, services);
             self.owners.on_ended(node, ended, Outcome::HandedBack, services);

@@ -92,6 +92,11 @@ impl Node {
             Message::Promote { attempt, rank } => {
                 self.runner.on_promote(slot(attempt), rank, services.cx.now)
             }
+            Message::Prepared(attempt) => {
+                services.placement.supervised.on_prepared(from, attempt, &mut services.cx)
+            }
+            Message::Begin(attempt) => self.runner.on_begin(slot(attempt), services),
+            Message::EndIsolation(attempt) => self.runner.end_isolation(slot(attempt)),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.on_load(from, load, &mut services.cx),
 
@@ -99,6 +104,7 @@ impl Node {
             Message::Copied(copy) => self.on_copied(from, copy),
             Message::Dropped(copy) => self.on_dropped(from, copy),
             Message::Free(copy) => self.on_free(from, copy),
+            Message::Claim(copies) => services.store.on_claimed(copies, &mut services.cx),
             Message::Park(copies) => services.store.park_unused(copies, &mut services.cx),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
             Message::Crawling(crawl) => {
@@ -187,6 +193,7 @@ impl Node {
             .placement
             .on_ended(from, attempt, &outcome, self.services.cx.now)
             .expect("an attempt ends once");
+        self.services.placement.supervised.on_ended(from, attempt, &mut self.services.cx);
         self.owners.on_ended(from, ended, outcome, &mut self.services);
     }
 

@@ -18,6 +18,7 @@
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
+//! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
@@ -39,6 +40,7 @@ mod holders;
 mod lineage;
 mod packs;
 mod parking;
+mod poison;
 mod results;
 mod retries;
 mod securing;
@@ -63,7 +65,7 @@ pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, Set, Sizes, Stop, TaskId};
+use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, Set, Sizes, Stop, TaskId, Time};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -174,8 +176,16 @@ impl Owners {
         self.each().for_each(Owner::on_cleared);
     }
 
-    pub fn on_lost(&mut self, node: NodeId, departure: Departure, services: &mut Services) {
-        self.each().for_each(|owner| owner.on_lost(node, departure, services));
+    pub fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {
+        self.each().for_each(|owner| owner.strike_holder(node, departure, now));
+    }
+
+    pub fn on_copies_lost(&mut self, node: NodeId, services: &mut Services) {
+        self.each().for_each(|owner| owner.on_copies_lost(node, services));
+    }
+
+    pub fn job_of(&self, process: ProcessId) -> Option<JobId> {
+        self.living.get(&process).map(Owner::job)
     }
 
     /// The nodes that are listed for any result here, perhaps with repeats.

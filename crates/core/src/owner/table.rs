@@ -13,10 +13,10 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, retries, starting, unread};
+use super::{copies, ending, failing, hedging, lineage, packs, poison, retries, starting, unread};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
-use crate::policy::Choice;
+use crate::policy::{Choice, Strike};
 use crate::store::{Keeping, Unavailable};
 use crate::{
     Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message, Need,
@@ -224,6 +224,10 @@ impl Owner {
         }
     }
 
+    pub fn on_strike(&mut self, runner: NodeId, attempt: AttemptId, task: TaskSeq, strike: Strike) {
+        poison::on_strike(&mut self.books, task, (runner, attempt), strike);
+    }
+
     /// The owner's node is listed for the handles in an output, or has been refused one.
     pub fn on_listed(
         &mut self,
@@ -303,10 +307,16 @@ impl Owner {
         self.books.waiters.wake_stranded();
     }
 
-    /// The node has nothing of this owner's any more, and holds nothing.
-    pub(super) fn on_lost(&mut self, node: NodeId, departure: Departure, services: &mut Services) {
-        self.holders.strike(node, departure, &mut self.books.results, services.cx.now);
+    pub(super) fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {
+        self.holders.strike(node, departure, &mut self.books.results, now);
+    }
+
+    pub(super) fn on_copies_lost(&mut self, node: NodeId, services: &mut Services) {
         copies::on_node_lost(&mut self.books, node, services);
+    }
+
+    pub fn claim_copies(&self, cx: &mut Context) {
+        copies::claim_all(&self.books, cx);
     }
 
     pub(super) fn prolong_cover(&mut self, task: TaskSeq, services: &mut Services) {

@@ -24,12 +24,20 @@ pub(super) enum Activity {
     Blocked,
 }
 
+/// Which submitters are told that others want every CPU, because an attempt is isolated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Closed {
+    ToOthers,
+    ToAll,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Demand {
     cpus: u64,
     submitters: BTreeMap<NodeId, Submitter>,
     active: u64,
     backfill: u64,
+    closed: Option<Closed>,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
     warned: BTreeSet<NodeId>,
@@ -49,7 +57,17 @@ struct Submitter {
 impl Demand {
     pub fn new(cpus: u64) -> Self {
         let (submitters, changed, warned, last_invited, shortages) = Default::default();
-        Self { cpus, submitters, active: 0, backfill: 0, changed, warned, last_invited, shortages }
+        Self {
+            cpus,
+            submitters,
+            active: 0,
+            backfill: 0,
+            closed: None,
+            changed,
+            warned,
+            last_invited,
+            shortages,
+        }
     }
 
     pub fn shift(&mut self, node: NodeId, needs: &Resources, from: Activity, to: Activity) {
@@ -68,6 +86,16 @@ impl Demand {
     /// See [`Load::backfill`].
     pub fn set_backfill(&mut self, cpu: u64) {
         if std::mem::replace(&mut self.backfill, cpu) != cpu {
+            self.changed.extend(self.submitters.keys());
+        }
+    }
+
+    pub fn closed(&self) -> Option<Closed> {
+        self.closed
+    }
+
+    pub fn set_closed(&mut self, closed: Option<Closed>) {
+        if std::mem::replace(&mut self.closed, closed) != closed {
             self.changed.extend(self.submitters.keys());
         }
     }
@@ -113,6 +141,8 @@ impl Demand {
             let submitter = self.submitters.entry(node).or_default();
             // Beyond a full node and a short queue, the exact figure changes nothing.
             let others = (self.active - submitter.active).min(self.cpus + self.cpus.max(UNIT));
+            let is_closed = self.closed.is_some_and(|closed| closed == Closed::ToAll || node != cx.me.node);
+            let others = if is_closed { others.max(self.cpus) } else { others };
             // Slow transfers widen a window only so far, or they would draw in the whole job.
             let load = Load {
                 others,

@@ -1,5 +1,7 @@
 //! Why a result has no value. A dependent task fails with the very same failure. And why one has none yet.
 
+use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -44,6 +46,8 @@ pub enum Cause {
         times: u32,
         exit: Exit,
     },
+    /// These nodes died or froze under it, one after another, which is too many to be chance.
+    NodesCrashed(Vec<NodeId>),
     /// No node that fits it could start a worker. The last to try ended so.
     NoWorker(Exit),
     StoreFull(StoreFull),
@@ -123,6 +127,37 @@ pub enum Warning {
         size: u64,
     },
     Excluded(Exclusion),
+    Unreachable(Unreachable),
+}
+
+/// Why nodes cannot connect to a driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Unreachable {
+    /// Neither the head nor the nodes that were asked got through to this address.
+    Blocked(SocketAddr),
+    /// It listens on a loopback address, and this node is on another machine.
+    Loopback { address: SocketAddr, node: SocketAddr },
+}
+
+impl fmt::Display for Unreachable {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Blocked(address) => write!(
+                f,
+                "the cluster cannot reach this driver at {address}, and nodes must connect to it to fetch its \
+                 values. Open TCP port {} on this machine's firewall to the nodes and the head (TENURE_PORT fixes \
+                 the port, which is otherwise any free one). Behind NAT, in a container with a private network or \
+                 through a forwarded port, run the driver on the cluster's network instead",
+                address.port()
+            ),
+            Self::Loopback { address, node } => write!(
+                f,
+                "the node at {node} cannot reach this driver, which listens on {address} because it was given a \
+                 loopback address for the head. Nodes must connect to it to fetch its values. Give init, or \
+                 TENURE_ADDRESS, the address that the other machines use for the head"
+            ),
+        }
+    }
 }
 
 impl Warning {
@@ -137,7 +172,7 @@ impl Warning {
                 _ => size_of::<Failure>(),
             },
             Self::Excluded(exclusion) => exclusion.task.len(),
-            Self::OutputDropped { .. } => 0,
+            Self::OutputDropped { .. } | Self::Unreachable(_) => 0,
         }
     }
 }

@@ -6,6 +6,7 @@ use rustc_hash::FxHashSet;
 use tenure_core::timing::DISK_REST;
 use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, StoreFull, Time};
 
+use super::audit::AFTERMATH;
 use super::{Call, Exemption, Fate, Oracle, Read};
 use crate::env::Env;
 use crate::troubles::Site;
@@ -106,6 +107,7 @@ impl Oracle {
                 };
                 such_deaths > 0 && call.is_some_and(|call| self.is_spent(call))
             }
+            Cause::NodesCrashed(_) => is_poison(fate),
             Cause::NoWorker(_) => {
                 grant(Exemption::NoWorkerStarts, call.is_some_and(|call| self.may_have_had_no_worker(call)))
             }
@@ -127,7 +129,8 @@ impl Oracle {
             }
         };
         ensure!(is_allowed, ErrorsHaveCause, origin, "nothing that happened allows the error: {fate:?}");
-        let has_run_badly = matches!(failure.cause, Cause::Raised { .. } | Cause::WorkerDied { .. });
+        let has_run_badly =
+            matches!(failure.cause, Cause::Raised { .. } | Cause::WorkerDied { .. } | Cause::NodesCrashed(_));
         grant(Exemption::RebuildKeepsFailing, has_run_badly && self.results[&origin].handed_out.is_some());
         Ok(())
     }
@@ -171,10 +174,10 @@ impl Oracle {
         env.exemptions.grant(exemption, (reader, result))
     }
 
-    /// Whether the owner has been declared dead, and the reader may not have had the news that it is back.
+    /// Whether the owner has been declared dead or reported as silent, and the reader may not have had the news that it is back.
     pub(super) fn may_seem_outlawed(&self, owner: OwnerId, reader: OwnerId, env: &Env) -> bool {
         let deaf_until = env.troubles.end_of(|it| it.parts(Site::Node(reader.node), Site::Head));
-        let back = self.history.outlawed_until(owner.node);
+        let back = self.history.seemed_dead_until(owner.node);
         back.is_some_and(|back| back.max(deaf_until) >= env.ago(SILENCE_WINDOW))
     }
 
@@ -184,7 +187,9 @@ impl Oracle {
         let (owner, made) = (ancestor.owner, self.results[&ancestor].announced.unwrap_or_default());
         let is_foreign = |result: ResultId| self.history.life(result.owner).job.driver() != owner.node;
         let may_be_told = || !is_driver(owner) || self.lineage(output).into_iter().any(is_foreign);
-        self.history.is_dead(owner) || self.was_outlawed(owner, made) && may_be_told()
+        let seemed_dead =
+            self.history.seemed_dead_until(owner.node).is_some_and(|end| end + AFTERMATH > made);
+        self.history.is_dead(owner) || seemed_dead && may_be_told()
     }
 
     fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
@@ -306,6 +311,7 @@ impl Oracle {
             self.raises(call) > 0 && !call.task.retry_exceptions
                 || self.is_spent(call)
                 || self.has_differed(call)
+                || is_poison(call.fate.get())
                 || keeps_changing_files(call)
         };
         let was_turned_away = is_maker(&|call| call.fate.get().found_no_room);
@@ -329,6 +335,11 @@ impl Oracle {
     }
 }
 
+/// Other faults may have taken some of a poison task's nodes before it could, but not those that it had to itself.
+fn is_poison(fate: Fate) -> bool {
+    fate.nodes_downed >= 2
+}
+
 fn keeps_changing_files(call: &Call) -> bool {
     call.task.max_retries.is_some_and(|most| call.fate.get().file_changes > most.max(FILE_RETRIES))
 }
@@ -344,6 +355,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::WorkerDied { exit: Exit::OutOfMemory, .. } => "error: worker died for memory",
         Cause::WorkerDied { exit: Exit::TimedOut { .. }, .. } => "error: timed out",
         Cause::WorkerDied { .. } => "error: worker died",
+        Cause::NodesCrashed(_) => "error: nodes crashed",
         Cause::NoWorker(_) => "error: no worker",
         Cause::StoreFull(_) => "error: store full",
         Cause::Cancelled => "error: cancelled",

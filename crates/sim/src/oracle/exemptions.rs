@@ -54,11 +54,13 @@ exemptions! {
     ReclaimAwaitsDisk,
     BytesInUse,
     LoansOfSilentDriver,
+    ResultsOfSilentDriver,
 
     // Promise 4: a read fails late, or succeeds.
     ReaderPaused,
     OwnersNodeUnreachable,
     WorkerIsolated,
+    OwnDriverInGracePeriod,
     NodeBehind,
     AnswerInFlight,
 
@@ -80,6 +82,7 @@ exemptions! {
 
     // A value is rebuilt, perhaps needlessly.
     RebuildAfterFault,
+    RebuildAfterEviction,
     RebuildAfterSecondRun,
     RebuildOfSlowDownload,
 
@@ -93,6 +96,8 @@ exemptions! {
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
     TaskAwaitsRefund,
+    TaskHeldBack,
+    NodeIsolatesTask,
     NodeAwaitsInputs,
     NodeSavesUp,
     NodeHasLessThanOneCpu,

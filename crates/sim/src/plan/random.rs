@@ -9,7 +9,7 @@ use fastrand::Rng;
 use tenure_core::{Resources, UNIT};
 
 use super::workload::Workload;
-use super::{Fault, Folder, Manner, NodePlan, Pace, Part, Place, Plan, PlatformKind, Sickness, Slot};
+use super::{Fault, Folder, Harm, Manner, NodePlan, Pace, Part, Place, Plan, PlatformKind, Sickness, Slot};
 
 /// The named resource that some nodes offer and some tasks need.
 pub(super) const LICENCE: &str = "licence";
@@ -70,7 +70,27 @@ impl Plan {
         if rng.u8(..8) == 0 {
             plan.add_sickness(&mut rng, drivers, span);
         }
+        if rng.u8(..6) == 0 {
+            plan.add_silent_drivers(&mut rng, &workload, drivers, span);
+        }
+        if rng.u8(..10) == 0 {
+            plan.add_poison(&mut rng, &workload, span);
+        }
         plan
+    }
+
+    /// Gives the first driver tasks that bring down whichever node runs them.
+    fn add_poison(&mut self, rng: &mut Rng, workload: &Workload, span: Duration) {
+        let program = self.nodes[0].driver.as_mut().expect("the drivers have the first slots");
+        for _ in 0..one_of(rng, &[1, 1, 1, 2, 4]) {
+            let lasts = Duration::from_millis(one_of(rng, &[100, 2_000, 9_000, 20_000]));
+            let harm = match one_of(rng, &[Some(Manner::Plain), Some(Manner::Silent), None]) {
+                Some(manner) => Harm::Crash { manner, restart_after: lasts },
+                None => Harm::Freeze(lasts),
+            };
+            let after = up_to(rng, span);
+            *program = [&[workload.poison(rng, harm, after)], &program[..]].concat().into();
+        }
     }
 
     fn add_sickness(&mut self, rng: &mut Rng, drivers: usize, span: Duration) {
@@ -80,6 +100,27 @@ impl Plan {
             let sickness = one_of(storm.rng, &[Sickness::Crashes, Sickness::Raises, Sickness::NoWorkers]);
             self.faults
                 .push((up_to(storm.rng, span / 2), Fault::Sicken { slot, sickness, span: storm.span() }));
+        }
+    }
+
+    /// Silences a driver once or twice in a row: within its grace period, near the verdict, or for minutes.
+    fn add_silent_drivers(&mut self, rng: &mut Rng, workload: &Workload, drivers: usize, span: Duration) {
+        for program in self.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
+            *program = [&[workload.loan(rng)], &program[..]].concat().into();
+        }
+        let (place, mut at) = (Place::Node(rng.usize(..drivers)), up_to(rng, span));
+        for _ in 0..rng.usize(1..=2) {
+            let millis =
+                one_of(rng, &[(6_000, 15_000), (15_000, 22_000), (22_000, 40_000), (40_000, 110_000)]);
+            let span = Duration::from_millis(rng.u64(millis.0..millis.1));
+            if rng.bool() {
+                self.faults.push((at, Fault::Pause(place, span)));
+            } else {
+                self.faults.push((at, Fault::Cut { from: Some(place), to: None, span }));
+                self.faults.push((at, Fault::Cut { from: None, to: Some(place), span }));
+            }
+            let soon = Duration::from_millis(one_of(rng, &[2, 50, 3_000]));
+            at += span + up_to(rng, soon);
         }
     }
 
