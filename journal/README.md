@@ -43,6 +43,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [filling-the-store](filling-the-store.md) | The cheapest way to write to pages that another process made warm. |
 | [spreading](spreading.md) | A large value flows down a pipelined tree. |
 | [draining-and-slow-nodes](draining-and-slow-nodes.md) | Owners find new homes for a leaving node's copies, run a slow node's work again, and rebuild what is slow to fetch. |
+| [node-health](node-health.md) | One health state for each node, and how to tell a sick node from a job that fails. |
 | [many-drivers](many-drivers.md) | Short tasks keep to the workers that they have, and a backlog queues on a few nodes. |
 | [fleet](fleet.md) | Thousands of nodes and hundreds of drivers, measured and simulated. |
 | [quiet-nodes](quiet-nodes.md) | A node with little to do sleeps between heartbeats, and gets small shared inputs through one neighbour. |

@@ -61,7 +61,8 @@ job's workers now at most double in the time of one start. That gives 379.
 
 The simulator's workers now find that files have changed, in one plan of twelve. That showed no fault in the runtime.
 
-Four causes remain. Each makes a task wait beside a free CPU, and is rare.
+Four causes remained. Each makes a task wait beside a free CPU, and is rare. The first and third have since been
+mended: see [node-health](node-health.md).
 
 | Seed | Cause |
 |---|---|

@@ -117,7 +117,7 @@ impl Placement {
 
     /// The attempts on a suspect or a straggler that should now be made elsewhere. They stay outstanding.
     pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, TaskId)> {
-        let can_move = |template: &Template| self.policy.has_well_node_for(template);
+        let can_move = |template: &Template| self.policy.can_move_from(node, template);
         self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
     }
 

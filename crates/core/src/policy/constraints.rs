@@ -80,7 +80,7 @@ impl Drawbacks {
         let has_failed = || health.has_failed(job) || request.evidence.is_some_and(|it| it.streak(*node) > 0);
         Self {
             is_ruled_out: constraints.rules_out(seat),
-            is_long_silent: seat.is_suspect && !health.has(Reason::Suspected),
+            is_long_silent: seat.is_long_silent(),
             fails_the_job: health.has(Reason::FailsTasks(job)) || health.has(Reason::NoWorkers(job)),
             is_failing: health.has(Reason::Failing(job)),
             is_avoided: avoid.contains(node),

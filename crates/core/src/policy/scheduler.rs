@@ -502,6 +502,13 @@ impl Scheduler {
         self.fleet.idle_cpus_besides(node, enough)
     }
 
+    /// Whether there is a better node for the task than this one. Any that answers is better than one that is long silent.
+    pub fn can_move_from(&self, node: NodeId, template: &Template) -> bool {
+        self.has_well_node_for(template)
+            || (self.fleet.seat(node).is_some_and(Seat::is_long_silent)
+                && self.fleet.can_run(&template.needs, |seat| !seat.is_suspect))
+    }
+
     pub fn has_well_node_for(&self, template: &Template) -> bool {
         self.fleet.can_run(&template.needs, |seat| seat.is_well_for(template.job.id))
     }
@@ -707,7 +714,10 @@ impl Scheduler {
         let is_waiting = || {
             matches!(self.prospect_of(template, task.constraints()), Prospect::Suspect | Prospect::Absentee)
         };
-        if self.absentees.is_pausing() && is_waiting() {
+        // A task with no retries would fail for good on an excluded node.
+        let is_at_risk = template.max_retries == Some(0)
+            && self.fleet.with_findings().any(|seat| seat.health.doubts(Reason::FailsTasks(template.job.id)));
+        if (self.absentees.is_pausing() || is_at_risk) && is_waiting() {
             return None;
         }
         if self.awaits_platform(template, task.constraints()) {

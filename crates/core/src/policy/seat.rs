@@ -191,6 +191,10 @@ impl Seat {
         !self.is_suspect && self.health.state_for(job) == State::Healthy
     }
 
+    pub fn is_long_silent(&self) -> bool {
+        self.is_suspect && !self.health.has(Reason::Suspected)
+    }
+
     pub fn is_slow(&self) -> bool {
         self.health.has(Reason::Slow)
     }

@@ -127,6 +127,14 @@ fn a_restart_of_the_only_healthy_node_fails_no_task() {
 }
 
 #[test]
+fn a_task_with_no_retries_waits_for_the_only_healthy_node_to_restart() {
+    let (first, second) = (many(task([sleep(0.1)], 1, SMALL), 30), many(task([], 0, SMALL), 5));
+    let steps = [vec![sleep(1.0)], first, vec![sleep(6.0)], second, get_all(0..35)].concat();
+    let restart = Fault::CrashNode { slot: 1, manner: Manner::Plain, restart_after: Duration::from_secs(12) };
+    Script::new(2, steps).at(0.5, sicken(2, Sickness::Crashes, 60)).at(6.0, restart).check(nothing_failed);
+}
+
+#[test]
 fn a_bug_that_fails_everywhere_excludes_nobody_and_uses_exactly_its_retries() {
     for (nodes, count) in [(1, 10), (3, 1), (3, 60), (20, 6), (20, 60)] {
         let bugs = many(task([Step::Crash { runs: u32::MAX }], 3, SMALL), count);
