@@ -11,7 +11,7 @@ use std::sync::Arc;
 use super::books::Books;
 use super::entry::{Entry, Stage};
 use super::tasks::Phase;
-use super::{ending, failing, securing};
+use super::{ending, failing, retries, securing};
 use crate::borrows::Gate;
 use crate::context::Services;
 use crate::lanes::Ended;
@@ -43,8 +43,14 @@ pub(super) fn secure(
     }
 }
 
-/// The exception is secured, so the task can fail with it.
+/// The exception is secured, so the task can fail with it, unless it may yet get a retry refunded.
 pub(super) fn commit(books: &mut Books, task: TaskSeq, services: &mut Services) {
+    if !retries::defer_exception(books, task, services) {
+        announce(books, task, services);
+    }
+}
+
+pub(super) fn announce(books: &mut Books, task: TaskSeq, services: &mut Services) {
     let mut failure = books.tasks.run(task).raised.take().expect("it is securing an exception");
     let name = books.results.owner.task(task).exception();
     if let Cause::Raised { exception, .. } = &mut Arc::make_mut(&mut failure).cause {

@@ -52,8 +52,7 @@ pub(super) fn on_setback(
     if symptom.is_some_and(|symptom| retries::on_failed(books, seq, runner, symptom, services)) {
         return None;
     }
-    // An exception that is in the runner's store, or has handles inside, is let go unless the task fails at once.
-    // And a time limit is a promise to end the task on time.
+    // An exception that is a value must be secured first. And a time limit is a promise to end the task on time.
     let can_defer = !matches!(
         outcome,
         Outcome::Raised { exception: Some(_), .. } | Outcome::WorkerDied(Exit::TimedOut { .. })

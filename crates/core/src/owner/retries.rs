@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use super::books::Books;
 use super::tasks::Phase;
-use super::{failing, starting};
+use super::{exceptions, failing, securing, starting};
 use crate::context::Services;
 use crate::policy::Constraints;
 use crate::{Exit, Failure, NodeId, Symptom, TaskSeq, Time};
@@ -34,8 +34,9 @@ pub(super) struct Setbacks {
     latest: Time,
     is_last_try: bool,
     is_under_review: bool,
-    /// The failure that it will end with, unless it gets a refund.
-    deferred: Option<Arc<Failure>>,
+    /// The phase in which it waits for a refund, and the failure that it will otherwise end with. An exception that has
+    /// been secured is in the run itself.
+    deferred: Option<(Phase, Option<Arc<Failure>>)>,
 }
 
 /// Records a failure of the task's current attempt. Returns whether the node was at fault, so that it does not count.
@@ -103,8 +104,20 @@ pub(super) fn defer(
     }
     let run = books.tasks.run(seq);
     run.phase = Phase::Resting;
-    run.setbacks.as_mut().expect("it has failed").deferred = Some(failure);
+    run.setbacks.as_mut().expect("it has failed").deferred = Some((run.phase, Some(failure)));
     None
+}
+
+/// The same, for a task whose exception has just been secured. Returns whether it stays as it is for now.
+pub(super) fn defer_exception(books: &mut Books, seq: TaskSeq, services: &Services) -> bool {
+    let is_deferred =
+        books.tasks.task(seq).template.max_retries.is_some_and(|most| books.tasks.run(seq).failures > most)
+            && may_get_refund(books, seq, services);
+    let run = books.tasks.run(seq);
+    if let Some(setbacks) = run.setbacks.as_mut().filter(|_| is_deferred) {
+        setbacks.deferred = Some((run.phase, None));
+    }
+    is_deferred
 }
 
 pub(super) fn tick(books: &mut Books, services: &mut Services) {
@@ -119,11 +132,15 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
 fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
     let Some(task) = books.tasks.get(seq) else { return false };
     let Some(setbacks) = task.run.as_ref().and_then(|run| run.setbacks.as_ref()) else { return false };
-    if let Some(failure) = setbacks.deferred.clone().filter(|_| task.phase() == Some(Phase::Resting)) {
+    if let Some((_, failure)) = setbacks.deferred.clone().filter(|(phase, _)| task.phase() == Some(*phase)) {
         if refund(books, seq, services) {
+            securing::undo(books, seq, services);
             starting::restart(books, seq);
         } else if !may_get_refund(books, seq, services) {
-            failing::fail(books, seq, failure, services);
+            match failure {
+                Some(failure) => failing::fail(books, seq, failure, services),
+                None => exceptions::announce(books, seq, services),
+            }
         }
         return true;
     }

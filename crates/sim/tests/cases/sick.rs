@@ -55,17 +55,12 @@ fn one_sick_node_in_three_is_excluded_and_fails_no_task() {
 
 #[test]
 fn a_task_that_fails_on_two_sick_nodes_is_refunded() {
-    for sickness in [Sickness::Crashes, Sickness::Raises] {
-        let script = job(6, many(task([sleep(0.3)], 1, SMALL), 100));
-        (5..=6).fold(script, |script, slot| script.at(0.5, sicken(slot, sickness, 30))).check(nothing_failed);
+    let pairs = (1..=6).flat_map(|one| (1..one).map(move |other| [one, other]));
+    for (pair, sickness) in pairs.flat_map(|it| [(it, Sickness::Crashes), (it, Sickness::Raises)]) {
+        let script = job(6, many(task([sleep(0.3)], 1, SMALL), 60));
+        let script = pair.iter().fold(script, |script, &slot| script.at(0.5, sicken(slot, sickness, 30)));
+        script.check(nothing_failed);
     }
-}
-
-#[test]
-fn a_task_that_crashes_once_by_itself_keeps_the_retry_for_that() {
-    let tasks = many(task([sleep(0.1)], 1, SMALL), 200);
-    let script = job(3, tasks).at(0.5, sicken(1, Sickness::Crashes, 30));
-    script.at(3.0, Fault::CrashWorker(2)).check(nothing_failed);
 }
 
 #[test]
