@@ -2,6 +2,7 @@
 
     python bad_night.py                                   # on this machine, a network namespace for each node
     python bad_night.py --nodes 12 --scale 0.3 --largest-mib 16
+    python bad_night.py --work sleep --largest-mib 16     # all 32 nodes, on a small or busy machine
 
 On real machines, start one role on each, with the same TENURE_TOKEN and options, and clocks that agree.
 T is a Unix time, late enough for every node to have joined. Node 0 runs the head too.
@@ -19,6 +20,7 @@ from __future__ import annotations
 import argparse
 import contextlib
 import errno
+import functools
 import json
 import os
 import secrets
@@ -39,6 +41,7 @@ from cluster import MIB, Machine, Tenure, isolate, kill_all, program, wait_until
 from network import Network
 
 TARGET = 1.25
+CORES = len(os.sched_getaffinity(0))
 # When each fault begins, as a share of the healthy night's length.
 SCHEDULE = {
     "sick_node": 0.10,  # from then on, every task there fails
@@ -248,8 +251,14 @@ def main_job(options) -> None:
     import tenure
 
     def remote(function):
-        task = exposed(function, options.sickness)
-        return tenure.remote(name=function.__name__, retry_exceptions=True)(task)
+        decorate = tenure.remote(name=function.__name__, retry_exceptions=True)
+        if function is risk.step and options.work == "sleep":
+            function = functools.partial(risk.step, work=sleep_instead)
+        return decorate(exposed(function, options.sickness))
+
+    def sleep_instead(x, rounds):
+        time.sleep(rounds / risk.ROUNDS_PER_MS / 1000)
+        return risk.skip(x, rounds)
 
     cores = min(options.cores or sys.maxsize, options.nodes * options.cpus)
     scenarios = int(NIGHT_S * options.scale * cores / (CPU_S_PER_SCENARIO_MS * options.task_ms))
@@ -264,7 +273,7 @@ def main_job(options) -> None:
     crash_folder = own_folder() if options.cores else None
     answer = risk.run(SimpleNamespace(remote=remote, get=tenure.get), "tenure", night, crash_folder)
     seconds = time.time() - options.start_at
-    expected, _ = risk.reference(night, min(4, cores), risk.skip)
+    expected, _ = risk.reference(night, min(4, CORES), risk.skip)
     time.sleep(3)  # for the next heartbeat, which has the totals
     members = [member for member in status(options.address) if member["alive"]]
     record(
@@ -377,7 +386,7 @@ def describe(fault: str, seen: list, events, start: float) -> dict:
 def local(options) -> None:
     isolate()
     os.environ.setdefault("TENURE_TOKEN", secrets.token_hex(32))
-    options.cores = len(os.sched_getaffinity(0))
+    options.cores = CORES if options.work == "burn" else options.nodes * options.cpus
     with tempfile.TemporaryDirectory() as scratch:
         options.out = options.out or Path(scratch)
         options.out.mkdir(exist_ok=True)
@@ -391,7 +400,7 @@ def local_night(options) -> None:
     with Network() as network, contextlib.ExitStack() as running:
         hosts = [network.add_host() for _ in range(options.nodes)]
         options.address = f"{hosts[0].address}:7411"
-        options.start_at = time.time() + 15 + 2 * options.nodes * options.cpus / options.cores
+        options.start_at = time.time() + 15 + 2 * options.nodes * options.cpus / CORES
         for index, host in enumerate(hosts):
             role = subprocess.Popen([*host.prefix, *role_command(options, "node", index=index)])
             running.enter_context(role)
@@ -426,6 +435,7 @@ def main() -> None:
     add("--task-ms", type=float, default=50.0, help="mean CPU work of a step")
     add("--largest-mib", type=int, default=200)
     add("--seed", type=int, default=1)
+    add("--work", choices=["burn", "sleep"], default="burn", help="if steps sleep, nodes need no cores")
     add("--sickness", choices=["stale-mount", "sigill"], default="stale-mount")
     add("--out", type=Path, help="a new folder for the ledgers and logs")
     add("--address", help="the head's host and port")
