@@ -18,6 +18,7 @@
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
+//! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
@@ -39,6 +40,7 @@ mod holders;
 mod lineage;
 mod packs;
 mod parking;
+mod poison;
 mod results;
 mod retries;
 mod securing;
