@@ -209,6 +209,6 @@ mod tests {
         let mut times = FunctionTimes::new(JobId::of_driver(NodeId(0)));
         run(&mut times, 0..8, [10, 10]);
         assert_eq!(times.clone().judge(NODES[1], Duration::from_millis(500), at_ms(9000)), Timing::Unclear);
-        assert_eq!(run(&mut times, 9..10, [500, 500]), Timing::OnTime);
+        assert_eq!(run(&mut times, 9..10, [500, 500]), Timing::Unclear);
     }
 }

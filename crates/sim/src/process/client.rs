@@ -131,7 +131,7 @@ impl Client {
         if self.defined.insert(id) {
             let template = Template {
                 id,
-                function: FunctionId(FxBuildHasher.hash_one((&task.needs, self.job.id))),
+                function: FunctionId(id.0 as u64),
                 job: self.job.clone(),
                 name: "task".into(),
                 code: Blob::default(),
