@@ -231,9 +231,10 @@ def driver(options) -> None:
         jobs.append(Machine("other", role_command(options, "other-job"), folder / "other-job"))
 
     in_background(send_datagrams, host, int(port))
+    in_background(record_progress, options.address)
     when_due(options, "stalled_driver", stall)
     when_due(options, "poison_task", start_other_job)
-    limit_s = options.healthy_s and options.start_at + 3 * options.healthy_s + 120 - time.time()
+    limit_s = options.healthy_s and options.start_at + 2 * options.healthy_s + 90 - time.time()
     try:
         with contextlib.suppress(psutil.TimeoutExpired):
             jobs[0].process.wait(limit_s)
@@ -295,7 +296,17 @@ def other_job(options) -> None:
 
 def status(address: str) -> list[dict]:
     command = [program("tenure"), "status", f"--address={address}", "--json"]
-    return json.loads(subprocess.check_output(command, timeout=60))["nodes"]
+    return json.loads(subprocess.check_output(command, stderr=subprocess.DEVNULL, timeout=60))["nodes"]
+
+
+def record_progress(address: str) -> None:
+    """No figure rests on this. It shows afterwards when a night was slow."""
+    while True:
+        time.sleep(2)
+        with contextlib.suppress(subprocess.SubprocessError):
+            members = [member for member in status(address) if member["alive"]]
+            fields = "cpus", "cpus_in_use", "tasks_finished_total", "tasks_rebuilt_total"
+            record("progress", **{field: sum(member[field] for member in members) for field in fields})
 
 
 def count_nodes(address: str) -> int:
