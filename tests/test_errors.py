@@ -23,6 +23,7 @@ BASES = {
     "ObjectFreedError": [exceptions.ObjectLostError],
     "NondeterministicTaskError": [exceptions.ObjectLostError],
     "WorkerCrashedError": [],
+    "NodeCrashedError": [WorkerCrashedError],
     "WorkerStartError": [WorkerCrashedError],
     "OutOfMemoryError": [],
     "ObjectStoreFullError": [],

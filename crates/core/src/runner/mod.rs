@@ -217,6 +217,7 @@ impl Runner {
         }
         self.slots.queue.prune(now);
         self.slots.report_withheld();
+        self.slots.report_unanswered();
         self.slots.demand.refresh();
         self.slots.recent.age();
         self.pool.surplus(now)
@@ -268,6 +269,7 @@ impl Runner {
     pub fn needs_ticks(&self) -> bool {
         self.dispatch.needs_ticks(&self.slots, &self.pool)
             || self.is_isolating()
+            || !self.slots.prepared.is_empty()
             || self.slots.demand.has_invitations()
             || self.slots.demand.has_shortages()
             || !self.slots.shelved.is_empty()

@@ -31,6 +31,8 @@ pub(super) struct Slots {
     pub isolation: Isolation,
     /// How many outcomes wait for this node to be listed.
     pub withheld: usize,
+    /// The supervised attempts that have asked for leave to begin since the last tick.
+    pub prepared: Vec<SlotId>,
     arrivals: u64,
     pub recent: Recent,
     pub unsettled: Unsettled,
@@ -40,12 +42,13 @@ pub(super) struct Slots {
 
 impl Slots {
     pub fn new(cpus: u64) -> Self {
-        let (all, queue, recent, unsettled, shelved, isolation) = Default::default();
+        let (all, queue, recent, unsettled, shelved, isolation, prepared) = Default::default();
         Self {
             all,
             queue,
             demand: Demand::new(cpus),
             isolation,
+            prepared,
             withheld: 0,
             arrivals: 0,
             recent,
@@ -210,6 +213,15 @@ impl Slots {
         }
     }
 
+    /// An attempt whose submitter is slow to let it begin must not make the node seem busy to others.
+    pub fn report_unanswered(&mut self) {
+        for id in std::mem::take(&mut self.prepared) {
+            if self.get(id).is_some_and(|slot| slot.stage == Stage::AwaitingLeave) {
+                self.set_activity(id, Activity::Blocked);
+            }
+        }
+    }
+
     /// Oldest first, so that leaders come before their followers.
     pub fn find(&self, mut is_wanted: impl FnMut(SlotId, &Slot) -> bool) -> Vec<SlotId> {
         let mut found: Vec<_> =
@@ -243,7 +255,10 @@ impl Slots {
         if let Some(supervision) = slot.attempt.supervision {
             slot.stage = Stage::AwaitingLeave;
             match supervision {
-                Supervision::Confirmed => services.cx.send(id.submitter, Message::Prepared(id.attempt)),
+                Supervision::Confirmed => {
+                    self.prepared.push(id);
+                    services.cx.send(id.submitter, Message::Prepared(id.attempt));
+                }
                 Supervision::Isolated(terms) => self.isolation.request(id, terms, services.cx.now),
             }
             return self.set_activity(id, Activity::Active);
