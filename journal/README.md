@@ -16,6 +16,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
 | [protocol-violations](protocol-violations.md) | Check each message as it enters the core, fence the sender, and pin every message's bytes. |
 | [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
+| [unreachable-drivers](unreachable-drivers.md) | Have the cluster call the driver back, rather than make every connection reversible. |
+| [poison-tasks](poison-tasks.md) | Tell a task that brings nodes down from its neighbours and from churn, in four nodes. |
 | [dials](dials.md) | Keep lateness from adding load: when to dial, dial again, relay and close. |
 
 | Memory | |

@@ -96,6 +96,7 @@ exemptions! {
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
     TaskAwaitsRefund,
+    TaskAwaitsIsolation,
     TaskHeldBack,
     NodeIsolatesTask,
     NodeAwaitsInputs,

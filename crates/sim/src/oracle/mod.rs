@@ -26,7 +26,7 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
     AttemptId, Blob, Cancellation, Cause, Checksum, Cover, Digest, Ending, Got, JobId, Message, NodeId,
-    Outcome, OwnerId, Request, RequestId, ResultId, TaskId, Time,
+    Outcome, OwnerId, Request, RequestId, ResultId, Supervision, TaskId, Time,
 };
 
 pub use self::exemptions::{Exemption, Exemptions};
@@ -91,6 +91,8 @@ struct Fate {
     timeouts: u32,
     /// How many times it, or a task that descends from it, has brought a node down.
     nodes_downed: u32,
+    /// Whether the last attempt that was sent to another node is to be isolated.
+    is_isolated: bool,
     found_no_room: bool,
     /// How many of its runs were void because files changed.
     file_changes: u32,
@@ -243,6 +245,8 @@ impl Oracle {
         for message in messages {
             if let Message::Run(attempt) = message {
                 self.call_of(attempt.task).expect("it was submitted").runners.borrow_mut().push(to);
+                let is_isolated = matches!(attempt.supervision, Some(Supervision::Isolated(_)));
+                self.update(attempt.task, |fate| fate.is_isolated = is_isolated);
             }
         }
     }

@@ -244,6 +244,10 @@ impl Oracle {
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
             (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
+            (
+                Exemption::TaskAwaitsIsolation,
+                call.fate.get().is_isolated && self.waits.isolated_at.get(&runners[0]) > Some(&since),
+            ),
             (Exemption::TaskHeldBack, self.may_be_held_back(call, machines, env)),
             (Exemption::TaskAwaitsRefund, self.may_await_refund(call, env)),
         ])
