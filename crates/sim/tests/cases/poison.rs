@@ -94,7 +94,7 @@ fn another_jobs_tasks_finish() {
 fn one_that_a_task_submits_fails_or_takes_that_task_with_it() {
     for harm in HARMS {
         let parent = Task::new([submit(poison(0.0, harm), &[], &[]), get(0)], vec![value(SMALL, &[])]);
-        Script::new(16, run_all([parent])).check(|report| failed_after(report, 4..=7));
+        Script::new(16, run_all([parent])).check(|report| failed_after(report, 4..=4));
     }
 }
 
