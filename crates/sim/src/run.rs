@@ -149,6 +149,7 @@ fn has_room_for_every_task(world: &World) -> bool {
 }
 
 fn heal(world: &mut World) {
+    world.is_healed = true;
     let pace = world.env.pace;
     world.env.pace = Pace {
         failed_spawns: 0.0,

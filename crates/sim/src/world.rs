@@ -29,6 +29,8 @@ pub struct World<'plan> {
     pub head: HeadServer,
     pub network: Network,
     pub transfers: Transfers,
+    /// The plan's faults are over. Poison tasks may still bring nodes down.
+    pub is_healed: bool,
     armed: Vec<Fault>,
     effects: Vec<Effect>,
 }
@@ -63,6 +65,7 @@ impl<'plan> World<'plan> {
             head: HeadServer::default(),
             network: Network::default(),
             transfers: Transfers::default(),
+            is_healed: false,
             armed: Vec::new(),
             effects: Vec::new(),
         }
@@ -211,6 +214,9 @@ impl<'plan> World<'plan> {
     fn start_node(&mut self, slot: Slot) {
         let plan = &self.plan.nodes[slot];
         let machine = self.machines.start(slot, plan, &mut self.env);
+        if self.is_healed {
+            machine.disk.capacity = u64::MAX;
+        }
         self.oracle.history.store_bytes.insert(machine.id, plan.store_bytes);
         self.oracle.history.plans.insert(machine.id, plan.clone());
         if plan.driver.is_some() {

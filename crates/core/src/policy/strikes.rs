@@ -92,7 +92,11 @@ impl Strikes {
                 self.0.iter().for_each(|strike| outages.explain(strike.outage));
                 return Some(Ruling::Fail(nodes));
             }
-            let may_become_decisive = now - last < LONGEST_HOLD && is_decisive(last + LONGEST_HOLD);
+            // A calm that follows a storm says little, so a slow task that was struck in one gets another attempt.
+            let is_sudden = self.0[1..].iter().all(|strike| strike.length() < SUDDEN);
+            let may_become_decisive = (other_outages == 0.0 || is_sudden)
+                && now - last < LONGEST_HOLD
+                && is_decisive(last + LONGEST_HOLD);
             if now - last < self.shortest_hold() || may_become_decisive {
                 return Some(Ruling::HoldBack);
             }

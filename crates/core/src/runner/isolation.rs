@@ -23,6 +23,8 @@ pub(super) struct Isolation {
     current: Option<Isolated>,
     /// With when each came.
     waiting: VecDeque<(SlotId, IsolationTerms, Time)>,
+    /// After an isolation that could not begin, other tasks get as long to run. They may be what has to end first.
+    open_until: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +64,10 @@ impl Isolation {
         self.current.is_some()
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.current.is_none() && self.waiting.is_empty()
+    }
+
     /// Whether a queued attempt may start while the isolation is on.
     pub fn admits(&self, id: SlotId, slots: &Slots, pool: &Pool, services: &Services) -> bool {
         let Some(Isolated { id: isolated, step: Step::Running { since }, .. }) = self.current else {
@@ -75,31 +81,45 @@ impl Isolation {
 
 /// Takes the steps that are due.
 pub(super) fn advance(slots: &mut Slots, pool: &mut Pool, services: &mut Services) {
-    let now = services.cx.now;
-    if let Some(mut current) = slots.isolation.current {
-        if slots.get(current.id).is_none() {
-            let has_run = matches!(current.step, Step::Running { .. });
-            current.deadline = current.deadline.min(if has_run { now + PATIENCE } else { now });
-        }
-        slots.isolation.current = Some(current).filter(|it| now < it.deadline);
-        if !slots.isolation.is_on() {
-            hand_back_if_unbegun(current.id, slots, services);
-        }
-    }
-    while let Some(&(id, terms, since)) = slots.isolation.waiting.front() {
-        if slots.isolation.is_on() && now - since < PATIENCE {
-            break;
-        }
-        slots.isolation.waiting.pop_front();
-        if slots.isolation.is_on() {
-            hand_back_if_unbegun(id, slots, services);
-        } else if slots.get(id).is_some() {
-            let deadline = now + terms.settles_after() + PATIENCE;
-            slots.isolation.current = Some(Isolated { id, terms, step: Step::Clearing, deadline });
-        }
-    }
+    expire(slots, services);
+    take_next(slots, services);
     clear_node(slots, pool, services);
     report(slots, pool, services);
+}
+
+fn expire(slots: &mut Slots, services: &mut Services) {
+    let (Some(mut current), now) = (slots.isolation.current.take(), services.cx.now) else { return };
+    let Isolated { id, terms, step, deadline } = current;
+    let stage = slots.get(id).map(|slot| &slot.stage);
+    if stage.is_none() {
+        let has_run = matches!(step, Step::Running { .. });
+        current.deadline = deadline.min(if has_run { now + PATIENCE } else { now });
+    }
+    if now < current.deadline {
+        slots.isolation.current = Some(current);
+    } else if stage == Some(&Stage::AwaitingLeave) {
+        slots.isolation.open_until = now + terms.settles_after() + PATIENCE;
+        slots.end(id, Outcome::HandedBack, services);
+    }
+}
+
+fn take_next(slots: &mut Slots, services: &mut Services) {
+    let now = services.cx.now;
+    while let Some(&(id, terms, since)) = slots.isolation.waiting.front() {
+        let is_its_turn = !slots.isolation.is_on() && now >= slots.isolation.open_until;
+        if !is_its_turn && now - since < PATIENCE {
+            return;
+        }
+        slots.isolation.waiting.pop_front();
+        match slots.get(id).map(|slot| &slot.stage) {
+            Some(Stage::AwaitingLeave) if is_its_turn => {
+                let deadline = now + terms.settles_after() + PATIENCE;
+                slots.isolation.current = Some(Isolated { id, terms, step: Step::Clearing, deadline });
+            }
+            Some(Stage::AwaitingLeave) => slots.end(id, Outcome::HandedBack, services),
+            _ => {}
+        }
+    }
 }
 
 /// Other nodes are told that every CPU is taken, so that they recall their work. This node is told only if it has work
@@ -134,11 +154,5 @@ fn clear_node(slots: &mut Slots, pool: &mut Pool, services: &mut Services) {
         slots.isolation.current =
             Some(Isolated { step: Step::Prepared, deadline: cx.now + PATIENCE, ..current });
         cx.send(id.submitter, Message::Prepared(id.attempt));
-    }
-}
-
-fn hand_back_if_unbegun(id: SlotId, slots: &mut Slots, services: &mut Services) {
-    if slots.get(id).is_some_and(|slot| slot.stage == Stage::AwaitingLeave) {
-        slots.end(id, Outcome::HandedBack, services);
     }
 }

@@ -268,7 +268,7 @@ impl Runner {
 
     pub fn needs_ticks(&self) -> bool {
         self.dispatch.needs_ticks(&self.slots, &self.pool)
-            || self.is_isolating()
+            || !self.slots.isolation.is_idle()
             || !self.slots.prepared.is_empty()
             || self.slots.demand.has_invitations()
             || self.slots.demand.has_shortages()
