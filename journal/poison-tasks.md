@@ -1,0 +1,65 @@
+# Poison tasks
+
+## The problem
+
+A lost node uses up no retries. So a task that kills its machine went on to the next, and took all 16 nodes of a cluster in
+half a second. It had to fail after four nodes, and no other task ever: neither its neighbours, nor a long task on machines that
+keep dying for their own reasons.
+
+A limit on lost nodes cannot do that. Its owner knows only that an attempt was *sent* to a node that then died. So were hundreds of others in
+a deep window or a chain, and their retries tend to go to the same next node. A retry that is sent to a node which is already dead
+looks the same too. These alternatives were reasoned about, and not built:
+
+| Alternative | Why not |
+|---|---|
+| The runner reports each start | Every task pays, and the report races with the crash. |
+| The owner keeps its own suspects apart | Another job's poison, or a fresh one of the same job, still lands beside the suspect. |
+| Every task with two lost nodes runs alone | Under churn most long tasks have two, and the cluster would run one task a node. |
+| After a few, fail the function's other calls unrun | It bounds the damage of hundreds, but fails innocent calls. |
+
+## The design
+
+Four nodes allow three experiments after the first loss, and each answers one doubt (`policy/strikes.rs`).
+
+1. **Had it begun?** A retry waits for its owner's leave, which costs one round trip, and only after a node has failed.
+2. **Was it a neighbour?** The runner isolates the next attempt (`runner/isolation.rs`). That is done on the runner, so it
+   holds across jobs. It lasts a little longer than the task's earlier nodes survived, so a long innocent task soon has company again.
+3. **Do nodes fail without it?** The task is held back, and then isolated once more.
+
+Suspicion counts as a loss until the node speaks again, so a task that freezes machines is not started on a new one every
+1.2 s. It fails only when every loss is confirmed. Four frozen nodes of five leave the head in a minority, where it gives no verdicts, so
+8 s of silence with no head to vouch confirms one too.
+
+Whether bad luck is a fair explanation is one formula. If the task had a share *s* of all nodes' running time since its first
+loss, *k* later outages hit it and *m* missed it, then the chance is at most C(*k* + *m*, *k*) *s*^*k*. No rate is configured, and a long task
+has a large *s*. It fails below 2 in 10,000, which lets a slow task fail at its fourth node on a small cluster. That limit is divided
+by the cube of one plus the other recent outages, since each gives more tasks the chance to be unlucky. Outages under isolated attempts are left out of
+*m*, or a hundred poison tasks would be each other's excuse.
+
+## What we got wrong
+
+- **We first held the task back after its last loss, not before.** In one of 4,000 simulator seeds, a cluster's only node crashed four
+  times in 4.3 s and then never again, and an innocent task failed. A burst now has to pause for the hold, and resume after it.
+- **Waiting for calm is weak evidence after a storm.** In one of 25,000 seeds, four crashes in 16 s all hit one task, and 30 s of
+  calm then made that look decisive. If other nodes have failed too, a slow task now gets another attempt instead.
+- **A node that could not be cleared was closed again at once**, for the next suspect. The task that it was waiting for needed a
+  child to run there, so nothing ever did. The node now stays open for as long as it was closed.
+- **A worker's retries were kept off its own node outright**, to protect the count that it holds. Tasks then waited beside an idle CPU.
+  It is now only a preference for another free CPU.
+
+## Measured
+
+In the simulator (`cases/poison.rs`), twelve timings each unless stated.
+
+| Case | Nodes brought down |
+|---|---|
+| A crash, a loss of power or a freeze, on 4, 8 or 16 nodes | 4 |
+| The same after 2 or 15 s of work, on 16 nodes | 4 |
+| On 1, 2 or 3 nodes that restart | 4 |
+| Among 600 short tasks or 30 long ones, in a chain, beside another job, submitted by a task, or as a rebuild | 4 |
+| With another fault every 2 s, on 8 nodes | 4 |
+| Three poison tasks among 200 | 12 |
+| A hundred among 200, on 8 nodes that restart (one timing) | 365 |
+
+No innocent task failed in 3,000 runs of long tasks under constant crashes, pauses and cuts, on 4, 8 and 16 nodes. The rate
+cannot be zero: four crashes in a row under one task, with none elsewhere, are all that a poison task shows either.
