@@ -12,6 +12,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
 | [giving-up](giving-up.md) | With no head a worker's read fails in time too, and what it makes of that waits for the verdict. |
 | [verdicts](verdicts.md) | What a head needs before it declares a member dead, and what members do meanwhile. |
+| [silent-drivers](silent-drivers.md) | Put off the verdict on a driver, tell other jobs on time, and keep its results on disk afterwards. |
 | [roster-updates](roster-updates.md) | Why a fleet that was declared dead could not rejoin, and roster versions with flow control. |
 | [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
 | [protocol-violations](protocol-violations.md) | Check each message as it enters the core, fence the sender, and pin every message's bytes. |

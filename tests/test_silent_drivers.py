@@ -1,11 +1,13 @@
-"""A driver that is stopped in the middle of its job. `test_outages.py` has one that is cut off."""
+"""A driver that is stopped in the middle of its job, or dies in silence. `test_outages.py` has one that is cut off."""
 
+import os
 import pickle
 import signal
 import time
 
 import psutil
 import pytest
+from harness import sandbox
 
 import tenure
 from support import MIB, OWNER_LOST_LIMIT_S, RECLAIM_LIMIT_S
@@ -157,6 +159,17 @@ def test_other_jobs_are_told_in_time_and_can_read_once_the_driver_is_back(cluste
     eventually(lambda: is_readable(curve), "the driver to answer")
     assert get(read.remote([curve])) == digest(noise(200))
     assert "returned handle: True" in finish_job(driver, trace)
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize(
+    "scenario", ["its_borrowers_are_told", "its_results_leave_memory", "what_it_borrowed_is_freed"]
+)
+def test_the_limits_hold_when_a_drivers_machine_loses_power(scenario):
+    os.environ["ACCEPTANCE_ISOLATED"] = "1"  # the sandbox has a network of its own
+    passed, detail = sandbox.run(f"support.power_cuts:{scenario}", [], "tenure", seconds=100)
+    assert passed, detail
+    print(detail)
 
 
 def is_readable(handle) -> bool:

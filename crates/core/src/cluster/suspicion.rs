@@ -377,6 +377,19 @@ mod tests {
     }
 
     #[test]
+    fn answers_that_lay_unread_are_no_sign_of_an_overloaded_fleet() {
+        for (arrears, is_overloaded) in [(Duration::ZERO, true), (LONG_ARREARS, false)] {
+            let (mut suspicion, start) = (Suspicion::default(), Time::default());
+            let (peers, later) = ((0..8).map(NodeId), start + 2 * FRESH);
+            peers.clone().for_each(|node| _ = suspicion.suspect(node, start));
+            suspicion.note_arrears(arrears, later);
+            peers.for_each(|node| _ = suspicion.on_pong(node, later));
+            suspicion.tick(TICK, later);
+            assert_eq!(suspicion.is_fleet_overloaded(later), is_overloaded);
+        }
+    }
+
+    #[test]
     fn nobody_is_suspected_while_messages_lie_unread() {
         let caught_up = Duration::from_secs(60);
         assert!(patience(TICK, caught_up) >= caught_up + SUSPECT_AFTER);
