@@ -1,0 +1,59 @@
+# A driver that goes silent
+
+## The problem
+
+The head gave its verdict on a driver after 6 s, as on any node. Every node then killed the job's workers and freed its
+results. So a stall of 7 s cost all the work so far, and lost for good the handles that tasks had returned. Promise 4 needs other jobs
+to be told within 10 s, and promise 3 needs the memory back within 30 s. Nothing needs the job itself to end at 6 s.
+
+## The options
+
+Only the last was built. The others were ruled out by reading the protocol, not by measurement.
+
+| Option | Why not |
+|---|---|
+| Give the verdict at 6 s, and shield the job from it | A verdict ends every link of that incarnation. The outcomes of tasks that finish during the stall would be lost with them, and each part of a node would need a rule for "dead, but not to this job". |
+| Give the verdict at 19 s, and let readers presume the loss at 8 s, as they do with no head | A presumption is a guess, so nothing that lasts follows from it. Another job's task that needs the value would wait for the verdict, and so would the outcome of one that caught the error. The acceptance suite requires both to fail within 10 s. |
+| Give the verdict at 10 minutes, and move results to disk as with no head | It needs no adoption. But what a dead driver had borrowed would stay held, it would count as a member, and a draining node would wait for it, all for 10 minutes. |
+| **Report the silence at 6 s, and give the verdict at 19 s** | Chosen. |
+
+## How it works
+
+**The report** is a list in the answer to each heartbeat. It needs no place in the roster, because it frees nothing and nodes need not
+agree on it. The contract already lets a borrower be told of a driver's loss and later read the handle. A worker that is reported lost must be
+made dead, so a driver with CPUs has no grace period. On a cluster, none has any.
+
+**19 s** is what promise 3 allows. A dead holder's slack of 10 s and the 3 s before a retained value moves to disk would have left 17 s and
+no margin. A driver's loans are retained for an hour anyway, and a late holder is listed on the strength of that, so its slack is 4 s.
+
+**After the verdict** its primary copies become orphans. The driver goes on listing them and claims them when it rejoins. Having nodes
+report their copies instead would leave a moment in which the driver knows of none, and it would start rebuilds in that moment.
+
+**A driver that is cut off** is awake, unlike one that is stopped. It suspected every node, and queued a rebuild for each result that it was
+waiting for. So a driver that hears nobody now suspects nobody.
+
+## What we got wrong
+
+- A real cut of 60 s still rebuilt finished steps, when the simulator showed none. As the cut heals, nodes refuse the dead incarnation's links
+  before the head has told it of its verdict, and it took each refusal for a death. The simulator does not model those refusals.
+- The driver's pings during a cut were answered late, which made the fleet look overloaded, and a dead node then went unsuspected.
+  The same happened to any node that had been behind with its messages. An answer now counts as late only if its receiver was listening.
+- A reader that waited for a copy on a suspect was never woken, because rejoining used to lose that copy and now keeps it.
+- Unclaimed orphans stayed for the full 10 minutes if the node had forgotten the verdict before the driver came back.
+
+## Figures
+
+On real processes, in network namespaces on one busy machine, with the driver's machine losing power (`tests/support/power_cuts.py`):
+
+| What | After | Limit |
+|---|---|---|
+| Seven kinds of reader get `OwnerLostError` | 5.7 to 5.8 s | 10 s |
+| Its 288 MiB of results have left shared memory | 19.5 s | 30 s |
+| The 288 MiB that it had borrowed are freed | 23.4 s | 30 s |
+
+## What is still lost
+
+Past the grace period, tasks that were in flight run again even if they finished during the silence. Their outcomes were in the links of the dead
+incarnation. Saving them would make every runner keep each outcome until it is acknowledged, which every task would pay for.
+
+A driver that is cut off gives up on a worker's handle after 8 s. It cannot tell that worker from a dead one, and promise 4 comes first.
