@@ -126,6 +126,7 @@ impl Notices {
                  store. A node that has left may only be restarting, so the task waits for that, for up to {} s.",
                 EXPECTED_BACK_FOR.as_secs()
             ),
+            Warning::Unreachable(why) => format!("{why}. Until then, tasks that need those values wait."),
             Warning::Excluded(exclusion) if !self.excluded.insert(exclusion.node) => return String::new(),
             Warning::Excluded(exclusion) => format!(
                 "node {} is excluded from this job: {}. Those failures use up no retries, and the node will be tried \

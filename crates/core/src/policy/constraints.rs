@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::health::Reason;
 use super::platforms::PlatformId;
 use super::seat::{Request, Seat};
-use crate::NodeId;
+use crate::{ClaimId, NodeId};
 
 /// Nearly every task has none. Tasks with different constraints wait in different queues.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -21,11 +21,26 @@ pub(crate) struct Constraints {
     pub platform: Option<PlatformId>,
     /// The other kinds on which it has given a different value.
     pub ruled_out: BTreeSet<PlatformId>,
+    pub apart: Option<Apart>,
+}
+
+/// What a task that may bring its node down should keep away from, if it can do so without waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Apart {
+    /// The worker that owns it. Its strikes would be lost with that, and the next owner would start from none.
+    FromOwner,
+    /// All other work too, which its isolation would hold up.
+    FromAll,
 }
 
 impl Constraints {
-    pub const NONE: &Self =
-        &Self { store_bytes: 0, avoid: BTreeSet::new(), platform: None, ruled_out: BTreeSet::new() };
+    pub const NONE: &Self = &Self {
+        store_bytes: 0,
+        avoid: BTreeSet::new(),
+        platform: None,
+        ruled_out: BTreeSet::new(),
+        apart: None,
+    };
 
     pub(super) fn rules_out(&self, seat: &Seat) -> bool {
         seat.platform.is_some_and(|kind| self.ruled_out.contains(&kind))
@@ -46,6 +61,17 @@ pub(super) struct Drawbacks {
     pub is_hard_to_reach: bool,
     /// Most values are the same on any platform, so a suspect is not waited for until others have been tried.
     is_unlike: bool,
+    is_not_apart: bool,
+}
+
+impl Apart {
+    fn is_met_by(self, seat: &Seat, claim: &ClaimId) -> bool {
+        let is_free = match self {
+            Self::FromOwner => seat.claims.contains(claim) && seat.fill() == 0,
+            Self::FromAll => !seat.has_lanes() && seat.load.others == 0,
+        };
+        is_free && seat.is_well_for(claim.job) && !seat.is_this_node()
+    }
 }
 
 impl Drawbacks {
@@ -63,6 +89,7 @@ impl Drawbacks {
             is_hard_to_reach: health.has(Reason::HardToReach),
             is_unlike: constraints.platform.is_some()
                 && (seat.platform != constraints.platform || seat.is_suspect),
+            is_not_apart: constraints.apart.is_some_and(|apart| !apart.is_met_by(seat, request.claim)),
         }
     }
 

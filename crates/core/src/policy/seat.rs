@@ -121,6 +121,10 @@ impl Seat {
         }
     }
 
+    pub fn is_this_node(&self) -> bool {
+        self.preference == 0
+    }
+
     pub fn has_lanes(&self) -> bool {
         self.mine.cpu > 0
     }

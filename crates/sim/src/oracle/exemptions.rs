@@ -96,6 +96,8 @@ exemptions! {
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
     TaskAwaitsRefund,
+    TaskHeldBack,
+    NodeIsolatesTask,
     NodeAwaitsInputs,
     NodeSavesUp,
     NodeHasLessThanOneCpu,

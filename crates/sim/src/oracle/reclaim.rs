@@ -225,6 +225,11 @@ impl Oracle {
             self.active_at = env.now();
             return Ok(());
         }
+        if let Some(call) = pending.iter().find(|call| self.may_be_held_back(call, machines, env)) {
+            env.exemptions.grant(Exemption::TaskHeldBack, call.id);
+            self.active_at = env.now();
+            return Ok(());
+        }
         env.coverage.count("audit: of reclaimed memory");
         let since = env.ago(RECLAIM_LIMIT);
         let live =

@@ -17,6 +17,7 @@ mod laggards;
 mod memory;
 mod packs;
 mod platforms;
+mod poison;
 mod quiet;
 mod script;
 mod seeds;
