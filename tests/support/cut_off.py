@@ -37,7 +37,9 @@ def play(outage_s: float) -> str:
     assert driver.call(read_job) == expected()
     before, after = trace.count("step before the cut"), trace.count("step")
     assert before == CHAINS * DEPTH // 2, "finished steps were run again"
-    assert (after > before) if outage_s > RECLAIM_LIMIT_S else (after == before), f"{after} runs of {before} steps"
+    assert (after > before) if outage_s > RECLAIM_LIMIT_S else (after == before), (
+        f"{after} runs of {before} steps"
+    )
     return f"{before + after} runs of {CHAINS * DEPTH} steps"
 
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::timing::{HEARTBEAT, TICK};
+use crate::timing::{HEARTBEAT, PING_AFTER, TICK};
 
 /// The head's answer to a heartbeat is overdue, so other members are pinged.
 const PING_OTHERS_AFTER: Duration = Duration::from_millis(700);
@@ -28,7 +28,8 @@ pub(super) struct Isolation {
     silence: Duration,
     reviewed: Time,
     until: Time,
-    next_ping: Time,
+    /// When it last chose a member to ping.
+    tested: Option<Time>,
 }
 
 impl Isolation {
@@ -54,10 +55,16 @@ impl Isolation {
 
     /// Whether to ping one more member now. The pings back off, so a long cut does not dial the whole fleet.
     pub fn take_ping(&mut self, now: Time) -> bool {
-        let is_due = self.silence >= PING_OTHERS_AFTER && now >= self.next_ping;
+        let is_due = self.silence >= PING_OTHERS_AFTER
+            && self.tested.is_none_or(|last| now - last >= self.silence / 8);
         if is_due {
-            self.next_ping = now + self.silence / 8;
+            self.tested = Some(now);
         }
         is_due
+    }
+
+    /// Whether a ping that was sent then may have been held up by this driver's own pause or cut.
+    pub fn explains_delay(&self, sent: Time, now: Time) -> bool {
+        self.is_isolated(now) || self.tested.is_some_and(|tested| sent <= tested + 2 * PING_AFTER)
     }
 }

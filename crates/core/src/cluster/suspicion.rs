@@ -108,15 +108,16 @@ impl Suspicion {
 
     /// Returns whether the answer was so late that the node is to be pinged again.
     pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
-        // An answer that this node was not there to read says nothing about the fleet.
-        let is_own_fault = self.is_isolated(now) || self.arrears.is_behind(now);
         let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
         else {
             return false;
         };
         let is_stale = now - *at > FRESH;
         if is_stale {
-            if !is_own_fault {
+            // An answer that this node was not there to hear says nothing about the fleet.
+            let was_away =
+                self.isolation.as_ref().is_some_and(|isolation| isolation.explains_delay(*at, now));
+            if !was_away && !self.arrears.is_behind(now) {
                 self.overload.on_late_answer(node, now);
             }
             *unproven_since = std::mem::replace(at, now).max(*unproven_since);

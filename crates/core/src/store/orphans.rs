@@ -4,14 +4,14 @@
 //! within promise 3's limit, whether or not it has reached the disk, and it is dropped when anything else needs the
 //! disk. A driver that returns claims the copies that it still lists, and is told which of them are gone.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::copies::{Copy, Kind};
 use super::shelf::Shelf;
 use crate::context::Context;
 use crate::timing::{ORPHANS_KEPT_FOR, ORPHANS_LEAVE_MEMORY_WITHIN};
-use crate::{CopyId, Message, NodeId, OwnerId, ProcessId, Time};
+use crate::{CopyId, Map, Message, NodeId, OwnerId, ProcessId, Time};
 
 /// A driver sends its claims as it rejoins. What is unclaimed after this long, it has no use for.
 const CLAIMS_ARRIVE_WITHIN: Duration = Duration::from_secs(20);
@@ -22,7 +22,7 @@ const SPILL_WINDOW_BYTES: u64 = 64 << 20;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Orphans {
     /// When each driver's orphans are dropped.
-    expiries: BTreeMap<NodeId, Time>,
+    expiries: Map<NodeId, Time>,
     /// Those that have yet to be written to disk, each with the time by which it must have left shared memory.
     unspilled: VecDeque<(Time, CopyId)>,
 }
@@ -51,7 +51,7 @@ impl Orphans {
         if std::mem::take(&mut shelf.is_disk_wanted) {
             self.drop_all(shelf);
         }
-        for (driver, _) in self.expiries.extract_if(.., |_, expiry| *expiry <= cx.now) {
+        for (driver, _) in self.expiries.extract_if(|_, expiry| *expiry <= cx.now) {
             drop_orphans_of(driver, shelf);
         }
         while let Some(&(deadline, id)) = self.unspilled.front() {

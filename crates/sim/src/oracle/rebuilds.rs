@@ -30,7 +30,7 @@ impl Oracle {
         }
         let mut has_run = self.calls.iter().filter(|call| call.id.owner.node == node && call.runs.get() > 0);
         let again = has_run.clone().rfind(|call| machines.is_pending(call.id));
-        let exemption = has_run.find_map(|call| self.why_rebuilt(call, transfers, env));
+        let exemption = has_run.find_map(|call| self.why_rebuilt(call, machines, transfers, env));
         ensure!(
             env.exemptions.grant(exemption, (node, rebuilt)),
             NoNeedlessRebuild,
@@ -40,7 +40,13 @@ impl Oracle {
         Ok(())
     }
 
-    fn why_rebuilt(&self, call: &Call, transfers: &Transfers, env: &Env) -> Option<Exemption> {
+    fn why_rebuilt(
+        &self,
+        call: &Call,
+        machines: &Machines,
+        transfers: &Transfers,
+        env: &Env,
+    ) -> Option<Exemption> {
         let is_output = |result| call.outputs().any(|output| output == result);
         let mut nodes: FxHashSet<_> = call.outputs().flat_map(|output| self.nodes_that_had(output)).collect();
         nodes.extend(transfers.readers_of(is_output));
@@ -57,9 +63,12 @@ impl Oracle {
         let was_damaged = transfers.has_failed(is_output)
             || call.outputs().any(|it| !self.results[&it].rotten_on.is_empty());
         let is_pause = |trouble| trouble == Trouble::Paused(Site::Node(call.id.owner.node));
+        // A node that is not running has drained, since a crash is a fault.
+        let gave_up_its_disk =
+            |&node: &NodeId| self.history.disk_was_full(node, call.submitted) || !machines.is_running(node);
         let was_evicted = self.was_outlawed(call.id.owner, call.submitted)
             && (env.troubles.total(call.submitted, env.now(), is_pause) >= ORPHANS_KEPT_FOR
-                || nodes.iter().any(|&node| self.history.disk_was_full(node, call.submitted)));
+                || nodes.iter().any(gave_up_its_disk));
         Exemption::first_of([
             (Exemption::RebuildAfterFault, was_damaged || nodes.iter().any(was_disturbed)),
             (Exemption::RebuildAfterEviction, was_evicted),
