@@ -108,15 +108,16 @@ impl Suspicion {
 
     /// Returns whether the answer was so late that the node is to be pinged again.
     pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
-        // An answer that this node was not there to read says nothing about the fleet.
-        let is_own_fault = self.is_isolated(now) || self.arrears.is_behind(now);
         let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
         else {
             return false;
         };
         let is_stale = now - *at > FRESH;
         if is_stale {
-            if !is_own_fault {
+            // An answer that this node was not there to hear says nothing about the fleet.
+            let was_away =
+                self.isolation.as_ref().is_some_and(|isolation| isolation.explains_delay(*at, now));
+            if !was_away && !self.arrears.is_behind(now) {
                 self.overload.on_late_answer(node, now);
             }
             *unproven_since = std::mem::replace(at, now).max(*unproven_since);
@@ -374,6 +375,19 @@ mod tests {
         assert_eq!(gives_up_after(Duration::ZERO), PRESUME_LOST_AFTER);
         assert_eq!(gives_up_after(PRESUME_LOST_AFTER / 2), PRESUME_LOST_AFTER);
         assert_eq!(gives_up_after(2 * PRESUME_LOST_AFTER), 2 * PRESUME_LOST_AFTER + LONG_ARREARS);
+    }
+
+    #[test]
+    fn answers_that_lay_unread_are_no_sign_of_an_overloaded_fleet() {
+        for (arrears, is_overloaded) in [(Duration::ZERO, true), (LONG_ARREARS, false)] {
+            let (mut suspicion, start) = (Suspicion::default(), Time::default());
+            let (peers, later) = ((0..8).map(NodeId), start + 2 * FRESH);
+            peers.clone().for_each(|node| _ = suspicion.suspect(node, start));
+            suspicion.note_arrears(arrears, later);
+            peers.for_each(|node| _ = suspicion.on_pong(node, later));
+            suspicion.tick(TICK, later);
+            assert_eq!(suspicion.is_fleet_overloaded(later), is_overloaded);
+        }
     }
 
     #[test]

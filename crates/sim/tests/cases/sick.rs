@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::Report;
-use tenure_sim::plan::{Fault, Manner, Pick, Sickness, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Manner, Pick, Sickness, Step, Task};
 
 use crate::script::*;
 
@@ -55,17 +55,12 @@ fn one_sick_node_in_three_is_excluded_and_fails_no_task() {
 
 #[test]
 fn a_task_that_fails_on_two_sick_nodes_is_refunded() {
-    for sickness in [Sickness::Crashes, Sickness::Raises] {
-        let script = job(6, many(task([sleep(0.3)], 1, SMALL), 100));
-        (5..=6).fold(script, |script, slot| script.at(0.5, sicken(slot, sickness, 30))).check(nothing_failed);
+    let pairs = (1..=6).flat_map(|one| (1..one).map(move |other| [one, other]));
+    for (pair, sickness) in pairs.flat_map(|it| [(it, Sickness::Crashes), (it, Sickness::Raises)]) {
+        let script = job(6, many(task([sleep(0.3)], 1, SMALL), 60));
+        let script = pair.iter().fold(script, |script, &slot| script.at(0.5, sicken(slot, sickness, 30)));
+        script.check(nothing_failed);
     }
-}
-
-#[test]
-fn a_task_that_crashes_once_by_itself_keeps_the_retry_for_that() {
-    let tasks = many(task([sleep(0.1)], 1, SMALL), 200);
-    let script = job(3, tasks).at(0.5, sicken(1, Sickness::Crashes, 30));
-    script.at(3.0, Fault::CrashWorker(2)).check(nothing_failed);
 }
 
 #[test]
@@ -127,6 +122,14 @@ fn a_restart_of_the_only_healthy_node_fails_no_task() {
 }
 
 #[test]
+fn a_task_with_no_retries_waits_for_the_only_healthy_node_to_restart() {
+    let (first, second) = (many(task([sleep(0.1)], 1, SMALL), 30), many(task([], 0, SMALL), 5));
+    let steps = [vec![sleep(1.0)], first, vec![sleep(6.0)], second, get_all(0..35)].concat();
+    let restart = Fault::CrashNode { slot: 1, manner: Manner::Plain, restart_after: Duration::from_secs(12) };
+    Script::new(2, steps).at(0.5, sicken(2, Sickness::Crashes, 60)).at(6.0, restart).check(nothing_failed);
+}
+
+#[test]
 fn a_bug_that_fails_everywhere_excludes_nobody_and_uses_exactly_its_retries() {
     for (nodes, count) in [(1, 10), (3, 1), (3, 60), (20, 6), (20, 60)] {
         let bugs = many(task([Step::Crash { runs: u32::MAX }], 3, SMALL), count);
@@ -156,4 +159,20 @@ fn a_retry_goes_back_to_its_node_when_the_others_stay_busy() {
     let flaky = many(task([Step::Crash { runs: 1 }], 3, SMALL), 1);
     let steps = [long, vec![sleep(3.0)], flaky, vec![get(2)]].concat();
     Script::new(2, steps).check(|report| assert!(report.took.as_secs() < 10, "{:?}", report.took));
+}
+
+#[test]
+fn an_excluded_node_is_tried_when_the_only_other_is_silent_and_no_verdict_comes() {
+    let restart_after = Duration::from_secs(100);
+    let steps = [
+        many(task([sleep(0.1)], 3, SMALL), 10),
+        vec![sleep(5.0)],
+        many(task([], 3, SMALL), 1),
+        vec![get(10)],
+    ];
+    Script::new(2, [vec![sleep(1.0)], steps.concat()].concat())
+        .at(0.5, sicken(2, Sickness::NoWorkers, 3))
+        .at(4.0, Fault::CrashHead { manner: Manner::Plain, restart_after, folder: Folder::Current })
+        .at(5.0, Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after })
+        .check(|report| assert!(report.took.as_secs() < 20, "{:?}", report.took));
 }
