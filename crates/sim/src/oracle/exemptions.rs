@@ -97,6 +97,7 @@ exemptions! {
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
     TaskAwaitsRefund,
+    TaskAwaitsIsolation,
     TaskHeldBack,
     NodeIsolatesTask,
     NodeAwaitsInputs,
