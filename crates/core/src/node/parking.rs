@@ -1,7 +1,7 @@
 //! Promise 3 with no head to give a verdict: what only silent peers hold, or own, moves to disk.
 //!
 //! Only a verdict may free it, since those peers may be alive behind a cut. On disk it is still there for them, and
-//! takes no shared memory.
+//! takes no shared memory. A verdict that comes late leaves no time for the slack, so that is spent on disk too.
 
 use std::time::Duration;
 
@@ -21,17 +21,31 @@ pub(super) struct Parking {
     sweep_at: Time,
     /// The peers that were silent at the last review.
     silent: Set<NodeId>,
+    /// Until then a verdict may be late, because there has lately been no head to give it.
+    verdicts_late_until: Time,
+    /// Such a verdict has come since the last sweep.
+    has_late_verdict: bool,
+}
+
+impl Parking {
+    pub fn on_verdict(&mut self, now: Time) {
+        self.has_late_verdict |= now < self.verdicts_late_until;
+    }
 }
 
 impl Node {
     pub(super) fn park_for_silent_peers(&mut self) {
         let Services { cx, store, .. } = &mut self.services;
+        let has_head = self.membership.expects_verdicts(cx.now);
+        if !has_head && self.membership.is_admitted() {
+            self.parking.verdicts_late_until = cx.now + PARK_SILENT_AFTER;
+        }
         if cx.now < self.parking.review_at {
             return;
         }
         self.parking.review_at = cx.now + REVIEW_EVERY;
         // A peer that merely holds a result is otherwise never pinged, since the head watches it.
-        if !self.membership.expects_verdicts(cx.now) {
+        if !has_head {
             self.owners
                 .holders()
                 .chain(store.owners().map(|owner| owner.node))
@@ -39,7 +53,7 @@ impl Node {
         }
         let silent: Set<_> = cx.suspicion.missing_for(PARK_SILENT_AFTER, cx.now).collect();
         let is_due = cx.now >= self.parking.sweep_at || !silent.is_subset(&self.parking.silent);
-        if is_due && !silent.is_empty() {
+        if std::mem::take(&mut self.parking.has_late_verdict) || (is_due && !silent.is_empty()) {
             self.parking.sweep_at = cx.now + SWEEP_EVERY;
             store.park_owners(|owner| silent.contains(&owner.node), cx);
             // They may be waiting for one of those peers, and nobody can read them meanwhile.

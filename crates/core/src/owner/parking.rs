@@ -1,7 +1,8 @@
 //! Finds the results that only silent nodes hold, and has every copy of them moved to disk.
 //!
 //! A silent node holds what it is listed for, the handles of the finished tasks that still have an attempt there, and
-//! whatever is inside those values. Nothing is freed, so a mistake here costs only time.
+//! whatever is inside those values. So does a dead one, until its slack ends. Nothing is freed, so a mistake here costs
+//! only time.
 
 use std::collections::BTreeMap;
 
@@ -12,13 +13,13 @@ use crate::{CopyId, Map, Message, NodeId, Seq, Set, TaskSeq};
 
 pub(super) fn park_for(books: &Books, holders: &Holders, silent: &Set<NodeId>, services: &mut Services) {
     let Books { results, tasks, .. } = books;
-    let mut holds: Vec<Seq> = silent.iter().flat_map(|&node| holders.held_by(node)).collect();
+    let listed = silent.iter().flat_map(|&node| holders.held_by(node));
+    let mut holds: Vec<Seq> = listed.chain(holders.lingering()).collect();
 
     let mut attempts = Map::<TaskSeq, u32>::default();
     let stalled = silent.iter().flat_map(|&node| services.placement.tasks_on(node));
-    stalled
-        .filter(|task| task.owner == results.owner)
-        .for_each(|task| *attempts.entry(task.seq).or_default() += 1);
+    let stalled = stalled.filter(|task| task.owner == results.owner).map(|task| task.seq);
+    stalled.chain(tasks.prolonged()).for_each(|seq| *attempts.entry(seq).or_default() += 1);
     for task in
         attempts.iter().filter_map(|(&seq, &count)| tasks.get(seq).filter(|it| it.is_covering_only(count)))
     {

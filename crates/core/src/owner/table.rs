@@ -318,8 +318,8 @@ impl Owner {
     pub fn on_reborn(&mut self, now: Time) {
         self.lapsed_below = self.next_seq;
         let Books { results, tasks, .. } = &mut self.books;
-        let given =
-            tasks.prolonged().filter(|&handle| results.own(handle).is_some()).map(|handle| handle.seq);
+        let handles = tasks.prolonged().filter_map(|seq| tasks.get(seq)).flat_map(|task| task.handles());
+        let given = handles.filter(|&&handle| results.own(handle).is_some()).map(|handle| handle.seq);
         for seq in self.holders.lingering().chain(given).collect::<Vec<_>>() {
             self.holders.retain_for(results.owner.node, seq, results, now);
         }

@@ -332,9 +332,9 @@ impl Tasks {
         }
     }
 
-    /// The handles of the tasks that are covered for the slack.
-    pub fn prolonged(&self) -> impl Iterator<Item = ResultId> {
-        self.prolonged.iter().filter_map(|&(_, seq)| self.get(seq)).flat_map(Task::handles).copied()
+    /// The tasks that are covered for the slack, once for each such cover.
+    pub fn prolonged(&self) -> impl Iterator<Item = TaskSeq> {
+        self.prolonged.iter().map(|&(_, seq)| seq)
     }
 
     pub fn tick(&mut self, results: &mut Results, services: &mut Services) {
