@@ -5,9 +5,14 @@
 //! while the fleet is overloaded.
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
-use crate::timing::LONGEST_CUT;
+use crate::timing::{LONGEST_CUT, VERDICT_AFTER};
+
+/// Overloads that are closer than this count as one. Each restarts every member's clock, so a series of them would
+/// otherwise put off a verdict for ever.
+const CALM: Duration = VERDICT_AFTER.saturating_mul(2);
 
 /// How many members the head hears, and on which machines.
 #[derive(Clone, Copy, Debug)]
@@ -38,17 +43,24 @@ impl Census {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Quorum {
-    /// When the head came to be in a minority or an overload, on the clock that `review` is given.
+    /// When the head came to be in a minority, on the clock that `review` is given.
     lost_at: Option<Duration>,
+    /// The start of the latest overload, and its end so far. It does not use up the time that a cut is allowed.
+    overload: Option<Range<Duration>>,
     withholds_verdicts: bool,
 }
 
 impl Quorum {
     pub fn review(&mut self, census: Census, is_overloaded: bool, clock: Duration) {
-        self.lost_at = (census.is_minority() || is_overloaded).then(|| self.lost_at.unwrap_or(clock));
+        self.lost_at = census.is_minority().then(|| self.lost_at.unwrap_or(clock));
         // If it hears nobody at all, nobody is waiting for its verdicts.
         self.withholds_verdicts =
             self.lost_at.is_some_and(|at| clock - at < LONGEST_CUT || census.heard == 0);
+        if is_overloaded {
+            let began = self.overload.take().filter(|it| clock - it.end < CALM).map_or(clock, |it| it.start);
+            self.overload = Some(began..clock);
+            self.withholds_verdicts |= clock - began < LONGEST_CUT;
+        }
     }
 
     pub fn withholds_verdicts(&self) -> bool {
@@ -66,6 +78,32 @@ mod tests {
         let members =
             heard.iter().map(|&it| (machine(it), true)).chain(silent.iter().map(|&it| (machine(it), false)));
         Census::take(machine(host), members).is_minority()
+    }
+
+    /// Whether it withholds its verdicts in each second, given how many of ten members it hears and whether they are late.
+    fn withholding(seconds: u64, state: impl Fn(u64) -> (usize, bool)) -> Vec<bool> {
+        let mut quorum = Quorum::default();
+        let review = |second| {
+            let (heard, is_overloaded) = state(second);
+            let census = Census { members: 10, heard, is_isolated: false };
+            quorum.review(census, is_overloaded, Duration::from_secs(second));
+            quorum.withholds_verdicts()
+        };
+        (0..seconds).map(review).collect()
+    }
+
+    #[test]
+    fn overloads_with_no_time_for_a_verdict_between_them_share_one_limit() {
+        let withheld = withholding(400, |second| (10, second % 10 < 6));
+        assert!(withheld[290]);
+        assert!(!withheld[300..].contains(&true));
+    }
+
+    #[test]
+    fn a_cut_after_a_long_overload_has_its_full_time() {
+        let withheld = withholding(700, |second| if second < 350 { (10, true) } else { (1, false) });
+        assert!(!withheld[350..650].contains(&false));
+        assert!(!withheld[650]);
     }
 
     #[test]
