@@ -11,7 +11,7 @@ use std::time::Duration;
 use crate::Time;
 
 /// A late answer counts for this long.
-const WINDOW: Duration = Duration::from_secs(6);
+pub(super) const WINDOW: Duration = Duration::from_secs(6);
 
 /// The fleet is overloaded if one peer in this many has answered late...
 const ONE_IN: usize = 8;

@@ -11,10 +11,11 @@
 //! longer if late peers keep turning out to be alive (`overload.rs`).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::arrears::Arrears;
-use super::overload::Overload;
+use super::overload::{self, Overload};
 use crate::timing::{HEAD_SILENCE, LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
 use crate::{Map, NodeId, Time};
 
@@ -40,6 +41,8 @@ pub(crate) struct Suspicion {
     last_heard: Map<NodeId, Time>,
     arrears: Arrears,
     overload: Overload<NodeId>,
+    /// When the first and the last of the latest run of late answers came.
+    late_answers: Range<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -92,12 +95,22 @@ impl Suspicion {
         };
         let is_stale = now - *at > FRESH;
         if is_stale {
-            self.overload.on_late_answer(node, now);
-            *unproven_since = std::mem::replace(at, now).max(*unproven_since);
+            let asked = std::mem::replace(at, now);
+            *unproven_since = asked.max(*unproven_since);
+            self.note_late_answer(node, asked, now);
         } else {
             self.watches.remove(&node);
         }
         is_stale
+    }
+
+    /// One pause or cut of this node makes every answer late at once. So lateness counts only when it recurs.
+    fn note_late_answer(&mut self, node: NodeId, asked: Time, now: Time) {
+        let is_first = now - self.late_answers.end >= overload::WINDOW;
+        self.late_answers = if is_first { now } else { self.late_answers.start }..now;
+        if asked >= self.late_answers.start {
+            self.overload.on_late_answer(node, now);
+        }
     }
 
     /// Stops watching a node that has shown life, unless a ping is already on its way.
@@ -271,6 +284,21 @@ impl Watch {
 mod tests {
     use super::*;
     use crate::timing::PRESUME_LOST_AFTER;
+
+    #[test]
+    fn peers_that_are_all_late_once_are_no_overload_but_twice_are() {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default() + Duration::from_secs(100));
+        let peers = || (1..=8).map(NodeId);
+        peers().for_each(|node| suspicion.expect(node, start));
+        assert_eq!(suspicion.tick(TICK, start + PING_AFTER).to_ping.len(), 8);
+        let is_overloaded_after_answers = |second| {
+            let now = start + Duration::from_secs(second);
+            peers().for_each(|node| assert!(suspicion.on_pong(node, now)));
+            suspicion.tick(TICK, now);
+            suspicion.is_fleet_overloaded(now)
+        };
+        assert_eq!([2, 3].map(is_overloaded_after_answers), [false, true]);
+    }
 
     /// How long a silent peer goes unsuspected, by a node that ticks every `gap` and is behind until `caught_up`.
     fn patience(gap: Duration, caught_up: Duration) -> Duration {
