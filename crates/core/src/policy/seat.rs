@@ -18,6 +18,8 @@ pub(super) struct Seat {
     mine: Resources,
     /// How many of those need no CPU.
     cpuless_lanes: u64,
+    /// How many need a named resource.
+    named_lanes: u64,
     /// As the runner last reported it.
     pub load: Load,
     /// How much of the backfill in that report this node has taken since.
@@ -89,6 +91,7 @@ impl Seat {
             profile,
             mine: Resources::default(),
             cpuless_lanes: 0,
+            named_lanes: 0,
             load: Load::default(),
             backfill_taken: 0,
             is_suspect,
@@ -118,6 +121,7 @@ impl Seat {
         self.mine.cpu += needs.weight();
         self.mine.add_named(needs);
         self.cpuless_lanes += u64::from(needs.cpu == 0);
+        self.named_lanes += u64::from(!needs.named.is_empty());
         if needs.cpu <= self.backfill() {
             self.backfill_taken += needs.cpu;
         }
@@ -127,6 +131,7 @@ impl Seat {
         self.mine.cpu -= needs.weight();
         self.mine.subtract_named(needs);
         self.cpuless_lanes -= u64::from(needs.cpu == 0);
+        self.named_lanes -= u64::from(!needs.named.is_empty());
         self.backfill_taken = self.backfill_taken.checked_sub(needs.cpu).unwrap_or(self.backfill_taken);
     }
 
@@ -235,8 +240,9 @@ impl Seat {
             self.share() * request.backlog_16ths / 16
         };
         let can_backfill = (1..=self.backfill()).contains(&request.needs.cpu);
-        // Such a task can start though every CPU is busy.
-        let needs_no_cpu = request.needs.cpu == 0 && self.cpuless_lanes < self.cpus().div_ceil(UNIT);
+        // Such a task can start though every CPU is busy. Any lane that is blocked may be one of its kind.
+        let unblocked = self.cpuless_lanes.saturating_sub(self.load.blocked / Resources::default().weight());
+        let needs_no_cpu = request.needs.cpu == 0 && unblocked < self.cpus().div_ceil(UNIT);
         self.active() < self.share() + backlog || can_backfill || needs_no_cpu
     }
 
@@ -250,7 +256,19 @@ impl Seat {
         !self.is_suspect
             && self.has_window(request)
             && self.fits(request)
-            && (may_inherit || self.profile.resources.has_named(request.needs, &self.mine))
+            && (may_inherit
+                || self.profile.resources.has_named(request.needs, &self.mine)
+                || self.may_overtake(request.needs))
+    }
+
+    /// Whether the task could start ahead of this node's lanes there, which wait for more of a named resource than
+    /// it needs. Only one is sent on that guess.
+    fn may_overtake(&self, needs: &Resources) -> bool {
+        let is_smaller = |(name, &amount): (&String, &u64)| {
+            let mine = self.mine.amount(name);
+            amount.saturating_mul(self.named_lanes) < mine && mine <= self.profile.resources.amount(name)
+        };
+        self.load.lacks_named && self.free_cpu() >= needs.cpu && needs.named.iter().all(is_smaller)
     }
 
     /// Whether the node could run the task if it had nothing else to do.
