@@ -213,7 +213,9 @@ impl Placement {
         } else {
             Borrowing::ByTrial
         };
-        self.policy.update_demand(&self.outstanding, borrowing, &mut report, cx.now);
+        if self.policy.update_demand(&self.outstanding, borrowing, &mut report, cx.now) {
+            return Some(cx.now);
+        }
         membership.is_welcomed().then(|| self.policy.report_demand(report, cx.now))?
     }
 

@@ -95,23 +95,25 @@ impl Claims {
         wakes.min()
     }
 
-    /// Call it on every tick, with the least that each claim's waiting tasks need.
+    /// Call it on every tick, with the least that each claim's waiting tasks need. Returns whether it borrowed any node.
     pub fn review(
         &mut self,
         mut backlogs: BTreeMap<ClaimId, Resources>,
         borrowing: Borrowing,
         fleet: &mut Fleet,
         now: Time,
-    ) {
+    ) -> bool {
+        let mut has_borrowed = false;
         for (id, claim) in &mut self.by_id {
             let backlog = backlogs.remove(id).filter(|_| borrowing != Borrowing::Suspended);
             claim.demand.note_backlog(backlog, now);
             if borrowing == Borrowing::ByTrial {
-                claim.grow_without_head(id, fleet, now);
+                has_borrowed |= claim.grow_without_head(id, fleet, now);
             } else if !claim.demand.has_backlog() {
                 fleet.return_unused(id);
             }
         }
+        has_borrowed
     }
 
     /// Gives `report` the last word on each claim that has long had no tasks.
@@ -137,8 +139,8 @@ impl LocalClaim {
         Self { demand: DemandEstimate::new(is_driver, now), slow_start: SlowStart::default() }
     }
 
-    fn grow_without_head(&mut self, id: &ClaimId, fleet: &mut Fleet, now: Time) {
-        let Some(needs) = self.demand.waiting(now) else { return };
+    fn grow_without_head(&mut self, id: &ClaimId, fleet: &mut Fleet, now: Time) -> bool {
+        let Some(needs) = self.demand.waiting(now) else { return false };
         let borrowed =
             |fleet: &Fleet| fleet.scope(id).filter(|(_, access)| *access == Access::Borrowed).count();
         let count = self.slow_start.nodes_to_try(borrowed(fleet), now);
@@ -146,5 +148,6 @@ impl LocalClaim {
             fleet.candidates(id, needs).into_iter().take(count).for_each(|node| fleet.borrow(id, node));
             self.slow_start.note_borrowed(borrowed(fleet));
         }
+        count > 0
     }
 }

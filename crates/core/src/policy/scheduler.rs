@@ -435,14 +435,15 @@ impl Scheduler {
         self.claims.report_again();
     }
 
-    /// Call it after each round of choosing. Gives `report` the last word on each claim that it gives up.
+    /// Call it after each round of choosing. Gives `report` the last word on each claim that it gives up. Returns
+    /// whether another round is due at once, because a job has borrowed a node.
     pub fn update_demand(
         &mut self,
         outstanding: &Outstanding,
         borrowing: Borrowing,
         report: impl FnMut(DemandReport),
         now: Time,
-    ) {
+    ) -> bool {
         for (_, queue) in self.ready.queues() {
             let template = &queue.first().template;
             if let Some(LaneDemand { pool, wants }) = self.demand_of(template, queue.len()) {
@@ -454,11 +455,13 @@ impl Scheduler {
             self.count_reclassified(outstanding, now);
         }
         self.claims.update(&self.fleet, now);
-        if is_review_due {
-            self.next_review = now + TICK;
-            self.claims.review(self.backlogs(outstanding), borrowing, &mut self.fleet, now);
-            self.claims.withdraw_idle(&mut self.fleet, report, now);
+        if !is_review_due {
+            return false;
         }
+        self.next_review = now + TICK;
+        let has_borrowed = self.claims.review(self.backlogs(outstanding), borrowing, &mut self.fleet, now);
+        self.claims.withdraw_idle(&mut self.fleet, report, now);
+        has_borrowed
     }
 
     /// Gives `report` what the head should be told now, and says when to be called again.
