@@ -20,7 +20,8 @@ pub(super) enum Activity {
     None,
     Fetching,
     Active,
-    /// It has started, and waits in `get` or `wait`. Or it has ended, and its outcome is withheld.
+    /// It has started, and waits in `get` or `wait`. Or it has ended, and its outcome is withheld. Or it is queued, and
+    /// its job's driver counts as dead.
     Blocked,
 }
 

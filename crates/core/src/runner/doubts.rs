@@ -27,6 +27,7 @@ impl Runner {
 
     /// Those who were told of this node's loss were only told early.
     pub fn on_verdict(&mut self, node: NodeId, cx: &Context) {
+        self.slots.on_driver_dead(node);
         let told = self.pool.iter_mut().filter_map(|worker| worker.doubts.remove(&node).then_some(worker));
         let suspended: Vec<_> = told.filter(|it| it.state == State::Suspended).map(|it| it.id).collect();
         suspended.into_iter().for_each(|process| self.pool.rest(process, cx.now));

@@ -128,7 +128,19 @@ impl Slots {
 
     pub fn assign(&mut self, id: SlotId, process: ProcessId) {
         self.dequeue(id);
-        self.slot(id).stage = Stage::Assigned(process);
+        let slot = self.slot(id);
+        let was_queued = std::mem::replace(&mut slot.stage, Stage::Assigned(process)) == Stage::Queued;
+        if was_queued && slot.activity == Activity::Blocked {
+            self.set_activity(id, Activity::Active);
+        }
+    }
+
+    /// A dead driver's attempts cannot start unless it comes back, so other jobs must not be told that they want a CPU.
+    pub fn on_driver_dead(&mut self, driver: NodeId) {
+        for id in self.find(|_, slot| slot.stage == Stage::Queued && slot.template.job.id.driver() == driver)
+        {
+            self.set_activity(id, Activity::Blocked);
+        }
     }
 
     /// Raises an attempt's rank, and returns the worker that has it, if one does.
@@ -226,7 +238,8 @@ impl Slots {
         let is_fair = !services.store.has_had_slow_source(since);
         slot.delay_us = is_fair.then(|| delay_us.try_into().unwrap_or(u32::MAX));
         self.queue.push(slot.place(id), &slot.template, services.cx.now);
-        self.set_activity(id, Activity::Active);
+        let is_driver_dead = services.cx.roster.is_dead(slot.template.job.id.driver());
+        self.set_activity(id, if is_driver_dead { Activity::Blocked } else { Activity::Active });
     }
 
     fn dequeue(&mut self, id: SlotId) {
