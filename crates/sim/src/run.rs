@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
+use tenure_core::timing::{SLACK, VERDICT_AFTER};
 use tenure_core::{NodeId, Resources, Time};
 
 use crate::coverage::Coverage;
@@ -172,7 +173,12 @@ fn finish_work(world: &mut World) -> Checked {
             return Ok(());
         }
         let now = world.env.now();
-        if has_stalled(began, STALL_LIMIT, world) || now - began > WORK_LIMIT {
+        let is_stuck = now - world.oracle.progress_at.max(began) > STALL_LIMIT
+            && !world
+                .env
+                .exemptions
+                .grant(work_awaits_quorum(world).then_some(Exemption::JobAwaitsQuorum), ());
+        if is_stuck || now - began > WORK_LIMIT {
             let processes = world.machines.running().flat_map(|machine| machine.processes.values());
             let (results, waits): (Vec<_>, Vec<_>) = processes.flat_map(Process::describe).unzip();
             return Err(violation!(
@@ -185,7 +191,16 @@ fn finish_work(world: &mut World) -> Checked {
     }
 }
 
-/// Work that needs a verdict waits while the head is in a minority.
+/// Whether the head has been in a minority until lately, and some busy process needs one of its verdicts.
+fn work_awaits_quorum(World { machines, oracle, env, .. }: &World) -> bool {
+    let awaits_verdict = |process: &Process| {
+        process.describe().any(|(awaited, _)| oracle.awaits_verdict(process.id(), awaited, machines, env))
+    };
+    env.troubles.minority_until() > env.ago(VERDICT_AFTER + SLACK)
+        && machines.running().flat_map(|machine| machine.processes.values()).any(awaits_verdict)
+}
+
+/// What the dead held is not freed while the head is in a minority.
 fn has_stalled(began: Time, limit: Duration, world: &World) -> bool {
     let env = &world.env;
     let awaits_quorum = env.troubles.minority_until() > env.ago(limit);

@@ -210,6 +210,7 @@ impl<'plan> World<'plan> {
         let plan = &self.plan.nodes[slot];
         let machine = self.machines.start(slot, plan, &mut self.env);
         self.oracle.history.store_bytes.insert(machine.id, plan.store_bytes);
+        self.oracle.history.slots.insert(machine.id, slot);
         if plan.driver.is_some() {
             let job = Job { id: JobId::of_driver(machine.id), weight: UNIT, setup: Blob::default() };
             self.oracle.history.born(driver_of(machine.id), job.id, self.env.now());
@@ -272,7 +273,7 @@ impl<'plan> World<'plan> {
         match effect {
             Effect::Send { from, to, messages } => {
                 ensure!(to.incarnation.node != node, ShellContract, None, "{node:?} sends to itself");
-                oracle.sent(to.incarnation.node, &messages);
+                oracle.sent(to.incarnation.node, &messages, env.now());
                 messages.iter().for_each(|message| env.coverage.count_message(message));
                 self.network.send(
                     Peer { incarnation: from, address: machine.address },

@@ -44,7 +44,7 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, TICK};
 use crate::{
     CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
-    Remains, ResultId, Sizes, TaskId, Time, ToHead, Usage,
+    Remains, Resources, ResultId, Sizes, TaskId, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -282,9 +282,14 @@ impl Node {
         self.runner.is_saving_up()
     }
 
-    /// Whether that node is among those that this one has been allocated for the job, or has borrowed.
-    pub fn may_use(&self, job: JobId, node: NodeId) -> bool {
-        self.services.placement.policy.is_in_scope(job, node)
+    /// Whether that node is among those that this one has been allocated for such tasks of the job, or has borrowed.
+    pub fn may_use(&self, job: JobId, needs: &Resources, node: NodeId) -> bool {
+        self.services.placement.policy.is_in_scope(job, needs, node)
+    }
+
+    /// Whether this node has been told that the fleet is overloaded, or has found it so.
+    pub fn is_fleet_overloaded(&self, now: Time) -> bool {
+        self.services.cx.suspicion.is_fleet_overloaded(now)
     }
 
     pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {

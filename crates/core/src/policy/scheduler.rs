@@ -380,8 +380,10 @@ impl Scheduler {
         self.fleet.seat(node).is_some_and(Seat::is_well)
     }
 
-    pub fn is_in_scope(&self, job: JobId, node: NodeId) -> bool {
-        self.fleet.seat(node).is_some_and(|seat| seat.claims.iter().any(|claim| claim.job == job))
+    /// A task that needs a rare resource may go to any node.
+    pub fn is_in_scope(&self, job: JobId, needs: &Resources, node: NodeId) -> bool {
+        let Some((pool, _)) = self.fleet.pools().classify(needs) else { return true };
+        self.fleet.seat(node).is_some_and(|seat| seat.claims.contains(&ClaimId { job, pool }))
     }
 
     pub fn is_avoiding(&self, node: NodeId) -> bool {

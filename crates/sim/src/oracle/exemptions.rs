@@ -90,6 +90,7 @@ exemptions! {
     TaskAwaitsLargerStore,
     JobAwaitsQuorum,
     TaskTriesDeadNodes,
+    TaskAwaitsCalm,
     NodeAwaitsInputs,
     NodeSavesUp,
     NodeHasLessThanOneCpu,

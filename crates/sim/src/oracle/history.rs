@@ -87,6 +87,8 @@ pub struct History {
     /// When each node was first told of each other one.
     introduced: FxHashMap<(NodeId, NodeId), Time>,
     pub store_bytes: FxHashMap<NodeId, u64>,
+    /// Each node's place in the plan.
+    pub slots: FxHashMap<NodeId, usize>,
     pub most_workers: usize,
     pub last_driver_step: Time,
     /// When the drivers came to the end of their programs.

@@ -82,6 +82,8 @@ impl Call {
 struct Fate {
     raises: u32,
     last_ran_on: Option<OwnerId>,
+    /// When an attempt of it was last put on a link.
+    last_sent: Time,
     /// Its own worker's deaths under it.
     deaths: u32,
     /// How many of those were for lack of memory.
@@ -232,10 +234,12 @@ impl Oracle {
     }
 
     /// A node has put messages on a link.
-    pub fn sent(&mut self, to: NodeId, messages: &[Message]) {
+    pub fn sent(&mut self, to: NodeId, messages: &[Message], now: Time) {
         for message in messages {
             if let Message::Run(attempt) = message {
                 self.call_of(attempt.task).expect("it was submitted").runners.borrow_mut().push(to);
+                self.update(attempt.task, |fate| fate.last_sent = now);
+                self.waits.note_sent(attempt.task.owner.node, to, now);
             }
         }
     }

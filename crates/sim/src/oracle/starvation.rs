@@ -27,6 +27,12 @@ const AVOIDED_FOR: Duration = Duration::from_secs(20);
 /// A node on which a job's workers failed to start is tried again after this long.
 const BROKEN_FOR: Duration = Duration::from_secs(30);
 
+/// A late answer counts for 6 s, and the overload that it is part of lasts 6 s more.
+const OVERLOAD_LINGERS: Duration = Duration::from_secs(12);
+
+/// With no head, a job pauses for at most this long before it tries another node.
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+
 /// An owner numbers from here its own copies of the inputs that it has borrowed.
 const FIRST_STAND_IN: Seq = Seq(1 << 63);
 
@@ -39,9 +45,19 @@ pub(super) struct Waits {
     avoided_at: FxHashMap<(NodeId, NodeId), Time>,
     /// When each runner was last seen to hold a reservation.
     saved_up_at: FxHashMap<NodeId, Time>,
+    /// When each node was last seen to take the fleet for overloaded.
+    overloaded_at: FxHashMap<NodeId, Time>,
+    /// When each submitter last sent an attempt to each runner.
+    sent_at: FxHashMap<(NodeId, NodeId), Time>,
+    /// When each runner was last seen outside the allocation of each task that has long been ready.
+    outside_at: FxHashMap<(TaskId, NodeId), Time>,
 }
 
 impl Waits {
+    pub fn note_sent(&mut self, submitter: NodeId, runner: NodeId, now: Time) {
+        self.sent_at.insert((submitter, runner), now);
+    }
+
     /// A task has started or ended on this node.
     pub fn note_run(&mut self, task: TaskId, node: NodeId) {
         self.ready_since.remove(&task);
@@ -84,6 +100,12 @@ impl Oracle {
         let ready = pending.iter().filter(|call| self.is_ready(call, machines));
         let since = |task| self.waits.ready_since.get(&task).copied().unwrap_or(now);
         self.waits.ready_since = ready.map(|call| (call.id, since(call.id))).collect();
+        let is_overdue =
+            |task| self.waits.ready_since.get(&task).is_some_and(|&since| now - since >= WAIT_LIMIT);
+        for call in pending.iter().filter(|call| is_overdue(call.id)) {
+            let outside = machines.running().filter(|it| !is_allocated(call, it.id, machines));
+            self.waits.outside_at.extend(outside.map(|it| ((call.id, it.id), now)));
+        }
         if self.waits.ready_since.is_empty() {
             return self.waits.free.clear();
         }
@@ -96,6 +118,9 @@ impl Oracle {
             }
             if machine.core.is_saving_up() {
                 self.waits.saved_up_at.insert(machine.id, now);
+            }
+            if machine.core.is_fleet_overloaded(now) {
+                self.waits.overloaded_at.insert(machine.id, now);
             }
             let avoiders = submitters.iter().filter_map(|&node| machines.get(node));
             for avoider in avoiders.filter(|it| it.core.is_avoiding(machine.id)) {
@@ -150,16 +175,13 @@ impl Oracle {
     ) -> bool {
         let largest = self.largest_value(call);
         let fits = |it: &NodePlan| it.store_bytes >= largest && it.resources.can_run(&call.task.needs);
-        let is_expected_back = |node| {
-            !machines.is_running(node)
+        let is_expected_back = |(&node, &slot): (&NodeId, &usize)| {
+            fits(&plan.nodes[slot])
+                && plan.nodes[slot].driver.is_none()
                 && self.history.declared_at(node).is_some_and(|at| at > env.ago(EXPECTED_BACK_FOR))
         };
         !machines.running().any(|machine| fits(&plan.nodes[machine.slot]))
-            && self
-                .history
-                .store_bytes
-                .iter()
-                .any(|(&node, &bytes)| bytes >= largest && is_expected_back(node))
+            && self.history.slots.iter().any(is_expected_back)
     }
 
     fn largest_value(&self, call: &Call) -> u64 {
@@ -189,15 +211,17 @@ impl Oracle {
         let nodes: Vec<_> = sources.iter().chain(&runners).chain(&lenders).copied().chain([idle]).collect();
         let is_new_to =
             |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
+        let was_tried = call.runners.borrow().contains(&idle);
         let is_unknown = is_new_to(idle, owner)
-            || (!sources.is_empty() && sources.iter().all(|&it| is_new_to(it, idle)))
+            || (was_tried && !sources.is_empty() && sources.iter().all(|&it| is_new_to(it, idle)))
             || lenders.iter().any(|&it| machines.is_running(it) && is_new_to(it, runners[0]));
 
         let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();
         let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
         // An attempt is shelved if any thread of its worker gives up on an owner.
         let held = call.fate.get().last_ran_on.into_iter().flat_map(|worker| self.holds.ever_by(worker));
-        let owners = held.map(|(result, _)| result.owner.node).chain([call.job.driver()]);
+        let driver = call.fate.get().last_ran_on.map(|_| call.job.driver());
+        let owners = held.map(|(result, _)| result.owner.node).chain(driver);
         let mut needed = lenders.into_iter().chain(made_on).chain(owners);
         let runner_has_just_died =
             !machines.is_running(runners[0]) && self.history.disturbed_at.get(&runners[0]) > Some(&since);
@@ -211,6 +235,7 @@ impl Oracle {
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
         let headless_until = env.troubles.hindered_until(&[Site::Head, Site::Node(owner)]);
         let tries_dead_nodes = headless_until.max(env.troubles.minority_until()) > since
+            && call.fate.get().last_sent > since
             && call.runners.borrow().iter().filter(|&&node| !machines.is_running(node)).count() > 1;
         Exemption::first_of([
             (
@@ -225,7 +250,22 @@ impl Oracle {
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
             (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
+            (Exemption::TaskAwaitsCalm, self.awaits_calm(call, idle, machines, env)),
         ])
+    }
+
+    /// Whether the submitter has lately had cause to take the fleet for overloaded, and so has neither suspected the
+    /// dead node that has the task nor borrowed the idle one.
+    fn awaits_calm(&self, call: &Call, idle: NodeId, machines: &Machines, env: &Env) -> bool {
+        let owner = call.id.owner.node;
+        let is_troubled = |node| env.troubles.troubled_until(node) > env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
+        let has_cause = is_troubled(owner)
+            || self.history.slots.keys().filter(|&&node| is_troubled(node)).count() >= 4
+            || env.troubles.minority_until() > env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
+        let is_on_dead_node = call.runners.borrow().last().is_some_and(|&node| !machines.is_running(node));
+        self.waits.overloaded_at.get(&owner).is_some_and(|&at| at > env.ago(WAIT_LIMIT))
+            && has_cause
+            && (is_on_dead_node || !is_allocated(call, idle, machines))
     }
 
     /// The policy by which the idle node may not have been given the task.
@@ -251,12 +291,7 @@ impl Oracle {
             || transfers.was_slow(idle, lately, env.now());
         let is_avoided =
             self.waits.avoided_at.get(&(owner, idle)).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
-        // A new head listens before it allocates.
-        let had_no_head = [owner, idle].into_iter().any(|node| {
-            env.troubles.hindered_until(&[Site::Head, Site::Node(node)])
-                > env.ago(WAIT_LIMIT + CATCH_UP + HEAD_SILENCE)
-        });
-        let is_allocated = machines.get(owner).is_some_and(|it| it.core.may_use(call.job, idle));
+        let is_allocated = is_allocated(call, idle, machines);
         let was_sent = machines.running().any(|it| it.core.has_attempt_of(call.id));
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
@@ -264,10 +299,30 @@ impl Oracle {
             (Exemption::NodeSavesUp, has_saved_up && there.any(|other| !free.can_run(&other.task.needs))),
             (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
-            (Exemption::NodeNotAllocated, had_no_head && !is_allocated),
+            (Exemption::NodeNotAllocated, !is_allocated && self.cannot_borrow(idle, call, env)),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
         ])
+    }
+
+    /// Whether no head could lend the idle node. A submitter that has no head itself must be trying others.
+    fn cannot_borrow(&self, idle: NodeId, call: &Call, env: &Env) -> bool {
+        let owner = call.id.owner.node;
+        // A new head listens before it allocates.
+        let had_no_head = |node| {
+            env.troubles.hindered_until(&[Site::Head, Site::Node(node)])
+                > env.ago(WAIT_LIMIT + CATCH_UP + HEAD_SILENCE)
+        };
+        if !had_no_head(owner) {
+            return had_no_head(idle);
+        }
+        let (waits, lately) = (&self.waits, env.ago(LONGEST_PAUSE + WAIT_LIMIT));
+        let has_tried = |&node: &NodeId| {
+            waits.sent_at.get(&(owner, node)) > Some(&lately)
+                && waits.outside_at.get(&(call.id, node)) > Some(&lately)
+        };
+        waits.ready_since[&call.id].max(waits.free[&idle].1) > lately
+            || self.history.slots.keys().any(has_tried)
     }
 
     /// Whether, within the last 5 s, any two of the nodes could not talk, or one counted as dead.
@@ -276,6 +331,23 @@ impl Oracle {
         let sites: Vec<_> = nodes.iter().copied().map(Site::Node).collect();
         env.troubles.hindered_until(&sites) > since
             || nodes.iter().any(|&node| self.history.outlawed_until(node) > Some(since))
+    }
+
+    /// Whether the process, or the result that it waits for, has to do with a dead node that had no verdict until lately.
+    pub fn awaits_verdict(
+        &self,
+        process: OwnerId,
+        awaited: Option<ResultId>,
+        machines: &Machines,
+        env: &Env,
+    ) -> bool {
+        let lineage = awaited.into_iter().flat_map(|result| self.lineage(result));
+        let mut nodes = lineage.flat_map(|result| self.nodes_that_had(result));
+        let is_unjudged = |node| {
+            !machines.is_running(node)
+                && self.history.declared_at(node).is_none_or(|at| at > env.ago(WAIT_LIMIT))
+        };
+        is_unjudged(self.history.life(process).job.driver()) || nodes.any(is_unjudged)
     }
 
     /// Whether a node has died, and one of these may not have had the verdict 5 s ago.
@@ -289,6 +361,10 @@ impl Oracle {
         !machines.is_running(node)
             && (self.history.declared_at(node).is_none_or(|at| at > since) || hearers.iter().any(had_no_head))
     }
+}
+
+fn is_allocated(call: &Call, node: NodeId, machines: &Machines) -> bool {
+    machines.get(call.id.owner.node).is_some_and(|it| it.core.may_use(call.job, &call.task.needs, node))
 }
 
 /// Whether the node has as many workers as `docs/guarantees.md` says that it starts freely.

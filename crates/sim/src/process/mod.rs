@@ -94,6 +94,10 @@ impl Process {
         busy.map(|thread| (thread.awaited(), format!("{:?}: {thread}", self.client.id)))
     }
 
+    pub fn id(&self) -> OwnerId {
+        self.client.id
+    }
+
     /// The task that it is running, and whether that is blocked in a read.
     pub fn running_task(&self) -> Option<(TaskId, bool)> {
         let run = self.worker.running()?;

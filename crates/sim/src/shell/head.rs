@@ -219,7 +219,9 @@ impl HeadServer {
         };
         let (missing, heard): (Vec<_>, Vec<_>) = self.living().into_iter().partition(is_missing);
         let is_isolated = missing.len() > 1 && heard.iter().all(|peer| peer.address.ip() == HEAD_HOST);
-        if missing.len() > heard.len() || is_isolated || self.were_many_late(env) {
+        let is_overloaded =
+            self.core.as_ref().is_some_and(Head::is_fleet_overloaded) && self.were_many_late(env);
+        if missing.len() > heard.len() || is_isolated || is_overloaded {
             self.last_in_minority = Some(env.now());
         }
         // A node that joins can end a minority, and the head sees that at its next count.
@@ -235,8 +237,14 @@ impl HeadServer {
         let since = env.ago(2 * VERDICT_AFTER + HEAD_SILENCE);
         let machine_if_late = |record: &RosterRecord| {
             let RosterRecord::Line(Member { peer, .. }) = record else { return None };
-            let sites = [Site::Head, Site::Node(peer.incarnation.node)];
-            (env.troubles.hindered_until(&sites) > since).then(|| peer.address.ip())
+            let site = Site::Node(peer.incarnation.node);
+            // The head's own pause, outage or arrears make nobody late.
+            let delays_it = |trouble| match trouble {
+                Trouble::HeadDown | Trouble::Paused(Site::Head) => false,
+                Trouble::Behind(behind, _) => behind == site,
+                _ => trouble.parts(Site::Head, site),
+            };
+            (env.troubles.end_of(delays_it) > since).then(|| peer.address.ip())
         };
         self.folder.iter().filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
     }

@@ -15,3 +15,11 @@ fn a_seed_replays_exactly() {
         assert!(replay(&plan).story.all().eq(replay(&plan).story.all()));
     }
 }
+
+/// Each once left a task waiting beside an idle node, or a value in memory after a late verdict.
+#[test]
+fn seeds_that_once_failed_keep_every_promise() {
+    for seed in [7236, 40514, 90064930, 90220471, 90304010, 90304584] {
+        passes(&Plan::from_seed(seed));
+    }
+}

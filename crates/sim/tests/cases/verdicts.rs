@@ -134,3 +134,16 @@ fn a_node_that_dies_during_an_overload_is_declared_dead_after_it() {
     let dies = Fault::CrashNode { slot: 13, manner: Manner::Silent, restart_after: seconds(200.0) };
     congested(Script::new(13, [sleep(90.0)])).at(20.0, dies).check(|report| saw(report, "verdict", 1..=1));
 }
+
+/// The head is away just long enough to give its verdict before the owner would have acted by itself.
+#[test]
+fn what_only_a_dead_member_holds_spends_the_slack_on_disk_if_the_verdict_is_late() {
+    let holder = task_on(1, [fork(&[0], [sleep(100.0)])], value(SMALL, &[]));
+    let lend = [put(LARGE, &[]), submit(holder, &[], &[0]), finish(1), release(0), release(1), sleep(60.0)];
+    let dies = Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after: seconds(50.0) };
+    let script = || Script::new(4, lend.clone()).at(3.0, dies);
+    let no_head =
+        Fault::CrashHead { manner: Manner::Silent, restart_after: seconds(6.0), folder: Folder::Current };
+    script().at(8.4, no_head).check(|report| saw(report, "disk: spilled", 1..));
+    script().check(|report| saw(report, "disk: spilled", ..1));
+}
