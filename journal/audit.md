@@ -438,3 +438,34 @@ stricter (joblib's initializer, and a function with a large global), and the res
 
 The narrowed rules had hidden no bug in seeds 0 to 14,999. But **five of those seeds fail at 6e2edd5**, with the narrowing and without:
 in 1251, 2626, 7236, 11705 and 13227 a ready task waits beside an idle node.
+
+## Checks that were loosened since 6e2edd5
+
+They were read at 7aff9bc by somebody who had written none of them.
+
+| Check | Verdict |
+|---|---|
+| `FilesChanged` | Allowed. The simulator had no such fault before, and it covers only the worker that reported the change. |
+| `TaskAwaitsLargerStore` | The old check was wrong: such a task is pending, and holds its handles. But any node with a large store counted, even a driver's or one that the task did not fit. **Narrowed.** It still suspends the whole check at rest, though not each result's own clock. |
+| `TaskAwaitsVerdict`: the job's driver | It covered every task of the job, though only one that has run can be shelved. **Narrowed** to those. |
+| `TaskTriesDeadNodes`: a head out of touch | The old check was wrong, as no verdict reaches that submitter. But two dead runners at any time in the past excused any later wait. **Narrowed** to a task that was sent within 5 s. |
+| `TaskAwaitsNode`: the idle node knows no source | It covered a node that was never tried. **Narrowed** to one that has been sent the task. |
+| A stopped worker's later calls are unheard | Allowed. It is a listed limit, and covers only that worker, from the decision to stop it. |
+| `NoLeftovers` needs two passes | Allowed. A leak is there at both, and the run still ends only when every node is tidy at once. |
+| A head may withhold verdicts in an overload | **Too wide.** Any pause or outage of the head counted as every member being late, and the head need not have found an overload. Both are narrowed. |
+| `JobAwaitsQuorum` | **Narrowed** for stalled work: some process must be waiting on a dead node that has had no verdict, and the allowance ends 16 s after the minority, not 120. It still covers any leftover. |
+| `NodeNotAllocated` | **Narrowed**: a submitter with no head must have tried some node outside its allocation within 21 s. That each idle node is tried so soon is not true (seed 7236), and is not promised. |
+
+That reader also loosened two checks, which nobody else has read: `TaskAwaitsCalm` is new, and a node counts as allocated only in
+the task's own pool ([outliers.md](outliers.md)).
+
+### The rule for overloads
+
+| Question | Answer, by reading |
+|---|---|
+| Promise 4 | It holds as with no head. Reads give up on a clock that the 20 s of suspicion do not touch, and the head does not vouch for a silent member. |
+| Promise 3 | An overload that began just before a verdict could put it off to 18 s, too soon for parking, and then came the slack. **Fixed**: a late verdict parks. |
+| Can it last for ever? | Overloads a few seconds apart each restarted both the members' clocks and the 5 minutes, so no verdict ever came. **Fixed.** A minority that comes and goes can still do that. |
+| Does it weaken the rule for cuts? | The two shared their 5 minutes, so a cut after a long overload brought verdicts on the majority at once. **Fixed.** |
+| Can one hiccup start it? | One pause of a node made all its answers late. **Fixed** for nodes. The head still reacts to one, which errs towards no verdict. |
+| Can one member hold the fleet in it? | No, since the head counts machines, unless it lies about its address. A node counts peers, so one slow machine with four of them can hold that node in it. That is now listed. |

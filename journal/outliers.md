@@ -61,14 +61,24 @@ job's workers now at most double in the time of one start. That gives 379.
 
 The simulator's workers now find that files have changed, in one plan of twelve. That showed no fault in the runtime.
 
-Four causes remain. Each makes a task wait beside a free CPU, and is rare.
+Two causes remain. Each makes a task wait beside a free CPU, and is rare.
 
 | Seed | Cause |
 |---|---|
 | 90033380 | A node whose workers submit for several jobs avoids a runner for all of them, if one job's workers cannot start there. |
-| 90064930 | A task that needs no CPU waits while the window is full and an earlier one of its kind is blocked. |
 | 90220204 | The only node whose workers start is a suspect, and the others are not tried again until none has failed for 30 s. |
-| 90220471, 90304584 | A task that waits on a runner for two licences keeps its submitter from sending one that needs the one that is free. |
 
-Seed 90304010 breaks promise 3, and is open too. A swamped head gave its verdicts on two holders 17 s and 35 s late. It seems
-that the value was never held by silent nodes alone for long enough to be parked, and the slack after the last verdict then ran past 30 s.
+## Late verdicts, and five more waits
+
+| Seed | Cause | Change |
+|---|---|---|
+| 90304010 | Promise 3. Three holders had their verdicts late and at different times. One that was in its slack did not count as silent, so the value was never parked. | Holds that are in their slack count as silent. |
+| None | Found by reading. A verdict could come just before a holder had been silent long enough for parking, and its slack then ended near 30 s. | A verdict within 12 s of a time with no head parks what only the dead hold. A timely one does not, as that would write to disk what is about to be freed. |
+| 40514 | A dead driver's queued attempt cannot start, but was reported to other jobs as wanting a CPU. | It counts as blocked. |
+| 90220471, 90304584 | A task that waited on a runner for two licences kept its submitter from sending one that needed the one that was free. | One smaller task may be sent past it. |
+| 90064930 | A task that needs no CPU waited while an earlier one of its kind was blocked. | Blocked lanes make room. |
+| 7236 | With no head, a node that had been borrowed was not used until the next tick. | It is used at once. The job can still take several pauses of 16 s to reach a given idle node. |
+
+In 13227 the idle node was cut off from the head, and was allocated to the job only for wider tasks. The oracle took that
+for an allocation, and now asks about the task's own pool. In 8585 and 59888 the submitter was behind with its messages, took the
+fleet for overloaded, and did not suspect a dead runner. That is the stated policy, and is now `TaskAwaitsCalm`.
