@@ -456,6 +456,9 @@ They were read at 7aff9bc by somebody who had written none of them.
 | `JobAwaitsQuorum` | **Narrowed** for stalled work: some process must be waiting on a dead node that has had no verdict, and the allowance ends 16 s after the minority, not 120. It still covers any leftover. |
 | `NodeNotAllocated` | **Narrowed**: a submitter with no head must have tried some node outside its allocation within 21 s. That each idle node is tried so soon is not true (seed 7236), and is not promised. |
 
+With the old forms of all but the first and the last three restored, 4 of 25,000 seeds failed. In each a task never ran, which only
+the rule about a stopped worker's calls concerns. So the other verdicts rest on reading alone.
+
 That reader also loosened two checks, which nobody else has read: `TaskAwaitsCalm` is new, and a node counts as allocated only in
 the task's own pool ([outliers.md](outliers.md)).
 

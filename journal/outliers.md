@@ -82,3 +82,6 @@ Two causes remain. Each makes a task wait beside a free CPU, and is rare.
 In 13227 the idle node was cut off from the head, and was allocated to the job only for wider tasks. The oracle took that
 for an allocation, and now asks about the task's own pool. In 8585 and 59888 the submitter was behind with its messages, took the
 fleet for overloaded, and did not suspect a dead runner. That is the stated policy, and is now `TaskAwaitsCalm`.
+
+Three of 9,000 fresh seeds then failed, each with a task that waits beside an idle node. They are open. 91001785 and 91003992 also
+failed before these changes, and have not been explained. 91001777 did not, and seems to have the cause of 90220204.
