@@ -52,6 +52,8 @@ struct Share {
     /// Its CPU time over its weight, up to `since`.
     had: u128,
     since: Time,
+    /// It had nothing here when its attempt came, and has yet to be served.
+    has_just_arrived: bool,
 }
 
 impl Share {
@@ -69,6 +71,7 @@ impl Queue {
         let floor = self.floor;
         let share = self.share(&template.job, now);
         if share.len == 0 {
+            share.has_just_arrived = share.running_cpu == 0;
             // A job saves nothing up while it has all that it asks for, beyond the rest of its turn.
             let credit = if share.running_cpu > 0 { u128::from(QUANTUM_US * UNIT) } else { 0 };
             share.had = share.had.max(floor.saturating_sub(credit));
@@ -126,18 +129,19 @@ impl Queue {
 
     /// Whether another job should have the next CPU that this one frees.
     ///
-    /// Changing a CPU's job leaves it idle for a round trip to the node. So a job may get a little ahead of those that
-    /// are running here too, though not of one that has no CPU at all. And only the job that is furthest ahead yields
-    /// at once, since one CPU is usually enough.
+    /// Changing a CPU's job wakes another worker, which a busy kernel often puts behind a running one while the freed CPU
+    /// idles. So a job may get a little ahead of the one that would go next, unless that has only just arrived. And only
+    /// the job that is furthest ahead yields at once, since one CPU is usually enough.
     pub fn must_yield(&self, job: JobId, now: Time) -> bool {
         let Some(own) = self.jobs.get(&job).filter(|own| own.len < self.len) else { return false };
         let (had, lead) = (own.had_by(now), u128::from(ALLOWED_LEAD_US * UNIT));
         let others = || self.jobs.iter().filter(|(id, _)| **id != job).map(|(_, other)| other);
         let is_furthest_ahead = others().all(|other| other.running_cpu == 0 || other.had_by(now) <= had);
         let grace = if is_furthest_ahead { 0 } else { lead };
-        let is_due =
-            |other: &Share| had >= other.had_by(now) + grace + if other.running_cpu > 0 { lead } else { 0 };
-        others().any(|other| other.len > 0 && is_due(other))
+        let next = others().filter(|other| other.len > 0).min_by_key(|other| other.had_by(now));
+        next.is_some_and(|next| {
+            had >= next.had_by(now) + grace + if next.has_just_arrived { 0 } else { lead }
+        })
     }
 
     /// Every attempt with its needs and when it joined, each line from its back.
@@ -151,6 +155,7 @@ impl Queue {
     pub fn start_charging(&mut self, job: &Job, cpu: u64, now: Time) {
         let share = self.share(job, now);
         share.running_cpu += cpu;
+        share.has_just_arrived = false;
         let had = share.had;
         // It may have gone ahead of jobs that have no worker here, which must not set newcomers back.
         let waiting = self.jobs.values().filter(|share| share.len > 0).map(|share| share.had);
@@ -197,6 +202,7 @@ impl Queue {
             running_cpu: 0,
             had: 0,
             since: now,
+            has_just_arrived: false,
         };
         let share = self.jobs.entry(job.id).or_insert_with(new);
         (share.had, share.since) = (share.had_by(now), now);
@@ -242,6 +248,18 @@ mod tests {
             queue.remove(place(job, 0, 0), job);
         }
         served
+    }
+
+    #[test]
+    fn a_job_yields_at_once_to_one_that_has_just_arrived_but_not_to_one_that_has_had_a_turn() {
+        let (mut queue, busy, other) = (Queue::default(), job(1, 1), job(2, 1));
+        queue.start_charging(&busy.job, UNIT, at_ms(0));
+        queue.push(place(&other, 0, 0), &other, at_ms(10));
+        assert!(queue.must_yield(busy.job.id, at_ms(10)));
+        queue.start_charging(&other.job, UNIT, at_ms(10));
+        queue.stop_charging(&other.job, UNIT, at_ms(20));
+        assert!(!queue.must_yield(busy.job.id, at_ms(100)));
+        assert!(queue.must_yield(busy.job.id, at_ms(300)));
     }
 
     #[test]
