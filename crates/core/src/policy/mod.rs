@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `allocator` | which nodes each job should use; it runs in the head |
 //! | `scheduler` | which task goes to which node, drawing on the files below |
-//! | `ready` | which task goes next |
+//! | `ready`, `mostly_sorted` | which task goes next |
 //! | `fleet`, `seat` | which node has room for it |
 //! | `claims` | what this node asks of the allocator, drawing on the next three |
 //! | `pools` | which pool of nodes a task belongs in |
@@ -26,6 +26,7 @@ mod demand;
 mod fleet;
 mod headless;
 mod hubs;
+mod mostly_sorted;
 mod paces;
 mod pools;
 mod ready;

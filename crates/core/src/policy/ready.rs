@@ -8,12 +8,13 @@
 //! queue is running out, its long chains go first, so that the job does not end with one of them running alone.
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use rustc_hash::FxHasher;
 
+use super::mostly_sorted::MostlySorted;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{JobId, ProcessId, Rank, Resources, Seq, TaskSeq, Template, Time};
 
@@ -60,7 +61,7 @@ pub(super) struct Ready {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ReadyQueue {
-    tasks: BinaryHeap<ReadyTask>,
+    tasks: MostlySorted<ReadyTask>,
     /// Since it was last reordered: one up for each task that has left, and two down for each that has joined.
     /// So it grows only while the queue is running out.
     outflow: usize,
@@ -170,7 +171,7 @@ impl Ready {
                 ticket.length = u8::try_from(links(ticket) / LINKS_THAT_MATTER).unwrap_or(u8::MAX);
                 ticket.is_measured = true;
             }
-            queue.tasks = tasks.into();
+            tasks.into_iter().for_each(|task| queue.tasks.push(task));
         }
     }
 
