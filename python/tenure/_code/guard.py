@@ -18,7 +18,6 @@ from collections.abc import Callable
 from types import CodeType
 from typing import Any, TypeVar
 
-from tenure import _task_errors
 from tenure._code import writes
 from tenure._code.parcels import Parcel
 from tenure._code.unpacked import Unpacked, WorkingDir
@@ -113,6 +112,8 @@ def _report(name: str) -> bytes:
         "file in working_dir if the task first calls open(path, 'a').close()."
     )
     print(f"tenure: {text}", file=sys.stderr)
+    from tenure import _task_errors  # It is slow to import, and drivers import this module too.
+
     return _task_errors.pack(OSError(text))[0]
 
 
