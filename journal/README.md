@@ -16,6 +16,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
 | [protocol-violations](protocol-violations.md) | Check each message as it enters the core, fence the sender, and pin every message's bytes. |
 | [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
+| [overload](overload.md) | While many members are late but alive, nothing reacts to silence. |
 | [dials](dials.md) | Keep lateness from adding load: when to dial, dial again, relay and close. |
 
 | Memory | |
@@ -43,6 +44,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [filling-the-store](filling-the-store.md) | The cheapest way to write to pages that another process made warm. |
 | [spreading](spreading.md) | A large value flows down a pipelined tree. |
 | [draining-and-slow-nodes](draining-and-slow-nodes.md) | Owners find new homes for a leaving node's copies, run a slow node's work again, and rebuild what is slow to fetch. |
+| [allocation](allocation.md) | The head allocates nodes to jobs. Each job deciding for itself was built too, and lost. |
 | [many-drivers](many-drivers.md) | Short tasks keep to the workers that they have, and a backlog queues on a few nodes. |
 | [fleet](fleet.md) | Thousands of nodes and hundreds of drivers, measured and simulated. |
 | [quiet-nodes](quiet-nodes.md) | A node with little to do sleeps between heartbeats, and gets small shared inputs through one neighbour. |

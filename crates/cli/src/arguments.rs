@@ -31,7 +31,7 @@ pub(crate) enum Command {
     Up(Up),
     /// Stop the cluster that `up` started
     Down,
-    /// Run the head, which says which nodes are alive
+    /// Run the head, which says which nodes are alive and allocates them to jobs
     Head(Head),
     /// Run one node, which runs tasks and stores their results
     Node(Node),

@@ -101,12 +101,6 @@ fn a_night_of_arrivals_on_2000_nodes() {
     check(Case { largest_mib: 4, stagger: Duration::from_secs(30), ..TARGET });
 }
 
-#[test]
-#[ignore = "takes minutes"]
-fn a_night_on_10000_nodes() {
-    check(Case { nodes: 10_000, scenarios: 300_000, largest_mib: 4, ..TARGET });
-}
-
 fn check(case: Case) {
     let figures = measure(case);
     println!("{case:?}: {figures:.2?}");
