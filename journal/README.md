@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
 | [unreachable-drivers](unreachable-drivers.md) | Have the cluster call the driver back, rather than make every connection reversible. |
 | [poison-tasks](poison-tasks.md) | Tell a task that brings nodes down from its neighbours and from churn, in four nodes. |
+| [overload](overload.md) | While many members are late but alive, nothing reacts to silence. |
 | [dials](dials.md) | Keep lateness from adding load: when to dial, dial again, relay and close. |
 
 | Memory | |
@@ -47,6 +48,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [spreading](spreading.md) | A large value flows down a pipelined tree. |
 | [draining-and-slow-nodes](draining-and-slow-nodes.md) | Owners find new homes for a leaving node's copies, run a slow node's work again, and rebuild what is slow to fetch. |
 | [node-health](node-health.md) | One health state for each node, and how to tell a sick node from a job that fails. |
+| [allocation](allocation.md) | The head allocates nodes to jobs. Each job deciding for itself was built too, and lost. |
 | [many-drivers](many-drivers.md) | Short tasks keep to the workers that they have, and a backlog queues on a few nodes. |
 | [fleet](fleet.md) | Thousands of nodes and hundreds of drivers, measured and simulated. |
 | [quiet-nodes](quiet-nodes.md) | A node with little to do sleeps between heartbeats, and gets small shared inputs through one neighbour. |

@@ -219,6 +219,7 @@ impl<'plan> World<'plan> {
         }
         self.oracle.history.store_bytes.insert(machine.id, plan.store_bytes);
         self.oracle.history.plans.insert(machine.id, plan.clone());
+        self.oracle.history.slots.insert(machine.id, slot);
         if plan.driver.is_some() {
             self.oracle.history.only_drivers.extend((plan.resources.cpu == 0).then_some(machine.id));
             let job = Job { id: JobId::of_driver(machine.id), weight: UNIT, setup: Blob::default() };
@@ -282,7 +283,7 @@ impl<'plan> World<'plan> {
         match effect {
             Effect::Send { from, to, messages } => {
                 ensure!(to.incarnation.node != node, ShellContract, None, "{node:?} sends to itself");
-                oracle.sent(to.incarnation.node, &messages);
+                oracle.sent(to.incarnation.node, &messages, env.now());
                 messages.iter().for_each(|message| env.coverage.count_message(message));
                 self.network.send(
                     Peer { incarnation: from, address: machine.address },
