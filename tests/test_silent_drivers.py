@@ -1,4 +1,4 @@
-"""A driver that is stopped in the middle of its job, or dies in silence. `test_outages.py` has one that is cut off."""
+"""A driver that is stopped in mid-job, or dies in silence. `test_outages.py` has one that is cut off."""
 
 import os
 import pickle
@@ -19,7 +19,7 @@ from tenure.exceptions import OwnerLostError
 LONGEST_FREE_STALL_S = 15
 RESULTS = 8
 
-# It stops at "ready" with finished results, a handle that a worker owns, and tasks that are running and queued.
+# At "ready" it has finished results, a handle that a worker owns, and tasks that are running and queued.
 JOB = f"""
     import os, pathlib, pickle, tenure
     from support.tasks import digest, finish, get, lend, make, noise

@@ -16,7 +16,7 @@ CHAINS, DEPTH, STATE_BYTES = 12, 20, 256 * KIB
 
 
 def play(outage_s: float) -> str:
-    """The steps that had finished must not run again. Nor must any other, if the driver is back within its grace period."""
+    """No finished step may run again. Nor may any other, if the driver is back within its grace period."""
     stage, trace = Stage(seed=0, networked=True), Trace(scratch())
     stage.add_nodes(2)
     host = stage.network.add_host()

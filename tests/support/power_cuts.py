@@ -1,4 +1,4 @@
-"""The acceptance suite's scenarios, with a driver whose machine loses power. They run in that suite's sandbox."""
+"""The acceptance suite's scenarios, with a driver whose machine loses power. They run in its sandbox."""
 
 import pickle
 from collections.abc import Callable
