@@ -177,6 +177,7 @@ impl Node {
     fn on_verdict(&mut self, dead: &Member) {
         let node = dead.peer.incarnation.node;
         self.admission.on_verdict(dead.peer.incarnation);
+        self.parking.on_verdict(self.services.cx.now);
         // Its job's workers go first. If they saw the driver's death they might catch the error, and
         // turn it into a different result for a driver that comes back.
         self.kill_workers(|job| job.driver() == node);
@@ -191,6 +192,7 @@ impl Node {
         borrows.on_verdict(node, cx);
         locator.on_verdict(node, cx);
         self.runner.on_loss_confirmed(node, cx);
+        self.runner.on_driver_dead(node);
         // It may have been the cover for anything that is unlisted here.
         borrows.flush(cx);
         self.route_signals();

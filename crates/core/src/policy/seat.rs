@@ -25,6 +25,8 @@ pub(super) struct Seat {
     mine: Resources,
     /// How many of those need no CPU.
     cpuless_lanes: u64,
+    /// How many need a named resource.
+    named_lanes: u64,
     /// As the runner last reported it.
     pub load: Load,
     /// How much of the backfill in that report this node has taken since.
@@ -111,6 +113,7 @@ impl Seat {
             platform: None,
             mine: Resources::default(),
             cpuless_lanes: 0,
+            named_lanes: 0,
             load: Load::default(),
             backfill_taken: 0,
             is_suspect,
@@ -142,6 +145,7 @@ impl Seat {
         self.mine.cpu += needs.weight();
         self.mine.add_named(needs);
         self.cpuless_lanes += u64::from(needs.cpu == 0);
+        self.named_lanes += u64::from(!needs.named.is_empty());
         if needs.cpu <= self.backfill() {
             self.backfill_taken += needs.cpu;
         }
@@ -151,6 +155,7 @@ impl Seat {
         self.mine.cpu -= needs.weight();
         self.mine.subtract_named(needs);
         self.cpuless_lanes -= u64::from(needs.cpu == 0);
+        self.named_lanes -= u64::from(!needs.named.is_empty());
         self.backfill_taken = self.backfill_taken.checked_sub(needs.cpu).unwrap_or(self.backfill_taken);
     }
 
@@ -267,8 +272,9 @@ impl Seat {
             self.share() * request.backlog_16ths / 16
         };
         let can_backfill = (1..=self.backfill()).contains(&request.needs.cpu);
-        // Such a task can start though every CPU is busy.
-        let needs_no_cpu = request.needs.cpu == 0 && self.cpuless_lanes < self.cpus().div_ceil(UNIT);
+        // Such a task can start though every CPU is busy. Any lane that is blocked may be one of its kind.
+        let unblocked = self.cpuless_lanes.saturating_sub(self.load.blocked / Resources::default().weight());
+        let needs_no_cpu = request.needs.cpu == 0 && unblocked < self.cpus().div_ceil(UNIT);
         self.active() < self.share() + backlog || can_backfill || needs_no_cpu
     }
 
@@ -286,7 +292,19 @@ impl Seat {
         !self.is_suspect
             && self.has_window(request)
             && self.fits(request)
-            && (may_inherit || self.profile.resources.has_named(request.needs, &self.mine))
+            && (may_inherit
+                || self.profile.resources.has_named(request.needs, &self.mine)
+                || self.may_overtake(request.needs))
+    }
+
+    /// Whether the task could start ahead of this node's lanes there, which wait for more of a named resource than
+    /// it needs. Only one is sent on that guess.
+    fn may_overtake(&self, needs: &Resources) -> bool {
+        let is_smaller = |(name, &amount): (&String, &u64)| {
+            let mine = self.mine.amount(name);
+            amount.saturating_mul(self.named_lanes) < mine && mine <= self.profile.resources.amount(name)
+        };
+        self.load.lacks_named && self.free_cpu() >= needs.cpu && needs.named.iter().all(is_smaller)
     }
 
     /// Whether the node could run the task if it had nothing else to do.

@@ -100,6 +100,7 @@ exemptions! {
     TaskAwaitsIsolation,
     TaskHeldBack,
     NodeIsolatesTask,
+    TaskAwaitsCalm,
     NodeAwaitsInputs,
     NodeSavesUp,
     NodeHasLessThanOneCpu,
