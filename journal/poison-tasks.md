@@ -61,5 +61,8 @@ In the simulator (`cases/poison.rs`), twelve timings each unless stated.
 | Three poison tasks among 200 | 12 |
 | A hundred among 200, on 8 nodes that restart (one timing) | 365 |
 
-No innocent task failed in 3,000 runs of long tasks under constant crashes, pauses and cuts, on 4, 8 and 16 nodes. The rate
+On real processes that were restarted at once, one run each: one poison task on two nodes cost 4 restarts, and twenty among 100 calls on
+six nodes cost 96. Every other call finished.
+
+No innocent task failed in 3,000 simulated runs of long tasks under constant crashes, pauses and cuts, on 4, 8 and 16 nodes. The rate
 cannot be zero: four crashes in a row under one task, with none elsewhere, are all that a poison task shows either.
