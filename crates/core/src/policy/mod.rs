@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `allocator` | which nodes each job should use; it runs in the head |
 //! | `scheduler` | which task goes to which node, drawing on the files below |
-//! | `ready` | which task goes next |
+//! | `ready`, `mostly_sorted` | which task goes next |
 //! | `fleet`, `seat` | which node has room for it |
 //! | `health` | which nodes are degraded or excluded |
 //! | `failures` | whether a node or the job is at fault when tasks fail |
@@ -34,6 +34,7 @@ mod fleet;
 mod headless;
 mod health;
 mod hubs;
+mod mostly_sorted;
 mod outages;
 mod paces;
 mod platforms;

@@ -121,6 +121,10 @@ impl Runner {
         self.slots.on_begin(id, services);
     }
 
+    pub fn on_driver_dead(&mut self, driver: NodeId) {
+        self.slots.on_driver_dead(driver);
+    }
+
     pub fn end_isolation(&mut self, id: SlotId) {
         self.slots.isolation.end(id);
     }

@@ -99,6 +99,7 @@ exemptions! {
     TaskAwaitsIsolation,
     TaskHeldBack,
     NodeIsolatesTask,
+    TaskAwaitsCalm,
     NodeAwaitsInputs,
     NodeSavesUp,
     NodeHasLessThanOneCpu,

@@ -100,6 +100,8 @@ pub struct History {
     introduced: FxHashMap<(NodeId, NodeId), Time>,
     pub store_bytes: FxHashMap<NodeId, u64>,
     pub plans: FxHashMap<NodeId, NodePlan>,
+    /// Each node's place in the plan.
+    pub slots: FxHashMap<NodeId, usize>,
     pub most_workers: usize,
     pub last_driver_step: Time,
     /// When the drivers came to the end of their programs.
