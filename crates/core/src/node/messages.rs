@@ -98,7 +98,10 @@ impl Node {
             Message::Begin(attempt) => self.runner.on_begin(slot(attempt), services),
             Message::EndIsolation(attempt) => self.runner.end_isolation(slot(attempt)),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
-            Message::Load(load) => services.placement.on_load(from, load, &mut services.cx),
+            Message::Load(load) => services.placement.policy.on_load(from, load),
+            Message::LongRun { attempt, state } => {
+                services.placement.on_long_run(from, attempt, state, &mut services.cx)
+            }
 
             // Copies
             Message::Copied(copy) => self.on_copied(from, copy),
@@ -191,7 +194,7 @@ impl Node {
         let ended = self
             .services
             .placement
-            .on_ended(from, attempt, &outcome, self.services.cx.now)
+            .on_ended(from, attempt, &outcome, &mut self.services.cx)
             .expect("an attempt ends once");
         self.services.placement.supervised.on_ended(from, attempt, &mut self.services.cx);
         self.owners.on_ended(from, ended, outcome, &mut self.services);

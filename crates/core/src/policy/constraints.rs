@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::health::Reason;
+use super::health::{Reason, State};
 use super::platforms::PlatformId;
 use super::seat::{Request, Seat};
 use crate::{ClaimId, NodeId};
@@ -58,7 +58,7 @@ pub(super) struct Drawbacks {
     is_avoided: bool,
     /// A task that has failed once, or has no retries, is not used to find out whether a node has recovered.
     may_fail_again: bool,
-    pub is_hard_to_reach: bool,
+    pub is_excluded_for_all: bool,
     /// Most values are the same on any platform, so a suspect is not waited for until others have been tried.
     is_unlike: bool,
     is_not_apart: bool,
@@ -86,7 +86,7 @@ impl Drawbacks {
             is_avoided: avoid.contains(node),
             may_fail_again: (!avoid.is_empty() && has_failed())
                 || (request.is_only_try && health.doubts(Reason::FailsTasks(job))),
-            is_hard_to_reach: health.has(Reason::HardToReach),
+            is_excluded_for_all: health.state() == State::Excluded,
             is_unlike: constraints.platform.is_some()
                 && (seat.platform != constraints.platform || seat.is_suspect),
             is_not_apart: constraints.apart.is_some_and(|apart| !apart.is_met_by(seat, request.claim)),

@@ -31,6 +31,8 @@ pub(super) enum Reason {
     FellSilent,
     /// Tasks take far longer there than elsewhere.
     Slow,
+    /// Its attempts keep losing to their backup attempts.
+    LosesToBackups,
     /// What it makes is slow to fetch, or often out of reach.
     HardToReach,
     /// This job's workers die there as they start.
@@ -69,7 +71,9 @@ impl Reason {
     /// The job that it concerns, if that job may be the cause. Otherwise it concerns all.
     fn job(self) -> Option<JobId> {
         match self {
-            Self::Suspected | Self::FellSilent | Self::Slow | Self::HardToReach => None,
+            Self::Suspected | Self::FellSilent | Self::Slow | Self::LosesToBackups | Self::HardToReach => {
+                None
+            }
             Self::NoWorkers(job) | Self::Failing(job) | Self::FailsTasks(job) => Some(job),
         }
     }
@@ -78,9 +82,11 @@ impl Reason {
         match self {
             Self::Suspected | Self::FellSilent => State::Healthy,
             Self::Slow => State::Degraded,
-            Self::HardToReach | Self::NoWorkers(_) | Self::Failing(_) | Self::FailsTasks(_) => {
-                State::Excluded
-            }
+            Self::LosesToBackups
+            | Self::HardToReach
+            | Self::NoWorkers(_)
+            | Self::Failing(_)
+            | Self::FailsTasks(_) => State::Excluded,
         }
     }
 
@@ -91,7 +97,7 @@ impl Reason {
             Self::Suspected => seconds(3, 3),
             // That reaches back beyond an exclusion, during which the node is seldom waited for.
             Self::FellSilent => 2 * SLOWNESS_LASTS..=2 * SLOWNESS_LASTS,
-            Self::Slow | Self::HardToReach => SLOWNESS_LASTS..=SLOWNESS_LASTS,
+            Self::Slow | Self::LosesToBackups | Self::HardToReach => SLOWNESS_LASTS..=SLOWNESS_LASTS,
             Self::Failing(_) => seconds(2, 2),
             Self::NoWorkers(_) => seconds(30, 30),
             Self::FailsTasks(_) => seconds(10, 60),

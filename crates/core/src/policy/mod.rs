@@ -17,8 +17,9 @@
 //! | `demand` | how many nodes a job should ask the head for |
 //! | `headless` | how many it may take without a head |
 //! | `recalls` | which queued tasks to take back for a free CPU |
-//! | `paces` | how long tasks take, and which nodes are slow |
-//! | `stalls` | which nodes are so slow that nothing of theirs ends |
+//! | `stragglers` | which nodes are slow, drawing on the next two |
+//! | `task_times` | how long each function's tasks take |
+//! | `backups` | which running attempts get a second attempt |
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
 //! | `strikes`, `outages` | whether a task is the reason that its nodes fail. This alone can end a task, with an error |
 //! | `platforms` | which nodes are of the kind that made a value |
@@ -26,6 +27,7 @@
 
 mod absentees;
 mod allocator;
+mod backups;
 mod claims;
 mod constraints;
 mod demand;
@@ -36,18 +38,19 @@ mod health;
 mod hubs;
 mod mostly_sorted;
 mod outages;
-mod paces;
 mod platforms;
 mod pools;
 mod ready;
 mod recalls;
 mod scheduler;
 mod seat;
-mod stalls;
+mod stragglers;
 mod strikes;
+mod task_times;
 mod trees;
 
 pub(crate) use allocator::Allocator;
+pub(crate) use backups::{Backup, Watched};
 pub(crate) use claims::Borrowing;
 pub(crate) use constraints::{Apart, Constraints};
 pub(crate) use hubs::Hubs;

@@ -76,6 +76,7 @@ exemptions! {
     FilesChanged,
     ForcedCancel,
     TimeLimit,
+    LostRace,
     OrphanedTask,
     DriverGone,
     NodeDeclaredDead,

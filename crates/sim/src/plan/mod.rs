@@ -156,6 +156,8 @@ pub enum Fault {
         slot: Slot,
         bytes_per_second: u64,
     },
+    /// One of the node's workers is stopped for this long: the oldest that is running a task, or else the oldest.
+    FreezeWorker(Slot, Duration),
     /// Every task that starts on the node fails, as with a broken processor or a stale mount.
     Sicken {
         slot: Slot,
@@ -213,6 +215,7 @@ impl Fault {
             | Self::Swamp { span, .. }
             | Self::Cut { span, .. }
             | Self::FillDisk(_, span)
+            | Self::FreezeWorker(_, span)
             | Self::FailDisk(_, span)
             | Self::Sicken { span, .. }
             | Self::Slow { span, .. } => span,

@@ -101,6 +101,7 @@ pub struct Task {
     pub retry_exceptions: bool,
     pub spread: bool,
     pub verify: bool,
+    pub backup: bool,
     pub timeout: Option<Duration>,
 }
 
@@ -125,6 +126,7 @@ impl Task {
             retry_exceptions: false,
             spread: false,
             verify: true,
+            backup: true,
             timeout: None,
         }
     }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::plan::PlatformKind;
-use tenure_core::{Event, Exit, Job, NodeId, OwnerId, Reply, Request, Symptom, TaskId, Warning};
+use tenure_core::{Event, Exit, Job, NodeId, OwnerId, Reply, Request, Symptom, TaskId, Time, Warning};
 
 use self::client::Client;
 pub use self::client::args;
@@ -67,6 +67,7 @@ pub struct Process {
     /// It has been sent the signal that will kill it.
     is_deaf: bool,
     death: Option<Death>,
+    pub frozen_until: Time,
 }
 
 impl Process {
@@ -79,6 +80,7 @@ impl Process {
             threads_started: 0,
             is_deaf: false,
             death: None,
+            frozen_until: Time::default(),
         }
     }
 
