@@ -117,6 +117,7 @@ fn member() -> Member {
         has_driver: true,
         resources: resources(),
         store_bytes: 9,
+        platform: Default::default(),
     };
     Member { peer: peer(), profile: Some(Arc::new(profile)), verdict: Some(Verdict::Silent) }
 }
@@ -132,6 +133,9 @@ fn template() -> Arc<Template> {
         max_retries: Some(3),
         spread: false,
         verify: true,
+        function: tenure_core::FunctionId(1),
+        timeout: Some(std::time::Duration::from_secs(1)),
+        backup: true,
     })
 }
 
@@ -175,6 +179,7 @@ fn messages() -> Vec<Message> {
         Message::Define(template()),
         Message::Run(Attempt {
             is_sole_reader: true,
+            supervision: Some(tenure_core::Supervision::Confirmed),
             id: AttemptId(1),
             task: TASK,
             template: template().id,
