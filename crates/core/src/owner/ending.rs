@@ -1,6 +1,6 @@
 //! From an attempt's outcome to results that are ready.
 //!
-//! The first outputs to arrive are accepted, from whichever attempt. Once a
+//! The first outputs to arrive are accepted, from whichever attempt, unless they would be stranded. Once a
 //! value may have been seen, no other replaces it. Outputs that could not be rebuilt from this owner's results alone
 //! go through `securing` first, and an attempt that has no outputs goes to `failing`.
 
@@ -8,7 +8,7 @@ use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{exceptions, failing, lineage, retries, securing, starting, verifying};
+use super::{exceptions, failing, hedging, lineage, retries, securing, starting, verifying};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
@@ -35,10 +35,12 @@ pub(super) fn on_ended(
     }
     let mut can_be_followed = false;
     match outcome {
-        Outcome::Returned { ref outputs, reach, .. } => {
+        Outcome::Returned { ref outputs, reach, ran_us, .. } => {
             retries::on_returned(books, seq, runner, services);
             let is_unwanted = ended.is_void
                 || matches!(phase, None | Some(Phase::Securing { .. }))
+                || (!is_current
+                    && hedging::is_better_made_elsewhere(books, seq, runner, outputs, ran_us, services))
                 || verifying::try_another_platform(books, seq, runner, outputs, services);
             if is_unwanted {
                 discard(books, runner, ended, &outcome, &mut services.cx);

@@ -10,8 +10,9 @@ use super::books::Books;
 use super::entry::{Entry, Stored, Value};
 use super::{packs, starting};
 use crate::context::Services;
-use crate::timing::PING_AFTER;
-use crate::{Crawl, Message, NodeId, Set, TaskSeq};
+use crate::timing::{HICCUP, PING_AFTER};
+use crate::vocabulary::prorate;
+use crate::{Crawl, Message, NodeId, Output, Set, TaskSeq};
 
 /// A value that would take more tasks than this to make again is waited for.
 const TASKS_LIMIT: usize = 256;
@@ -47,20 +48,65 @@ pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, servi
     if let Some(to) = others.min_by_key(|&node| node != reader) {
         cx.send(reader, Message::Divert { copy, to });
     } else if is_laggard && can_be_hedged(stored) {
-        hedge(books, crawl, idle_cpus.max(1), services);
+        let size = stored.size;
+        if hedge(books, crawl, idle_cpus.max(1), services) {
+            hedge_neighbours(books, crawl, size, services);
+        }
     }
+}
+
+/// Whether to turn down the outputs of a replaced attempt on a shunned node. If accepted, they would be hedged only
+/// after a hiccup, and their inputs freed by then. The replacement is the better bet if it takes less than that, and
+/// needs nothing more from that node.
+pub(super) fn is_better_made_elsewhere(
+    books: &Books,
+    task: TaskSeq,
+    runner: NodeId,
+    outputs: &[Output],
+    ran_us: u32,
+    services: &Services,
+) -> bool {
+    let is_stranded = |stored: &Stored| stored.copies[..] == [runner] && !stored.is_hedged;
+    let is_within_reach =
+        |&input| books.results.own(input).is_some_and(|entry| !entry.stored().is_some_and(is_stranded));
+    services.placement.policy.is_shunned(runner)
+        && Duration::from_micros(ran_us.into()) < HICCUP
+        && outputs.iter().any(|output| output.stored_bytes() > 0)
+        && books.tasks.get(task).is_some_and(|task| task.inputs().iter().all(is_within_reach))
 }
 
 fn can_be_hedged(stored: &Stored) -> bool {
     !stored.is_hedged && !stored.is_irreplaceable
 }
 
+/// Hedges the other values that are only on that source, and that pending tasks will read. They are likely to share
+/// ancestors, which would be freed and made again if each waited for its own reader's report. Since nobody is
+/// waiting for them yet, each must be worth it on a single CPU.
+fn hedge_neighbours(books: &mut Books, crawl: Crawl, size: u64, services: &mut Services) {
+    let stranded = books.results.stored_on(crawl.source).take(TASKS_LIMIT).filter_map(|seq| {
+        let entry = books.results.get(seq).filter(|entry| entry.task_holds > 0)?;
+        let stored = entry.stored().filter(|stored| stored.copies.len() == 1 && can_be_hedged(stored))?;
+        let own_wait = prorate(crawl.own_wait, stored.size, size);
+        let copy = books.results.copy(seq, stored.checksum);
+        Some(Crawl { copy, wait: crawl.wait.saturating_add(own_wait), own_wait, ..crawl })
+    });
+    let mut stranded: Vec<_> = stranded.collect();
+    // The older have fewer ancestors, so the first that is too dear ends the search.
+    stranded.sort_unstable_by_key(|crawl| crawl.copy);
+    for crawl in stranded {
+        if !hedge(books, crawl, 1, services) {
+            break;
+        }
+    }
+}
+
 /// The rebuild must end before the download would, and these CPUs must make values faster than the source sends them.
-fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) {
+/// Returns whether the value is being made again.
+fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) -> bool {
     let seq = crawl.copy.result.seq;
-    let Some(task) = books.results.task_of(seq) else { return };
+    let Some(task) = books.results.task_of(seq) else { return false };
     if books.tasks.phase(task).is_some() {
-        return;
+        return true;
     }
     let is_worth_it = cost(books, task, services)
         .is_some_and(|cost| cost.longest <= crawl.wait && cost.total / cpus as u32 <= crawl.own_wait);
@@ -68,6 +114,7 @@ fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) 
         books.results.entry(seq).stored_mut().expect("it is on the source").is_hedged = true;
         starting::rebuild(books, task, services);
     }
+    is_worth_it
 }
 
 /// What it would take to run the task, with the ancestors that it would need and that are not running already.
