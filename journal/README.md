@@ -46,6 +46,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [other-shapes](other-shapes.md) | Fourteen other programs, against Ray. |
 | [filling-the-store](filling-the-store.md) | The cheapest way to write to pages that another process made warm. |
 | [spreading](spreading.md) | A large value flows down a pipelined tree. |
+| [backup-attempts](backup-attempts.md) | A task that runs far longer than others of its function races a second attempt, within a budget. |
 | [draining-and-slow-nodes](draining-and-slow-nodes.md) | Owners find new homes for a leaving node's copies, run a slow node's work again, and rebuild what is slow to fetch. |
 | [node-health](node-health.md) | One health state for each node, and how to tell a sick node from a job that fails. |
 | [allocation](allocation.md) | The head allocates nodes to jobs. Each job deciding for itself was built too, and lost. |

@@ -30,6 +30,8 @@ called off.
 
 ## Slow nodes
 
+[Backup attempts](backup-attempts.md) have since replaced `paces.rs` and `stalls.rs`.
+
 `acceptance/laggards.py` runs 12 rounds of 40 tasks of 0.1 s, each with a 1 MiB output, on five nodes of two CPUs.
 In `chains` a task reads its own predecessor, and in `stencil` its neighbour's too. The job takes 5.2 s with all
 five well, and 6.3 s with four, which is the figure to match. Each cell is one run, in seconds.
