@@ -63,7 +63,7 @@ The figures are the worst of 24 timings of the stencil, with a node 300 times sl
 a 30 s ancestor took 55 s, against a limit of 34. Three of the simulator's cases failed, so both are back.
 
 **`store/meters.rs`.** It times downloads, which no task's time shows. A node with a slow link also still has all its work moved at once. When
-its attempts were left to the backup rule as well, the worst timing was 102 s.
+its attempts were left to the backup rule as well, that 11.5 s became 102 s.
 
 ## Time limits
 
