@@ -1,8 +1,9 @@
 //! Promise 3 with no head to give a verdict: what only silent peers hold, or own, moves to disk.
 //!
 //! Only a verdict may free it, since those peers may be alive behind a cut. On disk it is still there for them, and
-//! takes no shared memory. A verdict that comes late leaves no time for the slack, so that is spent on disk too.
+//! takes no shared memory. A verdict that comes late leaves no time for the slack, so the rest of that is spent on disk too.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Node;
@@ -15,21 +16,30 @@ const REVIEW_EVERY: Duration = Duration::from_secs(2);
 /// While the same peers stay silent, a result can still come to be held only by them. Looking for that visits all their holds.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 
+/// A node may have died 8 s before the head was missed, which makes 22 s.
+const SWEEP_FOR_THE_DEAD_AFTER: Duration = Duration::from_secs(14);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Parking {
     review_at: Time,
     sweep_at: Time,
     /// The peers that were silent at the last review.
     silent: Set<NodeId>,
-    /// Until then a verdict may be late, because there has lately been no head to give it.
-    verdicts_late_until: Time,
-    /// Such a verdict has come since the last sweep.
-    has_late_verdict: bool,
+    /// From when the head was lost, until a verdict can no longer be late because of that.
+    outage: Range<Time>,
+    /// When to sweep for the nodes whose verdicts came in that time.
+    late_sweep_at: Option<Time>,
 }
 
 impl Parking {
     pub fn on_verdict(&mut self, now: Time) {
-        self.has_late_verdict |= now < self.verdicts_late_until;
+        if now < self.outage.end {
+            self.late_sweep_at.get_or_insert(self.outage.start + SWEEP_FOR_THE_DEAD_AFTER);
+        }
+    }
+
+    fn note_no_head(&mut self, now: Time) {
+        self.outage = if now < self.outage.end { self.outage.start } else { now }..now + PARK_SILENT_AFTER;
     }
 }
 
@@ -38,7 +48,7 @@ impl Node {
         let Services { cx, store, .. } = &mut self.services;
         let has_head = self.membership.expects_verdicts(cx.now);
         if !has_head && self.membership.is_admitted() {
-            self.parking.verdicts_late_until = cx.now + PARK_SILENT_AFTER;
+            self.parking.note_no_head(cx.now);
         }
         if cx.now < self.parking.review_at {
             return;
@@ -53,7 +63,8 @@ impl Node {
         }
         let silent: Set<_> = cx.suspicion.missing_for(PARK_SILENT_AFTER, cx.now).collect();
         let is_due = cx.now >= self.parking.sweep_at || !silent.is_subset(&self.parking.silent);
-        if std::mem::take(&mut self.parking.has_late_verdict) || (is_due && !silent.is_empty()) {
+        let has_late_verdict = self.parking.late_sweep_at.take_if(|due| *due <= cx.now).is_some();
+        if has_late_verdict || (is_due && !silent.is_empty()) {
             self.parking.sweep_at = cx.now + SWEEP_EVERY;
             store.park_owners(|owner| silent.contains(&owner.node), cx);
             // They may be waiting for one of those peers, and nobody can read them meanwhile.
