@@ -153,6 +153,9 @@ impl Scheduler {
         (bytes, near): (u64, &[NodeId]),
         takes_turns: bool,
     ) -> NodeId {
+        if !takes_turns && near.is_empty() && template.needs.named.is_empty() {
+            return best;
+        }
         let claim = self.claim_of(template);
         let request = Request {
             constraints,
