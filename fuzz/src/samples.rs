@@ -180,6 +180,7 @@ fn messages() -> Vec<Message> {
         Message::Run(Attempt {
             is_sole_reader: true,
             supervision: Some(tenure_core::Supervision::Confirmed),
+            ancestry: Some(Default::default()),
             id: AttemptId(1),
             task: TASK,
             template: template().id,

@@ -251,17 +251,12 @@ impl Placement {
     }
 
     /// Each attempt there that may have been the cause of the node's outage.
-    pub fn strikes(
-        &mut self,
-        node: NodeId,
-        outage: OutageId,
-        cx: &Context,
-    ) -> Vec<(AttemptId, TaskId, Strike)> {
+    pub fn strikes(&mut self, node: NodeId, outage: OutageId, cx: &Context) -> Vec<(TaskId, Strike)> {
         let attempts = self.outstanding.get(&node).into_iter().flat_map(Lanes::attempts);
         let strikes: Vec<_> = attempts
-            .filter_map(|(id, task)| Some((id, task, self.supervised.strike(node, id, outage, cx)?)))
+            .filter_map(|(id, task)| Some((task, self.supervised.strike(node, id, outage, cx)?)))
             .collect();
-        if strikes.iter().any(|(.., strike)| strike.was_isolated) {
+        if strikes.iter().any(|(_, strike)| strike.was_isolated) {
             self.outages.explain(outage);
         }
         strikes

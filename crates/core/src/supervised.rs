@@ -48,15 +48,14 @@ impl Supervised {
 
     /// What a node's outage means for one of its attempts. `None` if that had not begun.
     pub fn strike(&self, node: NodeId, attempt: AttemptId, outage: OutageId, cx: &Context) -> Option<Strike> {
-        let Some(attempt) = self.0.get(&(node, attempt)) else {
-            return Some(Strike { outage, length: None, was_isolated: false });
-        };
+        let unsupervised = Strike::new(outage, node, Some(attempt));
+        let Some(attempt) = self.0.get(&(node, attempt)) else { return Some(unsupervised) };
         let began = attempt.began?;
         // The node was down at the latest when it left a ping unanswered.
         let unanswered_for = cx.suspicion.silence(node, cx.now).saturating_sub(PING_AFTER);
         let length = (cx.now - began).saturating_sub(unanswered_for);
         let was_isolated = attempt.isolated_until().is_some_and(|end| began + length < end);
-        Some(Strike { outage, length: Some(length), was_isolated })
+        Some(Strike { length: Some(length), was_isolated, ..unsupervised })
     }
 
     pub fn len(&self) -> usize {

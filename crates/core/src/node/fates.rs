@@ -49,7 +49,7 @@ impl Node {
     pub(super) fn on_heard(&mut self, node: NodeId) {
         if self.services.cx.suspicion.on_heard(node, self.services.cx.now) {
             self.services.placement.policy.on_cleared(node);
-            self.services.placement.outages.withdraw(node);
+            self.services.placement.outages.on_recovered(node);
             self.owners.on_cleared();
         }
     }
@@ -78,9 +78,9 @@ impl Node {
             return;
         }
         let outage = record(&mut placement.outages, node, cx.now);
-        for (attempt, task, strike) in placement.strikes(node, outage, cx) {
+        for (task, strike) in placement.strikes(node, outage, cx) {
             if let Some(owner) = self.owners.get_mut(task.owner) {
-                owner.on_strike(node, attempt, task.seq, strike);
+                owner.on_strike(task.seq, strike);
             }
         }
     }

@@ -31,8 +31,8 @@ impl Node {
             Request::Submit(call, caller) => {
                 let template =
                     account.templates.get(&call.template).expect("a template comes before its use");
-                let depth = self.runner.on_submit(process, call.seq, caller);
-                owner.submit(call, template.clone(), depth, services);
+                let (depth, ancestry) = self.runner.on_submit(process, call.seq, caller, &services.cx);
+                owner.submit(call, template.clone(), depth, ancestry, services);
             }
             Request::Create { request, size } => {
                 services.store.create(process, request, size, &mut services.cx)
@@ -81,7 +81,12 @@ impl Node {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
             }
             Request::Began => self.runner.on_began(process, services.cx.now),
-            Request::Done(ending) => self.runner.on_done(process, ending, services),
+            Request::Done(ending) => {
+                if owner.take_used_other_platforms() {
+                    self.runner.on_other_platforms(process);
+                }
+                self.runner.on_done(process, ending, services);
+            }
             Request::Print(printed) => {
                 if let Some(job) = self.runner.job_of(process) {
                     services.cx.effects.push(Effect::Log(job, Box::new(printed.clone())));

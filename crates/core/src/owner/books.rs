@@ -29,6 +29,9 @@ pub(super) struct Books {
     pub resting: Timers<TaskSeq>,
     /// Tasks that have failed, and when to look at them again.
     pub retries: Timers<TaskSeq>,
+    /// Tasks that are keeping away from their ancestors' nodes, and until when.
+    pub apart: Timers<TaskSeq>,
+    pub has_used_other_platforms: bool,
     pub unread: Unread,
     pub attempts_outstanding: usize,
     pub tally: Tally,
@@ -55,6 +58,8 @@ impl Books {
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),
             retries: Timers::default(),
+            apart: Timers::default(),
+            has_used_other_platforms: false,
             unread: Unread::default(),
             attempts_outstanding: 0,
             tally: Tally::default(),

@@ -8,7 +8,7 @@ use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{exceptions, failing, hedging, lineage, retries, securing, starting, verifying};
+use super::{exceptions, failing, hedging, lineage, poison, retries, securing, starting, verifying};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
@@ -32,6 +32,7 @@ pub(super) fn on_ended(
     let is_current = phase == Some(Phase::Placed(runner, ended.id));
     if phase.is_some() {
         books.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
+        poison::on_ended(books, seq, ended.id, &outcome);
     }
     let mut can_be_followed = false;
     match outcome {
@@ -118,6 +119,7 @@ fn accept(
     services: &mut Services,
 ) {
     let (seq, attempt) = (ended.task.seq, ended.id);
+    verifying::note_platform(books, runner, outputs, reach, services);
     let task = books.tasks.get(seq).expect("it has a run");
     assert_eq!(outputs.len(), task.template.returns as usize, "{:?} returned the wrong number", ended.task);
     let is_rebuild = task.run.as_ref().is_some_and(|run| run.is_rebuild);
@@ -175,7 +177,7 @@ fn prospect(
             Prospect::Recipe
         }
         Reach::Inputs if bytes > 0 => stand_ins::substitute(books, seq, bytes, services),
-        Reach::Inputs | Reach::Handles | Reach::Names => Prospect::Keep,
+        Reach::Inputs | Reach::Handles | Reach::OtherPlatforms | Reach::Names => Prospect::Keep,
     }
 }
 

@@ -1,28 +1,58 @@
-//! What an owner does with a task whose nodes fail under it, as [`Strikes`](crate::policy::Strikes) advises.
+//! What an owner does with a task whose nodes fail under it, as [`Strikes`] advises.
+//!
+//! A worker's count of strikes is lost if its node fails, or that of any of its ancestors. So such a task keeps away from
+//! those nodes, and a task that has been struck passes that on to the tasks that it submits.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::books::Books;
-use super::tasks::Phase;
+use super::tasks::{Phase, Run};
 use super::{failing, starting};
 use crate::context::Services;
-use crate::policy::{Apart, Ruling, Strike};
+use crate::policy::{Ruling, Strike, Strikes};
 use crate::timing::PING_AFTER;
-use crate::{AttemptId, Cause, NodeId, ProcessId, Supervision, TaskSeq};
+use crate::{Ancestry, AttemptId, Cause, NodeId, Outcome, OwnerId, ProcessId, Supervision, TaskSeq, Time};
+
+/// How long a task waits for a node that runs none of its ancestors. The others may be busy for hours.
+const KEEP_APART_FOR: Duration = Duration::from_secs(10);
+
+pub(super) fn inherit(books: &mut Books, seq: TaskSeq, ancestry: &Ancestry, services: &mut Services) {
+    let strikes = Strikes::inherit(&ancestry.lost_nodes, &mut services.placement.outages, services.cx.now);
+    books.tasks.run(seq).strikes = strikes.map(Box::new);
+}
+
+/// What the run's next attempt is to pass on.
+pub(super) fn ancestry(run: &Run) -> Option<Arc<Ancestry>> {
+    let mut ancestry = run.ancestry.clone();
+    if let Some(strikes) = run.strikes.as_ref().filter(|strikes| strikes.has_own()) {
+        let mut nodes = strikes.nodes();
+        nodes.drain(..nodes.len().saturating_sub(Ancestry::MOST_NODES));
+        Arc::make_mut(ancestry.get_or_insert_default()).lost_nodes = nodes;
+    }
+    ancestry
+}
 
 /// A node with an attempt of the task has fallen silent, or has had its verdict.
-pub(super) fn on_strike(books: &mut Books, seq: TaskSeq, attempt: (NodeId, AttemptId), strike: Strike) {
-    let Some(phase) = books.tasks.phase(seq) else { return };
+pub(super) fn on_strike(books: &mut Books, seq: TaskSeq, strike: Strike) {
+    let (Some(phase), Some(attempt)) = (books.tasks.phase(seq), strike.attempt) else { return };
     let run = books.tasks.run(seq);
     // An attempt of an earlier run may still be out.
-    if !run.attempts.contains(&attempt) {
+    if !run.attempts.contains(&(strike.node, attempt)) {
         return;
     }
     let strikes = run.strikes.get_or_insert_default();
     strikes.add(strike);
     // An attempt is otherwise given up only when another node is well, and the task may have left none.
-    if phase == Phase::Ready || (phase == Phase::Placed(attempt.0, attempt.1) && strikes.call_for_hold()) {
+    if phase == Phase::Ready || (phase == Phase::Placed(strike.node, attempt) && strikes.call_for_hold()) {
         starting::restart(books, seq);
+    }
+}
+
+pub(super) fn on_ended(books: &mut Books, seq: TaskSeq, attempt: AttemptId, outcome: &Outcome) {
+    if let Some(strikes) = &mut books.tasks.run(seq).strikes {
+        strikes.on_ended(attempt, matches!(outcome, Outcome::WorkerDied(_) | Outcome::Raised { .. }));
     }
 }
 
@@ -34,14 +64,15 @@ pub(super) fn may_run(books: &mut Books, seq: TaskSeq, services: &mut Services) 
     match strikes.rule(&mut services.placement.outages, now) {
         None => {
             (run.strikes, run.supervision) = (None, None);
-            run.constraints.iter_mut().for_each(|it| Arc::make_mut(it).apart = None);
+            if let Some(constraints) = run.constraints.as_mut().map(Arc::make_mut) {
+                (constraints.ancestors, constraints.prefers_idle_node) = Default::default();
+            }
         }
         Some(Ruling::Run(supervision)) => {
+            let keeps_apart = strikes.apart_until.is_none_or(|until| now < until);
             run.supervision = Some(supervision);
-            run.constrain().apart = match supervision {
-                Supervision::Confirmed => (owner.process != ProcessId::DRIVER).then_some(Apart::FromOwner),
-                Supervision::Isolated(_) => Some(Apart::FromAll),
-            };
+            run.constrain().ancestors = if keeps_apart { ancestors(run, owner) } else { BTreeSet::new() };
+            run.constrain().prefers_idle_node = matches!(supervision, Supervision::Isolated(_));
         }
         Some(Ruling::HoldBack) => {
             run.phase = Phase::Resting;
@@ -56,4 +87,32 @@ pub(super) fn may_run(books: &mut Books, seq: TaskSeq, services: &mut Services) 
         }
     }
     true
+}
+
+fn ancestors(run: &Run, owner: OwnerId) -> BTreeSet<NodeId> {
+    let parent = (owner.process != ProcessId::DRIVER).then_some(owner.node);
+    run.ancestry.iter().flat_map(|it| &it.nodes).copied().chain(parent).collect()
+}
+
+/// The task has begun to wait for a node.
+pub(super) fn on_ready(books: &mut Books, seq: TaskSeq, now: Time) {
+    let run = books.tasks.run(seq);
+    if let Some(strikes) = run.strikes.as_mut().filter(|strikes| strikes.apart_until.is_none()) {
+        books.apart.push(*strikes.apart_until.insert(now + KEEP_APART_FOR), seq);
+    }
+}
+
+/// Lets the tasks that have waited long enough use their ancestors' nodes.
+pub(super) fn tick(books: &mut Books, services: &mut Services) {
+    let now = services.cx.now;
+    while let Some(seq) = books.apart.pop_due(now) {
+        if books.tasks.get(seq).and_then(|task| task.constraints()).is_none_or(|it| it.ancestors.is_empty()) {
+            continue;
+        }
+        let run = books.tasks.run(seq);
+        if run.strikes.as_ref().and_then(|strikes| strikes.apart_until).is_some_and(|until| until <= now) {
+            run.constrain().ancestors.clear();
+            starting::on_constraints_eased(books, seq, services);
+        }
+    }
 }

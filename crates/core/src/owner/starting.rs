@@ -88,6 +88,16 @@ pub(super) fn restart(books: &mut Books, seq: TaskSeq) {
     books.stirred.push_back(seq);
 }
 
+/// A task that is waiting for a node, here or in a runner's queue, may now go to more of them.
+pub(super) fn on_constraints_eased(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let run = books.tasks.run(seq);
+    match run.phase {
+        Phase::Ready => restart(books, seq),
+        Phase::Placed(node, attempt) => services.placement.constrain(node, attempt, run.constraints.clone()),
+        _ => {}
+    }
+}
+
 /// Moves a waiting task on as far as its inputs allow.
 pub(super) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
@@ -146,6 +156,7 @@ fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let task = books.tasks.task(seq);
     services.placement.policy.enqueue(ticket, &task.template, task.constraints().cloned());
     books.tasks.run(seq).phase = Phase::Ready;
+    poison::on_ready(books, seq, services.cx.now);
 }
 
 /// Queues a second attempt, unless the task may have none. The straggler stays the current attempt, so the backup's
@@ -154,8 +165,8 @@ pub(super) fn enqueue_backup(books: &mut Books, straggler: &Watched, services: &
     let (seq, policy) = (straggler.task.seq, &mut services.placement.policy);
     let is_current = books.tasks.phase(seq) == Some(Phase::Placed(straggler.node, straggler.id));
     // A task that may be bringing nodes down must not have two at a time.
-    let may_have_one =
-        |task: &&Task| task.template.backup && task.run.as_ref().is_some_and(|run| run.strikes.is_none());
+    let is_struck = |run: &Run| run.strikes.as_ref().is_some_and(|strikes| strikes.has_own());
+    let may_have_one = |task: &&Task| task.template.backup && !task.run.as_deref().is_some_and(is_struck);
     let Some(task) = books.tasks.get(seq).filter(may_have_one).filter(|_| is_current) else {
         return false;
     };
@@ -406,6 +417,7 @@ fn send(
         follows: leader.map(|(_, attempt)| attempt),
         is_sole_reader,
         supervision: task.run.as_ref().and_then(|run| run.supervision),
+        ancestry: task.run.as_deref().and_then(poison::ancestry),
         rank: task.rank(),
     };
     services.cx.note_task(attempt.task, Happening::SentTo(node));

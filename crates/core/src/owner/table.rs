@@ -13,15 +13,15 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, poison, retries, starting, unread};
+use super::{copies, ending, failing, hedging, lineage, packs, poison, retries, starting, unread, verifying};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::policy::{Choice, Strike, Ticket, Watched};
 use crate::store::{Keeping, Unavailable};
 use crate::{
-    Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message, Need,
-    NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId, Sizes,
-    Stop, TaskSeq, Template, Time,
+    Ancestry, Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message,
+    Need, NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId,
+    Sizes, Stop, TaskSeq, Template, Time,
 };
 
 /// A chain is measured no further than this.
@@ -59,7 +59,14 @@ impl Owner {
         self.books.tasks.on_defined(template);
     }
 
-    pub fn submit(&mut self, call: Call, template: Arc<Template>, depth: u16, services: &mut Services) {
+    pub fn submit(
+        &mut self,
+        call: Call,
+        template: Arc<Template>,
+        depth: u16,
+        ancestry: Option<Arc<Ancestry>>,
+        services: &mut Services,
+    ) {
         let (seq, site, returns, books) = (call.seq, call.site, template.returns, &mut self.books);
         books.sites.progress(site).submitted += 1;
         services.cx.note_task(books.results.owner.task(seq), Happening::Submitted { site, returns });
@@ -69,6 +76,11 @@ impl Owner {
             self.creator.add_handle(seq.output(index as usize));
         }
         books.tasks.begin_run(seq, RunKind::First, &mut books.results, services);
+        if let Some(ancestry) = ancestry {
+            poison::inherit(books, seq, &ancestry, services);
+            verifying::inherit(books, seq, &ancestry, services);
+            books.tasks.run(seq).ancestry = Some(ancestry);
+        }
         starting::advance(books, seq, services);
         self.next_seq = self.next_seq.max(seq.output(returns as usize));
     }
@@ -108,6 +120,11 @@ impl Owner {
     /// The worker is being killed, and the table carries on as if it had dropped all its handles.
     pub(super) fn inherit(&mut self) {
         self.creator.stop().for_each(|seq| self.books.results.release(seq));
+    }
+
+    /// Whether any of its tasks has used another kind of platform than its own, since this was last asked.
+    pub fn take_used_other_platforms(&mut self) -> bool {
+        std::mem::take(&mut self.books.has_used_other_platforms)
     }
 
     /// Cancels the task that makes this result.
@@ -233,8 +250,8 @@ impl Owner {
         }
     }
 
-    pub fn on_strike(&mut self, runner: NodeId, attempt: AttemptId, task: TaskSeq, strike: Strike) {
-        poison::on_strike(&mut self.books, task, (runner, attempt), strike);
+    pub fn on_strike(&mut self, task: TaskSeq, strike: Strike) {
+        poison::on_strike(&mut self.books, task, strike);
     }
 
     /// The owner's node is listed for the handles in an output, or has been refused one.
@@ -417,6 +434,7 @@ impl Owner {
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
         retries::tick(books, services);
+        poison::tick(books, services);
     }
 
     // Looking

@@ -17,8 +17,8 @@ use crate::context::Services;
 use crate::policy::{Constraints, PlatformId, Strikes};
 use crate::timing::SLACK;
 use crate::{
-    Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Supervision, TaskSeq,
-    Template, Time,
+    Ancestry, Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Supervision,
+    TaskSeq, Template, Time,
 };
 
 /// A chain that never ends must not stay ahead of everything else for ever.
@@ -79,6 +79,7 @@ pub(super) struct Run {
     /// The outages of its nodes, and how they say that its next attempt should run.
     pub strikes: Option<Box<Strikes>>,
     pub supervision: Option<Supervision>,
+    pub ancestry: Option<Arc<Ancestry>>,
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
     pub setbacks: Option<Box<Setbacks>>,
@@ -297,6 +298,7 @@ impl Tasks {
             constraints: None,
             strikes: None,
             supervision: None,
+            ancestry: None,
             failures: 0,
             setbacks: None,
             times_no_worker: 0,

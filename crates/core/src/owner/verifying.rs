@@ -3,13 +3,17 @@
 //! The same arithmetic may round differently on another kind of platform. So a recipe keeps the kind that made its
 //! value, and a rebuild prefers that kind. A value that differs on any other kind only rules that kind out. The task
 //! is called nondeterministic once it has differed on its own kind, or no kind is left to try.
+//!
+//! A task's value may also depend on where the tasks that it submitted ran. So the descendants of a rebuild prefer its
+//! kind. A first run's may use any kind, and if they use another, its value is kept as one that cannot be rebuilt.
 
 use std::sync::Arc;
 
 use super::books::Books;
 use super::entry::{Entry, Stage};
 use crate::context::{Context, Services};
-use crate::{Cause, Failure, NodeId, Output, Seq, TaskSeq, Template};
+use crate::policy::PlatformId;
+use crate::{Ancestry, Cause, Failure, NodeId, Output, ProcessId, Reach, Seq, TaskSeq, Template};
 
 /// Whether the result needs a value, and must not be given this one.
 pub(super) fn contradicts(entry: &Entry, output: &Output, template: &Template, cx: &Context) -> bool {
@@ -23,9 +27,40 @@ pub(super) fn contradicts(entry: &Entry, output: &Output, template: &Template, c
 
 /// Has a new rebuild prefer the kind of platform that made the value.
 pub(super) fn prefer_own_platform(books: &mut Books, seq: TaskSeq, services: &Services) {
-    let platforms = services.placement.policy.platforms();
-    if let Some(kind) = books.tasks.task(seq).made_on.filter(|&kind| platforms.is_a_choice(kind)) {
+    let made_on = books.tasks.task(seq).made_on;
+    prefer(books, seq, made_on, services);
+}
+
+/// Has a new task that descends from a rebuild prefer its parent's kind of platform.
+pub(super) fn inherit(books: &mut Books, seq: TaskSeq, ancestry: &Ancestry, services: &Services) {
+    if ancestry.is_rebuild {
+        prefer(books, seq, services.placement.policy.platforms().of(services.cx.me.node), services);
+    }
+}
+
+fn prefer(books: &mut Books, seq: TaskSeq, kind: Option<PlatformId>, services: &Services) {
+    if let Some(kind) = kind.filter(|&kind| services.placement.policy.platforms().is_a_choice(kind)) {
         books.tasks.run(seq).constrain().platform = Some(kind);
+    }
+}
+
+/// Notes whether a worker's task has given it outputs that may depend on another kind of platform than the worker's.
+pub(super) fn note_platform(
+    books: &mut Books,
+    runner: NodeId,
+    outputs: &[Output],
+    reach: Reach,
+    services: &Services,
+) {
+    let (owner, platforms) = (books.results.owner, services.placement.policy.platforms());
+    if owner.process != ProcessId::DRIVER
+        && let Some(own) = platforms.of(owner.node)
+    {
+        // A handle may lead to a value from any node, and `Names` is reported in place of any other reach.
+        let is_unknown = reach == Reach::Names || outputs.iter().any(|output| !output.inner.is_empty());
+        books.has_used_other_platforms |= platforms.of(runner) != Some(own)
+            || reach == Reach::OtherPlatforms
+            || (is_unknown && platforms.is_a_choice(own));
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::health::{Reason, State};
 use super::platforms::PlatformId;
 use super::seat::{Request, Seat};
-use crate::{ClaimId, NodeId};
+use crate::{JobId, NodeId};
 
 /// Nearly every task has none. Tasks with different constraints wait in different queues.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -21,16 +21,10 @@ pub(crate) struct Constraints {
     pub platform: Option<PlatformId>,
     /// The other kinds on which it has given a different value.
     pub ruled_out: BTreeSet<PlatformId>,
-    pub apart: Option<Apart>,
-}
-
-/// What a task that may bring its node down should keep away from, if it can do so without waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Apart {
-    /// The worker that owns it. Its strikes would be lost with that, and the next owner would start from none.
-    FromOwner,
-    /// All other work too, which its isolation would hold up.
-    FromAll,
+    /// It may bring its node down. Its strikes would then be lost with its owner, if that or an ancestor were there.
+    pub ancestors: BTreeSet<NodeId>,
+    /// It is to be isolated, which would hold up other work.
+    pub prefers_idle_node: bool,
 }
 
 impl Constraints {
@@ -39,7 +33,8 @@ impl Constraints {
         avoid: BTreeSet::new(),
         platform: None,
         ruled_out: BTreeSet::new(),
-        apart: None,
+        ancestors: BTreeSet::new(),
+        prefers_idle_node: false,
     };
 
     pub(super) fn rules_out(&self, seat: &Seat) -> bool {
@@ -61,17 +56,13 @@ pub(super) struct Drawbacks {
     pub is_excluded_for_all: bool,
     /// Most values are the same on any platform, so a suspect is not waited for until others have been tried.
     is_unlike: bool,
-    is_not_apart: bool,
+    runs_ancestor: bool,
+    is_not_idle: bool,
 }
 
-impl Apart {
-    fn is_met_by(self, seat: &Seat, claim: &ClaimId) -> bool {
-        let is_free = match self {
-            Self::FromOwner => seat.claims.contains(claim) && seat.fill() == 0,
-            Self::FromAll => !seat.has_lanes() && seat.load.others == 0,
-        };
-        is_free && seat.is_well_for(claim.job) && !seat.is_this_node()
-    }
+/// Whether it is another node, which is well and is not known to have any work.
+fn is_idle(seat: &Seat, job: JobId) -> bool {
+    !seat.has_lanes() && seat.load.others == 0 && seat.is_well_for(job) && !seat.is_this_node()
 }
 
 impl Drawbacks {
@@ -89,7 +80,8 @@ impl Drawbacks {
             is_excluded_for_all: health.state() == State::Excluded,
             is_unlike: constraints.platform.is_some()
                 && (seat.platform != constraints.platform || seat.is_suspect),
-            is_not_apart: constraints.apart.is_some_and(|apart| !apart.is_met_by(seat, request.claim)),
+            runs_ancestor: constraints.ancestors.contains(node),
+            is_not_idle: constraints.prefers_idle_node && !is_idle(seat, job),
         }
     }
 

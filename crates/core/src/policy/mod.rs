@@ -52,7 +52,7 @@ mod trees;
 pub(crate) use allocator::Allocator;
 pub(crate) use backups::{Backup, Watched};
 pub(crate) use claims::Borrowing;
-pub(crate) use constraints::{Apart, Constraints};
+pub(crate) use constraints::Constraints;
 pub(crate) use hubs::Hubs;
 pub(crate) use outages::{OutageId, Outages};
 pub(crate) use platforms::PlatformId;

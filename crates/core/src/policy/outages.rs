@@ -1,7 +1,7 @@
 //! The runners that this node has seen die or fall silent, and how much running time they did so in.
 //!
 //! That gives the *background rate* of outages, against which [`strikes`](super::strikes) weighs those that hit one
-//! task. An outage counts from the first suspicion, and is withdrawn if the node speaks again before its verdict.
+//! task. An outage counts from the first suspicion, whether or not the node speaks again before its verdict.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +20,7 @@ pub(crate) struct Outages {
     log: BTreeMap<OutageId, Outage>,
     /// Those that have had no verdict.
     open: BTreeMap<NodeId, OutageId>,
+    reported: BTreeMap<NodeId, OutageId>,
     last_id: OutageId,
     /// The running time of all nodes until `counted_to`, apart from any that was spent on isolated attempts.
     node_seconds: f64,
@@ -35,6 +36,8 @@ pub(super) struct Outage {
     pub node_seconds_before: f64,
     /// The node has had its verdict, or has long been silent with no head to give one.
     pub is_confirmed: bool,
+    /// The node spoke again before its verdict.
+    pub has_recovered: bool,
     /// The node was running an isolated attempt, or a task that has since been found to bring nodes down.
     pub has_other_cause: bool,
 }
@@ -42,12 +45,31 @@ pub(super) struct Outage {
 impl Outages {
     pub fn on_suspected(&mut self, node: NodeId, now: Time) -> OutageId {
         self.withdraw(node);
+        let id = self.add(node, now);
+        self.open.insert(node, id);
+        id
+    }
+
+    /// Another node says that this one has failed. That is no part of the background rate, since this node sees the
+    /// outage for itself too if it was real.
+    pub fn on_reported(&mut self, node: NodeId, now: Time) -> OutageId {
+        if let Some(id) = self.reported.get(&node).filter(|id| self.log.contains_key(id)) {
+            return *id;
+        }
+        let id = self.add(node, now);
+        self.log.entry(id).and_modify(|outage| (outage.is_confirmed, outage.has_other_cause) = (true, true));
+        self.reported.retain(|_, id| self.log.contains_key(id));
+        self.reported.insert(node, id);
+        id
+    }
+
+    fn add(&mut self, node: NodeId, now: Time) -> OutageId {
         self.last_id.0 += 1;
         let node_seconds_before = self.node_seconds(now);
+        let (is_confirmed, has_recovered, has_other_cause) = Default::default();
         let outage =
-            Outage { node, at: now, node_seconds_before, is_confirmed: false, has_other_cause: false };
+            Outage { node, at: now, node_seconds_before, is_confirmed, has_recovered, has_other_cause };
         self.log.insert(self.last_id, outage);
-        self.open.insert(node, self.last_id);
         if self.log.len() > MOST_REMEMBERED {
             self.log.pop_first();
         }
@@ -61,7 +83,13 @@ impl Outages {
         id
     }
 
-    /// The node has spoken, or its silence is no longer a sign of anything.
+    pub fn on_recovered(&mut self, node: NodeId) {
+        if let Some(id) = self.open.remove(&node) {
+            self.log.entry(id).and_modify(|it| (it.is_confirmed, it.has_recovered) = (false, true));
+        }
+    }
+
+    /// The node's silence is no longer a sign of anything.
     pub fn withdraw(&mut self, node: NodeId) {
         if let Some(id) = self.open.remove(&node) {
             self.log.remove(&id);

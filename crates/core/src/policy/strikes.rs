@@ -6,12 +6,15 @@
 //! which tells the task from its neighbours. If one of those is struck too, the task is held back, to see whether nodes
 //! go on failing without it. It fails only if they do not, and then another isolated attempt is struck.
 //!
+//! A node that recovers is a strike only if the attempt then fails. And if a task is struck, the cause may be one that it
+//! submitted, so each that it submits from then on *inherits* a first strike.
+//!
 //! `journal/poison-tasks.md` has the reasons for the numbers.
 
 use std::time::Duration;
 
 use super::outages::{Outage, OutageId, Outages};
-use crate::{NodeId, Supervision, Time};
+use crate::{AttemptId, NodeId, Supervision, Time};
 
 /// No task fails with fewer strikes than this, of which so many must be of isolated attempts.
 const FEWEST: usize = 4;
@@ -38,13 +41,24 @@ const SHORTEST: Duration = Duration::from_millis(50);
 const FIRST_HOLD: std::ops::RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from_secs(20);
 const LONGEST_HOLD: Duration = Duration::from_secs(60);
 
-/// In the order of their outages.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Strikes(Vec<Strike>);
+pub(crate) struct Strikes {
+    /// In the order of their outages. An attempt has one at most.
+    all: Vec<Strike>,
+    /// The nodes that failed under its ancestors, if it has inherited a strike.
+    inherited: Vec<NodeId>,
+    /// When it stops keeping away from its ancestors' nodes, once it has been ready since its last strike.
+    pub apart_until: Option<Time>,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Strike {
     pub outage: OutageId,
+    pub node: NodeId,
+    /// `None` if it is inherited.
+    pub attempt: Option<AttemptId>,
+    /// `None` while the attempt is outstanding.
+    pub has_failed: Option<bool>,
     /// The longest that the attempt can have run. `None` unless it was supervised.
     pub length: Option<Duration>,
     pub was_isolated: bool,
@@ -60,40 +74,85 @@ pub(crate) enum Ruling {
 }
 
 impl Strike {
+    pub fn new(outage: OutageId, node: NodeId, attempt: Option<AttemptId>) -> Self {
+        Self { outage, node, attempt, has_failed: None, length: None, was_isolated: false }
+    }
+
+    fn stands(&self, outage: &Outage) -> bool {
+        !outage.has_recovered || self.has_failed != Some(false)
+    }
+
+    fn is_confirmed(&self, outages: &Outages) -> bool {
+        outage_of(self, outages).is_confirmed || self.has_failed == Some(true)
+    }
+
     fn length(&self) -> Duration {
         self.length.unwrap_or(SUDDEN).max(SHORTEST)
     }
 }
 
 impl Strikes {
+    /// `None` unless nodes have failed under the task's ancestors.
+    pub fn inherit(lost_nodes: &[NodeId], outages: &mut Outages, now: Time) -> Option<Self> {
+        let &node = lost_nodes.last()?;
+        let strike = Strike::new(outages.on_reported(node, now), node, None);
+        Some(Self { all: vec![strike], inherited: lost_nodes.into(), apart_until: None })
+    }
+
     pub fn add(&mut self, strike: Strike) {
-        if let Err(place) = self.0.binary_search_by_key(&strike.outage, |it| it.outage) {
-            self.0.insert(place, strike);
-            self.0.drain(..self.0.len().saturating_sub(MOST_REMEMBERED));
+        if self.all.iter().all(|it| it.outage != strike.outage) {
+            self.all.retain(|it| it.attempt != strike.attempt);
+            self.all.push(strike);
+            self.all.sort_by_key(|it| (it.attempt.is_some(), it.outage));
+            self.all.drain(..self.all.len().saturating_sub(MOST_REMEMBERED));
+            self.apart_until = None;
         }
+    }
+
+    pub fn on_ended(&mut self, attempt: AttemptId, has_failed: bool) {
+        if let Some(strike) = self.all.iter_mut().find(|it| it.attempt == Some(attempt)) {
+            strike.has_failed = Some(has_failed);
+        }
+    }
+
+    pub fn has_own(&self) -> bool {
+        self.all.last().is_some_and(|last| last.attempt.is_some())
+    }
+
+    /// Those that its ancestors lost come first.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        let own = self.all.iter().filter(|it| it.attempt.is_some()).map(|it| it.node);
+        self.inherited.iter().copied().chain(own).collect()
     }
 
     /// Whether the next ruling may be to hold the task back or to fail it.
     pub fn call_for_hold(&self) -> bool {
-        self.0.len() >= FEWEST - 1 && self.0.last().is_some_and(|last| last.was_isolated)
+        self.all.len() >= FEWEST - 1 && self.all.last().is_some_and(|last| last.was_isolated)
     }
 
     /// `None` if all of their outages have been withdrawn.
     pub fn rule(&mut self, outages: &mut Outages, now: Time) -> Option<Ruling> {
-        self.0.retain(|strike| outages.get(strike.outage).is_some());
-        let last = outage_of(self.0.last()?, outages).at;
+        self.all.retain(|strike| outages.get(strike.outage).is_some_and(|it| strike.stands(it)));
+        if !self.has_own() {
+            return self.all.first().map(|_| Ruling::Run(Supervision::Confirmed));
+        }
+        // Thousands of tasks may have inherited one strike, so it says too little unless the cluster is otherwise calm.
+        if !self.inherited.is_empty() && self.count_other_outages(outages) > 0.0 {
+            self.all.retain(|strike| strike.attempt.is_some());
+            self.inherited.clear();
+        }
+        let last = outage_of(self.all.last()?, outages).at;
         let other_outages = self.count_other_outages(outages);
         if self.call_for_hold() {
             let limit = (FAIL_AT / (1.0 + other_outages).powi(3)).max(ALWAYS_FAIL_AT);
             let is_decisive = |at| self.least_chance(outages, at) <= limit;
-            let are_confirmed = self.0.iter().all(|strike| outage_of(strike, outages).is_confirmed);
+            let are_confirmed = self.all.iter().all(|strike| strike.is_confirmed(outages));
             if now - last >= SUDDEN && are_confirmed && is_decisive(now) {
-                let nodes = self.0.iter().map(|strike| outage_of(strike, outages).node).collect();
-                self.0.iter().for_each(|strike| outages.explain(strike.outage));
-                return Some(Ruling::Fail(nodes));
+                self.all.iter().for_each(|strike| outages.explain(strike.outage));
+                return Some(Ruling::Fail(self.nodes()));
             }
             // A calm that follows a storm says little, so a slow task that was struck in one gets another attempt.
-            let is_sudden = self.0[1..].iter().all(|strike| strike.length() < SUDDEN);
+            let is_sudden = self.all[1..].iter().all(|strike| strike.length() < SUDDEN);
             let may_become_decisive = (other_outages == 0.0 || is_sudden)
                 && now - last < LONGEST_HOLD
                 && is_decisive(last + LONGEST_HOLD);
@@ -101,11 +160,11 @@ impl Strikes {
                 return Some(Ruling::HoldBack);
             }
         }
-        let supervised = &self.0[1..];
+        let supervised = &self.all[1..];
         let is_suspicious = supervised.last().is_some_and(|last| {
             // Each strike gives bad luck another chance to look like guilt.
             let limit = ISOLATE_AT / (supervised.len() as f64 * (1.0 + other_outages));
-            last.length() < SUDDEN || chance(&self.0, outages, now) <= limit
+            last.length() < SUDDEN || self.chance(&self.all, outages, now) <= limit
         });
         Some(Ruling::Run(match supervised.iter().map(Strike::length).max() {
             Some(longest) if is_suspicious => Supervision::isolated(longest),
@@ -115,43 +174,47 @@ impl Strikes {
 
     /// Long enough for nodes that are failing at random to fail again, or for a burst of failures to end.
     fn shortest_hold(&self) -> Duration {
-        let ran: Duration = self.0.iter().rev().take(FEWEST_ISOLATED).map(Strike::length).sum();
+        let ran: Duration = self.all.iter().rev().take(FEWEST_ISOLATED).map(Strike::length).sum();
         let first = (3 * ran).clamp(*FIRST_HOLD.start(), *FIRST_HOLD.end());
-        (first * (1 << (self.0.len() + 1 - FEWEST))).min(LONGEST_HOLD)
+        (first * (1 << (self.all.len() + 1 - FEWEST))).min(LONGEST_HOLD)
     }
 
     fn count_other_outages(&self, outages: &Outages) -> f64 {
-        let first = outage_of(&self.0[0], outages).at;
+        let first = outage_of(&self.all[0], outages).at;
         let recent = outages.latest_first().take_while(|(_, outage)| first - outage.at < LATELY);
-        recent.filter(|&(id, outage)| is_background(id, outage, &self.0)).count() as f64
+        recent.filter(|&(id, outage)| self.is_background(id, outage, &self.all)).count() as f64
     }
 
     /// The latest strikes may say more than all of them, if the cluster has become calmer.
     fn least_chance(&self, outages: &Outages, until: Time) -> f64 {
-        let latest = (0..self.0.len()).map(|first| &self.0[first..]).filter(|strikes| {
+        let latest = (0..self.all.len()).map(|first| &self.all[first..]).filter(|strikes| {
             let isolated = strikes.iter().filter(|strike| strike.was_isolated).count();
             strikes.len() >= FEWEST && isolated >= FEWEST_ISOLATED
         });
-        latest.map(|strikes| chance(strikes, outages, until)).fold(1.0, f64::min)
+        latest.map(|strikes| self.chance(strikes, outages, until)).fold(1.0, f64::min)
     }
-}
 
-/// An upper bound on the chance that outages at random would have given all these strikes after the first. Each outage
-/// since then would have hit the task with the probability that is its share of all running time.
-fn chance(strikes: &[Strike], outages: &Outages, until: Time) -> f64 {
-    let (first, later) = strikes.split_first().expect("there is a strike");
-    let since = outages.latest_first().take_while(|&(id, _)| id > first.outage);
-    let misses = since.filter(|&(id, outage)| is_background(id, outage, strikes)).count();
-    let seconds = |strike: &Strike| strike.length().as_secs_f64();
-    let isolated: f64 = later.iter().filter(|strike| strike.was_isolated).map(seconds).sum();
-    let observed = outages.node_seconds(until) - outage_of(first, outages).node_seconds_before + isolated;
-    let share = later.iter().map(seconds).sum::<f64>() / (observed + PRIOR_NODE_SECONDS);
-    // The binomial coefficient, times the share to the power of the hits.
-    (1..=later.len()).map(|hits| share * (misses + hits) as f64 / hits as f64).product()
-}
+    /// An upper bound on the chance that outages at random would have given all these strikes after the first. Each outage
+    /// since then would have hit the task with the probability that is its share of all running time.
+    fn chance(&self, strikes: &[Strike], outages: &Outages, until: Time) -> f64 {
+        let (first, later) = strikes.split_first().expect("there is a strike");
+        let since = outages.latest_first().take_while(|&(id, _)| id > first.outage);
+        let misses = since.filter(|&(id, outage)| self.is_background(id, outage, strikes)).count();
+        let seconds = |strike: &Strike| strike.length().as_secs_f64();
+        let isolated: f64 = later.iter().filter(|strike| strike.was_isolated).map(seconds).sum();
+        let observed = outages.node_seconds(until) - outage_of(first, outages).node_seconds_before + isolated;
+        let share = later.iter().map(seconds).sum::<f64>() / (observed + PRIOR_NODE_SECONDS);
+        // The binomial coefficient, times the share to the power of the hits.
+        (1..=later.len()).map(|hits| share * (misses + hits) as f64 / hits as f64).product()
+    }
 
-fn is_background(id: OutageId, outage: &Outage, strikes: &[Strike]) -> bool {
-    !outage.has_other_cause && strikes.iter().all(|strike| strike.outage != id)
+    /// Nodes that recovered are the background only to a task that is accused of such outages.
+    fn is_background(&self, id: OutageId, outage: &Outage, strikes: &[Strike]) -> bool {
+        !outage.has_other_cause
+            && !self.inherited.contains(&outage.node)
+            && strikes.iter().all(|strike| strike.outage != id)
+            && (!outage.has_recovered || strikes.iter().any(|strike| strike.has_failed == Some(true)))
+    }
 }
 
 fn outage_of<'a>(strike: &Strike, outages: &'a Outages) -> &'a Outage {

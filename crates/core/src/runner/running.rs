@@ -3,27 +3,42 @@
 //! A blocked task lends out its CPU until its last read is answered. It keeps its memory and custom resources, but
 //! the tasks that it waits for may use those too.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::demand::Activity;
 use super::{Runner, long_runs};
 use crate::context::Context;
 use crate::reads::ReadId;
-use crate::{Caller, ProcessId, Rank, Reach, RequestId, ResultId, TaskSeq, Time};
+use crate::{Ancestry, Attempt, Caller, NodeId, ProcessId, Rank, Reach, RequestId, ResultId, TaskSeq, Time};
 
 /// What a task has been blocked on for this long is hurried, and again after each longer pause.
 const HURRY_AFTER: Duration = Duration::from_millis(100);
 const HURRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 impl Runner {
-    /// Notes a call that a process makes, and returns the new task's depth.
-    pub fn on_submit(&mut self, process: ProcessId, task: TaskSeq, caller: Caller) -> u16 {
-        let Some(worker) = self.pool.get_mut(process) else { return 0 };
-        let Some(parent) = worker.running() else { return 1 };
+    /// Notes a call that a process makes, and returns the new task's depth and ancestry.
+    pub fn on_submit(
+        &mut self,
+        process: ProcessId,
+        task: TaskSeq,
+        caller: Caller,
+        cx: &Context,
+    ) -> (u16, Option<Arc<Ancestry>>) {
+        let Some(worker) = self.pool.get_mut(process) else { return (0, None) };
+        let Some(parent) = worker.running() else { return (1, None) };
         if caller == Caller::Task {
             worker.children.push(task);
         }
-        self.slots.slot(parent).attempt.rank.depth.saturating_add(1)
+        let parent = &self.slots.slot(parent).attempt;
+        (parent.rank.depth.saturating_add(1), ancestry_of_child(parent, cx.me.node))
+    }
+
+    /// The running task may have read a value that was made on another kind of platform.
+    pub fn on_other_platforms(&mut self, process: ProcessId) {
+        if let Some(id) = self.pool.get(process).and_then(|worker| worker.running()) {
+            self.slots.slot(id).reach = Reach::OtherPlatforms;
+        }
     }
 
     /// The running task has taken up handles under its attempt's cover, and these are other processes'.
@@ -81,4 +96,17 @@ impl Runner {
         }
         overdue
     }
+}
+
+/// Most tasks have nothing to pass on, and then nothing is allocated.
+fn ancestry_of_child(parent: &Attempt, me: NodeId) -> Option<Arc<Ancestry>> {
+    let (mut ancestry, owner) = (parent.ancestry.clone(), parent.task.owner);
+    let has_room = |it: &Ancestry| it.nodes.len() < Ancestry::MOST_NODES && !it.nodes.contains(&owner.node);
+    if owner.process != ProcessId::DRIVER && owner.node != me && ancestry.as_deref().is_none_or(has_room) {
+        Arc::make_mut(ancestry.get_or_insert_default()).nodes.push(owner.node);
+    }
+    if parent.rank.rebuild {
+        Arc::make_mut(ancestry.get_or_insert_default()).is_rebuild = true;
+    }
+    ancestry
 }

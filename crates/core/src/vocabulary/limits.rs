@@ -142,6 +142,8 @@ impl Attempt {
     fn check_limits(&self) -> Result<(), Violation> {
         require(self.task.seq.first_output().0 < 1 << 63, "a task's number out of range")?;
         require(self.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
+        let nodes = self.ancestry.as_ref().map_or(0, |it| it.nodes.len().max(it.lost_nodes.len()));
+        require(nodes <= crate::Ancestry::MOST_NODES, "too many nodes in an ancestry")?;
         self.inputs.iter().try_for_each(|input| match input {
             Input::Inline(_) => Ok(()),
             Input::Stored(location) => location.check_limits(),

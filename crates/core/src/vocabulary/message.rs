@@ -217,7 +217,25 @@ pub struct Attempt {
     /// Whether nothing else holds those outputs, so that nobody can be waiting to hear of them.
     pub is_sole_reader: bool,
     pub supervision: Option<Supervision>,
+    pub ancestry: Option<Arc<Ancestry>>,
     pub rank: Rank,
+}
+
+/// What a task passes on to the tasks that it submits. A task that runs again submits new ones, which would otherwise
+/// know nothing of what became of their predecessors.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ancestry {
+    /// The nodes that are running its ancestors, besides its owner's.
+    pub nodes: Vec<NodeId>,
+    /// The latest nodes to fail under it, or under an ancestor.
+    pub lost_nodes: Vec<NodeId>,
+    /// Whether an ancestor is a rebuild.
+    pub is_rebuild: bool,
+}
+
+impl Ancestry {
+    /// Neither list is longer.
+    pub(crate) const MOST_NODES: usize = 8;
 }
 
 /// How to run a task that was on a node which failed, so that its owner can tell whether it was the cause.
@@ -351,6 +369,8 @@ pub enum Reach {
     Inputs,
     /// Also whatever the handles that it was given lead to.
     Handles,
+    /// Also values that its own tasks made on other kinds of platform. Nothing records which made which.
+    OtherPlatforms,
     /// Anything, since it loaded a pickled handle.
     Names,
 }

@@ -107,6 +107,7 @@ exemptions! {
     NodeAtWorkerLimit,
     NodeNotAllocated,
     NodeOfAnotherPlatform,
+    NodeRunsAncestor,
     NodeAvoided,
     NodeFailedToStartWorkers,
     NodeFailedTasks,

@@ -170,6 +170,12 @@ impl Oracle {
         self.call(task.first_output())
     }
 
+    /// The task that submitted it, and so on.
+    fn ancestors(&self, call: &Call) -> impl Iterator<Item = &Call> {
+        let parent = |call: &Call| self.call_of(call.parent?).map(Rc::as_ref);
+        std::iter::successors(parent(call), move |&call| parent(call))
+    }
+
     fn update(&self, task: TaskId, change: impl FnOnce(&mut Fate)) {
         if let Some(call) = self.call_of(task) {
             let mut fate = call.fate.get();

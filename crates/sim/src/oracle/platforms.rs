@@ -49,9 +49,12 @@ impl Oracle {
         has_differed && !self.history.plans.keys().any(could_have_run_it)
     }
 
-    /// Whether the task has made a value on another kind of platform than this node's.
+    /// Whether the task, or an ancestor, has made a value on another kind of platform than this node's.
     pub(super) fn prefers_another_platform(&self, call: &Call, node: NodeId) -> bool {
         let kind = |node| self.history.plan_of(node).platform;
-        self.results[&call.id.first_output()].makers.iter().any(|&(maker, _)| kind(maker) != kind(node))
+        let family = std::iter::once(call).chain(self.ancestors(call));
+        family
+            .flat_map(|it| &self.results[&it.id.first_output()].makers)
+            .any(|&(maker, _)| kind(maker) != kind(node))
     }
 }

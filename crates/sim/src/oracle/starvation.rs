@@ -35,6 +35,9 @@ const PROBATION: Duration = Duration::from_secs(1200);
 /// A retry keeps away from a node on which its job's tasks have failed for no longer than this.
 const RETRY_AVOIDS_FOR: Duration = Duration::from_secs(300);
 
+/// A task that may bring its node down keeps away from its ancestors' for this long.
+const KEPT_APART_FOR: Duration = Duration::from_secs(10);
+
 /// A task that has used up its retries waits for a refund for no longer than this.
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 
@@ -291,15 +294,35 @@ impl Oracle {
             && on_its_nodes.any(|(_, &(_, last))| last > since)
     }
 
-    /// Whether three of its attempts went to nodes that have since failed or fallen silent, one of them lately.
+    /// Whether three of its attempts went to nodes that have since failed or fallen silent, one of them lately. One of
+    /// its ancestors' may stand for the first.
     pub(super) fn may_be_held_back(&self, call: &Call, machines: &Machines, env: &Env) -> bool {
+        let outages = self.outages_under(call, machines, env);
+        let has_inherited = self.ancestors(call).any(|it| !self.outages_under(it, machines, env).is_empty());
+        outages.len() + usize::from(has_inherited) >= 3
+            && outages.iter().any(|&at| at > env.ago(HELD_BACK_FOR + WAIT_LIMIT))
+    }
+
+    /// Whether the node runs an ancestor of the task, a node has failed under one of them, and the task has not waited long.
+    fn keeps_from_ancestor(&self, call: &Call, node: NodeId, machines: &Machines, env: &Env) -> bool {
+        let family = || std::iter::once(call).chain(self.ancestors(call));
+        let since = self
+            .outages_under(call, machines, env)
+            .into_iter()
+            .fold(self.waits.ready_since[&call.id], Time::max);
+        family().any(|it| it.id.owner.node == node && !crate::is_driver(it.id.owner))
+            && family().any(|it| !self.outages_under(it, machines, env).is_empty())
+            && since > env.ago(KEPT_APART_FOR + WAIT_LIMIT)
+    }
+
+    /// For each of its attempts whose node has since failed or fallen silent, when that last was.
+    fn outages_under(&self, call: &Call, machines: &Machines, env: &Env) -> Vec<Time> {
         let failed_at = |&node: &NodeId| {
             let troubled = env.troubles.hindered_until(&[Site::Node(node), Site::Node(call.id.owner.node)]);
-            self.history.disturbed_at.get(&node).map_or(troubled, |&at| at.max(troubled))
+            let at = self.history.disturbed_at.get(&node).map_or(troubled, |&at| at.max(troubled));
+            (!machines.is_running(node) || at > call.submitted).then_some(at)
         };
-        let mut runners = call.runners.borrow().clone();
-        runners.retain(|node| !machines.is_running(*node) || failed_at(node) > call.submitted);
-        runners.len() >= 3 && runners.iter().any(|node| failed_at(node) > env.ago(HELD_BACK_FOR + WAIT_LIMIT))
+        call.runners.borrow().iter().filter_map(failed_at).collect()
     }
 
     /// Whether the submitter has lately had cause to take the fleet for overloaded, and so has neither suspected the
@@ -350,6 +373,7 @@ impl Oracle {
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, !is_allocated && self.cannot_borrow(idle, call, env)),
             (Exemption::NodeOfAnotherPlatform, self.prefers_another_platform(call, idle)),
+            (Exemption::NodeRunsAncestor, self.keeps_from_ancestor(call, idle, machines, env)),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
             (Exemption::NodeFailedTasks, self.may_be_kept_from(call, idle, env)),

@@ -10,7 +10,7 @@ use fastrand::Rng;
 use rustc_hash::FxBuildHasher;
 use tenure_core::{Blob, Checksum, Digest, NodeId, ResultId};
 
-use crate::plan::{Nature, PlatformKind};
+use crate::plan::Nature;
 
 #[derive(Debug)]
 pub struct Value {
@@ -19,6 +19,8 @@ pub struct Value {
     pub node: NodeId,
     pub digest: Digest,
     pub checksum: Checksum,
+    /// The kinds of processor that it depends on, in order.
+    pub cpus: Vec<u8>,
     pub size: u64,
     pub inner: Vec<ResultId>,
     pub inputs: Vec<Rc<Value>>,
@@ -31,18 +33,19 @@ impl Value {
         inner: Vec<ResultId>,
         inputs: Vec<Rc<Value>>,
         nature: Nature,
-        (node, PlatformKind { cpu, .. }): (NodeId, PlatformKind),
+        (node, cpus): (NodeId, Vec<u8>),
         rng: &mut Rng,
     ) -> Self {
+        let rounding = cpus.iter().fold(0u64, |sum, &cpu| sum.wrapping_mul(257).wrapping_add(cpu.into()));
         let (meaning, pickling) = match nature {
-            Nature::Deterministic => (cpu.into(), 0),
-            Nature::UnstableBytes => (cpu.into(), rng.u64(..4)),
+            Nature::Deterministic | Nature::ReadsOthers => (rounding, 0),
+            Nature::UnstableBytes => (rounding, rng.u64(..4)),
             Nature::Random => (rng.u64(..), 0),
         };
         let mix = |sum, input: &Rc<Value>| FxBuildHasher.hash_one((sum, input.digest));
         let digest = Digest(inputs.iter().fold(FxBuildHasher.hash_one((result, meaning)), mix));
         let checksum = Checksum(FxBuildHasher.hash_one((digest, &inner, pickling)));
-        Self { result, node, digest, checksum, size: size + pickling, inner, inputs }
+        Self { result, node, digest, checksum, cpus, size: size + pickling, inner, inputs }
     }
 
     pub fn blob(&self) -> Blob {

@@ -110,6 +110,8 @@ pub enum Nature {
     Deterministic,
     /// Every run gives an equal value, pickled differently.
     UnstableBytes,
+    /// Deterministic, but its value depends on the processors that made the values which it gets.
+    ReadsOthers,
     /// Every run gives another value.
     Random,
 }

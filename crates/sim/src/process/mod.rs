@@ -10,7 +10,6 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::plan::PlatformKind;
 use tenure_core::{Event, Exit, Job, NodeId, OwnerId, Reply, Request, Symptom, TaskId, Time, Warning};
 
 use self::client::Client;
@@ -33,9 +32,10 @@ pub struct Scene<'a> {
 }
 
 impl Scene<'_> {
-    /// The process's node, and its kind of platform.
-    pub fn place(&self) -> (NodeId, PlatformKind) {
-        (self.store.node, self.oracle.history.plan_of(self.store.node).platform)
+    /// The process's node, and its kind of processor followed by these.
+    pub fn place(&self, other_cpus: &[u8]) -> (NodeId, Vec<u8>) {
+        let cpu = self.oracle.history.plan_of(self.store.node).platform.cpu;
+        (self.store.node, [&[cpu], other_cpus].concat())
     }
 }
 

@@ -89,6 +89,31 @@ fn each_ancestor_is_rebuilt_on_its_own_kind() {
     rebuilds_once(script.at(10.0, gone(1, NEVER_S)).at(10.0, gone(2, NEVER_S)));
 }
 
+/// A task whose value depends on the platforms of all its descendants: so many children, and as many of each of theirs.
+fn family(children: usize, depth: usize) -> Task {
+    if depth == 0 {
+        return Task { spread: true, ..anywhere() };
+    }
+    let submits = (0..children).map(|_| submit(family(children, depth - 1), &[], &[]));
+    let steps: Vec<_> = submits.chain((0..children).map(get)).collect();
+    Task { nature: Nature::ReadsOthers, ..Task::new(steps, vec![value(LARGE, &[])]) }
+}
+
+#[test]
+fn a_task_that_reads_its_descendants_gives_the_same_value_whatever_kinds_they_ran_on() {
+    for (children, depth, at_first) in [(1, 1, 4), (3, 1, 4), (1, 3, 4), (2, 2, 4), (3, 1, 1), (2, 2, 1)] {
+        let submits: Vec<_> = (0..8).map(|_| submit(family(children, depth), &[], &[])).collect();
+        // A value must match only once it has been read.
+        let readers: Vec<_> =
+            (0..8).map(|it| submit(Task::new([], vec![value(SMALL, &[])]), &[it], &[])).collect();
+        let gets: Vec<_> = (0..8).map(get).collect();
+        let steps: [&[Step]; 5] = [&[sleep(2.0)], &submits, &readers, &[sleep(20.0)], &gets];
+        let script = fleet(&[(0, 0), (1, 0), (0, 0), (1, 0)], at_first, &steps);
+        let script = (1..=4).fold(script, |script, slot| script.at(10.0, gone(slot, 1)));
+        script.check(|report| saw(report, "error", ..1));
+    }
+}
+
 #[test]
 fn a_rebuild_waits_for_a_busy_node_of_its_kind() {
     let long = || submit(task_on(3, [sleep(20.0)], value(SMALL, &[])), &[], &[]);

@@ -90,11 +90,45 @@ fn another_jobs_tasks_finish() {
     }
 }
 
+/// Reads the task's value through this many ancestors.
+fn nested(task: Task, depth: usize) -> Task {
+    (0..depth).fold(task, |child, _| Task::new([submit(child, &[], &[]), get(0)], vec![value(SMALL, &[])]))
+}
+
+/// Each ancestor raises once, because its read fails. None is taken for the culprit.
+#[track_caller]
+fn failed_alone(report: &Report, depth: usize) {
+    failed_after(report, 4..=4);
+    saw(report, "error: raised", depth as u64..);
+}
+
 #[test]
-fn one_that_a_task_submits_fails_or_takes_that_task_with_it() {
+fn one_that_a_task_submits_fails_and_its_ancestors_are_told() {
+    for (harm, depth) in HARMS.into_iter().flat_map(|harm| [(harm, 1), (harm, 3), (harm, 6)]) {
+        for seconds in [0.0, 2.0] {
+            let script = Script::new(16, run_all([nested(poison(seconds, harm), depth)]));
+            script.check(|report| failed_alone(report, depth));
+        }
+    }
+}
+
+#[test]
+fn so_it_does_on_a_busy_cluster() {
     for harm in HARMS {
-        let parent = Task::new([submit(poison(0.0, harm), &[], &[]), get(0)], vec![value(SMALL, &[])]);
-        Script::new(16, run_all([parent])).check(|report| failed_after(report, 4..=4));
+        let mut tasks = vec![innocent(0.5); 120];
+        tasks[20] = nested(poison(0.0, harm), 3);
+        Script::new(8, run_all(tasks)).check(|report| failed_alone(report, 3));
+    }
+}
+
+#[test]
+fn one_that_stalls_its_node_and_then_fails_costs_four_nodes_too() {
+    for end in [Step::Crash { runs: u32::MAX }, Step::Raise { runs: u32::MAX }] {
+        for seconds in [0.0, 5.0] {
+            let stall = Step::BringDown { harm: Harm::Freeze(Duration::from_secs(4)), after_runs: 0 };
+            let task = Task::new([stall, sleep(seconds), end.clone()], vec![value(SMALL, &[])]);
+            Script::new(6, run_all([task])).check(|report| failed_after(report, 4..=4));
+        }
     }
 }
 
@@ -145,6 +179,18 @@ fn no_task_fails_under_constant_churn() {
         for seed in 0..seeds {
             let script = Script::new(nodes, run_all(vec![innocent(seconds); 2 * nodes]));
             saw(&passes(&with_churn(script, nodes, every, seed).0), "error", 0..=0);
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_a_task_submits() {
+    let seeds = std::env::var("TENURE_CHURN_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
+    for (nodes, every, seconds) in [(4, 4.0, 5.0), (8, 1.5, 0.5), (16, 1.0, 10.0)] {
+        for seed in 0..seeds {
+            let parent = Task::new(run_all(vec![innocent(seconds); 12]), vec![value(SMALL, &[])]);
+            let script = Script::new(nodes, run_all(vec![parent; nodes]));
+            saw(&passes(&with_churn(script, nodes, every, seed).0), "error: nodes crashed", 0..=0);
         }
     }
 }

@@ -10,7 +10,7 @@ use tenure_sim::{Report, replay, run};
 pub const SMALL: u64 = 16;
 pub const LARGE: u64 = 200_000;
 
-/// Each case is run with this many different timings.
+/// Each case is run with this many different timings. `TENURE_TIMINGS` sweeps more.
 const TIMINGS: u64 = 12;
 
 pub struct Script(pub Plan);
@@ -52,7 +52,7 @@ impl Script {
     }
 
     pub fn check(mut self, assert: impl Fn(&Report)) {
-        for seed in 0..TIMINGS {
+        for seed in 0..std::env::var("TENURE_TIMINGS").map_or(TIMINGS, |count| count.parse().unwrap()) {
             self.0.seed = seed;
             assert(&passes(&self.0));
         }

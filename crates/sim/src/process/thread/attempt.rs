@@ -31,6 +31,7 @@ pub struct Attempt {
     began: Time,
     task: Arc<Task>,
     inputs: Vec<Rc<Value>>,
+    cpus_read: Vec<u8>,
     outputs: Vec<(Rc<Value>, Option<Extent>)>,
     exception: Option<Rc<Value>>,
 }
@@ -47,6 +48,7 @@ impl Attempt {
             began,
             task,
             inputs,
+            cpus_read: Vec::new(),
             outputs: Vec::new(),
             exception: None,
         }
@@ -54,6 +56,12 @@ impl Attempt {
 
     pub fn retries_exceptions(&self) -> bool {
         self.task.retry_exceptions
+    }
+
+    pub fn on_got(&mut self, value: &Value) {
+        if matches!(self.task.nature, Nature::ReadsOthers) {
+            self.cpus_read.extend(&value.cpus);
+        }
     }
 
     /// Makes outputs until one needs room in the store, and gives that one's size.
@@ -69,7 +77,7 @@ impl Attempt {
                 inner,
                 inputs,
                 self.task.nature,
-                scene.place(),
+                scene.place(&self.cpus_read),
                 &mut scene.env.rng,
             );
             let size = value.size;
@@ -113,7 +121,7 @@ impl Attempt {
             inner,
             Vec::new(),
             Nature::Random,
-            scene.place(),
+            scene.place(&[]),
             &mut scene.env.rng,
         );
         self.exception = Some(scene.oracle.made(value));

@@ -51,7 +51,7 @@ impl Thread {
             inner,
             Vec::new(),
             Nature::Deterministic,
-            scene.place(),
+            scene.place(&[]),
             &mut scene.env.rng,
         );
         let value = scene.oracle.made(value);
@@ -202,6 +202,7 @@ impl Thread {
         for (handle, view) in handles.iter().zip(views) {
             let value = client.read(handle.result, view, &mut pinned, scene)?;
             scene.oracle.hand_out(&value, scene.env)?;
+            self.attempt().into_iter().for_each(|attempt| attempt.on_got(&value));
             let cover = Cover::Value(handle.result);
             if cover.must_wait(client.id, value.inner.iter().copied()) {
                 self.hold(value.inner.clone(), cover, keep, client, scene.env);
