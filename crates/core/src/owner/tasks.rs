@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use super::packs::is_pack;
 use super::results::Results;
 use super::retries::Setbacks;
 use super::seq_map::SeqMap;
@@ -133,6 +134,16 @@ impl Task {
         &self.handles
     }
 
+    /// The handles that it holds while it is covering. A packed task only retains its frontier, since a failing disk may
+    /// keep it waiting for its pack for longer than those values may stay in memory.
+    fn held(&self) -> &[ResultId] {
+        if self.is_packed() { self.inputs() } else { &self.handles }
+    }
+
+    pub fn is_packed(&self) -> bool {
+        self.inputs().first().is_some_and(|input| is_pack(input.seq))
+    }
+
     pub fn outputs(&self, seq: TaskSeq) -> impl Iterator<Item = Seq> + use<> {
         (0..self.template.returns as usize).map(move |index| seq.output(index))
     }
@@ -253,13 +264,13 @@ impl Tasks {
         results: &mut Results,
     ) {
         let task = self.task(seq);
-        let bytes_before = task.bytes();
+        let (bytes_before, held_before) = (task.bytes(), task.held().len());
         task.inputs = inputs.len() as u32;
         let before = std::mem::replace(&mut task.handles, [inputs, carried].concat().into());
         task.handles.iter().for_each(|handle| results.retain(handle.seq));
         if task.is_covering() {
-            task.handles.iter().for_each(|handle| results.hold_for_task(handle.seq));
-            before.iter().for_each(|handle| results.release_for_task(handle.seq));
+            task.held().iter().for_each(|handle| results.hold_for_task(handle.seq));
+            before[..held_before].iter().for_each(|handle| results.release_for_task(handle.seq));
         }
         before.iter().for_each(|handle| results.unretain(handle.seq));
         let bytes = task.bytes();
@@ -318,7 +329,7 @@ impl Tasks {
         let task = self.task(seq);
         task.covers += 1;
         let is_first = task.covers == 1;
-        for &handle in task.handles.iter().filter(|_| is_first) {
+        for &handle in task.held().iter().filter(|_| is_first) {
             match results.own(handle) {
                 Some(_) => results.hold_for_task(handle.seq),
                 None => services.borrows.hold(handle, &services.cx),
@@ -331,7 +342,7 @@ impl Tasks {
         let task = self.task(seq);
         task.covers -= 1;
         let is_last = task.covers == 0;
-        for &handle in task.handles.iter().filter(|_| is_last) {
+        for &handle in task.held().iter().filter(|_| is_last) {
             match results.own(handle) {
                 Some(_) => results.release_for_task(handle.seq),
                 None => services.borrows.release(handle, &mut services.cx),
@@ -431,11 +442,10 @@ impl Tasks {
                 task.covers > 0 || (task.dependents > 0 && task.run.is_none()),
                 "{seq:?} has leaked: {task:?}"
             );
-            for entry in task.handles.iter().filter_map(|&handle| results.own(handle)) {
-                assert!(
-                    entry.retains > 0 && (task.covers == 0 || entry.holds > 0),
-                    "{task:?} lost {entry:?}"
-                );
+            for (index, &handle) in task.handles.iter().enumerate() {
+                let Some(entry) = results.own(handle) else { continue };
+                let is_held = task.is_covering() && index < task.held().len();
+                assert!(entry.retains > 0 && (!is_held || entry.holds > 0), "{task:?} lost {entry:?}");
             }
         }
     }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use super::Owners;
 use super::books::Books;
 use super::entry::{Entry, Value};
-use super::packs::is_pack;
 use super::tasks::{Phase, Task};
 use crate::memoirs::{Calendar, History};
 use crate::{
@@ -174,7 +173,7 @@ fn sketch(books: &Books, result: ResultId) -> Option<Sketch> {
     };
     let recipe = books.results.task_of(result.seq).and_then(|seq| {
         let task = books.tasks.get(seq)?;
-        let is_packed = task.inputs().first().is_some_and(|input| is_pack(input.seq));
+        let is_packed = task.is_packed();
         let inputs = if is_packed { &[] } else { task.inputs() };
         Some(Recipe {
             task: result.owner.task(seq),

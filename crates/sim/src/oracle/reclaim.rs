@@ -115,12 +115,10 @@ impl Oracle {
             (has_strangers || may_stay && nodes.iter().any(is_dead)) && is_recent(headless_until);
         let awaits_disk = (self.is_in_a_recipe(result) || nodes.iter().any(is_dead))
             && copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
-        let owners_disk_failed = env.troubles.end_of(|it| it == Trouble::DiskFailing(result.owner.node));
-        let awaits_pack = copies.is_empty() && is_recent(owners_disk_failed);
         Exemption::first_of([
             (Exemption::ReclaimAwaitsNode, awaits_node),
             (Exemption::ReclaimAwaitsHead, awaits_head),
-            (Exemption::ReclaimAwaitsDisk, awaits_disk || awaits_pack),
+            (Exemption::ReclaimAwaitsDisk, awaits_disk),
             (Exemption::BytesInUse, is_recent(self.garbage[&result].in_use_at)),
         ])
     }

@@ -69,3 +69,16 @@ fn a_pack_outlasts_an_outage_of_its_disk_and_a_wrong_read() {
         });
     }
 }
+
+#[test]
+fn a_rebuild_that_cannot_read_its_pack_keeps_no_value_in_memory() {
+    // The chain on node 1 begins with a value on node 2, which a thread drops while the rebuild waits for the disk.
+    let start = [put(LARGE, &[]), submit(leaf(2), &[], &[]), submit(leaf(1), &[1], &[])];
+    let end = [fork(&[1], [sleep(55.0)]), release(1), sleep(45.0), get(2 + LINKS)];
+    let mut script = Script::new(2, [&start[..], &links(2, &leaf(1)), &end].concat());
+    script.0.nodes[0].recipe_budget_bytes = 1024;
+    script.at(39.0, Fault::FailDisk(0, Duration::from_secs(60))).at(40.0, crash(1, Plain)).check(|report| {
+        saw(report, "disk: read failed", 1..);
+        saw(report, "error", ..1);
+    });
+}
