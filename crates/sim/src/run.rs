@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
-use tenure_core::timing::{SLACK, VERDICT_AFTER};
+use tenure_core::timing::{DRIVER_GRACE_PERIOD, SLACK, VERDICT_AFTER};
 use tenure_core::{NodeId, Resources, Time};
 
 use crate::coverage::Coverage;
@@ -199,8 +199,13 @@ fn work_awaits_quorum(World { machines, oracle, env, .. }: &World) -> bool {
     let awaits_verdict = |process: &Process| {
         process.describe().any(|(awaited, _)| oracle.awaits_verdict(process.id(), awaited, machines, env))
     };
-    env.troubles.minority_until() > env.ago(VERDICT_AFTER + SLACK)
-        && machines.running().flat_map(|machine| machine.processes.values()).any(awaits_verdict)
+    // The grace period of a driver begins only when the head stops withholding its verdicts.
+    let awaits_driver =
+        |process: &Process| process.is_busy() && oracle.awaits_grace_period(process.id(), machines, env);
+    let ended_within = |span| env.troubles.minority_until() > env.ago(span);
+    let processes = || machines.running().flat_map(|machine| machine.processes.values());
+    (ended_within(VERDICT_AFTER + SLACK) && processes().any(awaits_verdict))
+        || (ended_within(DRIVER_GRACE_PERIOD + AUDIT_INTERVAL * 2) && processes().any(awaits_driver))
 }
 
 /// What the dead held is not freed while the head is in a minority.

@@ -75,11 +75,16 @@ impl Oracle {
         .or_else(|| self.why_refused(worker, machines, env))
     }
 
-    /// The task that the worker's node takes it to be running, if that has reached its time limit.
+    /// The task that the worker's node takes it to be running, if that has reached its time limit. The node may have
+    /// decided before or after the ends that it has heard since its last effects.
     fn overran(&self, worker: OwnerId, env: &Env) -> Option<TaskId> {
         let life = self.history.life(worker);
-        let task = *life.claimed.get(life.ends_heard)?;
-        (env.now() - *life.started_at.get(&task)? >= self.call_of(task)?.task.timeout?).then_some(task)
+        let just_heard = self.done_since_poll.iter().filter(|&&it| it == worker).count();
+        let ends_heard = life.unheard_dones.iter().take(just_heard).chain([&life.ends_heard]);
+        ends_heard.filter_map(|&ends| life.claimed.get(ends).copied()).find(|&task| {
+            let limit = self.call_of(task).and_then(|call| call.task.timeout);
+            limit.zip(life.started_at.get(&task)).is_some_and(|(limit, &at)| env.now() - at >= limit)
+        })
     }
 
     /// Why one of the worker's holds, which has been refused, may have come too late.

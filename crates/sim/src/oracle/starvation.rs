@@ -239,7 +239,9 @@ impl Oracle {
         let made_on = makers.iter().flat_map(|maker| maker.runners.borrow().clone());
         // An attempt is shelved if any thread of its worker gives up on an owner.
         let held = call.fate.get().last_ran_on.into_iter().flat_map(|worker| self.holds.ever_by(worker));
-        let driver = call.fate.get().last_ran_on.map(|_| call.job.driver());
+        // No runner starts a task of a dead driver's job, though its submitter may have yet to hear the verdict.
+        let is_judged = self.history.declared_at(call.job.driver()).is_some();
+        let driver = (is_judged || call.fate.get().last_ran_on.is_some()).then(|| call.job.driver());
         let owners = held.map(|(result, _)| result.owner.node).chain(driver);
         let mut needed = lenders.into_iter().chain(made_on).chain(owners);
         let runner_has_just_died =
@@ -415,11 +417,27 @@ impl Oracle {
     ) -> bool {
         let lineage = awaited.into_iter().flat_map(|result| self.lineage(result));
         let mut nodes = lineage.flat_map(|result| self.nodes_that_had(result));
-        let is_unjudged = |node| {
-            !machines.is_running(node)
-                && self.history.declared_at(node).is_none_or(|at| at > env.ago(WAIT_LIMIT))
+        let maker = awaited.and_then(|result| self.call(result));
+        let has_its_task = |it: &&Machine| {
+            it.id == process.node || maker.is_some_and(|call| it.core.has_attempt_of(call.id))
         };
-        is_unjudged(self.history.life(process).job.driver()) || nodes.any(is_unjudged)
+        // A node that joined after the head forgot a verdict needs a new one.
+        let is_forgotten = |node| {
+            let is_unaware = |it: &Machine| self.history.introduced(it.id, node).is_none();
+            !machines.is_running(node) && machines.running().filter(has_its_task).any(is_unaware)
+        };
+        self.is_unjudged(self.history.life(process).job.driver(), machines, env)
+            || nodes.any(|node| self.is_unjudged(node, machines, env) || is_forgotten(node))
+    }
+
+    /// Whether the driver of the process's job has died, and its grace period may be putting off the verdict.
+    pub fn awaits_grace_period(&self, process: OwnerId, machines: &Machines, env: &Env) -> bool {
+        let driver = self.history.life(process).job.driver();
+        self.history.only_drivers.contains(&driver) && self.is_unjudged(driver, machines, env)
+    }
+
+    fn is_unjudged(&self, node: NodeId, machines: &Machines, env: &Env) -> bool {
+        !machines.is_running(node) && self.history.declared_at(node).is_none_or(|at| at > env.ago(WAIT_LIMIT))
     }
 
     /// Whether a node has died, and one of these may not have had the verdict 5 s ago.

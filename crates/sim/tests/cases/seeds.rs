@@ -16,10 +16,10 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// Each once left a task waiting beside an idle node, or a value in memory after a late verdict.
+/// `journal/outliers.md` explains each.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [7236, 40514, 90064930, 90220471, 90304010, 90304584] {
+    for seed in [810, 5318, 7236, 22592, 40514, 90064930, 90220471, 90304010, 90304584] {
         passes(&Plan::from_seed(seed));
     }
 }

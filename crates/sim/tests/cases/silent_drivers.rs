@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tenure_sim::Exemption;
 use tenure_sim::plan::Manner::{Plain, Silent};
 use tenure_sim::plan::{Fault, Folder, Part, Pick, Place, Slot, Step, Task};
 
@@ -244,4 +245,23 @@ fn a_driver_that_has_no_head_does_not_take_its_only_nodes_death_for_a_cut() {
         .at(4.0, no_head)
         .at(5.0, dies)
         .check(|report| assert!(report.took < seconds(13.0), "{:?}", report.took));
+}
+
+#[test]
+fn the_workers_of_drivers_that_leave_the_head_in_a_minority_are_ended_after_both_waits() {
+    let reader = task_on(1, [sleep(3.0), get(0)], value(SMALL, &[]));
+    Script::new(1, [put(LARGE, &[]), submit(reader, &[], &[0]), get(1)])
+        .driver([sleep(10.0)])
+        .at(2.0, crash(0, Silent))
+        .at(2.0, crash(2, Silent))
+        .check(|report| saw(report, "process: killed", 1..=1));
+}
+
+#[test]
+fn a_dead_drivers_task_waits_until_its_submitter_hears_the_verdict() {
+    let parent = task_on(1, [sleep(3.0), submit(leaf(2), &[], &[]), get(0)], value(SMALL, &[]));
+    Script::new(2, [submit(parent, &[], &[]), get(0)])
+        .at(1.0, Fault::Cut { from: Some(Place::Head), to: Some(Place::Node(1)), span: seconds(30.0) })
+        .at(2.0, crash(0, Plain))
+        .check(|report| assert!(report.exemptions.contains_key(&Exemption::TaskAwaitsVerdict)));
 }
