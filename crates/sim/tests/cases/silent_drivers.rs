@@ -259,7 +259,7 @@ fn the_workers_of_drivers_that_leave_the_head_in_a_minority_are_ended_after_both
 
 #[test]
 fn a_dead_drivers_task_waits_until_its_submitter_hears_the_verdict() {
-    let parent = task_on(1, [sleep(3.0), submit(leaf(2), &[], &[]), get(0)], value(SMALL, &[]));
+    let parent = task_on(1, [sleep(2.1), submit(leaf(2), &[], &[]), get(0)], value(SMALL, &[]));
     Script::new(2, [submit(parent, &[], &[]), get(0)])
         .at(1.0, Fault::Cut { from: Some(Place::Head), to: Some(Place::Node(1)), span: seconds(30.0) })
         .at(2.0, crash(0, Plain))
