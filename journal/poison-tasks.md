@@ -36,6 +36,33 @@ has a large *s*. It fails below 2 in 10,000, which lets a slow task fail at its 
 by the cube of one plus the other recent outages, since each gives more tasks the chance to be unlucky. Outages under isolated attempts are left out of
 *m*, or a hundred poison tasks would be each other's excuse.
 
+## Tasks that tasks submit
+
+A child runs on its parent's node if it can, so a guilty child took down its owner, and the count with it. The parent's next attempt
+submitted a new child with a clean record. Three levels deep, that cost up to 8 nodes, and the error named the top parent.
+
+Now an attempt carries its task's lost nodes and its ancestors' nodes (`Ancestry`). A child of a struck task starts with that strike, and
+keeps away from those nodes, so its owner survives to count the other three. The price is that such children wait for leave, and are not
+sent as chains. We considered, and did not build, keeping the whole family on one node and reporting which member ran last. That gives the right
+name, but fails a parent that could have caught the error.
+
+- An inherited strike is dropped if other nodes are failing too. Thousands of children may share it, so it would make bad luck look rarer than it is.
+- Keeping away lasts 10 s. It was first absolute, and tasks waited beside an idle CPU. It was then only a preference for another free CPU, which a busy
+  cluster does not have.
+- After three strikes of its own, a task passes none on. Without that, two of 3,000 simulator seeds never ended: with too few nodes, the child's
+  outages were the parent's excuse, and the child's count died with every parent.
+
+## Nodes that come back
+
+A strike was first withdrawn as soon as its node spoke again. That was wrong twice.
+
+- A task that stalled its node for 4 s and then died ran 17 times. Each attempt had been replaced by then, so its death did not count either.
+- In 2 of 600 timings of one case, a neighbour's result arrived just after the dead node's connection was reset. The strike was missing
+  when the next attempt was sent, so that was not isolated, and a fifth node was lost.
+
+A strike now stands while its attempt is outstanding, and for good if that fails. The case then lost four nodes in each of 2,000 timings, for each
+of its six variants.
+
 ## What we got wrong
 
 - **We first held the task back after its last loss, not before.** In one of 4,000 simulator seeds, a cluster's only node crashed four
@@ -44,8 +71,6 @@ by the cube of one plus the other recent outages, since each gives more tasks th
   calm then made that look decisive. If other nodes have failed too, a slow task now gets another attempt instead.
 - **A node that could not be cleared was closed again at once**, for the next suspect. The task that it was waiting for needed a
   child to run there, so nothing ever did. The node now stays open for as long as it was closed.
-- **A worker's retries were kept off its own node outright**, to protect the count that it holds. Tasks then waited beside an idle CPU.
-  It is now only a preference for another free CPU.
 
 ## Measured
 
@@ -56,7 +81,10 @@ In the simulator (`cases/poison.rs`), twelve timings each unless stated.
 | A crash, a loss of power or a freeze, on 4, 8 or 16 nodes | 4 |
 | The same after 2 or 15 s of work, on 16 nodes | 4 |
 | On 1, 2 or 3 nodes that restart | 4 |
-| Among 600 short tasks or 30 long ones, in a chain, beside another job, submitted by a task, or as a rebuild | 4 |
+| Among 600 short tasks or 30 long ones, in a chain, beside another job, or as a rebuild | 4 |
+| Under 1, 3 or 6 ancestors, on 16 nodes, or under 3 on 8 busy ones | 4 |
+| Under 1 or 3 ancestors, on 1 to 4 nodes that restart after 1 or 20 s | 4 to 9 |
+| A stall of 4 s, and then a crash or an exception | 4 |
 | With another fault every 2 s, on 8 nodes | 4 |
 | Three poison tasks among 200 | 12 |
 | A hundred among 200, on 8 nodes that restart (one timing) | 365 |

@@ -38,9 +38,32 @@ kind for this rebuild, and the next is tried. The same rule covers a late backup
 A task that really is random runs once for each kind, and only if its own has gone.
 
 A rebuild does not wait for a node of its kind that is silent or restarting, since most values are the same anywhere. It waits
-only once every other kind has been ruled out: for a silent node until its verdict, and for 15 s after that. A node that cannot
-start workers is awaited for 5 minutes, but here that would turn an error that explains itself into a long hang. The price is that a
-slow reboot of the only node of a kind fails the reads made meanwhile.
+only once every other kind has been ruled out: for a silent node until its verdict, and for 15 s after that.
+
+Two requirements meet here, since a node that is restarting looks just like one that has gone. A restart should never cost an answer, and
+the design promises an error that names the difference when no node of the kind is alive.
+
+| Wait | A reboot of the only node of a kind | That kind has gone for good |
+|---|---|---|
+| 5 minutes, as for any node that is expected back | Costs only time | A `get` with a timeout of a minute never learns why |
+| 5 minutes for dependent tasks, 15 s for reads | Still ends a driver that reads the value itself | The same, whenever the value is read through a task |
+| **15 s** | Fails the reads made meanwhile, and their dependent tasks | The error comes within 30 s |
+
+We kept 15 s, which covers a supervisor's restart but not a reboot. The recipe survives, so a read succeeds once the node is back, and no
+wrong value is ever given. A second node of each kind removes the problem. This is the one place where a slow restart can cost more than time.
+
+## Tasks that read their children
+
+A rebuilt task submits its own tasks afresh. With `get(child) * 2` on four nodes of two kinds, 6 of 40 rebuilds differed, because the child
+ran on the other kind. Only the last of these was built:
+
+| Option | |
+|---|---|
+| Children always run on their parent's kind | One parent that drives a whole job could use only part of the fleet. |
+| The recipe records each descendant's kind | It grows with the family, and relies on the order of submissions. |
+| **A rebuild's descendants prefer its kind, and a value that used another kind is kept** | First runs are placed as before. Such a value is copied to its owner's node, as one that cannot be rebuilt already is. |
+
+A fleet of one kind pays nothing for it.
 
 ## What it costs
 
@@ -56,8 +79,3 @@ if two runs on one kind differed. Its first version was wrong, because it rememb
 
 Two planted bugs were missed at first, because the scheduler happened to prefer the one node of the right kind. Those cases now
 put it in each place in turn.
-
-## What is left
-
-A rebuilt task submits its own tasks afresh, and nothing records where their predecessors ran. If its value depends on theirs and
-on the platform, it can still differ.

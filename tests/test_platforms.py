@@ -83,6 +83,46 @@ def test_each_ancestor_is_rebuilt_on_its_own_kind(cluster, trace):
     assert [note.node for note in trace.notes("growth")[7:]] == [older.name, newer.name] * 3 + [older.name]
 
 
+@pytest.mark.parametrize("is_mixed_at_first", [True, False], ids=["mixed from the start", "mixed later"])
+def test_a_task_that_reads_its_children_gives_the_same_value(cluster, trace, is_mixed_at_first):
+    @tenure.remote
+    def parent(seed, depth):
+        child = parent if depth else growth.options(scheduling_strategy="SPREAD")
+        arguments = (seed, depth - 1) if depth else (trace, seed)
+        values = tenure.get([child.remote(*arguments) for _ in range(seed % 2 + 1)])
+        return sum(array for array, _ in values), [features for _, features in values]
+
+    makers = start(cluster) + (start(cluster, OLDER) if is_mixed_at_first else [])
+    handles = [parent.remote(seed, seed % 3 // 2) for seed in range(12)]
+    expected = hand_out(handles, makers[0])
+    start(cluster)
+    start(cluster, OLDER, count=2)
+    for maker in makers:
+        maker.kill()
+    assert fingerprints(handles) == expected
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        f"NPY_ENABLE_CPU_FEATURES={' '.join(umath.__cpu_baseline__)}",
+        "OPENBLAS_CORETYPE=Nehalem",
+        "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2,-FMA",
+    ],
+    ids=lambda setting: setting.split("=")[0],
+)
+def test_other_variables_that_choose_routines_make_another_kind(cluster, setting):
+    name = setting.split("=")[0]
+    task = tenure.remote(lambda seed: (np.exp(np.arange(20_000) / seed), os.environ.get(name)))
+    (maker,) = start(cluster, setting)
+    handles = [task.remote(20_000 + seed) for seed in range(10)]
+    expected = hand_out(handles, maker)
+    start(cluster, count=2)
+    start(cluster, setting)
+    maker.kill()
+    assert fingerprints(handles) == expected
+
+
 def test_a_rebuild_waits_for_a_busy_node_of_its_kind(cluster, trace):
     (maker,) = start(cluster)
     handle = growth.remote(trace, 1)

@@ -100,10 +100,32 @@ def test_in_a_chain_the_steps_before_it_finish_and_those_after_it_name_it(run_on
     assert down <= 4
 
 
-def test_one_that_a_task_submits_fails_or_takes_that_task_with_it(run_on):
-    (error, _), down = run_on(9, """
-        def parent(): return tenure.get(tenure.remote(poison).remote())
-        report(error_of(tenure.remote(parent).remote()))
+@pytest.mark.parametrize("how", ["SIGKILL", "SIGSTOP"])
+@pytest.mark.parametrize("depth", [1, 3])
+def test_one_that_a_task_submits_fails_and_its_parent_can_carry_on(run_on, depth, how):
+    report, down = run_on(9, f"""
+        @tenure.remote
+        def parent(depth):
+            if depth > 1: return tenure.get(parent.remote(depth - 1))
+            return error_of(tenure.remote(poison).remote(signal.{how}))
+        report(tenure.get(parent.remote({depth}), timeout=100))
         """)  # fmt: skip
-    assert error == "NodeCrashedError"
-    assert down <= 7
+    assert report == ["NodeCrashedError", "poison"]
+    assert down <= 4
+
+
+def test_task_that_stalls_its_node_and_then_dies_runs_four_times(run_on):
+    """Its node is back before the verdict, and by then another attempt has taken its place."""
+    report, _ = run_on(6, """
+        def stall():
+            import psutil
+            node = next(it for it in psutil.Process().parents() if it.pid in NODES)
+            open(f"{FOLDER}/run-{os.getpid()}", "w").close()
+            node.suspend()
+            time.sleep(4)
+            node.resume()
+            os._exit(1)
+        error = error_of(tenure.remote(stall).remote())
+        report([error, sum(name.startswith("run-") for name in os.listdir(FOLDER))])
+        """)  # fmt: skip
+    assert report == [["NodeCrashedError", "stall"], 4]

@@ -27,7 +27,7 @@ pub(super) fn inherit(books: &mut Books, seq: TaskSeq, ancestry: &Ancestry, serv
 pub(super) fn ancestry(run: &Run) -> Option<Arc<Ancestry>> {
     let mut ancestry = run.ancestry.clone();
     if let Some(strikes) = run.strikes.as_ref().filter(|strikes| strikes.has_own()) {
-        let mut nodes = strikes.nodes();
+        let mut nodes = strikes.to_pass_on();
         nodes.drain(..nodes.len().saturating_sub(Ancestry::MOST_NODES));
         Arc::make_mut(ancestry.get_or_insert_default()).lost_nodes = nodes;
     }

@@ -747,12 +747,14 @@ impl Scheduler {
         // If the larger stores have gone for good, the task must run again to fail with the right error.
         let constraints @ &Constraints { store_bytes, .. } = task.constraints();
         let has_store = store_bytes > 0 && self.has_store_for(template, store_bytes);
-        self.fleet.best(Request {
+        let best = self.fleet.best(Request {
             constraints,
             store_bytes: if has_store { store_bytes } else { 0 },
             inherits_resources: ticket.rank.inherits_resources,
             ..self.request(template, &self.claim_of(template))
-        })
+        });
+        // A task that is to be isolated has probably just brought down the other nodes, which may be restarting.
+        best.filter(|node| !(constraints.prefers_idle_node && constraints.ancestors.contains(node)))
     }
 
     fn request<'a>(&'a self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {

@@ -119,8 +119,14 @@ impl Strikes {
         self.all.last().is_some_and(|last| last.attempt.is_some())
     }
 
+    /// The nodes that the tasks which it submits should inherit. If it is struck again and again, there is no room to keep
+    /// those tasks apart from it. They then inherit nothing, or their outages would be its excuse for ever.
+    pub fn to_pass_on(&self) -> Vec<NodeId> {
+        if self.all.len() < FEWEST - 1 { self.nodes() } else { Vec::new() }
+    }
+
     /// Those that its ancestors lost come first.
-    pub fn nodes(&self) -> Vec<NodeId> {
+    fn nodes(&self) -> Vec<NodeId> {
         let own = self.all.iter().filter(|it| it.attempt.is_some()).map(|it| it.node);
         self.inherited.iter().copied().chain(own).collect()
     }

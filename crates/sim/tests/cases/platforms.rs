@@ -150,6 +150,13 @@ fn a_value_that_no_live_kind_gives_is_an_error_about_the_platform() {
 }
 
 #[test]
+fn a_read_that_has_failed_for_want_of_a_kind_succeeds_once_that_is_back() {
+    let script =
+        fleet(&[(0, 0), (1, 0)], 1, &[&chain(|_| anywhere()), &read_after(11.0), &read_after(100.0)]);
+    script.at(10.0, gone(1, 90)).check(|report| saw(report, "error", 1..=1));
+}
+
+#[test]
 fn a_random_task_is_not_blamed_on_the_platform() {
     let random = |_| Task { nature: Nature::Random, ..anywhere() };
     let script = fleet(&[(0, 0), (1, 0), (0, 0)], 1, &[&chain(random), &read_after(20.0)]);

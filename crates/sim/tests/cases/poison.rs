@@ -72,6 +72,18 @@ fn its_neighbours_finish_whether_they_were_queued_or_running() {
     }
 }
 
+/// The node's last message comes after its connection has been reset, and so it seems to have recovered.
+#[test]
+fn a_neighbour_that_finishes_as_the_node_dies_does_not_hide_the_outage() {
+    let mut tasks = vec![innocent(8.0); 30];
+    tasks[15] = poison(0.0, HARMS[0]);
+    let mut script = Script::new(8, run_all(tasks));
+    for seed in [321, 552] {
+        script.0.seed = seed;
+        failed_after(&passes(&script.0), 4..=4);
+    }
+}
+
 #[test]
 fn in_a_chain_it_is_told_from_the_steps_around_it() {
     for harm in HARMS {
@@ -118,6 +130,24 @@ fn so_it_does_on_a_busy_cluster() {
         let mut tasks = vec![innocent(0.5); 120];
         tasks[20] = nested(poison(0.0, harm), 3);
         Script::new(8, run_all(tasks)).check(|report| failed_alone(report, 3));
+    }
+}
+
+#[test]
+fn so_it_does_with_one_node_to_spare_that_restarts() {
+    for (nodes, depth) in [(3, 1), (5, 3)] {
+        let script = Script::new(nodes, run_all([nested(poison(0.0, BRIEF_CRASH), depth)]));
+        script.check(|report| failed_alone(report, depth));
+    }
+}
+
+#[test]
+fn with_too_few_nodes_to_keep_them_apart_it_may_take_an_ancestor_with_it() {
+    for (nodes, depth) in [(1, 1), (2, 1), (3, 1), (2, 3), (4, 3)] {
+        for restart_after in [1, 20].map(Duration::from_secs) {
+            let task = nested(poison(0.0, Harm::Crash { manner: Manner::Plain, restart_after }), depth);
+            Script::new(nodes, run_all([task])).check(|report| failed_after(report, 4..=12));
+        }
     }
 }
 
