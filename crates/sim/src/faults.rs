@@ -73,7 +73,7 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
 pub fn bring_down(node: NodeId, task: TaskId, harm: Harm, world: &mut World) -> Checked {
     let slot = world.machines.get(node).map(|machine| machine.slot);
     let Some(slot) = slot.filter(|&slot| world.plan.nodes[slot].driver.is_none()) else { return Ok(()) };
-    world.oracle.brought_node_down(task);
+    world.oracle.brought_node_down(task, node);
     world.env.coverage.count("task: brought its node down");
     match harm {
         Harm::Crash { manner, restart_after } => crash_node(slot, manner, restart_after, world),
@@ -136,6 +136,7 @@ fn crash_node(slot: Slot, manner: Manner, restart_after: Duration, world: &mut W
         world.env.agenda.after(restart_after, Action::StartNode(slot));
     }
     world.oracle.history.disturbed_at.insert(node, world.env.now());
+    world.oracle.history.died_in_silence.extend((manner != Manner::Plain).then_some(node));
     world.stop_node(node, manner)
 }
 

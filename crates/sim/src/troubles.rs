@@ -129,6 +129,17 @@ impl Troubles {
         })
     }
 
+    /// When the node's messages could last be late: it was paused, behind or cut off from anybody.
+    pub fn late_until(&self, node: NodeId) -> Time {
+        self.end_of(|trouble| match trouble {
+            Trouble::Paused(site) | Trouble::Behind(site, _) => site == Site::Node(node),
+            Trouble::Cut { from, to } => {
+                [from, to].iter().any(|end| end.is_none_or(|it| it == Site::Node(node)))
+            }
+            _ => false,
+        })
+    }
+
     /// For how long, between two times, news may have been held up on its way along this path.
     pub fn worst_delay(&self, path: &[Site], since: Time, until: Time) -> Duration {
         let parts_any =

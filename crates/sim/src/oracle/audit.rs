@@ -194,6 +194,11 @@ impl Oracle {
         let is_recent = |end: Time| env.now() - end <= OWNER_LOST_LIMIT;
         let is_own_driver = owner == driver_of(self.history.life(reader).job.driver());
         let has_grace = is_own_driver && self.history.only_drivers.contains(&owner.node);
+        // The grace period runs from the death, however late the read began.
+        let died = self.history.life(owner).died.unwrap_or(since);
+        let grace_began = died.max(paused).max(isolated);
+        let was_unseen = self.history.died_in_silence.contains(&owner.node)
+            || env.troubles.hindered_until(&[there, Site::Head]) > died;
         Exemption::first_of([
             (Exemption::ReaderPaused, is_recent(paused)),
             (Exemption::OwnersNodeUnreachable, is_recent(from_owner)),
@@ -201,7 +206,7 @@ impl Oracle {
             (Exemption::NodeBehind, died_alone && is_recent(since + unread)),
             (
                 Exemption::OwnDriverInGracePeriod,
-                has_grace && is_recent(since + (DRIVER_GRACE_PERIOD - VERDICT_AFTER)),
+                has_grace && was_unseen && is_recent(grace_began + (DRIVER_GRACE_PERIOD - VERDICT_AFTER)),
             ),
         ])
     }

@@ -174,7 +174,8 @@ impl Oracle {
         env.exemptions.grant(exemption, (reader, result))
     }
 
-    /// Whether the owner has been declared dead or reported as silent, and the reader may not have had the news that it is back.
+    /// Whether the owner has been declared dead or reported as silent, and the reader may not have had the news that
+    /// it is back.
     pub(super) fn may_seem_outlawed(&self, owner: OwnerId, reader: OwnerId, env: &Env) -> bool {
         let deaf_until = env.troubles.end_of(|it| it.parts(Site::Node(reader.node), Site::Head));
         let back = self.history.seemed_dead_until(owner.node);
@@ -211,7 +212,8 @@ impl Oracle {
 
     /// An exception does not count if its worker had been told of a loss that has not come about.
     fn raises(&self, call: &Call) -> u32 {
-        let is_false = |told: &&Vec<OwnerId>| told.iter().any(|&owner| !self.history.has_looked_dead(owner));
+        let is_false =
+            |told: &&Vec<OwnerId>| told.iter().any(|&owner| !self.history.has_been_reported_lost(owner));
         call.fate.get().raises - call.raised_after_being_told.borrow().iter().filter(is_false).count() as u32
     }
 

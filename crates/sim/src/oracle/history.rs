@@ -83,6 +83,8 @@ pub struct History {
     reported_silent: FxHashMap<NodeId, Time>,
     /// The nodes that have a driver and no CPUs.
     pub only_drivers: FxHashSet<NodeId>,
+    /// The nodes that have crashed with no connection closed.
+    pub died_in_silence: FxHashSet<NodeId>,
     /// When each node was first welcomed.
     admitted: FxHashMap<NodeId, Time>,
     /// When each node last went without draining, or had its connections reset.
@@ -225,7 +227,8 @@ impl History {
         Ok(())
     }
 
-    /// Checks the head's report of a silent driver. It begins only when any other node could have had its verdict.
+    /// Checks the head's report of a silent driver. It begins only when any other node could have had its verdict,
+    /// and ends when the driver is back.
     pub fn review_grace_period(
         &mut self,
         driver: Incarnation,
@@ -236,12 +239,15 @@ impl History {
             return Ok(());
         }
         let (site, now) = (Site::Node(driver.node), env.now());
-        if self.reported_silent.insert(driver.node, now).is_none_or(|last| now - last > VERDICT_AFTER) {
+        let last = self.reported_silent.insert(driver.node, now);
+        if last.is_none_or(|last| now - last > VERDICT_AFTER) {
             env.coverage.count("head: reported a live driver as silent");
             let silence = silence_of(site, SILENCE_WINDOW, env);
             let is_fair = self.only_drivers.contains(&driver.node) && silence >= LEAST_SILENCE;
             ensure!(is_fair, NoFalseDeath, None, "{site} is reported as silent after {silence:?} of trouble");
         }
+        let is_out_of_touch = env.troubles.hindered_until(&[site, Site::Head]) > env.ago(VERDICT_AFTER);
+        ensure!(is_out_of_touch, NoFalseDeath, None, "{site} is back, and is still reported as silent");
         Ok(())
     }
 
@@ -312,7 +318,12 @@ impl History {
 
     /// Whether others may rightly take the process for dead.
     pub fn has_looked_dead(&self, process: OwnerId) -> bool {
-        self.is_dead(process) || self.seemed_dead_until(process.node).is_some()
+        self.is_dead(process) || self.outlawed_until(process.node).is_some()
+    }
+
+    /// The same, or it is a driver that has been reported as silent. That fails reads, but frees nothing.
+    pub fn has_been_reported_lost(&self, process: OwnerId) -> bool {
+        self.has_looked_dead(process) || self.reported_silent.contains_key(&process.node)
     }
 }
 

@@ -30,7 +30,7 @@ impl Oracle {
         }
         if let Some(task) = self.overran(worker, env) {
             self.update(task, |fate| fate.timeouts += 1);
-            self.history.task_failed(worker, env.now());
+            self.failed(task, worker, env.now());
         }
         if machines.get(worker.node).is_some_and(|machine| machine.core.has_inherited(worker)) {
             self.inherited(worker, env);
@@ -62,14 +62,20 @@ impl Oracle {
         // The node goes by the first task whose end it has not heard of, and the worker may have gone on
         // since.
         let mut tasks = life.claimed[life.ends_heard..].iter().filter_map(|&task| self.call_of(task));
+        let has_limit = |task| {
+            self.call_of(task).is_some_and(|call| !call.attempts.borrow().are_rebuilds_on(worker.node))
+        };
         Exemption::first_of([
             (Exemption::KilledForMemory, death == Death::OutOfMemory),
             (Exemption::FilesChanged, life.has_changed_files),
             (Exemption::NodeDeclaredDead, self.history.outlawed_until(worker.node) >= Some(life.born)),
             (Exemption::DriverGone, is_gone(driver_of(life.job.driver()))),
             (Exemption::ForcedCancel, tasks.clone().any(|call| self.may_be_cancelled_by_force(call))),
-            (Exemption::TimeLimit, self.overran(worker, env).is_some()),
-            (Exemption::LostRace, tasks.clone().any(|call| call.task.backup && call.runs.get() > 1)),
+            (Exemption::TimeLimit, self.overran(worker, env).is_some_and(has_limit)),
+            (
+                Exemption::LostRace,
+                tasks.clone().any(|call| call.task.backup && self.has_raced(call, worker, env)),
+            ),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])
         .or_else(|| self.why_refused(worker, machines, env))

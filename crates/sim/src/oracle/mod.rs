@@ -4,6 +4,7 @@
 //! for what is being judged (what it counts as held, and what is in its memory), which tasks are pending, and
 //! which nodes it avoids.
 
+mod attempts;
 mod audit;
 mod errors;
 mod exceptions;
@@ -29,6 +30,7 @@ use tenure_core::{
     Outcome, OwnerId, Request, RequestId, ResultId, Supervision, TaskId, Time,
 };
 
+use self::attempts::{Attempts, Run, Sent};
 pub use self::exemptions::{Exemption, Exemptions};
 use self::history::History;
 use self::holds::Holds;
@@ -64,6 +66,7 @@ pub struct Call {
     submitted: Time,
     /// The nodes that its attempts were sent to, in order.
     runners: RefCell<Vec<NodeId>>,
+    attempts: RefCell<Attempts>,
     fate: Cell<Fate>,
     /// For each of its exceptions, whom the worker had been misled about.
     raised_after_being_told: RefCell<Vec<Vec<OwnerId>>>,
@@ -91,10 +94,8 @@ struct Fate {
     memory_deaths: u32,
     /// How often its worker was killed after it had run for as long as it may.
     timeouts: u32,
-    /// How many times it, or a task that descends from it, has brought a node down.
+    /// How many times it, or a task that descends from it, has brought down the node that it was on.
     nodes_downed: u32,
-    /// Whether the last attempt that was sent to another node is to be isolated.
-    is_isolated: bool,
     found_no_room: bool,
     /// How many of its runs were void because files changed.
     file_changes: u32,
@@ -178,6 +179,15 @@ impl Oracle {
         }
     }
 
+    fn update_run(&self, task: TaskId, worker: OwnerId, change: impl FnOnce(&mut Run)) {
+        self.call_of(task).expect("it ran").attempts.borrow_mut().last_run_on(worker).map(change);
+    }
+
+    fn failed(&mut self, task: TaskId, worker: OwnerId, now: Time) {
+        self.update_run(task, worker, |run| run.has_failed = true);
+        self.history.task_failed(worker, now);
+    }
+
     pub fn submitted(&mut self, id: TaskId, submission: Submission, env: &mut Env) {
         let Submission { parent, task, inputs, carried, names_known } = submission;
         let (job, runs, fate) = (self.history.life(id.owner).job, Cell::default(), Cell::default());
@@ -193,6 +203,7 @@ impl Oracle {
             runs,
             submitted: env.now(),
             runners: RefCell::default(),
+            attempts: RefCell::default(),
             fate,
             raised_after_being_told,
         });
@@ -246,9 +257,11 @@ impl Oracle {
     pub fn sent(&mut self, to: NodeId, messages: &[Message], now: Time) {
         for message in messages {
             if let Message::Run(attempt) = message {
-                self.call_of(attempt.task).expect("it was submitted").runners.borrow_mut().push(to);
+                let call = self.call_of(attempt.task).expect("it was submitted");
+                call.runners.borrow_mut().push(to);
                 let is_isolated = matches!(attempt.supervision, Some(Supervision::Isolated(_)));
-                self.update(attempt.task, |fate| fate.is_isolated = is_isolated);
+                let is_rebuild = self.results[&call.id.first_output()].handed_out.is_some();
+                call.attempts.borrow_mut().sent.push(Sent { to, at: now, is_isolated, is_rebuild });
                 self.update(attempt.task, |fate| fate.last_sent = now);
                 self.waits.note_sent(attempt.task.owner.node, to, now);
             }
@@ -258,6 +271,8 @@ impl Oracle {
     pub fn started(&mut self, task: TaskId, worker: OwnerId, env: &mut Env) -> Rc<Call> {
         let call = self.call_of(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
+        let run = Run { worker, began: env.now(), ended: None, has_failed: false };
+        call.attempts.borrow_mut().runs.push(run);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
         self.update(task, |fate| {
             fate.ran_twice_on_a_node |=
@@ -279,6 +294,7 @@ impl Oracle {
     }
 
     fn stopped(&mut self, task: TaskId, worker: OwnerId, now: Time) {
+        self.update_run(task, worker, |run| run.ended = Some(now));
         self.running.remove(&worker);
         self.waits.note_run(task, worker.node);
         self.ended_since_audit.push(task);
@@ -290,7 +306,7 @@ impl Oracle {
         match ending {
             Ending::Raised { .. } => {
                 self.update(task, |fate| fate.raises += 1);
-                self.history.task_failed(worker, env.now());
+                self.failed(task, worker, env.now());
                 let told = self.history.life(worker).misled_about.clone();
                 self.call_of(task).expect("it ran").raised_after_being_told.borrow_mut().push(told);
             }
@@ -312,9 +328,12 @@ impl Oracle {
         });
     }
 
-    pub fn brought_node_down(&mut self, task: TaskId) {
-        for task in std::iter::successors(Some(task), |&task| self.call_of(task)?.parent) {
-            self.update(task, |fate| fate.nodes_downed += 1);
+    /// The tasks that it descends from share the blame only if they are on that node too.
+    pub fn brought_node_down(&mut self, task: TaskId, node: NodeId) {
+        self.update(task, |fate| fate.nodes_downed += 1);
+        let parent = |&task: &TaskId| self.call_of(task)?.parent;
+        for child in std::iter::successors(Some(task), parent).filter(|child| child.owner.node == node) {
+            parent(&child).inspect(|&parent| self.update(parent, |fate| fate.nodes_downed += 1));
         }
     }
 
@@ -334,7 +353,7 @@ impl Oracle {
                 fate.memory_deaths += u32::from(is_for_memory);
             });
             if matches!(death, Death::Crashed | Death::OutOfMemory | Death::ByKernel) {
-                self.history.task_failed(process, env.now());
+                self.failed(task, process, env.now());
             }
         }
         env.coverage.count(match death {
@@ -429,7 +448,7 @@ impl Oracle {
             Got::Failed(failure) => {
                 self.judge(reader, &read, failure, env)?;
                 let owner = failure.result.owner;
-                if failure.cause == Cause::OwnerLost && !self.history.has_looked_dead(owner) {
+                if failure.cause == Cause::OwnerLost && !self.history.has_been_reported_lost(owner) {
                     env.coverage.count("get: misled");
                     self.history.life_mut(reader).misled_about.push(owner);
                 }

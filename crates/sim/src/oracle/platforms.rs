@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_core::{NodeId, Platform};
+use tenure_core::{NodeId, Platform, Time};
 
 use super::{Call, Oracle};
 use crate::env::Env;
@@ -49,9 +49,26 @@ impl Oracle {
         has_differed && !self.history.plans.keys().any(could_have_run_it)
     }
 
-    /// Whether the task has made a value on another kind of platform than this node's.
-    pub(super) fn prefers_another_platform(&self, call: &Call, node: NodeId) -> bool {
+    /// Whether the task has made its value on another kind of platform than this node's, and a better node is left:
+    /// one of that kind, or any of a third kind if this node's has given a different value.
+    pub(super) fn prefers_another_platform(&self, call: &Call, idle: NodeId, since: Time) -> bool {
         let kind = |node| self.history.plan_of(node).platform;
-        self.results[&call.id.first_output()].makers.iter().any(|&(maker, _)| kind(maker) != kind(node))
+        let entry = &self.results[&call.id.first_output()];
+        let wanted = entry.handed_out.filter(|_| call.task.verify);
+        let is_own_kind = |node| {
+            let mut makers = entry.makers.iter().filter(|it| wanted.is_none_or(|digest| digest == it.1));
+            makers.any(|&(maker, _)| kind(maker) == kind(node))
+        };
+        let is_ruled_out = self.disagreements(call).any(|(one, _)| kind(one) == kind(idle));
+        let is_left = |node| {
+            self.history.declared_at(node).is_none_or(|at| at + RESTART_GRACE > since)
+                || self.history.outlawed_until(node).is_some()
+        };
+        self.history.plans.iter().any(|(&node, plan)| {
+            kind(node) != kind(idle)
+                && (is_own_kind(node) || is_ruled_out)
+                && plan.resources.can_run(&call.task.needs)
+                && is_left(node)
+        })
     }
 }

@@ -91,7 +91,7 @@ impl Oracle {
         env: &mut Env,
     ) -> Checked {
         let now = env.now();
-        self.note_waits(pending, plan, machines, now);
+        self.note_waits(pending, plan, machines, env);
         let overdue = self.waits.ready_since.iter().filter(|(_, since)| now - **since >= WAIT_LIMIT);
         for (&task, &since) in overdue {
             env.coverage.count("audit: of a task that has long been ready");
@@ -112,7 +112,8 @@ impl Oracle {
         Ok(())
     }
 
-    fn note_waits(&mut self, pending: &[Rc<Call>], plan: &Plan, machines: &Machines, now: Time) {
+    fn note_waits(&mut self, pending: &[Rc<Call>], plan: &Plan, machines: &Machines, env: &Env) {
+        let now = env.now();
         let ready = pending.iter().filter(|call| self.is_ready(call, machines));
         let since = |task| self.waits.ready_since.get(&task).copied().unwrap_or(now);
         self.waits.ready_since = ready.map(|call| (call.id, since(call.id))).collect();
@@ -135,7 +136,9 @@ impl Oracle {
             if machine.core.is_saving_up() {
                 self.waits.saved_up_at.insert(machine.id, now);
             }
-            if machine.core.is_isolating() {
+            if machine.core.is_isolating()
+                && self.has_cause_to_isolate(machine.id, env.ago(WAIT_LIMIT), machines, env)
+            {
                 self.waits.isolated_at.insert(machine.id, now);
             }
             if machine.core.is_fleet_overloaded(now) {
@@ -271,7 +274,8 @@ impl Oracle {
             (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
             (
                 Exemption::TaskAwaitsIsolation,
-                call.fate.get().is_isolated && self.waits.isolated_at.get(&runners[0]) > Some(&since),
+                call.attempts.borrow().sent.last().is_some_and(|sent| sent.is_isolated)
+                    && self.waits.isolated_at.get(&runners[0]) > Some(&since),
             ),
             (Exemption::TaskHeldBack, self.may_be_held_back(call, machines, env)),
             (Exemption::TaskAwaitsRefund, self.may_await_refund(call, env)),
@@ -279,34 +283,34 @@ impl Oracle {
         ])
     }
 
-    /// Whether the task has used up its retries, and others have lately failed on one of its nodes too.
+    /// Whether the task has lately used up its retries, and others have failed on one of its nodes too.
     fn may_await_refund(&self, call: &Call, env: &Env) -> bool {
         let since = env.ago(LONGEST_DEFERRAL + WAIT_LIMIT);
         let failures = self.history.failures.iter().filter(|((job, _), _)| *job == call.job);
         let mut on_its_nodes = failures
             .filter(|((_, node), _)| *node == call.id.owner.node || call.runners.borrow().contains(node));
+        let sites: Vec<_> =
+            call.runners.borrow().iter().chain([&call.id.owner.node]).map(|&it| Site::Node(it)).collect();
         call.task.max_retries != Some(0)
             && self.is_spent(call)
+            && call.attempts.borrow().last_failure().max(Some(env.troubles.hindered_until(&sites)))
+                > Some(since)
             && on_its_nodes.clone().any(|(_, &(count, _))| count > 1)
             && on_its_nodes.any(|(_, &(_, last))| last > since)
     }
 
-    /// Whether three of its attempts went to nodes that have since failed or fallen silent, one of them lately.
+    /// Whether three of its attempts went to nodes that then failed or fell silent, an isolated one lately.
     pub(super) fn may_be_held_back(&self, call: &Call, machines: &Machines, env: &Env) -> bool {
-        let failed_at = |&node: &NodeId| {
-            let troubled = env.troubles.hindered_until(&[Site::Node(node), Site::Node(call.id.owner.node)]);
-            self.history.disturbed_at.get(&node).map_or(troubled, |&at| at.max(troubled))
-        };
-        let mut runners = call.runners.borrow().clone();
-        runners.retain(|node| !machines.is_running(*node) || failed_at(node) > call.submitted);
-        runners.len() >= 3 && runners.iter().any(|node| failed_at(node) > env.ago(HELD_BACK_FOR + WAIT_LIMIT))
+        let (struck, since) =
+            (self.struck_attempts(call, machines, env), env.ago(HELD_BACK_FOR + WAIT_LIMIT));
+        struck.len() >= 3 && struck.iter().any(|&(sent, at)| sent.is_isolated && at > since)
     }
 
     /// Whether the submitter has lately had cause to take the fleet for overloaded, and so has neither suspected the
     /// dead node that has the task nor borrowed the idle one.
     fn awaits_calm(&self, call: &Call, idle: NodeId, machines: &Machines, env: &Env) -> bool {
         let owner = call.id.owner.node;
-        let is_troubled = |node| env.troubles.troubled_until(node) > env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
+        let is_troubled = |node| env.troubles.late_until(node) > env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
         let has_cause = is_troubled(owner)
             || self.history.slots.keys().filter(|&&node| is_troubled(node)).count() >= 4
             || env.troubles.minority_until() > env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
@@ -340,6 +344,9 @@ impl Oracle {
         let is_avoided =
             self.waits.avoided_at.get(&(owner, idle)).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
         let is_allocated = is_allocated(call, idle, machines);
+        // The submitter counts a node's time to restart from when it hears of the verdict.
+        let deaf_for = env.troubles.worst_delay(&[Site::Head, Site::Node(owner)], call.submitted, env.now());
+        let heard_by = env.ago(WAIT_LIMIT + deaf_for);
         let was_sent = machines.running().any(|it| it.core.has_attempt_of(call.id));
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
@@ -349,32 +356,38 @@ impl Oracle {
             (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, !is_allocated && self.cannot_borrow(idle, call, env)),
-            (Exemption::NodeOfAnotherPlatform, self.prefers_another_platform(call, idle)),
+            (Exemption::NodeOfAnotherPlatform, self.prefers_another_platform(call, idle, heard_by)),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
-            (Exemption::NodeFailedTasks, self.may_be_kept_from(call, idle, env)),
+            (Exemption::NodeFailedTasks, self.may_be_kept_from(call, idle, machines, env)),
         ])
     }
 
-    /// Whether the job's tasks have failed on the node often and lately enough for this one to keep away.
-    fn may_be_kept_from(&self, call: &Call, node: NodeId, env: &Env) -> bool {
-        let has_failed = |node, least, within| {
-            let since = env.ago(within + WAIT_LIMIT);
-            self.history
-                .failures
-                .get(&(call.job, node))
-                .is_some_and(|&(count, last)| count >= least && last > since)
-                || self.history.false_starts(call.job, since).any(|it| it == node)
+    /// Whether the job's tasks have failed on the node often and lately enough for this one to keep away, and it has
+    /// another node to go to.
+    fn may_be_kept_from(&self, call: &Call, node: NodeId, machines: &Machines, env: &Env) -> bool {
+        let has_failed = |least, within| {
+            let failures = self.history.failures.get(&(call.job, node));
+            failures.is_some_and(|&(count, last)| count >= least && last > env.ago(within + WAIT_LIMIT))
         };
-        let fate = call.fate.get();
-        let is_retry = fate.deaths + fate.raises + fate.timeouts > 0
+        let has_failed_to_start = |since| self.history.false_starts(call.job, since).any(|it| it == node);
+        let has_failed_lately =
+            has_failed(1, RETRY_AVOIDS_FOR) || has_failed_to_start(env.ago(RETRY_AVOIDS_FOR));
+        let is_retry = call.attempts.borrow().last_failure().is_some()
             || self
                 .history
                 .false_starts(call.job, call.submitted)
-                .any(|it| call.runners.borrow().contains(&it));
-        has_failed(node, FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
-            || (is_retry && has_failed(node, 1, RETRY_AVOIDS_FOR))
-            || (call.task.max_retries == Some(0) && has_failed(node, FAILURES_TO_EXCLUDE, PROBATION))
+                .any(|it| it == call.id.owner.node || call.runners.borrow().contains(&it));
+        let is_alternative = |(&other, plan): (&NodeId, &NodePlan)| {
+            other != node
+                && plan.resources.can_run(&call.task.needs)
+                && (machines.is_running(other)
+                    || self.may_await_verdict(other, &[call.id.owner.node], machines, env))
+        };
+        let has_cause = has_failed(FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
+            || (is_retry && has_failed_lately)
+            || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
+        has_cause && self.history.plans.iter().any(is_alternative)
     }
 
     /// Whether no head could lend the idle node. A submitter that has no head itself must be trying others.

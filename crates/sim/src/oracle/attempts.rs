@@ -1,0 +1,106 @@
+//! Where and when each task was sent and run, as seen from outside the core.
+//!
+//! Backups, time limits and isolation are the core's own decisions, so its word for them proves nothing. These are
+//! the facts that must lie behind one. An attempt that stays on its owner's node is seen only once it runs.
+
+use std::time::Duration;
+
+use tenure_core::{NodeId, OwnerId, Time};
+
+use super::{Call, Oracle};
+use crate::env::Env;
+use crate::shell::Machines;
+use crate::troubles::Site;
+
+/// With no fault on the way, word of a run's end stops the other attempt within this long.
+const STOP_ARRIVES_WITHIN: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(super) struct Attempts {
+    pub sent: Vec<Sent>,
+    pub runs: Vec<Run>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sent {
+    pub to: NodeId,
+    pub at: Time,
+    pub is_isolated: bool,
+    /// Its result had been read by then.
+    pub is_rebuild: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Run {
+    pub worker: OwnerId,
+    pub began: Time,
+    pub ended: Option<Time>,
+    /// It raised, crashed or timed out.
+    pub has_failed: bool,
+}
+
+impl Attempts {
+    pub fn last_run_on(&mut self, worker: OwnerId) -> Option<&mut Run> {
+        self.runs.iter_mut().rfind(|run| run.worker == worker)
+    }
+
+    pub fn last_failure(&self) -> Option<Time> {
+        self.runs.iter().filter(|run| run.has_failed).filter_map(|run| run.ended).max()
+    }
+
+    /// Whether attempts were sent to the node, and all of them were rebuilds.
+    pub fn are_rebuilds_on(&self, node: NodeId) -> bool {
+        let mut there = self.sent.iter().filter(|sent| sent.to == node).peekable();
+        there.peek().is_some() && there.all(|sent| sent.is_rebuild)
+    }
+}
+
+impl Oracle {
+    /// Whether another run of the task overlapped this worker's, as far as the task's owner could tell. A retry or a
+    /// rebuild only follows the earlier runs.
+    pub(super) fn has_raced(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
+        let runs = &call.attempts.borrow().runs;
+        let own = runs.iter().rposition(|run| run.worker == worker);
+        let began = own.map_or(env.now(), |own| runs[own].began);
+        runs.iter().enumerate().filter(|&(index, _)| Some(index) != own).any(|(_, rival)| {
+            let Some(ended) = rival.ended.filter(|&ended| ended < began) else { return true };
+            let path = [rival.worker, call.id.owner, worker].map(|it| Site::Node(it.node));
+            let delay = STOP_ARRIVES_WITHIN + env.troubles.worst_delay(&path, ended, began);
+            !rival.has_failed && ended + delay > began
+        })
+    }
+
+    /// The task's attempts that went to nodes which then failed or fell silent, each with when that last was.
+    pub(super) fn struck_attempts(&self, call: &Call, machines: &Machines, env: &Env) -> Vec<(Sent, Time)> {
+        let struck = |&sent: &Sent| {
+            let silent = env.troubles.hindered_until(&[sent.to, call.id.owner.node].map(Site::Node));
+            let gone = self.history.disturbed_at.get(&sent.to).copied();
+            let at = gone.max(self.history.declared_at(sent.to)).map_or(silent, |at| at.max(silent));
+            (at > sent.at || !machines.is_running(sent.to)).then_some((sent, at))
+        };
+        call.attempts.borrow().sent.iter().filter_map(struck).collect()
+    }
+
+    /// Whether the node has, or has lately had, an attempt of a task under which two nodes have failed.
+    pub(super) fn has_cause_to_isolate(
+        &self,
+        node: NodeId,
+        since: Time,
+        machines: &Machines,
+        env: &Env,
+    ) -> bool {
+        let is_there = |call: &Call| {
+            let Attempts { sent, runs } = &*call.attempts.borrow();
+            let mut isolated = sent.iter().filter(|it| it.to == node && it.is_isolated);
+            (call.id.owner.node == node || isolated.clone().next().is_some())
+                && (isolated.any(|it| it.at > since)
+                    || runs.iter().any(|run| run.worker.node == node && run.ended > Some(since))
+                    || machines.get(node).is_some_and(|it| it.core.has_attempt_of(call.id)))
+        };
+        self.calls.iter().any(|call| {
+            call.runners.borrow().len() >= 2
+                && is_there(call)
+                && self.struck_attempts(call, machines, env).len() >= 2
+        })
+    }
+}
