@@ -45,7 +45,7 @@ def test_one_long_task_among_short_ones_runs_once_besides_its_backup(cluster, tr
 
     cluster.start(3)
     get([work.remote(seconds) for seconds in [0.02] * 100 + [3] + [0.02] * 100])
-    assert trace.count("slept 3") <= most_runs
+    assert 1 <= trace.count("slept 3") <= most_runs
 
 
 @pytest.mark.privileged

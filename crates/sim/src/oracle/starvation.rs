@@ -378,10 +378,13 @@ impl Oracle {
                 .history
                 .false_starts(call.job, call.submitted)
                 .any(|it| it == call.id.owner.node || call.runners.borrow().contains(&it));
+        let is_expected_back =
+            |it| self.history.declared_at(it).is_some_and(|at| at > env.ago(EXPECTED_BACK_FOR + WAIT_LIMIT));
         let is_alternative = |(&other, plan): (&NodeId, &NodePlan)| {
             other != node
                 && plan.resources.can_run(&call.task.needs)
                 && (machines.is_running(other)
+                    || is_expected_back(other)
                     || self.may_await_verdict(other, &[call.id.owner.node], machines, env))
         };
         let has_cause = has_failed(FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)

@@ -68,14 +68,17 @@ fn a_value_is_held_until_its_reader_is_listed_for_the_handle_inside() {
 
 #[test]
 fn a_loan_stands_if_its_driver_is_back_within_the_slack() {
-    Script::new(1, [sleep(0.5), Step::Load(0), sleep(30.0), get(0), release(0)])
-        .driver([put(LARGE, &[]), publish(0), sleep(1.0), release(0), sleep(40.0)])
-        .without_grace_period(2)
-        .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs(8)))
-        .check(|report| {
+    let script = |later| {
+        Script::new(1, [sleep(0.5), Step::Load(0), sleep(30.0 + later), get(0), release(0)])
+            .driver([put(LARGE, &[]), publish(0), sleep(1.0), release(0), sleep(40.0 + later)])
+            .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs_f32(8.0 + later)))
+    };
+    for script in with_either_driver(2, script) {
+        script.check(|report| {
             saw(report, "verdict: live driver", 1..=1);
             saw(report, "get: values", 1..=1);
         });
+    }
 }
 
 #[test]
@@ -184,33 +187,46 @@ fn a_worker_that_is_given_a_long_dead_owners_value_never_sees_the_gap_inside_it(
 fn a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed() {
     // The owner is back and lets go, before it could hear of any hold.
     let (from, to) = (Some(Place::Node(0)), Some(Place::Node(2)));
-    Script::new(1, [sleep(10.0), Step::Load(0), sleep(30.0), get(0)])
-        .driver([put(LARGE, &[]), publish(0), sleep(15.0), release(0), sleep(60.0)])
-        .without_grace_period(2)
-        .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs(12)))
-        .at(13.0, Fault::Cut { from, to, span: Duration::from_secs(5) })
-        .check(|report| saw(report, "hold: name's owner lost", 1..=1));
+    let script = |later| {
+        Script::new(1, [sleep(10.0 + later), Step::Load(0), sleep(30.0), get(0)])
+            .driver([put(LARGE, &[]), publish(0), sleep(15.0 + later), release(0), sleep(60.0)])
+            .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs_f32(12.0 + later)))
+            .at(13.0 + later, Fault::Cut { from, to, span: Duration::from_secs(5) })
+    };
+    for script in with_either_driver(2, script) {
+        script.check(|report| saw(report, "hold: name's owner lost", 1..=1));
+    }
 }
 
 #[test]
 fn what_only_an_attempt_covered_at_a_drivers_verdict_is_there_for_a_borrower_that_comes_late() {
     // Neither the attempt's node nor the borrower's, which is of another job, has ever been listed.
-    let wrap = task_on(1, [put(SMALL, &[0]), publish(1), sleep(8.0)], value(SMALL, &[]));
-    let borrow = task_on(2, [Step::Load(0), get(0), sleep(70.0), get(1)], value(SMALL, &[]));
     let cut = |slot, seconds| Fault::Cut {
         from: Some(Place::Node(slot)),
         to: Some(Place::Node(3)),
-        span: Duration::from_secs(seconds),
+        span: Duration::from_secs_f32(seconds),
     };
-    Script::new(2, [sleep(1.0), submit(borrow, &[], &[]), release(0), sleep(120.0)])
-        .driver([put(LARGE, &[]), sleep(0.5), submit(wrap, &[], &[0]), release(0), release(1), sleep(120.0)])
-        .without_grace_period(3)
-        .at(0.4, cut(1, 10))
-        .at(0.4, cut(2, 60))
-        .at(1.5, Fault::Pause(Place::Node(3), Duration::from_secs(8)))
-        .check(|report| {
+    let script = |later| {
+        let wrap = task_on(1, [put(SMALL, &[0]), publish(1), sleep(8.0 + later)], value(SMALL, &[]));
+        let borrow = task_on(2, [Step::Load(0), get(0), sleep(70.0 + later), get(1)], value(SMALL, &[]));
+        Script::new(2, [sleep(1.0), submit(borrow, &[], &[]), release(0), sleep(120.0)])
+            .driver([
+                put(LARGE, &[]),
+                sleep(0.5),
+                submit(wrap, &[], &[0]),
+                release(0),
+                release(1),
+                sleep(120.0),
+            ])
+            .at(0.4, cut(1, 10.0 + later))
+            .at(0.4, cut(2, 60.0 + later))
+            .at(1.5, Fault::Pause(Place::Node(3), Duration::from_secs_f32(8.0 + later)))
+    };
+    for script in with_either_driver(3, script) {
+        script.check(|report| {
             saw(report, "verdict: live driver", 1..=1);
             saw(report, "get: values", 2..=2);
             saw(report, "error", ..1);
         });
+    }
 }

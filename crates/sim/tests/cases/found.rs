@@ -131,31 +131,38 @@ fn a_pause_of_the_head_does_not_delay_word_of_a_lost_owner() {
 
 /// The driver in slot 0 lends a result to the one in slot 2 and lets go. It is then paused past its verdict, and
 /// does not hear from the borrower for `apart`. After that it loads a value of the borrower's with the handle inside.
-fn comes_home_after(apart: Duration, then: &[Step]) -> Script {
-    let (lend, later) = ([put(LARGE, &[]), publish(0), sleep(1.0), release(0)], apart.as_secs_f32() + 5.0);
-    let wrap = [sleep(0.5), Step::Load(0), sleep(later), put(SMALL, &[0]), publish(1), sleep(30.0)];
-    Script::new(1, [&lend[..], &[sleep(later), Step::Load(0)], then].concat())
-        .driver([&wrap[..], &[release(0), release(1)]].concat())
-        .without_grace_period(0)
-        .at(2.0, Fault::Pause(Place::Node(0), Duration::from_secs(8)))
-        .at(2.0, Fault::Cut { from: Some(Place::Node(2)), to: Some(Place::Node(0)), span: apart })
+fn comes_home_after(apart: Duration, then: &[Step]) -> [Script; 2] {
+    with_either_driver(0, |grace| {
+        let apart = apart + Duration::from_secs_f32(grace);
+        let (lend, later) =
+            ([put(LARGE, &[]), publish(0), sleep(1.0), release(0)], apart.as_secs_f32() + 5.0);
+        let wrap = [sleep(0.5), Step::Load(0), sleep(later), put(SMALL, &[0]), publish(1), sleep(30.0)];
+        Script::new(1, [&lend[..], &[sleep(later), Step::Load(0)], then].concat())
+            .driver([&wrap[..], &[release(0), release(1)]].concat())
+            .at(2.0, Fault::Pause(Place::Node(0), Duration::from_secs_f32(8.0 + grace)))
+            .at(2.0, Fault::Cut { from: Some(Place::Node(2)), to: Some(Place::Node(0)), span: apart })
+    })
 }
 
 #[test]
 fn a_driver_that_comes_back_keeps_what_a_peer_is_slow_to_claim() {
-    comes_home_after(3 * SLACK, &[get(1), get(2), release(1), release(2)]).check(|report| {
-        saw(report, "verdict: live driver", 1..=1);
-        saw(report, "get: values", 2..=2);
-    });
+    for script in comes_home_after(3 * SLACK, &[get(1), get(2), release(1), release(2)]) {
+        script.check(|report| {
+            saw(report, "verdict: live driver", 1..=1);
+            saw(report, "get: values", 2..=2);
+        });
+    }
 }
 
 #[test]
 fn a_worker_is_killed_rather_than_shown_that_its_own_drivers_result_has_lapsed() {
     let reader = submit(task_on(1, [get(0)], value(SMALL, &[])), &[1], &[]);
-    comes_home_after(DORMANCY + 3 * SLACK, &[reader, finish(2), release(1), release(2)]).check(|report| {
-        saw(report, "message: holder killed as too late", 1..);
-        saw(report, "error", ..1);
-    });
+    for script in comes_home_after(DORMANCY + 3 * SLACK, &[reader, finish(2), release(1), release(2)]) {
+        script.check(|report| {
+            saw(report, "message: holder killed as too late", 1..);
+            saw(report, "error", ..1);
+        });
+    }
 }
 
 #[test]
@@ -220,18 +227,24 @@ fn a_late_denial_of_one_copy_does_not_remove_its_successor() {
 
 #[test]
 fn a_handle_that_was_unpacked_while_its_driver_seemed_dead_can_come_home() {
-    let lend = [put(LARGE, &[]), publish(0), sleep(1.0), release(0), sleep(40.0)];
     let wrap = [sleep(0.5), Step::Load(0), put(SMALL, &[0]), publish(1), sleep(1.0), release(0), release(1)];
-    // The handle's cover is listed again and then goes, before its new holder can be listed.
-    let unpack = [sleep(1.0), Step::Load(0), sleep(9.0), get(0), sleep(6.0), release(0), sleep(15.0)];
     let (from, to) = (Some(Place::Node(3)), Some(Place::Node(0)));
-    Script::new(1, [&lend[..], &[Step::Load(0), get(1), get(2), release(1), release(2)]].concat())
-        .driver([&wrap[..], &[sleep(60.0)]].concat())
-        .driver([&unpack[..], &[put(SMALL, &[1]), publish(2), sleep(30.0), release(1), release(2)]].concat())
-        .without_grace_period(0)
-        .at(2.0, Fault::Pause(Place::Node(0), Duration::from_secs(12)))
-        .at(13.0, Fault::Cut { from, to, span: SLACK + Duration::from_secs(5) })
-        .check(|report| saw(report, "get: values", 3..=3));
+    let script = |later| {
+        let lend = [put(LARGE, &[]), publish(0), sleep(1.0), release(0), sleep(40.0 + later)];
+        // The handle's cover is listed again and then goes, before its new holder can be listed.
+        let unpack =
+            [sleep(1.0), Step::Load(0), sleep(9.0 + later), get(0), sleep(6.0), release(0), sleep(15.0)];
+        Script::new(1, [&lend[..], &[Step::Load(0), get(1), get(2), release(1), release(2)]].concat())
+            .driver([&wrap[..], &[sleep(60.0 + later)]].concat())
+            .driver(
+                [&unpack[..], &[put(SMALL, &[1]), publish(2), sleep(30.0), release(1), release(2)]].concat(),
+            )
+            .at(2.0, Fault::Pause(Place::Node(0), Duration::from_secs_f32(12.0 + later)))
+            .at(13.0 + later, Fault::Cut { from, to, span: SLACK + Duration::from_secs(5) })
+    };
+    for script in with_either_driver(0, script) {
+        script.check(|report| saw(report, "get: values", 3..=3));
+    }
 }
 
 #[test]

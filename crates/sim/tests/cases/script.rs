@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tenure_core::timing::{DRIVER_GRACE_PERIOD, VERDICT_AFTER};
 use tenure_core::{Resources, UNIT};
 use tenure_sim::plan::{Contents, Fault, Manner, NodePlan, Pace, Pick, Plan, Slot, Step, Task};
 use tenure_sim::{Report, replay, run};
@@ -159,4 +160,10 @@ pub fn stall(runs: std::ops::Range<u32>, seconds: f32) -> Step {
 
 pub fn sleep(seconds: f32) -> Step {
     Step::Sleep(Duration::from_secs_f32(seconds))
+}
+
+/// The script with a driver in this slot that has no grace period, and then with one that has. It is given the number
+/// of seconds by which that puts off the driver's verdict.
+pub fn with_either_driver(slot: Slot, script: impl Fn(f32) -> Script) -> [Script; 2] {
+    [script(0.0).without_grace_period(slot), script((DRIVER_GRACE_PERIOD - VERDICT_AFTER).as_secs_f32())]
 }

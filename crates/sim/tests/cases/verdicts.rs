@@ -64,10 +64,12 @@ fn nor_does_a_head_that_takes_over_during_the_cut_or_as_it_heals() {
 
 #[test]
 fn a_head_in_a_minority_gives_its_verdicts_after_five_minutes() {
-    head_in_a_minority(320.0, 340.0).without_grace_period(4).check(|report| {
-        saw(report, "verdict: live", 3..=3);
-        saw(report, "error", ..1);
-    });
+    for script in with_either_driver(4, |later| head_in_a_minority(320.0 + later, 340.0 + later)) {
+        script.check(|report| {
+            saw(report, "verdict: live", 3..=3);
+            saw(report, "error", ..1);
+        });
+    }
 }
 
 #[test]
