@@ -2,10 +2,23 @@
 
 use std::sync::Arc;
 
-use crate::{Blob, FunctionId, Job, JobId, NodeId, Resources, Template, TemplateId, Time};
+use crate::{Blob, FunctionId, Job, JobId, NodeId, Profile, Resources, Template, TemplateId, Time};
 
 pub(crate) fn at_ms(millis: u64) -> Time {
     Time { micros: millis * 1000 }
+}
+
+pub(crate) fn profile(cpus: u64) -> Arc<Profile> {
+    Arc::new(Profile {
+        resources: Resources::cpus(cpus),
+        hostname: String::new(),
+        pid: 0,
+        program: String::new(),
+        started: Default::default(),
+        has_driver: false,
+        platform: Default::default(),
+        store_bytes: 1 << 20,
+    })
 }
 
 pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Template> {

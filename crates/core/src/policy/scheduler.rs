@@ -783,24 +783,14 @@ fn claim_of(template: &Template, fleet: &Fleet) -> ClaimId {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{at_ms, template};
+    use crate::fixtures::{at_ms, profile, template};
     use crate::{Rank, Seq, TaskSeq};
 
     #[test]
     fn the_queue_with_the_most_urgent_task_comes_first() {
         for needs_by_depth in [[1, 8], [8, 1]] {
             let mut scheduler = Scheduler::new(NodeId(1));
-            let profile = Profile {
-                resources: Resources::cpus(64),
-                hostname: String::new(),
-                pid: 0,
-                program: String::new(),
-                started: Default::default(),
-                has_driver: false,
-                platform: Default::default(),
-                store_bytes: 1 << 20,
-            };
-            scheduler.on_joined(NodeId(2), &Arc::new(profile), false);
+            scheduler.on_joined(NodeId(2), &profile(64), false);
             let claim = scheduler.claim_of(&template(1, UNIT, Resources::cpus(1)));
             scheduler.fleet.borrow(&claim, NodeId(2));
             for (depth, cpus) in (0..).zip(needs_by_depth) {

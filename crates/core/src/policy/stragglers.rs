@@ -120,3 +120,36 @@ impl Stragglers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at_ms, profile};
+
+    const NODE: NodeId = NodeId(1);
+
+    /// A fleet whose only node has ended attempts with these timings, one each second.
+    fn after(timings: &[Timing]) -> Fleet {
+        let (mut stragglers, mut fleet) = (Stragglers::default(), Fleet::new(NodeId(0)));
+        fleet.add(NODE, &profile(1), false);
+        for (second, &timing) in (0..).zip(timings) {
+            stragglers.count(NODE, timing, &mut fleet, at_ms(second * 1000));
+        }
+        fleet
+    }
+
+    #[test]
+    fn one_long_attempt_says_nothing_against_a_node_but_a_run_of_them_does() {
+        assert!(!after(&[Timing::VeryLate]).has(NODE, Reason::Slow));
+        assert!(after(&[Timing::Late; 8]).has(NODE, Reason::Slow));
+    }
+
+    #[test]
+    fn a_slow_node_recovers_by_being_on_time_or_by_waiting() {
+        let on_time_again = [&[Timing::Late; 8][..], &[Timing::OnTime; 16]].concat();
+        assert!(!after(&on_time_again).has(NODE, Reason::Slow));
+        let mut fleet = after(&[Timing::Late; 8]);
+        fleet.expire_findings(at_ms(8000) + STRIKES_LAST);
+        assert!(!fleet.has(NODE, Reason::Slow));
+    }
+}

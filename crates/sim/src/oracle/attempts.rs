@@ -56,18 +56,23 @@ impl Attempts {
 }
 
 impl Oracle {
-    /// Whether another run of the task overlapped this worker's, as far as the task's owner could tell. A retry or a
-    /// rebuild only follows the earlier runs.
-    pub(super) fn has_raced(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
-        let runs = &call.attempts.borrow().runs;
+    /// Whether another attempt of the task overlapped this worker's, as far as the task's owner could tell. A retry or
+    /// a rebuild only follows the earlier runs.
+    pub(super) fn has_raced(&self, call: &Call, worker: OwnerId, machines: &Machines, env: &Env) -> bool {
+        let (runs, now) = (&call.attempts.borrow().runs, env.now());
         let own = runs.iter().rposition(|run| run.worker == worker);
-        let began = own.map_or(env.now(), |own| runs[own].began);
-        runs.iter().enumerate().filter(|&(index, _)| Some(index) != own).any(|(_, rival)| {
-            let Some(ended) = rival.ended.filter(|&ended| ended < began) else { return true };
+        let began = own.map_or(now, |own| runs[own].began);
+        let overlaps = |rival: &Run| {
             let path = [rival.worker, call.id.owner, worker].map(|it| Site::Node(it.node));
-            let delay = STOP_ARRIVES_WITHIN + env.troubles.worst_delay(&path, ended, began);
-            !rival.has_failed && ended + delay > began
-        })
+            rival.ended.is_none_or(|ended| {
+                ended > began
+                    || now - ended < STOP_ARRIVES_WITHIN + env.troubles.worst_delay(&path, ended, now)
+            })
+        };
+        // An attempt that waits for a new worker to start can be a straggler too.
+        let awaits_worker = |node| node != worker.node && self.history.worker_started(node, call.job, began);
+        runs.iter().enumerate().any(|(index, run)| Some(index) != own && overlaps(run))
+            || machines.running().any(|it| awaits_worker(it.id) && it.core.has_attempt_of(call.id))
     }
 
     /// The task's attempts that went to nodes which then failed or fell silent, each with when that last was.

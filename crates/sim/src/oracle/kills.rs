@@ -74,7 +74,7 @@ impl Oracle {
             (Exemption::TimeLimit, self.overran(worker, env).is_some_and(has_limit)),
             (
                 Exemption::LostRace,
-                tasks.clone().any(|call| call.task.backup && self.has_raced(call, worker, env)),
+                tasks.clone().any(|call| call.task.backup && self.has_raced(call, worker, machines, env)),
             ),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])
