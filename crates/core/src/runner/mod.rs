@@ -223,7 +223,7 @@ impl Runner {
         }
         self.slots.queue.prune(now);
         self.slots.report_withheld();
-        self.slots.report_unanswered();
+        self.slots.report_unanswered(services.cx.now);
         self.slots.demand.refresh();
         self.slots.recent.age();
         self.pool.surplus(now)

@@ -15,6 +15,7 @@ use super::unsettled::Unsettled;
 use crate::borrows::Gate;
 use crate::context::Services;
 use crate::store::{Taker, Unavailable};
+use crate::timing::PING_AFTER;
 use crate::{
     Attempt, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Rank, Reach, Sizes,
     Supervision, Template, Time, View,
@@ -31,8 +32,8 @@ pub(super) struct Slots {
     pub isolation: Isolation,
     /// How many outcomes wait for this node to be listed.
     pub withheld: usize,
-    /// The supervised attempts that have asked for leave to begin since the last tick.
-    pub prepared: Vec<SlotId>,
+    /// The supervised attempts that have lately asked for leave to begin, each with when.
+    pub prepared: Vec<(SlotId, Time)>,
     arrivals: u64,
     pub recent: Recent,
     pub unsettled: Unsettled,
@@ -225,9 +226,11 @@ impl Slots {
         }
     }
 
-    /// An attempt whose submitter is slow to let it begin must not make the node seem busy to others.
-    pub fn report_unanswered(&mut self) {
-        for id in std::mem::take(&mut self.prepared) {
+    /// An attempt whose submitter is slow to let it begin must not make the node seem busy to others. One that is
+    /// answered in time keeps counting, or its submitter would see no backlog, and would never borrow an idle node.
+    pub fn report_unanswered(&mut self, now: Time) {
+        let overdue = self.prepared.partition_point(|&(_, asked)| now - asked >= PING_AFTER);
+        for (id, _) in self.prepared.drain(..overdue).collect::<Vec<_>>() {
             if self.get(id).is_some_and(|slot| slot.stage == Stage::AwaitingLeave) {
                 self.set_activity(id, Activity::Blocked);
             }
@@ -268,7 +271,7 @@ impl Slots {
             slot.stage = Stage::AwaitingLeave;
             match supervision {
                 Supervision::Confirmed => {
-                    self.prepared.push(id);
+                    self.prepared.push((id, services.cx.now));
                     services.cx.send(id.submitter, Message::Prepared(id.attempt));
                 }
                 Supervision::Isolated(terms) => self.isolation.request(id, terms, services.cx.now),
