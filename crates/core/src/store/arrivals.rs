@@ -199,7 +199,9 @@ impl Arrivals {
                 shelf.extents.unpin(into);
                 return self.disappoint(copy);
             };
-            if let Some(from) = cx.roster.peer(node).filter(|_| !cx.suspicion.is_suspect(node)) {
+            // A source whose address has yet to come has not been pinged, so its silence says nothing about it.
+            let Some(from) = cx.roster.peer(node) else { continue };
+            if !cx.suspicion.is_suspect(node) {
                 break from;
             }
             // A clogged link loses pings too, and the owner may hear from the source though this node does not.
