@@ -280,6 +280,11 @@ impl Node {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
     }
 
+    /// Whether that node is in this one's roster, alive or dead.
+    pub fn knows_of(&self, node: NodeId) -> bool {
+        self.services.cx.roster.get(node).is_some()
+    }
+
     /// Whether this node takes that one for slow or unreliable, and so sends it little work.
     pub fn is_avoiding(&self, node: NodeId) -> bool {
         self.services.placement.policy.is_avoiding(node)

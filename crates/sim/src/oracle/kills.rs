@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tenure_core::{OwnerId, ResultId, TaskId};
 
-use super::{Exemption, Oracle};
+use super::{Call, Exemption, Oracle};
 use crate::driver_of;
 use crate::env::Env;
 use crate::process::Death;
@@ -62,6 +62,11 @@ impl Oracle {
         // The node goes by the first task whose end it has not heard of, and the worker may have gone on
         // since.
         let mut tasks = life.claimed[life.ends_heard..].iter().filter_map(|&task| self.call_of(task));
+        // The other attempt may still be waiting for a worker that is slow to start.
+        let is_racing = |call: &Call| {
+            call.runs.get() > 1
+                || machines.running().any(|it| it.id != worker.node && it.core.has_attempt_of(call.id))
+        };
         Exemption::first_of([
             (Exemption::KilledForMemory, death == Death::OutOfMemory),
             (Exemption::FilesChanged, life.has_changed_files),
@@ -69,7 +74,7 @@ impl Oracle {
             (Exemption::DriverGone, is_gone(driver_of(life.job.driver()))),
             (Exemption::ForcedCancel, tasks.clone().any(|call| self.may_be_cancelled_by_force(call))),
             (Exemption::TimeLimit, self.overran(worker, env).is_some()),
-            (Exemption::LostRace, tasks.clone().any(|call| call.task.backup && call.runs.get() > 1)),
+            (Exemption::LostRace, tasks.clone().any(|call| call.task.backup && is_racing(call))),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])
         .or_else(|| self.why_refused(worker, machines, env))

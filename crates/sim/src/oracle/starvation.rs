@@ -342,6 +342,7 @@ impl Oracle {
         let is_avoided =
             self.waits.avoided_at.get(&(owner, idle)).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
         let is_allocated = is_allocated(call, idle, machines);
+        let was_outside = self.waits.outside_at.get(&(call.id, idle)) > Some(&env.ago(WAIT_LIMIT));
         let was_sent = machines.running().any(|it| it.core.has_attempt_of(call.id));
         let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
         Exemption::first_of([
@@ -350,7 +351,7 @@ impl Oracle {
             (Exemption::NodeSavesUp, has_saved_up && there.any(|other| !free.can_run(&other.task.needs))),
             (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
-            (Exemption::NodeNotAllocated, !is_allocated && self.cannot_borrow(idle, call, env)),
+            (Exemption::NodeNotAllocated, was_outside && self.cannot_borrow(idle, call, env)),
             (Exemption::NodeOfAnotherPlatform, self.prefers_another_platform(call, idle)),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
@@ -421,9 +422,9 @@ impl Oracle {
         let has_its_task = |it: &&Machine| {
             it.id == process.node || maker.is_some_and(|call| it.core.has_attempt_of(call.id))
         };
-        // A node that joined after the head forgot a verdict needs a new one.
+        // A node that has forgotten a verdict, or joined after the head had, needs a new one.
         let is_forgotten = |node| {
-            let is_unaware = |it: &Machine| self.history.introduced(it.id, node).is_none();
+            let is_unaware = |it: &Machine| !it.core.knows_of(node);
             !machines.is_running(node) && machines.running().filter(has_its_task).any(is_unaware)
         };
         self.is_unjudged(self.history.life(process).job.driver(), machines, env)
