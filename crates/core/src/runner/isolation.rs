@@ -2,7 +2,7 @@
 //!
 //! The node starts nothing else until what is running has ended, or has run for far longer than the attempt's earlier
 //! nodes survived. It then starts only the attempt and the tasks that it submits here. Every step has a time limit, so
-//! neither a silent submitter nor a long task holds the node for ever.
+//! neither a silent submitter nor a long task holds the node for ever. A blocked task holds it for [`LONGEST_BLOCK`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,6 +17,10 @@ use crate::{IsolationTerms, Message, Outcome, Time};
 
 /// How long an attempt waits for its turn, or the node for a submitter's answer or for resources.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A task that stays blocked may be waiting for one that the isolation keeps from starting. Without this limit, the node
+/// would then be idle for several times as long as the attempt's earlier nodes survived, which can be many minutes.
+const LONGEST_BLOCK: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Isolation {
@@ -81,13 +85,13 @@ impl Isolation {
 
 /// Takes the steps that are due.
 pub(super) fn advance(slots: &mut Slots, pool: &mut Pool, services: &mut Services) {
-    expire(slots, services);
+    expire(slots, pool, services);
     take_next(slots, services);
     clear_node(slots, pool, services);
     report(slots, pool, services);
 }
 
-fn expire(slots: &mut Slots, services: &mut Services) {
+fn expire(slots: &mut Slots, pool: &Pool, services: &mut Services) {
     let (Some(mut current), now) = (slots.isolation.current.take(), services.cx.now) else { return };
     let Isolated { id, terms, step, deadline } = current;
     let stage = slots.get(id).map(|slot| &slot.stage);
@@ -95,12 +99,22 @@ fn expire(slots: &mut Slots, services: &mut Services) {
         let has_run = matches!(step, Step::Running { .. });
         current.deadline = deadline.min(if has_run { now + PATIENCE } else { now });
     }
+    if let Some(&Stage::Assigned(process)) = stage
+        && pool.get(process).is_some_and(|worker| has_stayed_blocked(worker, now))
+        && pool.running.is_empty()
+    {
+        current.deadline = now;
+    }
     if now < current.deadline {
         slots.isolation.current = Some(current);
     } else if stage == Some(&Stage::AwaitingLeave) {
         slots.isolation.open_until = now + terms.settles_after() + PATIENCE;
         slots.end(id, Outcome::HandedBack, services);
     }
+}
+
+fn has_stayed_blocked(worker: &Worker, now: Time) -> bool {
+    !worker.reads.is_empty() && now - worker.blocked_since >= LONGEST_BLOCK
 }
 
 fn take_next(slots: &mut Slots, services: &mut Services) {
@@ -145,7 +159,7 @@ fn clear_node(slots: &mut Slots, pool: &mut Pool, services: &mut Services) {
     let has_settled = |worker: &Worker| {
         worker.state == State::Busy
             && worker.line.len() == 1
-            && cx.now - worker.since >= terms.settles_after()
+            && (cx.now - worker.since >= terms.settles_after() || has_stayed_blocked(worker, cx.now))
     };
     let slot = slots.slot(id);
     if pool.iter().all(|worker| worker.grant.is_none() || has_settled(worker))

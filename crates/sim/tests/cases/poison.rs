@@ -175,3 +175,18 @@ fn no_task_fails_when_it_is_cut_off_from_one_node_after_another() {
     }
     script.check(|report| saw(report, "error", 0..=0));
 }
+
+#[test]
+fn an_isolated_task_that_is_blocked_lets_the_task_that_it_waits_for_start() {
+    // Both long tasks survive 50 s and are then struck at once, so each may be isolated for minutes.
+    let reader = Task::new([get(0)], vec![value(SMALL, &[])]);
+    let chain = [submit(innocent(60.0), &[], &[]), submit(innocent(30.0), &[0], &[])];
+    Script::new(1, [&chain[..], &[submit(reader, &[], &[1]), get(2)]].concat())
+        .at(5.0, crash(1, Manner::Plain))
+        .at(56.0, crash(1, Manner::Plain))
+        .at(57.5, crash(1, Manner::Plain))
+        .check(|report| {
+            saw(report, "error", ..1);
+            assert!(report.took < Duration::from_secs(180), "{:?}", report.took);
+        });
+}
