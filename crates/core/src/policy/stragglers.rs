@@ -41,6 +41,11 @@ impl Stragglers {
         fleet: &mut Fleet,
         now: Time,
     ) -> Option<(NodeId, AttemptId)> {
+        // It never started, so its backup may be the only attempt that is running.
+        if matches!(outcome, Outcome::HandedBack) {
+            self.on_lost(turn.id, now);
+            return None;
+        }
         let watched = self.backups.unwatch(turn.id, &mut self.times, now);
         let Outcome::Returned { ran_us, took_us, .. } = *outcome else {
             let has_run = matches!(outcome, Outcome::Raised { .. } | Outcome::WorkerDied(_));
