@@ -33,6 +33,8 @@ pub struct Life {
     pub is_doomed: bool,
     /// It was killed to stop one task. As an owner it lives on, and `died` is when its node closed its table.
     pub is_inherited: bool,
+    /// When its inherited table came to an end.
+    pub table_closed: Option<Time>,
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
     pub died_with_node: bool,
@@ -128,6 +130,7 @@ impl History {
                 died: None,
                 is_doomed: false,
                 is_inherited: false,
+                table_closed: None,
                 was_retired: false,
                 died_with_node: false,
                 has_changed_files: false,

@@ -38,6 +38,6 @@ impl Oracle {
 
     fn end_inherited(&mut self, owner: OwnerId, now: Time) {
         let life = self.history.life_mut(owner);
-        (life.died, life.mourned) = (Some(now), Some(now));
+        (life.died, life.mourned, life.table_closed) = (Some(now), Some(now), Some(now));
     }
 }

@@ -62,9 +62,9 @@ impl Oracle {
         // The node goes by the first task whose end it has not heard of, and the worker may have gone on
         // since.
         let mut tasks = life.claimed[life.ends_heard..].iter().filter_map(|&task| self.call_of(task));
-        // The other attempt may still be waiting for a worker that is slow to start.
+        // This worker may have given up its turn, and the other attempt may be waiting for a worker to start.
         let is_racing = |call: &Call| {
-            call.runs.get() > 1
+            call.runs.get() > life.ran.contains(&call.id).into()
                 || machines.running().any(|it| it.id != worker.node && it.core.has_attempt_of(call.id))
         };
         Exemption::first_of([

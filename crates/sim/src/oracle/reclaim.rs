@@ -72,7 +72,10 @@ impl Oracle {
     }
 
     fn was_owned_at(&self, result: ResultId, time: Time) -> bool {
-        self.history.life(result.owner).died.is_none_or(|died| died >= time)
+        let life = self.history.life(result.owner);
+        // A node also inherits the table of a worker that had crashed just before it was killed.
+        let ended = if life.is_inherited { life.table_closed } else { life.died };
+        ended.is_none_or(|ended| ended >= time)
     }
 
     /// Each result that is counted as held or has copies in shared memory, with those copies.

@@ -244,8 +244,10 @@ impl Oracle {
         let driver = (is_judged || call.fate.get().last_ran_on.is_some()).then(|| call.job.driver());
         let owners = held.map(|(result, _)| result.owner.node).chain(driver);
         let mut needed = lenders.into_iter().chain(made_on).chain(owners);
-        let runner_has_just_died =
-            !machines.is_running(runners[0]) && self.history.disturbed_at.get(&runners[0]) > Some(&since);
+        // It may have been sent on already.
+        let runner_has_just_died = call.runners.borrow().iter().rev().take(2).any(|runner| {
+            !machines.is_running(*runner) && self.history.disturbed_at.get(runner) > Some(&since)
+        });
         let borrows_input = call.inputs.iter().any(|input| input.owner != call.id.owner);
         let is_its_value = |result: ResultId| {
             result == call.id.exception()

@@ -19,7 +19,10 @@ fn a_seed_replays_exactly() {
 /// `journal/outliers.md` explains each.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [810, 5318, 7236, 22592, 40514, 90064930, 90220471, 90304010, 90304584] {
+    for seed in [
+        810, 5318, 7236, 22592, 40514, 90064930, 90220471, 90304010, 90304584, 200008327, 200040369,
+        200042142, 200054572,
+    ] {
         passes(&Plan::from_seed(seed));
     }
 }
