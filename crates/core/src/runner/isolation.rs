@@ -86,7 +86,7 @@ impl Isolation {
 /// Takes the steps that are due.
 pub(super) fn advance(slots: &mut Slots, pool: &mut Pool, services: &mut Services) {
     expire(slots, pool, services);
-    take_next(slots, services);
+    take_next(slots, pool, services);
     clear_node(slots, pool, services);
     report(slots, pool, services);
 }
@@ -117,10 +117,11 @@ fn has_stayed_blocked(worker: &Worker, now: Time) -> bool {
     !worker.reads.is_empty() && now - worker.blocked_since >= LONGEST_BLOCK
 }
 
-fn take_next(slots: &mut Slots, services: &mut Services) {
+fn take_next(slots: &mut Slots, pool: &Pool, services: &mut Services) {
     let now = services.cx.now;
     while let Some(&(id, terms, since)) = slots.isolation.waiting.front() {
-        let is_its_turn = !slots.isolation.is_on() && now >= slots.isolation.open_until;
+        let has_other_work = slots.queue.len() > 0 || pool.iter().any(|worker| worker.grant.is_some());
+        let is_its_turn = !slots.isolation.is_on() && (now >= slots.isolation.open_until || !has_other_work);
         if !is_its_turn && now - since < PATIENCE {
             return;
         }
