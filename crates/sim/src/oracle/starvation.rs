@@ -231,8 +231,10 @@ impl Oracle {
         let is_new_to =
             |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
         let was_tried = call.runners.borrow().contains(&idle);
+        let borrows_input = call.inputs.iter().any(|input| input.owner != call.id.owner);
         let is_unknown = is_new_to(idle, owner)
             || (was_tried && !sources.is_empty() && sources.iter().all(|&it| is_new_to(it, idle)))
+            || (borrows_input && !sources.is_empty() && sources.iter().all(|&it| is_new_to(it, owner)))
             || lenders.iter().any(|&it| machines.is_running(it) && is_new_to(it, runners[0]));
 
         let makers: Vec<_> = call.inputs.iter().filter_map(|&input| self.call(input)).collect();
@@ -248,7 +250,6 @@ impl Oracle {
         let runner_has_just_died = call.runners.borrow().iter().rev().take(2).any(|runner| {
             !machines.is_running(*runner) && self.history.disturbed_at.get(runner) > Some(&since)
         });
-        let borrows_input = call.inputs.iter().any(|input| input.owner != call.id.owner);
         let is_its_value = |result: ResultId| {
             result == call.id.exception()
                 || (borrows_input && result.owner == call.id.owner && result.seq >= FIRST_STAND_IN)
