@@ -105,7 +105,9 @@ impl Strikes {
         let is_suspicious = supervised.last().is_some_and(|last| {
             // Each strike gives bad luck another chance to look like guilt.
             let limit = ISOLATE_AT / (supervised.len() as f64 * (1.0 + other_outages));
-            last.length() < SUDDEN || chance(&self.0, outages, now) <= limit
+            // Once old strikes are being dropped the chance falls no further, and it includes any wait for a CPU.
+            let is_saturated = self.0.len() == MOST_REMEMBERED;
+            last.length() < SUDDEN || is_saturated || chance(&self.0, outages, now) <= limit
         });
         Some(Ruling::Run(match supervised.iter().map(Strike::length).max() {
             Some(longest) if is_suspicious => Supervision::isolated(longest),

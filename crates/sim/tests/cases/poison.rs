@@ -190,3 +190,13 @@ fn an_isolated_task_that_is_blocked_lets_the_task_that_it_waits_for_start() {
             assert!(report.took < Duration::from_secs(180), "{:?}", report.took);
         });
 }
+
+#[test]
+fn a_poison_task_that_always_queues_behind_a_rebuild_fails_in_the_end() {
+    // The wait for the only CPU counts as running time, so no strike looks sudden.
+    let input = Task::new([sleep(8.0)], vec![value(LARGE, &[])]);
+    let others = [submit(poison(0.4, BRIEF_CRASH), &[], &[]), submit(innocent(0.0), &[0, 1], &[]), get(2)];
+    let mut script = Script::new(1, [&[submit(input, &[], &[]), finish(0)], &others[..]].concat());
+    script.0.nodes[1].resources.cpu = tenure_core::UNIT;
+    script.check(|report| failed_after(report, 4..=24));
+}
