@@ -34,14 +34,10 @@ pub(super) fn lend_idle_nodes(
     let mut waiting: Vec<_> = waiting
         .map(|(claim, (node, submitter))| Borrower { node, claim, submitter, offered: Vec::new() })
         .collect();
-    // They take turns, since one may have no use for its offer.
     waiting.sort_by_key(|it| (it.submitter.last_offer, it.allocated()));
     let (mut waiting, mut served) = (VecDeque::from(waiting), Vec::new());
     for (&node, runner) in runners.iter_mut().filter(|(_, it)| it.idle_beats >= IDLE_AFTER_BEATS) {
-        let index = waiting
-            .iter()
-            .position(|it| it.could_use(node, runner) && !excluded.contains(&(it.claim.job, node)));
-        let Some(mut borrower) = index.and_then(|index| waiting.remove(index)) else { continue };
+        let Some(mut borrower) = next_borrower(&mut waiting, node, runner, excluded) else { continue };
         borrower.offered.push(node);
         (borrower.submitter.last_offer, runner.idle_beats) = (now, 0);
         if borrower.offered.len() < borrower.allocated().max(FEWEST_OFFERS) {
@@ -52,6 +48,27 @@ pub(super) fn lend_idle_nodes(
     }
     let offers = served.into_iter().chain(waiting).filter(|it| !it.offered.is_empty());
     offers.map(|it| (it.node, Advice::IdleNodes(it.claim.clone(), it.offered)))
+}
+
+/// Each is offered the node before any is offered it again. One may have no use for it, as when its task has failed there.
+fn next_borrower<'a>(
+    waiting: &mut VecDeque<Borrower<'a>>,
+    node: NodeId,
+    runner: &mut RunnerState,
+    excluded: &BTreeSet<(JobId, NodeId)>,
+) -> Option<Borrower<'a>> {
+    let first = |runner: &RunnerState| {
+        waiting.iter().position(|it| {
+            it.could_use(node, runner)
+                && !excluded.contains(&(it.claim.job, node))
+                && !runner.offered_to.contains(&(it.node, it.claim.clone()))
+        })
+    };
+    let index = first(runner).or_else(|| {
+        runner.offered_to.clear();
+        first(runner)
+    })?;
+    waiting.remove(index).inspect(|it| _ = runner.offered_to.insert((it.node, it.claim.clone())))
 }
 
 impl Borrower<'_> {
@@ -65,5 +82,50 @@ impl Borrower<'_> {
             needs.cpu <= runner.idle_cpu && runner.profile.resources.has_named(needs, &runner.in_use)
         });
         could_start && !is_known && self.claim.pool.includes(&runner.profile.resources)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::fixtures::at_ms;
+    use crate::{DemandReport, NodePool, Profile, Resources, UNIT};
+
+    fn idle_runner() -> RunnerState {
+        let (hostname, pid, program, started, has_driver, platform, store_bytes) = Default::default();
+        let resources = Resources::cpus(1);
+        let profile =
+            Profile { resources, hostname, pid, program, started, has_driver, platform, store_bytes };
+        RunnerState::new(Arc::new(profile))
+    }
+
+    fn waiting_claim(driver: NodeId) -> (ClaimId, Submitters) {
+        let claim = ClaimId { job: JobId::of_driver(driver), pool: NodePool::Cpu };
+        let (waiting, previous) = (Some(Resources::cpus(1)), Vec::new());
+        let report =
+            DemandReport { claim: claim.clone(), weight: UNIT, share: UNIT, cpu: UNIT, waiting, previous };
+        let mut submitters = Submitters::default();
+        submitters.on_demand(driver, report);
+        submitters.updates(&claim, &BTreeMap::new());
+        (claim, submitters)
+    }
+
+    #[test]
+    fn a_node_that_stays_idle_is_offered_to_every_submitter_that_waits() {
+        let mut runners: Map<_, _> = (1..=3).map(|node| (NodeId(node), idle_runner())).collect();
+        let mut claims = (4..=6).map(|driver| waiting_claim(NodeId(driver))).collect();
+        let mut offers = BTreeSet::new();
+        for second in 1..=3 {
+            runners.values_mut().for_each(|runner| runner.idle_beats = IDLE_AFTER_BEATS);
+            for (to, advice) in
+                lend_idle_nodes(&mut runners, &mut claims, &BTreeSet::new(), at_ms(1000 * second))
+            {
+                let Advice::IdleNodes(_, nodes) = advice else { panic!("{advice:?}") };
+                offers.extend(nodes.into_iter().map(|node| (to, node)));
+            }
+        }
+        assert_eq!(offers.len(), 3 * 3);
     }
 }

@@ -61,7 +61,16 @@ struct RunnerState {
     idle_cpu: u64,
     in_use: Resources,
     idle_beats: u8,
+    /// The submitters that have had their turn to borrow it.
+    offered_to: BTreeSet<(NodeId, ClaimId)>,
     told_weights: Vec<(JobId, u64)>,
+}
+
+impl RunnerState {
+    fn new(profile: Arc<Profile>) -> Self {
+        let (in_use, idle_beats, offered_to, told_weights) = Default::default();
+        Self { idle_cpu: profile.resources.cpu, profile, in_use, idle_beats, offered_to, told_weights }
+    }
 }
 
 impl Allocator {
@@ -74,10 +83,7 @@ impl Allocator {
         for (_, partition) in self.pools.iter_mut().filter(|(pool, _)| pool.includes(offer)) {
             partition.add_node(node, capacity(offer));
         }
-        let (in_use, idle_beats, told_weights) = Default::default();
-        let state =
-            RunnerState { profile: profile.clone(), idle_cpu: offer.cpu, in_use, idle_beats, told_weights };
-        self.runners.insert(node, state);
+        self.runners.insert(node, RunnerState::new(profile.clone()));
         self.is_stale = true;
     }
 
