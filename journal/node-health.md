@@ -43,6 +43,14 @@ more often than `max_retries` says. So its error is held back instead, while oth
   nodes that had been silent for 3 s, and sent rebuilds round and round on a platform that they had ruled out (seeds
   2068 and 5545). Long silence is now one more drawback, which ranks after that one.
 
+- **Every retry went back to its node if the others stayed busy.** With one sick node of three, and another job on the other
+  two for 90 s, one task used all four tries on the sick node, and failed after 11 s. Making every retry wait would be
+  simpler, but one chance crash would then hold a task for as long as another job's tasks run, beside an idle CPU. A bug
+  would also have to fail on every busy node before its error came. So only the last try waits without limit, and only
+  while a single node has failed the task. With one idle node and the rest busy, a bug cannot be told from that, and waits too.
+- **The head lent each waiting job the same idle node in every round.** With three jobs and three nodes, each job was only ever
+  offered one, and a retry may be avoiding that one. Now a node is offered to every job before it is offered to any again.
+
 ## Measured
 
 Real processes on one machine, one run each. No task failed in any of them.

@@ -1,7 +1,8 @@
 //! Keeps a sick node from using up a task's retries.
 //!
-//! A retry avoids the nodes on which its task has failed. A failure on a node that is then excluded is refunded, and a
-//! task that has no retry left waits for that while it may still happen.
+//! A retry avoids the nodes on which its task has failed. It goes back if the others stay busy, but one node never gets
+//! all of a task's tries while another fits it. A failure on a node that is then excluded is refunded, and a task that has
+//! no retry left waits for that while it may still happen.
 //!
 //! Invariant: a failure is refunded only while a better node is live or expected back, so a task that fails everywhere
 //! fails in the end. With no node excluded, it runs exactly as often as `max_retries` says.
@@ -37,6 +38,14 @@ pub(super) struct Setbacks {
     /// The phase in which it waits for a refund, and the failure that it will otherwise end with. An exception that has
     /// been secured is in the run itself.
     deferred: Option<(Phase, Option<Arc<Failure>>)>,
+}
+
+impl Setbacks {
+    /// Whether one sick node could otherwise use up every try. Once a second node has failed the task, it is probably
+    /// a bug, and its error should not wait for nodes that are busy.
+    fn needs_another_node(&self) -> bool {
+        self.is_last_try && self.by_node.values().filter(|used| **used > 0).count() == 1
+    }
 }
 
 /// Records a failure of the task's current attempt. Returns whether the node was at fault, so that it does not count.
@@ -143,6 +152,10 @@ fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
             }
         }
         return true;
+    }
+    if setbacks.needs_another_node() {
+        books.tasks.run(seq).setbacks.as_mut().expect("it has failed").is_under_review = false;
+        return false;
     }
     let streak = services.placement.policy.longest_streak(task.template.job.id, setbacks.by_node.keys());
     let factor = if setbacks.is_last_try { LAST_TRY_FACTOR } else { 1 };

@@ -176,3 +176,50 @@ fn an_excluded_node_is_tried_when_the_only_other_is_silent_and_no_verdict_comes(
         .at(5.0, Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after })
         .check(|report| assert!(report.took.as_secs() < 20, "{:?}", report.took));
 }
+
+/// Another job fills these nodes for a minute.
+fn with_busy_nodes(script: Script, slots: impl IntoIterator<Item = usize>) -> Script {
+    let hogs = slots.into_iter().flat_map(|slot| many(task_on(slot, [sleep(60.0)], value(SMALL, &[])), 2));
+    let mut steps: Vec<_> = hogs.collect();
+    steps.extend(get_all(0..steps.len()));
+    script.driver(steps)
+}
+
+#[test]
+fn a_last_try_waits_for_a_busy_node_rather_than_go_back_to_the_only_one_that_failed_it() {
+    for (sickness, max_retries) in SICKNESSES.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
+        for (nodes, count) in [(2, 1), (3, 1), (3, 3), (20, 1)] {
+            let steps = [vec![sleep(4.0)], many(task([], max_retries, SMALL), count), get_all(0..count)];
+            let script = with_busy_nodes(Script::new(nodes, steps.concat()), 2..=nodes);
+            script.at(0.5, sicken(1, sickness, 100)).check(nothing_failed);
+        }
+    }
+}
+
+#[test]
+fn a_last_try_finds_the_one_idle_node_among_busy_ones() {
+    for idle in 2..=6 {
+        let read = Step::Peek(vec![Pick::At(0)], Duration::from_secs(10));
+        let steps = [vec![sleep(4.0)], many(task([], 1, SMALL), 1), vec![read]].concat();
+        let script = Script::new(6, steps.clone()).driver(steps.clone()).driver(steps);
+        let script = with_busy_nodes(script, (2..=6).filter(|&slot| slot != idle));
+        script.at(0.5, sicken(1, Sickness::Crashes, 100)).check(|report| {
+            nothing_failed(report);
+            saw(report, "get: expired", ..1);
+        });
+    }
+}
+
+#[test]
+fn a_bug_that_has_failed_on_two_nodes_does_not_wait_for_the_busy_ones() {
+    for max_retries in [1, 2, 3] {
+        let read = Step::Peek(vec![Pick::At(0)], Duration::from_secs(15));
+        let bug = many(task([Step::Crash { runs: u32::MAX }], max_retries, SMALL), 1);
+        let script = Script::new(5, [vec![sleep(4.0)], bug, vec![read]].concat());
+        with_busy_nodes(script, 3..=5).check(|report| {
+            saw(report, "get: expired", ..1);
+            saw(report, "process: crashed", u64::from(max_retries) + 1..=u64::from(max_retries) + 1);
+            saw(report, EXCLUDED, 0..=0);
+        });
+    }
+}
