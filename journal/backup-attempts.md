@@ -71,9 +71,22 @@ The runner kills the worker, so a limit holds with no help from the task or its 
 die (`Exit::TimedOut`), so it is counted, retried and refunded as the others are. The worker says when it calls the function, and only
 for a task with a limit. Counting from the assignment would have included imports, which every retry repeats in a new worker.
 
+## Stopped workers
+
+A backup needs finished tasks to compare with, and a CPU. With `SIGSTOP`, these jobs had not ended after 45 s: the only task of
+its function, sixty tasks that were each a new lambda, and three frozen tasks on three CPUs. But the kernel knows that the worker
+is stopped. So the fork server asks it twice a second, and the node kills the worker (`runner/frozen.rs`). All three jobs now end.
+
+Two other ways were rejected by argument. Lending the worker's CPU to a backup would not free its other resources. Sending
+`SIGCONT` would overrule whoever had stopped it.
+
+At first the attempt was simply handed back. On a node where every worker froze, it then went to that same node again and again.
+So it now counts as a failure of the node, which the next attempt avoids, and a worker that freezes as it starts is a false start.
+
 ## Not handled
 
-- A function that has returned fewer than three times has no stragglers.
-- A backup needs a CPU, and any other resource that its task asks for. A frozen task that holds the only one is waited for.
-- A backup's failure is ignored, so a frozen task whose backups all raise is waited for too.
+- A function that has returned fewer than three times has no stragglers, so a task of it that stalls is waited for.
+- A backup needs a CPU, and any other resource that its task asks for. A stalled task that holds the only one is waited for.
+- A backup's failure is ignored, so a stalled task whose backups all raise is waited for too.
+- A fork server that is itself stopped starts no workers, and reports none.
 - A subprocess that has left its worker's process group outlives a time limit.

@@ -118,3 +118,81 @@ def test_long_tasks_among_short_ones_get_one_backup_between_them(cluster, trace)
     get([work.remote(trace, 0) for _ in range(40)])
     get([work.remote(trace, 1, lambda _: time.sleep(4)) for _ in range(4)])
     assert trace.count("odd") <= 4 + 1
+
+
+def freeze_twice(run):
+    freeze(1 if run <= 2 else run)
+
+
+@pytest.mark.parametrize("mishap", [freeze, freeze_twice])
+def test_a_frozen_task_that_holds_the_only_cpu_and_resource_starts_again(cluster, trace, mishap):
+    cluster.start(1, cpus=1)
+    [resource] = [name for name in tenure.cluster_resources() if name.startswith("n")]
+    everything = {resource: tenure.cluster_resources()[resource]}
+    assert get(work.options(max_retries=0, resources=everything).remote(trace, 1, mishap)) == 2
+    assert not psutil.pid_exists(trace.notes("odd")[0].pid)
+
+
+def test_a_frozen_parent_and_its_frozen_child_both_start_again(anywhere, trace):
+    @tenure.remote(max_retries=0)
+    def parent():
+        value = tenure.get(work.remote(trace, 1, freeze))
+        freeze(trace.note("parent"))
+        return value
+
+    assert get(parent.remote()) == 2
+
+
+@pytest.mark.parametrize("options", [{}, {"backup": False}, {"timeout": 2, "max_retries": 0}])
+def test_a_worker_that_freezes_as_it_starts_holds_nothing_up(site, options):
+    site.write(
+        "startup/sitecustomize.py",
+        f"""
+        import os, signal
+
+        def freeze_the_first():
+            if not os.path.exists({str(site.root / "frozen")!r}):
+                open({str(site.root / "frozen")!r}, "w").close()
+                os.kill(os.getpid(), signal.SIGSTOP)
+
+        os.register_at_fork(after_in_child=freeze_the_first)
+        """,
+    )
+    site.cluster.add_node(1, prefix=["env", f"PYTHONPATH={site.root / 'startup'}"])
+    driver = site.start(f"report(tenure.get(tenure.remote(abs).options(**{options}).remote(-1), timeout=30))")
+    assert driver.read() == 1
+    assert (site.root / "frozen").exists()
+
+
+@pytest.mark.parametrize("when", ["at its start", "in its task"])
+def test_a_task_leaves_a_node_on_which_every_worker_freezes(site, when):
+    hook = (
+        "import os, signal; os.register_at_fork(after_in_child=lambda: os.kill(os.getpid(), signal.SIGSTOP))"
+    )
+    site.write("startup/sitecustomize.py", hook if when == "at its start" else "")
+    site.cluster.add_node(1, prefix=["env", f"PYTHONPATH={site.root / 'startup'}"])
+    driver = site.start("""
+        import signal
+
+        @tenure.remote(max_retries=0)
+        def task():
+            if os.environ["ACCEPTANCE_NODE"] == "n0":
+                os.kill(os.getpid(), signal.SIGSTOP)
+            return 1
+
+        handle = task.remote()
+        report(len(tenure.wait([handle], timeout=1)[0]))
+        report(tenure.get(handle, timeout=30))
+        """)
+    assert driver.read() == 0
+    site.add_nodes()
+    assert driver.read() == 1
+
+
+def test_a_frozen_task_with_backups_turned_off_is_waited_for(cluster, trace):
+    cluster.start(1)
+    handle = work.options(backup=False).remote(trace, 1, freeze)
+    worker = trace.wait_for("odd").pid
+    assert tenure.wait([handle], timeout=4) == ([], [handle])
+    os.kill(worker, signal.SIGCONT)
+    assert (get(handle), trace.count("odd")) == (2, 1)

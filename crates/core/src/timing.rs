@@ -38,6 +38,9 @@ pub const FAR_SLOWER: u32 = 10;
 /// ...and this much more, which any busy machine may lose now and then.
 pub const HICCUP: Duration = millis(1_000);
 
+/// A task's worker is replaced once a signal has stopped it for at least this long.
+pub const FROZEN_PATIENCE: Duration = millis(2_000);
+
 /// The head's verdict comes after this much silence. It is most of promise 4's 10 seconds.
 pub const VERDICT_AFTER: Duration = millis(6_000);
 

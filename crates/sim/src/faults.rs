@@ -11,6 +11,9 @@ use crate::troubles::{Site, Trouble};
 use crate::violation::Checked;
 use crate::world::World;
 
+/// As in the fork server.
+const FROZEN_CHECK_EVERY: Duration = Duration::from_millis(500);
+
 pub fn inject(fault: Fault, world: &mut World) -> Checked {
     match fault {
         Fault::CrashWorker(slot) => {
@@ -124,8 +127,12 @@ fn crash_worker(node: NodeId, world: &mut World) {
 fn freeze_worker(node: NodeId, span: Duration, world: &mut World) {
     let machine = world.machines.get_mut(node).expect("it was struck");
     let worker = machine.workers().min_by_key(|it| (machine.processes[it].running_task().is_none(), *it));
-    if let Some(process) = worker.and_then(|worker| machine.processes.get_mut(&worker)) {
-        process.frozen_until = world.env.now() + span;
+    let Some((worker, process)) = worker.and_then(|it| Some((it, machine.processes.get_mut(&it)?))) else {
+        return;
+    };
+    process.frozen_until = world.env.now() + span;
+    for so_far in (2..).map(|checks| checks * FROZEN_CHECK_EVERY).take_while(|&it| it < span) {
+        world.env.agenda.after(so_far, Action::Tell(node, Event::Frozen(worker, so_far)));
     }
 }
 

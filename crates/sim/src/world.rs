@@ -98,6 +98,9 @@ impl<'plan> World<'plan> {
                     }
                 }
             }
+            // A pause of the node has outlasted the freeze.
+            Action::Tell(node, Event::Frozen(process, _))
+                if machines.get(node).is_some_and(|it| !it.is_frozen(process, env.now())) => {}
             Action::Tell(node, event) => self.tell(node, Some(event)),
             Action::Answers(node) => machines.get_mut(node).into_iter().for_each(|it| it.report_answers(env)),
             Action::Disk(node) => machines.get_mut(node).map_or(Ok(()), |it| it.finish_disk(env, oracle))?,

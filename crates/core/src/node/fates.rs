@@ -276,11 +276,11 @@ impl Node {
     pub(super) fn kill(&mut self, process: ProcessId, doom: Doom) {
         let was_alive = self.runner.kill(process, doom, &mut self.services);
         match doom {
-            Doom::Stopped | Doom::TimedOut(_) if was_alive => {
+            Doom::Stopped | Doom::TimedOut(_) | Doom::Frozen if was_alive => {
                 self.reads.forget(process, &mut self.services);
                 self.owners.inherit(process);
             }
-            Doom::Stopped | Doom::TimedOut(_) => {}
+            Doom::Stopped | Doom::TimedOut(_) | Doom::Frozen => {}
             // This ends an inherited table too. Its tasks may hold the handle that the worker was too late for.
             Doom::Unwanted | Doom::TooLate(_) | Doom::OutOfMemory => self.dispossess(process),
         }

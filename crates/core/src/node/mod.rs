@@ -149,6 +149,7 @@ impl Node {
             Event::Revoked { process, claimed } => {
                 self.runner.on_revoked(process, claimed, &mut self.services)
             }
+            Event::Frozen(process, span) => self.runner.on_frozen(process, span, cx),
             Event::MemoryLow(usage) => self.runner.on_memory_low(&usage, cx),
             Event::Progressed(transfer, filled) => store.on_progressed(transfer, filled, cx),
             Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),

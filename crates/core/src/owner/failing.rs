@@ -52,6 +52,10 @@ pub(super) fn on_setback(
     if symptom.is_some_and(|symptom| retries::on_failed(books, seq, runner, symptom, services)) {
         return None;
     }
+    // A pause must cost only time. It counts against the node, but not against the task.
+    if outcome == Outcome::WorkerDied(Exit::SIGSTOP) {
+        return None;
+    }
     // An exception that is a value must be secured first. And a time limit is a promise to end the task on time.
     let can_defer = !matches!(
         outcome,

@@ -10,7 +10,7 @@ use crate::context::{Context, Services, Signal};
 use crate::memoirs::Stint;
 use crate::{Effect, Ending, Exit, Outcome, OwnerId, ProcessId, Reply, SpanEnd};
 
-/// After this many workers have died before starting an attempt, its owner is told to try another node.
+/// After this many workers have died or frozen before starting an attempt, its owner is told to try another node.
 const FALSE_STARTS_LIMIT: u8 = 3;
 
 impl Runner {
@@ -61,9 +61,20 @@ impl Runner {
     pub fn on_revoked(&mut self, process: ProcessId, claimed: u64, services: &mut Services) {
         let worker = self.pool.worker(process);
         worker.is_revoking = false;
-        for id in worker.take_back(claimed, services) {
+        let unclaimed = worker.take_back(claimed, services);
+        let is_false_start = worker.is_frozen && worker.is_new() && worker.line.is_empty();
+        if is_false_start {
+            services.cx.signal(Signal::Kill(process, Doom::Stopped));
+        }
+        for (position, id) in unclaimed.into_iter().enumerate() {
             long_runs::on_waiting(id, &mut self.slots, &mut services.cx);
-            self.slots.resume(id, services);
+            let (slot, is_blamed) = (self.slots.slot(id), is_false_start && position == 0);
+            slot.false_starts += u8::from(is_blamed);
+            if is_blamed && slot.false_starts >= FALSE_STARTS_LIMIT {
+                self.slots.end(id, Outcome::NoWorker(Exit::SIGSTOP), services);
+            } else {
+                self.slots.resume(id, services);
+            }
         }
         self.rest_if_done(process, &services.cx);
         self.interrupt_if_halted(process, services);
@@ -79,6 +90,7 @@ impl Runner {
             State::Doomed(Doom::TimedOut(limit)) => {
                 Outcome::WorkerDied(Exit::TimedOut { limit_ms: limit.as_millis() as u32 })
             }
+            State::Doomed(Doom::Frozen) => Outcome::WorkerDied(Exit::SIGSTOP),
             State::Doomed(Doom::TooLate(handle)) => Outcome::TooLate(handle),
             // It may have died of something else before the signal came.
             State::Doomed(Doom::OutOfMemory) if matches!(exit, Exit::SIGKILL | Exit::Unknown) => {

@@ -6,6 +6,7 @@
 //! | `recent`, `unsettled` | what outlasts it: outputs for a late follower, and the handles inside them |
 //! | `halting` | attempts that are no longer wanted |
 //! | `time_limits` | attempts that run for longer than they may |
+//! | `frozen` | attempts whose workers a signal has stopped |
 //! | `isolation` | attempts that are suspected of bringing nodes down |
 //! | `doubts` | attempts that may have acted on a wrong `OwnerLostError` |
 //! | `queue`, `dispatch`, `reservation` | whose turn it is |
@@ -19,6 +20,7 @@
 mod demand;
 mod dispatch;
 mod doubts;
+mod frozen;
 mod halting;
 mod isolation;
 mod lives;
@@ -41,6 +43,7 @@ mod worker_limit;
 use std::sync::Arc;
 
 use dispatch::Dispatch;
+use frozen::FrozenTasks;
 use halting::Halt;
 use pool::Pool;
 use service::Service;
@@ -64,6 +67,7 @@ pub(crate) struct Runner {
     pool: Pool,
     dispatch: Dispatch,
     service: Service,
+    frozen_tasks: FrozenTasks,
     templates: Map<NodeId, Map<TemplateId, Arc<Template>>>,
 }
 
@@ -74,6 +78,7 @@ impl Runner {
             pool: Pool::new(offer),
             dispatch: Dispatch::default(),
             service: Service::Open,
+            frozen_tasks: FrozenTasks::default(),
             templates: Map::default(),
         }
     }

@@ -37,6 +37,11 @@ impl Runner {
     }
 }
 
+/// Whether the running task has a limit, and its clock has started.
+pub(super) fn is_timed(worker: &Worker, slots: &Slots, now: Time) -> bool {
+    time_limit(worker, slots).zip(worker.deadline).is_some_and(|(limit, deadline)| deadline <= now + limit)
+}
+
 fn time_limit(worker: &Worker, slots: &Slots) -> Option<Duration> {
     let slot = slots.get(worker.running()?)?;
     slot.template.timeout.filter(|_| !slot.attempt.rank.rebuild)

@@ -42,6 +42,8 @@ pub(super) struct Worker {
     /// How many of its line it has finished since it was doomed.
     pub finished_late: usize,
     pub is_revoking: bool,
+    /// A signal has stopped it since it last finished a task.
+    pub is_frozen: bool,
     pub kill_at: Option<Time>,
     /// When the running task reaches its time limit.
     pub deadline: Option<Time>,
@@ -81,6 +83,8 @@ pub(crate) enum Doom {
     Stopped,
     /// Its running task has reached this time limit. The node inherits its table.
     TimedOut(Duration),
+    /// A signal has stopped it in a task. The node inherits its table.
+    Frozen,
     /// It would have found that this handle had been freed.
     TooLate(ResultId),
     OutOfMemory,
@@ -112,6 +116,7 @@ impl Worker {
             children: Vec::new(),
             finished_late: 0,
             is_revoking: false,
+            is_frozen: false,
             kill_at: None,
             deadline: None,
             doubts: BTreeSet::new(),
@@ -148,11 +153,11 @@ impl Worker {
 
     /// It may be frozen. It is not killed, because it may only be busy with a thread that an earlier task left running.
     pub fn is_unresponsive(&self) -> bool {
-        self.unclaimed_for >= Some(HICCUP)
+        self.is_frozen || self.unclaimed_for >= Some(HICCUP)
     }
 
     pub fn on_heard(&mut self) {
-        self.unclaimed_for = Some(Duration::ZERO);
+        (self.unclaimed_for, self.is_frozen) = (Some(Duration::ZERO), false);
     }
 
     /// The attempt that the next assignment could follow directly.

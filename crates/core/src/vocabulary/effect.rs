@@ -1,6 +1,7 @@
 //! The boundary of a node's core: what the shell tells it, and what it tells the shell to do.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::{
     Blob, Checksum, CopyId, Exit, Extent, FromHead, Incarnation, Job, JobId, Message, Peer, Printed,
@@ -42,6 +43,8 @@ pub enum Event {
         process: ProcessId,
         claimed: u64,
     },
+    /// A signal has stopped the worker for this long, which is a second or more. It is repeated while that lasts.
+    Frozen(ProcessId, Duration),
     /// The machine is nearly out of memory. These are the bytes of each worker, with its subprocesses.
     MemoryLow(Vec<(ProcessId, u64)>),
 

@@ -71,6 +71,8 @@ pub enum Exit {
 
 impl Exit {
     pub(crate) const SIGKILL: Self = Self::Signal(9);
+    /// No process dies of this signal. It stands for a worker that its node has killed for being stopped.
+    pub(crate) const SIGSTOP: Self = Self::Signal(19);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! The fork server's end: fork a worker for each request, and report how each one ended.
+//! The fork server's end: fork a worker for each request, and report those that are stopped or have ended.
 //!
 //! Nothing outlives the node. The fork server watches the node's process, and kills whatever a task started with
 //! its worker's process group. If the fork server dies first, the kernel kills the workers and their groups.
@@ -7,15 +7,17 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitOptions, getpid, getppid, getsid, kill_process, kill_process_group, nice,
-    pidfd_open, set_parent_process_death_signal, setpgid, setsid, waitpid,
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, getppid, getsid, kill_process,
+    kill_process_group, nice, pidfd_open, set_parent_process_death_signal, setpgid, setsid, waitid, waitpid,
 };
+use tenure_core::timing::HICCUP;
 use tenure_core::{Exit, ProcessId};
 use tenure_store::{Arena, Turnstile, reserve_standard_streams};
 
@@ -25,6 +27,8 @@ use super::packets::{self, Fork, Report};
 const WORKER_NICENESS: i32 = 5;
 /// If memory runs out before the node can act, the kernel takes a worker and not the node.
 const WORKER_OOM_SCORE: &str = "1000";
+/// How often it asks the kernel which workers are stopped. A pidfd tells only of a death.
+const CHECK_EVERY: Duration = Duration::from_millis(500);
 
 /// All that a worker has of its node. The channel blocks, and `Welcome` is the first thing on it.
 #[derive(Debug)]
@@ -53,6 +57,7 @@ pub fn serve_forks(
     loop {
         let served = match server.wait()? {
             Wakeup::NodeDied => break,
+            Wakeup::CheckDue => server.report_frozen(),
             Wakeup::WorkerDied(index) => {
                 let child = server.children.swap_remove(index);
                 server.report_end(child.process, bury(child.pid))
@@ -85,12 +90,15 @@ struct ForkServer {
     /// The socket alone would not tell of the node's death, since a child that is being forked has it too.
     node: OwnedFd,
     children: Vec<Child>,
+    next_check: Instant,
 }
 
 struct Child {
     process: ProcessId,
     pid: Pid,
     pidfd: OwnedFd,
+    /// It is counted in checks, so a pause of the whole machine adds nothing.
+    stopped_for: Option<Duration>,
     /// A sandbox may refuse it.
     _lifeline: Option<Lifeline>,
 }
@@ -99,6 +107,7 @@ enum Wakeup {
     NodeDied,
     WorkerDied(usize),
     Asked,
+    CheckDue,
 }
 
 impl ForkServer {
@@ -112,7 +121,7 @@ impl ForkServer {
         let _ = give_way_as_a_session();
         match pidfd_open(socket_peercred(&socket)?.pid, PidfdFlags::empty()) {
             Err(Errno::SRCH) => Ok(None),
-            node => Ok(Some(Self { socket, node: node?, children: Vec::new() })),
+            node => Ok(Some(Self { socket, node: node?, children: Vec::new(), next_check: Instant::now() })),
         }
     }
 
@@ -120,11 +129,14 @@ impl ForkServer {
         let pidfds = self.children.iter().map(|child| &child.pidfd);
         let watched = [&self.node].into_iter().chain(pidfds).chain([&self.socket]);
         let mut watched: Vec<_> = watched.map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
-        retry_on_intr(|| poll(&mut watched, None))?;
+        let left = self.next_check.saturating_duration_since(Instant::now());
+        let timeout = Timespec::try_from(left).ok().filter(|_| !self.children.is_empty());
+        retry_on_intr(|| poll(&mut watched, timeout.as_ref()))?;
         Ok(match watched.iter().position(|fd| !fd.revents().is_empty()) {
             Some(0) => Wakeup::NodeDied,
             Some(place) if place <= self.children.len() => Wakeup::WorkerDied(place - 1),
-            _ => Wakeup::Asked,
+            Some(_) => Wakeup::Asked,
+            None => Wakeup::CheckDue,
         })
     }
 
@@ -137,8 +149,29 @@ impl ForkServer {
             forked.crash_log.as_fd(),
         ];
         let sent = packets::send(&self.socket, &report, &attached);
-        self.children.push(Child { process, pid: forked.pid, pidfd: forked.pidfd, _lifeline: lifeline });
+        self.children.push(Child {
+            process,
+            pid: forked.pid,
+            pidfd: forked.pidfd,
+            stopped_for: None,
+            _lifeline: lifeline,
+        });
         sent
+    }
+
+    fn report_frozen(&mut self) -> io::Result<()> {
+        self.next_check = Instant::now() + CHECK_EVERY;
+        for Child { process, pid, stopped_for, .. } in &mut self.children {
+            let changes = WaitIdOptions::STOPPED | WaitIdOptions::CONTINUED | WaitIdOptions::NOHANG;
+            *stopped_for = match waitid(WaitId::Pid(*pid), changes) {
+                Ok(Some(change)) => change.stopped().then_some(Duration::ZERO),
+                _ => stopped_for.map(|span| span + CHECK_EVERY),
+            };
+            if let Some(span) = stopped_for.filter(|&span| span >= HICCUP) {
+                packets::send(&self.socket, &Report::Frozen { process: *process, span }, &[])?;
+            }
+        }
+        Ok(())
     }
 
     fn report_end(&self, process: ProcessId, exit: Exit) -> io::Result<()> {

@@ -3,6 +3,7 @@
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 use rustix::io::retry_on_intr;
 use rustix::net::{
@@ -25,6 +26,8 @@ pub struct Fork(pub ProcessId);
 pub enum Report {
     /// Comes with the node's end of the worker's channel, its turnstile, its pidfd, and its crash log.
     Forked { process: ProcessId, pid: u32 },
+    /// A signal has stopped the worker for this long.
+    Frozen { process: ProcessId, span: Duration },
     /// The worker is dead, or could not be forked.
     Ended { process: ProcessId, exit: Exit },
 }

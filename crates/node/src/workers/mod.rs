@@ -124,6 +124,7 @@ impl Workers {
                     Err(error) => tracing::error!(%error, "cannot take on a new worker"),
                 }
             }
+            News::Frozen(process, span) => events.push(Event::Frozen(process, span)),
             News::Ended(process, exit) => match self.live.remove(&process) {
                 Some(worker) => worker.bury(self.pressure.explain(exit), events),
                 None => events.push(never_ran(process, exit)),

@@ -40,6 +40,7 @@ pub enum News {
         pid: u32,
         descriptors: Vec<OwnedFd>,
     },
+    Frozen(ProcessId, Duration),
     /// It is dead, or was never forked.
     Ended(ProcessId, Exit),
     /// Its fork server has died, and cannot say when it does.
@@ -206,6 +207,7 @@ impl ForkServer {
                         let _ = pidfd_send_signal(pidfd, Signal::KILL);
                     }
                 }
+                (Report::Frozen { process, span }, _) => news.push(News::Frozen(process, span)),
                 (Report::Ended { process, exit }, _) => {
                     self.unborn.remove(&process);
                     self.children.remove(&process);

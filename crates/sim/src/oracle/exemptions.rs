@@ -77,6 +77,7 @@ exemptions! {
     ForcedCancel,
     TimeLimit,
     LostRace,
+    WorkerFrozen,
     OrphanedTask,
     DriverGone,
     NodeDeclaredDead,

@@ -70,6 +70,11 @@ impl Oracle {
             (Exemption::ForcedCancel, tasks.clone().any(|call| self.may_be_cancelled_by_force(call))),
             (Exemption::TimeLimit, self.overran(worker, env).is_some()),
             (Exemption::LostRace, tasks.clone().any(|call| call.task.backup && call.runs.get() > 1)),
+            (
+                Exemption::WorkerFrozen,
+                machines.get(worker.node).is_some_and(|it| it.is_frozen(worker.process, env.now()))
+                    && tasks.clone().all(|call| call.task.backup),
+            ),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])
         .or_else(|| self.why_refused(worker, machines, env))

@@ -257,6 +257,10 @@ impl Machine {
         Ok(())
     }
 
+    pub fn is_frozen(&self, process: ProcessId, now: Time) -> bool {
+        self.processes.get(&process).is_some_and(|it| it.frozen_until > now)
+    }
+
     pub fn workers(&self) -> impl Iterator<Item = ProcessId> {
         let alive = self.processes.iter().filter(|(_, process)| process.is_alive());
         alive.map(|(&id, _)| id).filter(|&id| id != ProcessId::DRIVER)

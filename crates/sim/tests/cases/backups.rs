@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_core::Resources;
+use tenure_core::{Resources, UNIT};
 use tenure_sim::Report;
 use tenure_sim::plan::Manner::Plain;
 use tenure_sim::plan::{Fault, Pick, Step, Task};
@@ -137,4 +137,41 @@ fn so_does_one_that_is_blocked_on_others() {
 fn many_long_tasks_among_short_ones_get_one_backup_between_them() {
     let long = vec![submit(task([sleep(5.0)]), &[], &[]); 8];
     job(8, &[&short(40), &long]).check(|report| ends_within(6.0, 0..=1, report));
+}
+
+#[test]
+fn a_frozen_worker_is_replaced_though_no_task_has_finished_and_no_cpu_is_idle() {
+    let only = Task { max_retries: Some(0), ..task([sleep(1.0)]) };
+    let mut with_resource = only.clone();
+    with_resource.needs.named.insert("slot 1".into(), 1000 * UNIT);
+    for (cpus, task) in [(1, only.clone()), (2, only), (2, with_resource)] {
+        let mut script = job(1, &[&[submit(task, &[], &[])]]);
+        script.0.nodes[1].resources.cpu = cpus * UNIT;
+        script.at(2.5, freeze(1)).check(|report| {
+            ends_within(4.5, 1..=1, report);
+            saw(report, "process: killed by its node", 1..=1);
+        });
+    }
+}
+
+#[test]
+fn a_task_that_keeps_being_frozen_for_a_while_still_finishes() {
+    let pause = Fault::FreezeWorker(1, Duration::from_secs(3));
+    let script = job(1, &[&[submit(task([sleep(6.0)]), &[], &[])]]);
+    let script = (0..10).fold(script, |script, round| script.at(3.0 + 4.0 * round as f32, pause));
+    script.check(|report| ends_within(13.0, 1..=1, report));
+}
+
+#[test]
+fn a_short_freeze_does_not_cost_a_long_task_its_work() {
+    job(1, &[&[submit(task([sleep(100.0)]), &[], &[])]])
+        .at(90.0, Fault::FreezeWorker(1, Duration::from_secs(5)))
+        .check(|report| ends_within(101.0, 0..=0, report));
+}
+
+#[test]
+fn a_frozen_task_with_backups_turned_off_is_waited_for() {
+    job(1, &[&[submit(Task { backup: false, ..task([sleep(1.0)]) }, &[], &[])]])
+        .at(2.5, freeze(1))
+        .check(|report| ends_within(61.0, 0..=0, report));
 }

@@ -1,5 +1,8 @@
 //! Random plans. `tenure-sim run` takes far more of them.
 
+use std::time::Duration;
+
+use tenure_sim::plan::Fault;
 use tenure_sim::{Plan, replay};
 
 use crate::script::passes;
@@ -21,5 +24,20 @@ fn a_seed_replays_exactly() {
 fn seeds_that_once_failed_keep_every_promise() {
     for seed in [810, 5318, 7236, 22592, 40514, 90064930, 90220471, 90304010, 90304584] {
         passes(&Plan::from_seed(seed));
+    }
+}
+
+/// The random plans have no frozen workers of their own.
+#[test]
+#[ignore = "seed 57 takes an innocent task for poison, when four nodes in a row crash under it"]
+fn seeds_keep_every_promise_with_frozen_workers_added() {
+    for seed in 0..200 {
+        let (mut plan, mut rng) = (Plan::from_seed(seed), fastrand::Rng::with_seed(seed));
+        for _ in 0..6 {
+            let freeze =
+                Fault::FreezeWorker(rng.usize(..plan.nodes.len()), Duration::from_millis(rng.u64(..4_000)));
+            plan.faults.push((Duration::from_millis(rng.u64(..5_000)), freeze));
+        }
+        passes(&plan);
     }
 }

@@ -36,3 +36,14 @@ fn the_time_for_which_its_node_is_paused_does_not_count() {
     let pause = Fault::Pause(Place::Node(1), Duration::from_secs(4));
     Script::new(1, steps).at(2.5, pause).check(|report| saw(report, "error", ..1));
 }
+
+#[test]
+fn a_task_whose_worker_freezes_is_left_to_its_limit() {
+    let task = task_on(1, [sleep(1.0)], value(LARGE, &[]));
+    let task = Task { timeout: Some(Duration::from_secs(5)), max_retries: Some(0), ..task };
+    let freeze = Fault::FreezeWorker(1, Duration::from_secs(60));
+    Script::new(1, [sleep(2.0), submit(task, &[], &[]), get(0)]).at(2.5, freeze).check(|report| {
+        saw(report, "error: timed out", 1..);
+        assert!((7.0..8.0).contains(&report.took.as_secs_f32()), "{:?}", report.took);
+    });
+}
