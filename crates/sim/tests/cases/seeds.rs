@@ -39,7 +39,6 @@ fn a_supervised_task_that_keeps_being_recalled_borrows_an_idle_node() {
 
 /// The random plans have no frozen workers of their own.
 #[test]
-#[ignore = "seed 57 takes an innocent task for poison, when four nodes in a row crash under it"]
 fn seeds_keep_every_promise_with_frozen_workers_added() {
     for seed in 0..200 {
         let (mut plan, mut rng) = (Plan::from_seed(seed), fastrand::Rng::with_seed(seed));
