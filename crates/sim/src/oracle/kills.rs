@@ -76,6 +76,11 @@ impl Oracle {
                 Exemption::LostRace,
                 tasks.clone().any(|call| call.task.backup && self.has_raced(call, worker, machines, env)),
             ),
+            (
+                Exemption::WorkerFrozen,
+                machines.get(worker.node).is_some_and(|it| it.is_frozen(worker.process, env.now()))
+                    && tasks.clone().all(|call| call.task.backup),
+            ),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])
         .or_else(|| self.why_refused(worker, machines, env))

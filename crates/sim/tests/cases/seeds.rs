@@ -1,5 +1,8 @@
 //! Random plans. `tenure-sim run` takes far more of them.
 
+use std::time::Duration;
+
+use tenure_sim::plan::Fault;
 use tenure_sim::{Plan, replay};
 
 use crate::script::passes;
@@ -32,4 +35,18 @@ fn seeds_that_once_failed_keep_every_promise() {
 #[test]
 fn a_supervised_task_that_keeps_being_recalled_borrows_an_idle_node() {
     (0..100).for_each(|seed| drop(passes(&Plan { seed, ..Plan::from_seed(5550) })));
+}
+
+/// The random plans have no frozen workers of their own.
+#[test]
+fn seeds_keep_every_promise_with_frozen_workers_added() {
+    for seed in 0..200 {
+        let (mut plan, mut rng) = (Plan::from_seed(seed), fastrand::Rng::with_seed(seed));
+        for _ in 0..6 {
+            let freeze =
+                Fault::FreezeWorker(rng.usize(..plan.nodes.len()), Duration::from_millis(rng.u64(..4_000)));
+            plan.faults.push((Duration::from_millis(rng.u64(..5_000)), freeze));
+        }
+        passes(&plan);
+    }
 }
