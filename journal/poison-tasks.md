@@ -49,6 +49,8 @@ name, but fails a parent that could have caught the error.
 - An inherited strike is dropped if other nodes are failing too. Thousands of children may share it, so it would make bad luck look rarer than it is.
 - Keeping away lasts 10 s. It was first absolute, and tasks waited beside an idle CPU. It was then only a preference for another free CPU, which a busy
   cluster does not have.
+- A node that has just joined counts the deaths that it finds in the roster as recent. It first took the cluster for calm, and failed an innocent
+  child in a sweep under churn.
 - After three strikes of its own, a task passes none on. Without that, two of 3,000 simulator seeds never ended: with too few nodes, the child's
   outages were the parent's excuse, and the child's count died with every parent.
 
@@ -60,7 +62,8 @@ A strike was first withdrawn as soon as its node spoke again. That was wrong twi
 - In 2 of 600 timings of one case, a neighbour's result arrived just after the dead node's connection was reset. The strike was missing
   when the next attempt was sent, so that was not isolated, and a fifth node was lost.
 
-A strike now stands while its attempt is outstanding, and for good if that fails. The case then lost four nodes in each of 2,000 timings, for each
+A strike now stands while its attempt is outstanding, and for good if that fails. After a mere reset it stands for only 250 ms, or two resets
+would isolate an innocent task. The case then lost four nodes in each of 2,000 timings, for each
 of its six variants.
 
 ## What we got wrong

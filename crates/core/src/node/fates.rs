@@ -49,7 +49,7 @@ impl Node {
     pub(super) fn on_heard(&mut self, node: NodeId) {
         if self.services.cx.suspicion.on_heard(node, self.services.cx.now) {
             self.services.placement.policy.on_cleared(node);
-            self.services.placement.outages.on_recovered(node);
+            self.services.placement.outages.on_recovered(node, self.services.cx.now);
             self.owners.on_cleared();
         }
     }
@@ -82,6 +82,16 @@ impl Node {
             if let Some(owner) = self.owners.get_mut(task.owner) {
                 owner.on_strike(task.seq, strike);
             }
+        }
+    }
+
+    /// A node died before this one joined. Under churn most nodes are new, and each would otherwise take the cluster for
+    /// calm. Its time is not known, so a driver leaves it out: every job is new, however calm the cluster has become.
+    fn note_earlier_outage(&mut self, dead: &Member) {
+        let Services { cx, placement, processes, .. } = &mut self.services;
+        let was_runner = dead.profile.as_ref().is_some_and(|it| it.resources.runs_tasks() && !it.has_driver);
+        if was_runner && processes.get(ProcessId::DRIVER).is_none() {
+            placement.outages.on_verdict(dead.peer.incarnation.node, cx.now);
         }
     }
 
@@ -157,8 +167,12 @@ impl Node {
             self.learn(verdict);
         }
         let was_dead = self.services.cx.roster.is_dead(of.node);
+        let was_known = self.services.cx.roster.get(of.node).is_some();
         let Some(change) = self.services.cx.roster.merge(news) else { return };
         if let Some(dead) = change.died {
+            if !was_known {
+                self.note_earlier_outage(&dead);
+            }
             self.on_verdict(&dead);
         }
         let Services { cx, borrows, placement, store, .. } = &mut self.services;

@@ -36,8 +36,8 @@ pub(super) struct Outage {
     pub node_seconds_before: f64,
     /// The node has had its verdict, or has long been silent with no head to give one.
     pub is_confirmed: bool,
-    /// The node spoke again before its verdict.
-    pub has_recovered: bool,
+    /// When the node spoke again, if that was before its verdict.
+    pub recovered_at: Option<Time>,
     /// The node was running an isolated attempt, or a task that has since been found to bring nodes down.
     pub has_other_cause: bool,
 }
@@ -66,9 +66,9 @@ impl Outages {
     fn add(&mut self, node: NodeId, now: Time) -> OutageId {
         self.last_id.0 += 1;
         let node_seconds_before = self.node_seconds(now);
-        let (is_confirmed, has_recovered, has_other_cause) = Default::default();
+        let (is_confirmed, recovered_at, has_other_cause) = Default::default();
         let outage =
-            Outage { node, at: now, node_seconds_before, is_confirmed, has_recovered, has_other_cause };
+            Outage { node, at: now, node_seconds_before, is_confirmed, recovered_at, has_other_cause };
         self.log.insert(self.last_id, outage);
         if self.log.len() > MOST_REMEMBERED {
             self.log.pop_first();
@@ -83,9 +83,9 @@ impl Outages {
         id
     }
 
-    pub fn on_recovered(&mut self, node: NodeId) {
+    pub fn on_recovered(&mut self, node: NodeId, now: Time) {
         if let Some(id) = self.open.remove(&node) {
-            self.log.entry(id).and_modify(|it| (it.is_confirmed, it.has_recovered) = (false, true));
+            self.log.entry(id).and_modify(|it| (it.is_confirmed, it.recovered_at) = (false, Some(now)));
         }
     }
 

@@ -14,6 +14,7 @@
 use std::time::Duration;
 
 use super::outages::{Outage, OutageId, Outages};
+use crate::timing::PING_AFTER;
 use crate::{AttemptId, NodeId, Supervision, Time};
 
 /// No task fails with fewer strikes than this, of which so many must be of isolated attempts.
@@ -78,8 +79,12 @@ impl Strike {
         Self { outage, node, attempt, has_failed: None, length: None, was_isolated: false }
     }
 
-    fn stands(&self, outage: &Outage) -> bool {
-        !outage.has_recovered || self.has_failed != Some(false)
+    /// A node that is back at once has only had its connection reset. But that is not certain for a moment, since a dead
+    /// node's last messages can come after the reset.
+    fn stands(&self, outage: &Outage, now: Time) -> bool {
+        outage.recovered_at.is_none_or(|back| {
+            self.has_failed != Some(false) && (back - outage.at >= PING_AFTER || now - back < PING_AFTER)
+        })
     }
 
     fn is_confirmed(&self, outages: &Outages) -> bool {
@@ -138,7 +143,7 @@ impl Strikes {
 
     /// `None` if all of their outages have been withdrawn.
     pub fn rule(&mut self, outages: &mut Outages, now: Time) -> Option<Ruling> {
-        self.all.retain(|strike| outages.get(strike.outage).is_some_and(|it| strike.stands(it)));
+        self.all.retain(|strike| outages.get(strike.outage).is_some_and(|it| strike.stands(it, now)));
         if !self.has_own() {
             return self.all.first().map(|_| Ruling::Run(Supervision::Confirmed));
         }
@@ -221,7 +226,7 @@ impl Strikes {
         !outage.has_other_cause
             && !self.inherited.contains(&outage.node)
             && strikes.iter().all(|strike| strike.outage != id)
-            && (!outage.has_recovered || strikes.iter().any(|strike| strike.has_failed == Some(true)))
+            && (outage.recovered_at.is_none() || strikes.iter().any(|strike| strike.has_failed == Some(true)))
     }
 }
 
