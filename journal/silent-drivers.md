@@ -32,6 +32,30 @@ report their copies instead would leave a moment in which the driver knows of no
 **A driver that is cut off** is awake, unlike one that is stopped. It suspected every node, and queued a rebuild for each result that it was
 waiting for. So a driver that hears nobody now suspects nobody.
 
+## A driver that hears nobody
+
+At first a cut-off driver still gave up on a worker's handle after 8 s, because it cannot tell that worker from a dead one. Trying
+it from outside showed the cost: a script that was blocked in `get` during a cut of 10 s died of `OwnerLostError`, though nothing was lost.
+So did one whose `get` came just after the cut, since the silence had been counted while it was deaf.
+
+Now it gives up only while it hears somebody else, and not within 6 s of a cut. With a dead head and one node there is nobody else, so
+the head's machine counts too. Its kernel acknowledges a paused head's bytes, and closes a killed head's connection. What is left is a
+cluster whose every machine goes silent at once. No rule can tell that from a cut, so promise 4 takes 19 s there.
+
+## A firewall that rejects
+
+The head took a refused port as proof of death. A firewall that answered with resets for 7 s therefore cost all 60 finished results of a
+trial job, and all 12 handles that its tasks had made. These were reasoned about, and the last was built:
+
+| Option | Why not |
+|---|---|
+| Never believe a refusal of a driver | Every killed driver would keep its workers for 19 s, and disk for 10 minutes. |
+| An extra connection that carries nothing, so that a death always closes it in good order | One more connection and mechanism, to speed up a case that already keeps every promise. |
+| **Believe it after a FIN with no goodbye, or on the head's own machine** | Chosen. A driver that dies with bytes unread sends a reset, and has a grace period that it does not need. |
+
+The driver made the same mistake in reverse: it suspected each node whose link was refused. It now does so only while the head is known
+to be down. A head that is up gives its verdict on a killed node just as soon.
+
 ## What we got wrong
 
 - A real cut of 60 s still rebuilt finished steps, when the simulator showed none. As the cut heals, nodes refuse the dead incarnation's links
@@ -39,6 +63,7 @@ waiting for. So a driver that hears nobody now suspects nobody.
 - The driver's pings during a cut were answered late, which made the fleet look overloaded, and a dead node then went unsuspected.
   The same happened to any node that had been behind with its messages. An answer now counts as late only if its receiver was listening.
 - A reader that waited for a copy on a suspect was never woken, because rejoining used to lose that copy and now keeps it.
+- A head that had lost its folder did not know a driver for one, and believed the firewall. The simulator found it.
 - Unclaimed orphans stayed for the full 10 minutes if the node had forgotten the verdict before the driver came back.
 
 ## Figures
@@ -55,5 +80,3 @@ On real processes, in network namespaces on one busy machine, with the driver's 
 
 Past the grace period, tasks that were in flight run again even if they finished during the silence. Their outcomes were in the links of the dead
 incarnation. Saving them would make every runner keep each outcome until it is acknowledged, which every task would pay for.
-
-A driver that is cut off gives up on a worker's handle after 8 s. It cannot tell that worker from a dead one, and promise 4 comes first.

@@ -23,10 +23,30 @@ TRANSFER_BYTES = 200_000_000
 @pytest.mark.privileged
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize("outage_s", [15, 60])
-def test_a_driver_that_is_cut_off_gets_the_right_answer_and_repeats_no_finished_work(outage_s):
+@pytest.mark.parametrize("how", ["unplugged", "resets_both"])
+def test_a_driver_that_is_cut_off_gets_the_right_answer_and_repeats_no_finished_work(how, outage_s):
     os.environ["ACCEPTANCE_ISOLATED"] = "1"  # the sandbox has a network of its own
-    passed, detail = sandbox.run("support.cut_off:play", [outage_s], "tenure", seconds=270)
+    passed, detail = sandbox.run("support.cut_off:play", [outage_s, how], "tenure", seconds=270)
     assert passed, detail
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("how", ["unplugged", "drops_in", "drops_out", "resets_in", "resets_both"])
+def test_a_get_of_a_workers_handle_waits_out_a_cut_of_fifteen_seconds(how):
+    os.environ["ACCEPTANCE_ISOLATED"] = "1"
+    passed, detail = sandbox.run("support.cut_off:read_through", [how, 15], "tenure", seconds=100)
+    assert passed, detail
+
+
+@pytest.mark.parametrize("heads_fate", ["kill", "pause"])
+@pytest.mark.parametrize("nodes_fate", ["kill", "pause"])
+def test_a_driver_that_loses_its_head_and_its_only_node_gives_up_in_time(cluster, heads_fate, nodes_fate):
+    [node] = cluster.start(1)
+    _, lent = get(lend.remote())
+    getattr(cluster.head, heads_fate)()
+    getattr(node, nodes_fate)()
+    with pytest.raises(tenure.exceptions.OwnerLostError):
+        tenure.get(lent, timeout=OWNER_LOST_LIMIT_S)
 
 
 @pytest.mark.parametrize("is_dead", [True, False])

@@ -172,6 +172,14 @@ def test_the_limits_hold_when_a_drivers_machine_loses_power(scenario):
     print(detail)
 
 
+@pytest.mark.privileged
+@pytest.mark.parametrize("scenario", ["it_is_killed", "its_cluster_is_killed"])
+def test_a_killed_process_on_another_machine_is_not_taken_for_a_firewall(scenario):
+    os.environ["ACCEPTANCE_ISOLATED"] = "1"
+    passed, detail = sandbox.run(f"support.power_cuts:{scenario}", [], "tenure", seconds=100)
+    assert passed, detail
+
+
 def is_readable(handle) -> bool:
     try:
         return get(handle) is not None

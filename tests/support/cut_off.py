@@ -1,21 +1,81 @@
 """A driver that is cut off in the middle of its job. It runs in the acceptance suite's sandbox."""
 
 import time
+from collections.abc import Callable
 
 import numpy as np
 from harness import puppet
+from harness.calls import in_background
 from harness.sandbox import scratch
 from harness.stage import Stage
+from network import Host, Network
 
 import tenure
-from support import KIB, RECLAIM_LIMIT_S
-from support.tasks import digest, finish, get, noise
+from support import KIB, MIB, RECLAIM_LIMIT_S
+from support.tasks import digest, finish, get, lend, noise
 from support.trace import Trace, eventually
 
 CHAINS, DEPTH, STATE_BYTES = 12, 20, 256 * KIB
 
 
-def play(outage_s: float) -> str:
+# What the driver's own firewall does with the packets that come in, and with those that go out.
+RESET = "tcp flags & rst == 0 reject with tcp reset"
+FIREWALLS = {
+    "drops_in": ("drop", "accept"),
+    "drops_out": ("accept", "drop"),
+    "resets_in": (RESET, "accept"),
+    "resets_both": (RESET, RESET),
+}
+
+
+def cut(network: Network, host: Host, how: str) -> Callable[[], None]:
+    if how == "unplugged":
+        return network.unplug(host)
+    inbound, outbound = FIREWALLS[how]
+    host.nft(
+        "table ip own {",
+        f"chain in {{ type filter hook input priority 0; iif eth0 {inbound}; }}",
+        f"chain out {{ type filter hook output priority 0; oif eth0 {outbound}; }}",
+        "}",
+    )
+    return lambda: host.nft("delete table ip own")
+
+
+def read_through(how: str, outage_s: float) -> str:
+    """Gets of a worker's handles begin early in the cut, late in it, and just after it."""
+    stage = Stage(seed=0, networked=True)
+    stage.add_nodes(2)
+    host = stage.network.add_host()
+    # The driver can still reach its neighbour, which is no sign that it can reach the cluster.
+    driver, neighbour = puppet.Driver("driver", host.prefix), puppet.Driver("neighbour", host.prefix)
+    for each in (driver, neighbour):
+        each.call(puppet.connect, stage.cluster.address, host.address)
+    driver.call(borrow_from_workers)
+
+    heal = cut(stage.network, host, how)
+    driver.call(start_reading, 0)
+    time.sleep(outage_s - 1)
+    driver.call(start_reading, 1)
+    time.sleep(1)
+    heal()
+    driver.call(start_reading, 2)
+    assert driver.call(finish_reading) == [digest(noise(seed, MIB)) for seed in range(3)]
+    return ""
+
+
+def borrow_from_workers() -> None:
+    puppet.held.update(lent=[get(lend.remote(seed))[1] for seed in range(3)], reads=[])
+
+
+def start_reading(index: int) -> None:
+    puppet.held["reads"].append(in_background(get, puppet.held["lent"][index]))
+
+
+def finish_reading() -> list[str]:
+    return [digest(read.result()) for read in puppet.held["reads"]]
+
+
+def play(outage_s: float, how: str = "unplugged") -> str:
     """No finished step may run again. Nor may any other, if the driver is back within its grace period."""
     stage, trace = Stage(seed=0, networked=True), Trace(scratch())
     stage.add_nodes(2)
@@ -25,7 +85,7 @@ def play(outage_s: float) -> str:
     driver.call(start_job, trace)
     trace.wait_for("halfway", times=4)
 
-    heal = stage.network.unplug(host)
+    heal = cut(stage.network, host, how)
     heal_at = time.monotonic() + outage_s
     trace.open("halfway")
     if outage_s > RECLAIM_LIMIT_S:

@@ -1,14 +1,18 @@
-"""The acceptance suite's scenarios, with a driver whose machine loses power. They run in its sandbox."""
+"""The acceptance suite's scenarios, with a driver on a machine of its own. They run in its sandbox."""
 
 import pickle
 from collections.abc import Callable
 
 from harness import puppet
-from harness.calls import pickled
+from harness.calls import OWNER_LOST, pickled, read
 from harness.stage import Stage
 from scenarios.common import Result, require_reclaimed
 from scenarios.owners import create_in_driver, require_owner_lost
 from scenarios.reclaim import Stores, make_batch, own_batch
+
+from support import OWNER_LOST_LIMIT_S
+from support.tasks import get, lend
+from support.trace import eventually
 
 
 def add_driver(stage: Stage) -> tuple[puppet.Driver, Callable[[], None]]:
@@ -39,6 +43,36 @@ def its_results_leave_memory() -> str:
     stores.require_batch("while held")
     cut_power()
     return require_reclaimed(stores.stage, stores.baseline)
+
+
+def it_is_killed() -> str:
+    """Its machine lives on and closes its connections, so it has no grace period."""
+    stores = Stores(Stage(seed=0, networked=True))
+    driver, _ = add_driver(stores.stage)
+    driver.call(own_batch, stores.home.pin, stores.other.pin)
+    stores.require_batch("while held")
+    driver.kill()
+    eventually(lambda: stores.stage.cluster.usage().store_objects == 0, "empty stores", within_s=5)
+    return ""
+
+
+def its_cluster_is_killed() -> str:
+    """The driver hears nobody, but the head's machine has shown that the head died."""
+    stage = Stage(seed=0, networked=True)
+    node, (driver, _) = stage.add_node(), add_driver(stage)
+    driver.call(borrow_from_worker)
+    stage.cluster.head.kill()
+    stage.kill_silently(node)
+    assert driver.call(read_borrowed) == OWNER_LOST
+    return ""
+
+
+def borrow_from_worker() -> None:
+    _, puppet.held["borrowed"] = get(lend.remote())
+
+
+def read_borrowed() -> str:
+    return read(puppet.held["borrowed"], OWNER_LOST_LIMIT_S)
 
 
 def borrow(names: list[bytes]) -> None:

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use tenure_core::election::STRANDED_AFTER;
 use tenure_core::{ConnectionId, HeadEvent};
-use tenure_link::NodeCall;
+use tenure_link::{NodeCall, was_closed_by_kernel};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -102,7 +102,11 @@ async fn converse(call: NodeCall, connection: ConnectionId, post: Post) {
     let deliver = |message| tell(Inbound::Event(HeadEvent::Received(connection, message)));
     let outcome = call.converse(outgoing, deliver).await;
     debug!(?connection, ?outcome, "a connection ended");
-    tell(Inbound::Event(HeadEvent::Closed(connection))).await;
+    let ending = match outcome {
+        Err(error) if was_closed_by_kernel(&error) => HeadEvent::ClosedByKernel(connection),
+        _ => HeadEvent::Closed(connection),
+    };
+    tell(Inbound::Event(ending)).await;
 }
 
 #[cfg(test)]

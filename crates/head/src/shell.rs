@@ -15,7 +15,7 @@ use tenure_core::{
     ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
     RosterRecord, Time, Verdict,
 };
-use tenure_link::{ArrearsGauge, Credentials, is_gone};
+use tenure_link::{Absence, ArrearsGauge, Credentials};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
@@ -40,7 +40,7 @@ pub(crate) enum Inbound {
     Event(HeadEvent),
     Probed {
         node: Incarnation,
-        gone: bool,
+        absence: Option<Absence>,
     },
 }
 
@@ -116,15 +116,17 @@ impl Shell {
                 let _ = taken.send(());
             }
             Inbound::Event(event) => {
-                if let HeadEvent::Closed(connection) = event {
+                if let HeadEvent::Closed(connection) | HeadEvent::ClosedByKernel(connection) = event {
                     self.connections.remove(&connection);
                 }
                 self.core.handle(self.now(), event);
             }
-            Inbound::Probed { node, gone } => {
+            Inbound::Probed { node, absence } => {
                 self.probing.remove(&node);
-                if gone {
-                    self.core.handle(self.now(), HeadEvent::Gone(node));
+                match absence {
+                    Some(Absence::Refused) => self.core.handle(self.now(), HeadEvent::Refused(node)),
+                    Some(Absence::Certain) => self.core.handle(self.now(), HeadEvent::Gone(node)),
+                    None => {}
                 }
             }
         }
@@ -158,8 +160,8 @@ impl Shell {
             let permits = self.probe_permits.clone();
             runtime.spawn(async move {
                 let _permit = permits.acquire().await;
-                let gone = is_gone(peer, &credentials).await;
-                let _ = post.send(Inbound::Probed { node: peer.incarnation, gone }).await;
+                let absence = tenure_link::probe(peer, &credentials).await;
+                let _ = post.send(Inbound::Probed { node: peer.incarnation, absence }).await;
             });
         }
     }

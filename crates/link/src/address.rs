@@ -23,6 +23,12 @@ impl Heads {
     }
 }
 
+/// Whether no firewall between machines can stand in the way to this host.
+pub(crate) fn is_this_machine(host: IpAddr) -> bool {
+    host.is_loopback()
+        || !UdpSocket::bind((host, 0)).is_err_and(|it| it.kind() == io::ErrorKind::AddrNotAvailable)
+}
+
 fn host_facing(head: &str) -> io::Result<IpAddr> {
     // `localhost` often names IPv6 first, where a head's default is IPv4.
     let head = head.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?;

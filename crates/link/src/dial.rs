@@ -1,6 +1,6 @@
 //! Making one connection, and telling apart the ways in which that fails.
 //!
-//! The difference matters. A refusal means that the process is gone, a failure to connect that the
+//! The difference matters. A refusal means that the process is gone or a firewall rejects, a failure to connect that the
 //! path may be cut, and silence after connecting that the path is fine and the process is paused.
 
 use std::io;
@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+use crate::address::is_this_machine;
 use crate::greeting::{self, Answer, Greeting, Purpose, Rebuff};
 use crate::transport::{self, Transport};
 use crate::wire::Wire;
@@ -157,16 +158,25 @@ where
     }
 }
 
-/// Whether a node's process is plainly gone: its port refuses, or has passed to another. Silence is
-/// not enough.
-pub async fn is_gone(peer: Peer, credentials: &Credentials) -> bool {
+/// How a probe has found a node's process to be missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    /// Its port refuses on another machine, where a firewall could be the cause.
+    Refused,
+    /// Its port refuses on this machine, or has passed to another process.
+    Certain,
+}
+
+/// `None` if the node answers or is only silent.
+pub async fn probe(peer: Peer, credentials: &Credentials) -> Option<Absence> {
     for _ in 0..PROBE_TRIES {
         match direct(peer.address, Purpose::Probe(peer.incarnation.node), credentials).await {
-            Ok(_) => return false,
+            Ok(_) => return None,
             // A dying process resets the calls that it had not yet taken, and refuses the next.
             Err(DialError::Broke(_)) => sleep(PROBE_PAUSE).await,
-            Err(error) => return error.shows_absence(),
+            Err(DialError::Refused) if !is_this_machine(peer.address.ip()) => return Some(Absence::Refused),
+            Err(error) => return error.shows_absence().then_some(Absence::Certain),
         }
     }
-    false
+    None
 }

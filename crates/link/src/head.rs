@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
+use crate::address::is_this_machine;
 use crate::budget::{Budget, HeadCall};
 use crate::dial::DialError;
 use crate::greeting::{Purpose, Rebuff};
@@ -27,7 +28,7 @@ use crate::listener::Call;
 use crate::policy::Backoff;
 use crate::search::Search;
 use crate::throttle::Throttle;
-use crate::wire::{Gauge, Turn, Wire};
+use crate::wire::{Gauge, Turn, Wire, was_closed_by_kernel};
 use crate::{Credentials, Heads, Listener, callback, frame, tunnel};
 
 /// The largest frame is a whole roster.
@@ -66,13 +67,15 @@ pub(crate) async fn stay_connected(
     let mut successor = None;
     // A head that takes calls and then says nothing is full or overloaded.
     let mut backoff = Backoff::for_dials();
+    // Whether a refusal shows that the head has died, and not that a firewall has come between.
+    let mut trusts_refusals = false;
     loop {
         let wire = match successor.take() {
             Some(wire) => wire,
             None => tokio::select! {
                 biased;
                 _ = &mut stop => return drop(goodbyes.join_all().await),
-                wire = find_leader(&caller) => wire,
+                wire = find_leader(&caller, trusts_refusals) => wire,
             },
         };
         while goodbyes.try_join_next().is_some() {}
@@ -82,10 +85,12 @@ pub(crate) async fn stay_connected(
             has_spoken.store(true, Ordering::Relaxed);
             is_late.send_if_modified(std::mem::take);
         };
+        trusts_refusals = wire.far_end().is_some_and(|head| is_this_machine(head.ip()));
         let seeking = find_successor(wire.far_end(), is_late.subscribe(), &caller);
         tokio::select! {
             biased;
             ending = talk_to_head(wire, &caller, on_word) => {
+                trusts_refusals |= ending.as_ref().map_or_else(was_closed_by_kernel, Option::is_none);
                 match ending {
                     Ok(open) => goodbyes.extend(open.map(Wire::close)),
                     Err(error) => debug!("the connection to the head broke: {error}"),
@@ -123,13 +128,20 @@ async fn talk_to_head(wire: Wire, caller: &Caller, on_word: impl Fn()) -> io::Re
     }
 }
 
-async fn find_leader(Caller { credentials, heads, post, .. }: &Caller) -> Wire {
+async fn find_leader(Caller { credentials, heads, post, .. }: &Caller, trusts_refusals: bool) -> Wire {
     let mut search = Search::begin(heads, credentials);
     loop {
-        match search.next().await {
+        let cause = match search.next().await {
             Ok(wire) => return wire,
-            Err(cause) => post.send(Inbound::HeadMissed(HeadError { heads: heads.clone(), cause })).await,
-        }
+            Err(cause) => cause,
+        };
+        let is_machine_up = match cause {
+            DialError::Refused => trusts_refusals,
+            DialError::Unreachable(_) | DialError::OutOfDescriptors(_) | DialError::Broke(_) => false,
+            _ => true,
+        };
+        post.send(Inbound::HeadMissed { error: HeadError { heads: heads.clone(), cause }, is_machine_up })
+            .await;
     }
 }
 

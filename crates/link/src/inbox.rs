@@ -33,7 +33,11 @@ pub(crate) enum Inbound {
     /// The way to write travels with the news, so nothing meant for an older connection gets onto it.
     /// So does the socket, to ask the kernel about.
     HeadConnected(mpsc::Sender<ToHead>, Weak<OwnedFd>),
-    HeadMissed(HeadError),
+    HeadMissed {
+        error: HeadError,
+        /// The failure shows that a head's machine can be reached.
+        is_machine_up: bool,
+    },
     Inquiry(Inquiry, Inquirer),
 }
 

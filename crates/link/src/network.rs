@@ -87,6 +87,7 @@ struct HeadLine {
     /// Whether the connection has been kept through a silence, and the head has not spoken since.
     is_on_last_chance: bool,
     is_late: watch::Sender<bool>,
+    is_down: bool,
     trouble: Option<String>,
     ever_connected: bool,
     task: JoinHandle<()>,
@@ -176,8 +177,9 @@ impl Network {
     /// If the kernel delivers, the head is slow or paused, and a whole fleet's handshakes would not help it. The other
     /// heads are being called meanwhile. A proxy may have lost the connection, so it is kept only once for each silence.
     pub fn keep_or_redial_head(&mut self) -> bool {
-        let HeadLine { sender, socket, is_on_last_chance, .. } = &mut self.head;
+        let HeadLine { sender, socket, is_on_last_chance, is_down, .. } = &mut self.head;
         let is_delivering = sender.is_some() && socket.upgrade().is_some_and(delivery::is_delivering);
+        *is_down = is_delivering;
         let is_kept = !std::mem::replace(is_on_last_chance, true) && is_delivering;
         if !is_kept {
             self.redial_head();
@@ -187,6 +189,11 @@ impl Network {
 
     pub fn redial_head(&mut self) {
         self.head.sender = None;
+    }
+
+    /// Whether the head is silent though its machine answers.
+    pub fn is_head_down(&self) -> bool {
+        self.head.is_down
     }
 
     /// Why the last dial to the head failed, unless one has succeeded since.
@@ -284,11 +291,14 @@ impl Network {
                 Event::UploadWanted(transfer, wanted)
             }
             Inbound::HeadConnected(sender, socket) => self.head.connected(sender, socket),
-            Inbound::HeadMissed(error) => return self.head.missed(error),
+            Inbound::HeadMissed { error, is_machine_up } => {
+                self.head.is_down = is_machine_up;
+                return self.head.missed(error);
+            }
         };
         match event {
             Event::Downloaded(transfer, _) => self.downloads.end(transfer),
-            Event::FromHead(_) => self.head.is_on_last_chance = false,
+            Event::FromHead(_) => (self.head.is_on_last_chance, self.head.is_down) = (false, false),
             _ => {}
         }
         Some(Notice::Event(event))
@@ -308,6 +318,7 @@ impl HeadLine {
             socket: Weak::new(),
             is_on_last_chance: false,
             is_late,
+            is_down: false,
             trouble: None,
             ever_connected: false,
             task,

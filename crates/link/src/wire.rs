@@ -40,6 +40,12 @@ pub(crate) enum Turn {
     Closed,
 }
 
+/// Whether a wire that failed so was closed in good order but with no goodbye, as when the other process dies. A process
+/// that dies with bytes unread resets its connections instead, like a firewall.
+pub fn was_closed_by_kernel(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe)
+}
+
 pub(crate) struct Wire {
     stream: Box<TlsStream<Transport>>,
     gauge: Gauge,

@@ -206,6 +206,7 @@ impl Shell {
         }
         let unread_for = self.arrears.measure(now) + (now - self.caught_up);
         self.core.note_arrears(self.time(now), unread_for.max(self.network.dial_delay()));
+        self.core.note_head_down(self.network.is_head_down());
         Ok(())
     }
 

@@ -24,6 +24,9 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
         }
         Fault::CrashHead { manner, restart_after, folder } => world.head.is_running().then(|| {
             begin(Trouble::HeadDown, "fault: head crash", restart_after, world);
+            if manner == Manner::Silent {
+                world.env.troubles.add(Trouble::HeadMachineDown, world.env.now(), restart_after);
+            }
             world.head.crash(manner, &mut world.env);
             world.env.agenda.after(restart_after, Action::StartHead(folder));
         }),
@@ -36,6 +39,9 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             end(from)
                 .zip(end(to))
                 .map(|(from, to)| begin(Trouble::Cut { from, to }, "fault: cut", span, world))
+        }
+        Fault::Reject(slot, span) => {
+            strike(slot, "fault: reject", world).map(|node| reject(node, span, world))
         }
         Fault::Reconnect(slot) => strike(slot, "fault: reconnect", world).map(|node| {
             world.oracle.history.disturbed_at.insert(node, world.env.now());
@@ -100,6 +106,19 @@ fn begin(trouble: Trouble, name: &'static str, span: Duration, world: &mut World
     env.coverage.count(name);
     env.announce(Site::Head, format_args!("fault: {trouble:?} for {span:?}"));
     env.troubles.add(trouble, env.now(), span);
+}
+
+fn reject(node: NodeId, span: Duration, world: &mut World) {
+    let (env, site) = (&mut world.env, Some(Site::Node(node)));
+    for trouble in [
+        Trouble::Cut { from: site, to: None },
+        Trouble::Cut { from: None, to: site },
+        Trouble::Rejecting(node),
+    ] {
+        env.troubles.add(trouble, env.now(), span);
+    }
+    world.network.reset(node, env);
+    world.head.reset(node, env);
 }
 
 fn swamp(site: Site, round: Duration, span: Duration, world: &mut World) {

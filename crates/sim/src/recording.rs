@@ -23,6 +23,7 @@ pub struct Recording<Core, Input> {
 pub enum NodeInput {
     Event(Event),
     Arrears(Duration),
+    HeadDown(bool),
     Leave,
 }
 
@@ -31,6 +32,7 @@ impl NodeInput {
         match self {
             Self::Event(event) => core.handle(now, event),
             Self::Arrears(waited) => core.note_arrears(now, waited),
+            Self::HeadDown(is_down) => core.note_head_down(is_down),
             Self::Leave => core.leave(now),
         }
     }

@@ -34,6 +34,10 @@ pub enum Trouble {
     /// Its messages may lie unread for this long, which is half a second or more.
     Behind(Site, Duration),
     HeadDown,
+    /// The head is down with its whole machine, which looks like a cut.
+    HeadMachineDown,
+    /// The node is cut off, and whoever dials it is refused.
+    Rejecting(NodeId),
     /// It withholds its verdicts. This follows from other faults, and is prolonged for as long as it lasts.
     HeadInMinority,
     DiskFull(NodeId),
@@ -49,6 +53,8 @@ impl Trouble {
             }
             Self::Behind(..)
             | Self::HeadDown
+            | Self::HeadMachineDown
+            | Self::Rejecting(_)
             | Self::HeadInMinority
             | Self::DiskFull(_)
             | Self::DiskFailing(_) => false,
@@ -109,6 +115,22 @@ impl Troubles {
         self.end_of(|trouble| trouble.parts(one, other))
     }
 
+    /// When the node could last not reach even the head's machine.
+    pub fn cut_from_head_until(&self, node: NodeId) -> Time {
+        self.end_of(|trouble| match trouble {
+            Trouble::Cut { .. } => trouble.parts(Site::Node(node), Site::Head),
+            _ => trouble == Trouble::HeadMachineDown,
+        })
+    }
+
+    /// Whether the head is dead, paused or behind, on a machine that the node can reach.
+    pub fn is_head_down_for(&self, node: NodeId, now: Time) -> bool {
+        let stops_it = |it| {
+            matches!(it, Trouble::HeadDown | Trouble::Paused(Site::Head) | Trouble::Behind(Site::Head, _))
+        };
+        now < self.all_over && self.is_on(now, stops_it) && self.cut_from_head_until(node) <= now
+    }
+
     /// When any two of the sites could last not talk, or one of them was last behind with its messages.
     pub fn hindered_until(&self, sites: &[Site]) -> Time {
         self.end_of(|trouble| {
@@ -125,7 +147,11 @@ impl Troubles {
                 [from, to].iter().any(|end| end.is_none_or(|it| it == Site::Node(node)))
             }
             Trouble::DiskFull(full) | Trouble::DiskFailing(full) => full == node,
-            Trouble::Paused(_) | Trouble::HeadDown | Trouble::HeadInMinority => false,
+            Trouble::Paused(_)
+            | Trouble::HeadDown
+            | Trouble::HeadMachineDown
+            | Trouble::Rejecting(_)
+            | Trouble::HeadInMinority => false,
         })
     }
 

@@ -100,15 +100,17 @@ enum Grace {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Contact {
+pub(super) enum Contact {
     /// It has never called this head.
     Awaited(Option<Hearsay>),
     Connected(ConnectionId),
     Lost,
+    /// Its kernel has closed its connection, so its process has probably died.
+    ClosedByKernel,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Hearsay {
+pub(super) struct Hearsay {
     /// When the first of it came, on the clock of `listened`.
     since: Duration,
     /// What an earlier head had counted.
@@ -195,11 +197,16 @@ impl Attendance {
         }
     }
 
-    pub fn hang_up(&mut self, sender: Incarnation, connection: ConnectionId) {
+    /// `left` is what becomes of the contact, if that was the member's latest connection.
+    pub fn hang_up(&mut self, sender: Incarnation, connection: ConnectionId, left: Contact) {
         if let Some(life) = self.life(sender).filter(|life| life.contact == Contact::Connected(connection)) {
-            life.contact = Contact::Lost;
+            life.contact = left;
             life.probed = None;
         }
+    }
+
+    pub fn was_closed_by_kernel(&self, node: NodeId) -> bool {
+        self.lives.get(&node).is_some_and(|life| life.contact == Contact::ClosedByKernel)
     }
 
     pub fn hear_of(&mut self, sender: Incarnation, Unheard { by_head, by_node, outage }: Unheard) {

@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use super::Roster;
-use super::attendance::Attendance;
+use super::attendance::{Attendance, Contact};
 use super::bulletin::Bulletin;
 use super::changelog::Position;
 use super::feeds::{Feeds, Holding, Turn};
@@ -48,8 +48,13 @@ pub enum Origin {
 #[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub enum HeadEvent {
     Received(ConnectionId, ToHead),
+    /// With a goodbye, or by a reset or an error.
     Closed(ConnectionId),
-    /// A `Probe` was refused, or answered by some other node.
+    /// The caller's kernel closed it in good order but with no goodbye, as it does when a process dies.
+    ClosedByKernel(ConnectionId),
+    /// A `Probe` was refused on another machine, which a firewall may also do.
+    Refused(Incarnation),
+    /// A `Probe` was refused on the head's own machine, or answered by some other process.
     Gone(Incarnation),
 }
 
@@ -140,14 +145,18 @@ impl Head {
         match event {
             HeadEvent::Received(connection, message) => {
                 if let Err(why) = self.check(&message) {
-                    self.on_closed(connection);
+                    self.on_closed(connection, Contact::Lost);
                     return self.effects.push(HeadEffect::Close(connection, why));
                 }
                 self.attendance.hear_somebody(now);
                 self.on_message(connection, message, now);
             }
-            HeadEvent::Closed(connection) => self.on_closed(connection),
-            HeadEvent::Gone(incarnation) => self.condemn(incarnation, Verdict::Gone),
+            HeadEvent::Closed(connection) => self.on_closed(connection, Contact::Lost),
+            HeadEvent::ClosedByKernel(connection) => self.on_closed(connection, Contact::ClosedByKernel),
+            HeadEvent::Refused(incarnation) if self.may_be_firewalled(incarnation.node) => {}
+            HeadEvent::Refused(incarnation) | HeadEvent::Gone(incarnation) => {
+                self.condemn(incarnation, Verdict::Gone)
+            }
         }
     }
 
@@ -417,13 +426,20 @@ impl Head {
         }
     }
 
-    fn on_closed(&mut self, connection: ConnectionId) {
+    fn on_closed(&mut self, connection: ConnectionId, left: Contact) {
         self.asking.remove(&connection);
         self.feeds.close(connection);
         if let Some(sender) = self.listeners.remove(&connection) {
-            self.attendance.hang_up(sender, connection);
+            self.attendance.hang_up(sender, connection, left);
             self.may_probe = true;
         }
+    }
+
+    /// Whether a refusal of this member's port is too little for a verdict. A firewall can refuse a call and reset a
+    /// connection, but does not close one in good order. Only a driver is worth the wait, or a member of unknown kind.
+    fn may_be_firewalled(&self, node: NodeId) -> bool {
+        let profile = self.roster.get(node).and_then(|line| line.profile.as_ref());
+        profile.is_none_or(|it| it.is_only_driver()) && !self.attendance.was_closed_by_kernel(node)
     }
 
     /// Returns the lines for a node's strangers. One that has never called in all the time that

@@ -3,11 +3,14 @@
 //! A driver that hears nobody has nowhere to run work again. Suspecting every node would only queue up rebuilds of
 //! results that are not lost, and they would all run when the cut heals. A missing head and a dead peer look the same
 //! as a cut, so the driver pings other members too, until one of them answers.
+//!
+//! Nor does it take an owner for dead while it hears nobody, since the error would end a job that has lost nothing.
+//! It waits out its own grace period first, unless the head's machine shows that the network works.
 
 use std::time::Duration;
 
 use crate::Time;
-use crate::timing::{HEARTBEAT, PING_AFTER, TICK};
+use crate::timing::{DRIVER_GRACE_PERIOD, HEARTBEAT, PING_AFTER, TICK, VERDICT_AFTER};
 
 /// The head's answer to a heartbeat is overdue, so other members are pinged.
 const PING_OTHERS_AFTER: Duration = Duration::from_millis(700);
@@ -30,6 +33,10 @@ pub(super) struct Isolation {
     until: Time,
     /// When it last chose a member to ping.
     tested: Option<Time>,
+    /// The head does not answer, but its machine does.
+    is_head_down: bool,
+    /// When it last seemed to be cut off.
+    cut_off: Option<Time>,
 }
 
 impl Isolation {
@@ -37,10 +44,17 @@ impl Isolation {
         self.heard_anybody = now;
     }
 
+    pub fn note_head_down(&mut self, is_down: bool) {
+        self.is_head_down = is_down;
+    }
+
     /// `waited` is the longest that any peer has been waited for, and `gap` is the time since the last tick.
     pub fn review(&mut self, waited: Duration, gap: Duration, now: Time) {
         self.reviewed = now;
         self.silence = waited.min(now - self.heard_anybody);
+        if self.silence >= CUT_OFF_AFTER && !self.is_head_down {
+            self.cut_off = Some(now);
+        }
         if self.silence.max(gap) >= CUT_OFF_AFTER {
             self.until = now + RECONNECTING_TAKES;
         } else if self.silence >= POSTPONE_AFTER {
@@ -51,6 +65,20 @@ impl Isolation {
     /// After a pause, events may come ahead of the first tick.
     pub fn is_isolated(&self, now: Time) -> bool {
         now < self.until || now - self.reviewed >= CUT_OFF_AFTER
+    }
+
+    /// Whether an owner's long silence may be taken for its death. After a cut, owners and the head first have as long
+    /// to reconnect as a head would give them.
+    pub fn may_presume_loss(&self, now: Time) -> bool {
+        let is_in_touch = self.silence < POSTPONE_AFTER || self.is_head_down;
+        let has_settled = self.cut_off.is_none_or(|last| now - last >= VERDICT_AFTER);
+        (is_in_touch && has_settled) || self.silence >= DRIVER_GRACE_PERIOD
+    }
+
+    /// Whether a refused link shows that its peer is gone. A firewall round this driver refuses them all, and so do
+    /// live peers after its verdict. Ignoring one costs little, since a head that is up notices a real death as soon.
+    pub fn trusts_refusals(&self, now: Time) -> bool {
+        self.is_head_down && !self.is_isolated(now)
     }
 
     /// Whether to ping one more member now. The pings back off, so a long cut does not dial the whole fleet.

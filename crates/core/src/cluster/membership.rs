@@ -71,6 +71,10 @@ impl Membership {
         }
     }
 
+    pub fn host(&self) -> std::net::IpAddr {
+        self.address.ip()
+    }
+
     pub fn is_admitted(&self) -> bool {
         self.standing == Standing::Admitted
     }

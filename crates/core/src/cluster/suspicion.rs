@@ -82,6 +82,10 @@ impl Suspicion {
         self.isolation.iter_mut().for_each(|isolation| isolation.on_heard(now));
     }
 
+    pub fn note_head_down(&mut self, is_down: bool) {
+        self.isolation.iter_mut().for_each(|isolation| isolation.note_head_down(is_down));
+    }
+
     /// If nobody is being heard, starts to watch one more of these members. Its answer would show that there is no cut.
     pub fn test_isolation(&mut self, mut members: impl Iterator<Item = NodeId>, now: Time) {
         if self.isolation.as_mut().is_some_and(|isolation| isolation.take_ping(now))
@@ -225,8 +229,16 @@ impl Suspicion {
     }
 
     /// Whether this is a driver that is, or has just been, paused or cut off.
-    pub fn is_isolated(&self, now: Time) -> bool {
+    fn is_isolated(&self, now: Time) -> bool {
         self.isolation.as_ref().is_some_and(|isolation| isolation.is_isolated(now))
+    }
+
+    pub fn may_presume_loss(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_none_or(|isolation| isolation.may_presume_loss(now))
+    }
+
+    pub fn trusts_refusals(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_none_or(|isolation| isolation.trusts_refusals(now))
     }
 
     /// `gap` is the time since the last tick.

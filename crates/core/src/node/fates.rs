@@ -23,7 +23,13 @@ impl Node {
         placement.awaited(cx.now).for_each(|node| cx.expect(node));
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);
-        let members = cx.roster.live_peers().map(|peer| peer.incarnation.node);
+        // Another driver on this machine would answer though the machine were cut off.
+        let host = self.membership.host();
+        let is_beside = |line: &Member| {
+            line.peer.address.ip() == host && line.profile.as_ref().is_some_and(|it| it.is_only_driver())
+        };
+        let members = cx.roster.members().filter(|line| line.verdict.is_none() && !is_beside(line));
+        let members = members.map(|line| line.peer.incarnation.node);
         cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), cx.now);
         self.presume_losses();
         self.on_overdue(overdue);
@@ -37,8 +43,7 @@ impl Node {
     }
 
     pub(super) fn on_link_broke(&mut self, peer: Incarnation) {
-        // A driver that has been away may have been declared dead, and live peers then refuse its links too.
-        let is_evidence = !self.services.cx.suspicion.is_isolated(self.services.cx.now);
+        let is_evidence = self.services.cx.suspicion.trusts_refusals(self.services.cx.now);
         if is_evidence && self.is_alive(peer) && peer.node != self.services.cx.me.node {
             let overdue = self.services.cx.suspicion.suspect(peer.node, self.services.cx.now);
             self.on_overdue(overdue);

@@ -178,6 +178,11 @@ impl Node {
         self.services.cx.suspicion.note_arrears(waited, now);
     }
 
+    /// Whether the head is silent though its machine answers. If so, this node is not the one that is cut off.
+    pub fn note_head_down(&mut self, is_down: bool) {
+        self.services.cx.suspicion.note_head_down(is_down);
+    }
+
     /// Says goodbye to the head and to peers, and ends the driver's tasks. Poll once more, then stop.
     pub fn leave(&mut self, now: Time) {
         self.services.cx.now = now;

@@ -5,7 +5,8 @@
 //! a worker makes of the error does not count (`runner/doubts.rs`).
 //!
 //! A worker gives up only while its job's driver answers. Otherwise it is more likely this node that is cut off,
-//! or else the job is over. So it never takes its own driver for lost.
+//! or else the job is over. So it never takes its own driver for lost. A driver gives up only while it hears somebody
+//! else (`cluster/isolation.rs`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,7 +31,8 @@ impl Node {
         let Self { services: Services { cx, borrows, locator, .. }, reads, runner, bearings, .. } = self;
         bearings.take(reads.readers().filter_map(|process| runner.job_of(process)), cx);
         let missing = cx.suspicion.missing_for(PRESUME_LOST_AFTER, cx.now);
-        let lost: Vec<_> = missing.filter(|node| !confirmed.contains(node)).collect();
+        let is_evidence = cx.suspicion.may_presume_loss(cx.now);
+        let lost: Vec<_> = missing.filter(|node| is_evidence && !confirmed.contains(node)).collect();
         for &node in &lost {
             let now = cx.now;
             let may_give_up = |read: ReadId| match runner.job_of(read.process) {

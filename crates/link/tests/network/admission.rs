@@ -3,7 +3,9 @@ use std::time::{Duration, Instant};
 
 use tenure_core::timing::HEARTBEAT;
 use tenure_core::{Event, FromHead, Peer, ToHead};
-use tenure_link::{Credentials, DialError, Listener, Notice, is_gone, raise_descriptor_limit, serve_as_head};
+use tenure_link::{
+    Absence, Credentials, DialError, Listener, Notice, probe, raise_descriptor_limit, serve_as_head,
+};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -159,9 +161,9 @@ async fn strangers_do_not_keep_a_member_out() {
 async fn a_node_is_gone_if_its_port_refuses_or_is_anothers_but_not_if_it_is_silent() {
     let (node, other) = (Node::start(), Node::start());
     let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let gone_at = async |address| is_gone(Peer { address, ..node.peer }, &member()).await;
-    assert!(!gone_at(node.peer.address).await);
-    assert!(gone_at(NOWHERE.into()).await);
-    assert!(gone_at(other.peer.address).await);
-    assert!(!gone_at(paused.local_addr().unwrap()).await);
+    let gone_at = async |address| probe(Peer { address, ..node.peer }, &member()).await;
+    assert_eq!(gone_at(node.peer.address).await, None);
+    assert_eq!(gone_at(NOWHERE.into()).await, Some(Absence::Certain));
+    assert_eq!(gone_at(other.peer.address).await, Some(Absence::Certain));
+    assert_eq!(gone_at(paused.local_addr().unwrap()).await, None);
 }

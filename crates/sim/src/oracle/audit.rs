@@ -188,7 +188,11 @@ impl Oracle {
         let died_alone = !is_driver(owner) && !self.history.life(owner).died_with_node;
         let paused = env.troubles.end_of(|trouble| trouble == Trouble::Paused(here));
         let from_owner = if died_alone { env.troubles.parted_until(here, there) } else { Time::default() };
-        let isolated = if is_driver(reader) { Time::default() } else { self.isolated_until(reader, env) };
+        let (isolation, isolated) = if is_driver(reader) {
+            (Exemption::DriverIsolated, self.deaf_until(reader.node, env))
+        } else {
+            (Exemption::WorkerIsolated, self.isolated_until(reader, env))
+        };
         let since = since.max(paused).max(from_owner).max(isolated);
         let unread = env.troubles.worst_arrears(here, since) + env.troubles.worst_arrears(there, since);
         let is_recent = |end: Time| env.now() - end <= OWNER_LOST_LIMIT;
@@ -197,13 +201,29 @@ impl Oracle {
         Exemption::first_of([
             (Exemption::ReaderPaused, is_recent(paused)),
             (Exemption::OwnersNodeUnreachable, is_recent(from_owner)),
-            (Exemption::WorkerIsolated, is_recent(isolated)),
+            (isolation, is_recent(isolated)),
             (Exemption::NodeBehind, died_alone && is_recent(since + unread)),
             (
                 Exemption::OwnDriverInGracePeriod,
                 has_grace && is_recent(since + (DRIVER_GRACE_PERIOD - VERDICT_AFTER)),
             ),
         ])
+    }
+
+    /// When a driver with no CPUs could last reach neither the head's machine nor any member that it knows of.
+    fn deaf_until(&self, driver: NodeId, env: &Env) -> Time {
+        if !self.history.only_drivers.contains(&driver) {
+            return Time::default();
+        }
+        let shunned = self.history.outlawed_until(driver).unwrap_or_default();
+        let apart = |node: NodeId| {
+            let is_known = self.history.introduced(driver, node).is_some();
+            let end = env.troubles.hindered_until(&[Site::Node(driver), Site::Node(node)]).max(shunned);
+            let end = end.max(self.history.outlawed_until(node).unwrap_or_default());
+            (is_known && node != driver && !self.history.stopped.contains(&node)).then_some(end)
+        };
+        let members = self.history.plans.keys().filter_map(|&node| apart(node));
+        members.fold(env.troubles.cut_from_head_until(driver), Time::min)
     }
 
     /// A worker gives up on an owner while its driver answers, and otherwise waits for a verdict.

@@ -60,6 +60,7 @@ exemptions! {
     ReaderPaused,
     OwnersNodeUnreachable,
     WorkerIsolated,
+    DriverIsolated,
     OwnDriverInGracePeriod,
     NodeBehind,
     AnswerInFlight,

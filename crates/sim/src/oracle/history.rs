@@ -83,6 +83,8 @@ pub struct History {
     reported_silent: FxHashMap<NodeId, Time>,
     /// The nodes that have a driver and no CPUs.
     pub only_drivers: FxHashSet<NodeId>,
+    /// The nodes whose processes have ended.
+    pub stopped: FxHashSet<NodeId>,
     /// When each node was first welcomed.
     admitted: FxHashMap<NodeId, Time>,
     /// When each node last went without draining, or had its connections reset.

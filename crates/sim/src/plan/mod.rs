@@ -140,6 +140,8 @@ pub enum Fault {
         to: Option<Place>,
         span: Duration,
     },
+    /// A firewall cuts a driver off. It resets the driver's connections, and refuses new ones in both directions.
+    Reject(Slot, Duration),
     /// Every connection of the node is reset, and is made again.
     Reconnect(Slot),
     FillDisk(Slot, Duration),
@@ -214,6 +216,7 @@ impl Fault {
             Self::Pause(_, span)
             | Self::Swamp { span, .. }
             | Self::Cut { span, .. }
+            | Self::Reject(_, span)
             | Self::FillDisk(_, span)
             | Self::FreezeWorker(_, span)
             | Self::FailDisk(_, span)

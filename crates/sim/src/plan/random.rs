@@ -108,13 +108,16 @@ impl Plan {
         for program in self.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
             *program = [&[workload.loan(rng)], &program[..]].concat().into();
         }
-        let (place, mut at) = (Place::Node(rng.usize(..drivers)), up_to(rng, span));
+        let (slot, mut at) = (rng.usize(..drivers), up_to(rng, span));
+        let place = Place::Node(slot);
         for _ in 0..rng.usize(1..=2) {
             let millis =
                 one_of(rng, &[(6_000, 15_000), (15_000, 22_000), (22_000, 40_000), (40_000, 110_000)]);
             let span = Duration::from_millis(rng.u64(millis.0..millis.1));
             if rng.bool() {
                 self.faults.push((at, Fault::Pause(place, span)));
+            } else if self.nodes[slot].resources.cpu == 0 && span.as_millis().is_multiple_of(3) {
+                self.faults.push((at, Fault::Reject(slot, span)));
             } else {
                 self.faults.push((at, Fault::Cut { from: Some(place), to: None, span }));
                 self.faults.push((at, Fault::Cut { from: None, to: Some(place), span }));

@@ -111,16 +111,26 @@ impl HeadServer {
         Some(Event::HeadConnected)
     }
 
-    /// Ends the node's connection, and says whether it had one.
-    pub fn hang_up(&mut self, node: NodeId, env: &mut Env) -> bool {
-        self.push(node, HeadEvent::Closed, env);
-        self.dialled.remove(&node).is_some()
+    /// The node's process has ended.
+    pub fn hang_up(&mut self, node: NodeId, env: &mut Env) {
+        self.push(node, HeadEvent::ClosedByKernel, env);
+        self.dialled.remove(&node);
     }
 
     pub fn redial(&mut self, node: NodeId, env: &mut Env) {
-        if self.hang_up(node, env) {
+        self.push(node, HeadEvent::Closed, env);
+        if self.dialled.remove(&node).is_some() {
             env.soon(env.pace.link, Action::Dial(node));
         }
+    }
+
+    /// Both ends find at once that the connection has broken, though nothing can pass between them.
+    pub fn reset(&mut self, node: NodeId, env: &mut Env) {
+        if let Some(id) = self.dialled.get(&node).copied().filter(|id| self.connections.remove(id).is_some())
+        {
+            self.inbox.admit(id, HeadEvent::Closed(id)).into_iter().for_each(|event| self.tell(event, env));
+        }
+        self.redial(node, env);
     }
 
     pub fn send(&mut self, node: NodeId, message: ToHead, env: &mut Env) {
@@ -138,7 +148,7 @@ impl HeadServer {
 
     pub fn deliver_to_head(&mut self, id: ConnectionId, env: &mut Env) {
         let Some(event) = self.connections.get_mut(&id).and_then(|it| it.up.pop_front()) else { return };
-        if matches!(event, HeadEvent::Closed(_)) {
+        if matches!(event, HeadEvent::Closed(_) | HeadEvent::ClosedByKernel(_)) {
             self.connections.remove(&id);
         }
         self.inbox.admit(id, event).into_iter().for_each(|event| self.tell(event, env));
@@ -155,8 +165,13 @@ impl HeadServer {
 
     pub fn probe(&mut self, peer: Peer, machines: &Machines, env: &mut Env) {
         let node = peer.incarnation.node;
-        if machines.refuses(node) && env.troubles.parted_until(Site::Node(node), Site::Head) <= env.now() {
-            self.tell(HeadEvent::Gone(peer.incarnation), env);
+        if env.troubles.is_on(env.now(), |trouble| trouble == Trouble::Rejecting(node)) {
+            self.tell(HeadEvent::Refused(peer.incarnation), env);
+        } else if machines.refuses(node)
+            && env.troubles.parted_until(Site::Node(node), Site::Head) <= env.now()
+        {
+            let absence = if peer.address.ip() == HEAD_HOST { HeadEvent::Gone } else { HeadEvent::Refused };
+            self.tell(absence(peer.incarnation), env);
         }
     }
 

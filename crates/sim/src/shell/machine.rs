@@ -52,6 +52,8 @@ pub struct Machine {
     answers: VecDeque<Event>,
     /// It has had events since its last poll, so it may have decided things that have not happened yet.
     pub is_stirred: bool,
+    /// What the core was last told of the head.
+    is_head_down: bool,
     /// Since the last poll. The workers that it kills are charged for it.
     was_short_of_memory: bool,
 }
@@ -93,6 +95,7 @@ impl Machine {
             alarm,
             answers: VecDeque::new(),
             is_stirred: false,
+            is_head_down: false,
             was_short_of_memory: false,
         }
     }
@@ -133,6 +136,10 @@ impl Machine {
         let arrears = self.inbox.arrears(env.now());
         if !arrears.is_zero() {
             self.give(NodeInput::Arrears(arrears), env);
+        }
+        let is_head_down = env.troubles.is_head_down_for(self.id, env.now());
+        if std::mem::replace(&mut self.is_head_down, is_head_down) != is_head_down {
+            self.give(NodeInput::HeadDown(is_head_down), env);
         }
         self.record(None, env);
         let next = self.core.poll(env.now() + self.clock_offset, effects);

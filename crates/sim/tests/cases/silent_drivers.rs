@@ -12,9 +12,10 @@ use crate::script::*;
 enum Silence {
     Stall,
     Cut,
+    Reject,
 }
 
-const SILENCES: [Silence; 2] = [Silence::Stall, Silence::Cut];
+const SILENCES: [Silence; 3] = [Silence::Stall, Silence::Cut, Silence::Reject];
 
 fn seconds(count: f32) -> Duration {
     Duration::from_secs_f32(count)
@@ -25,6 +26,7 @@ impl Script {
         let (place, span) = (Place::Node(slot), seconds(span));
         match how {
             Silence::Stall => self.at(at, Fault::Pause(place, span)),
+            Silence::Reject => self.at(at, Fault::Reject(slot, span)),
             Silence::Cut => self
                 .at(at, Fault::Cut { from: Some(place), to: None, span })
                 .at(at, Fault::Cut { from: None, to: Some(place), span }),
@@ -78,6 +80,63 @@ fn a_second_silence_has_a_grace_period_of_its_own() {
     for how in SILENCES {
         loses_nothing(busy_job(40.0).silence(how, 0, 2.0, 15.0).silence(how, 0, 19.0, 15.0));
     }
+}
+
+/// From `at` on, the driver reads a result that a worker on node 1 owns, and that takes 2 s to make.
+fn reading_a_workers_handle(nodes: usize, at: f32) -> Script {
+    let child = task_on(nodes, [sleep(2.0)], value(LARGE, &[]));
+    let nested = task_on(1, [submit(child, &[], &[])], value(SMALL, &[0]));
+    Script::new(nodes, [submit(nested, &[], &[]), get(0), sleep(at), get(1)])
+}
+
+#[test]
+fn a_read_of_a_workers_handle_waits_out_a_silence_of_fifteen_seconds() {
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [7.0, 10.0, 15.0].map(|span| (how, span))) {
+        for (nodes, at) in [(1, 0.0), (3, 0.0), (3, 3.0), (3, span)] {
+            loses_nothing(reading_a_workers_handle(nodes, at).silence(how, 0, 1.0, span));
+        }
+    }
+}
+
+#[test]
+fn an_owners_silence_does_not_count_while_the_driver_hears_nobody() {
+    // The way to the owner comes back last, and there is no head to vouch for it.
+    let (from, to) = (Some(Place::Node(1)), Some(Place::Node(0)));
+    let no_head = Fault::CrashHead { manner: Silent, restart_after: seconds(60.0), folder: Folder::Current };
+    let script = reading_a_workers_handle(3, 0.0).at(1.0, no_head).silence(Silence::Cut, 0, 1.0, 12.0);
+    loses_nothing(script.at(1.0, Fault::Cut { from, to, span: seconds(16.0) }));
+}
+
+#[test]
+fn a_driver_gives_up_on_a_dead_owner_in_time_if_anything_shows_that_it_is_not_cut_off() {
+    let restart_after = seconds(60.0);
+    let crash_head = |manner| Fault::CrashHead { manner, restart_after, folder: Folder::Current };
+    for (nodes, head, limit) in [
+        (3, crash_head(Silent), 10.0),
+        (1, crash_head(Plain), 10.0),
+        (1, Fault::Pause(Place::Head, restart_after), 10.0),
+        // Nothing tells this from a cut, so the driver waits out its grace period.
+        (1, crash_head(Silent), 20.0),
+    ] {
+        let mut script = reading_a_workers_handle(nodes, 0.0);
+        let mut steps = script.0.nodes[0].driver.take().expect("it is the driver's").to_vec();
+        steps[3] = Step::Peek(vec![Pick::At(1)], seconds(1.0 + limit));
+        script.0.nodes[0].driver = Some([&steps[..], &[release(1)]].concat().into());
+        let dies = Fault::CrashNode { slot: 1, manner: Silent, restart_after };
+        script.at(1.0, head).at(1.0, dies).check(|report| saw(report, "error: owner lost", 1..=1));
+    }
+}
+
+#[test]
+fn a_firewall_that_rejects_does_not_end_a_driver_on_another_machine() {
+    let script = Script::new(1, [sleep(30.0)]).driver([put(LARGE, &[]), sleep(30.0)]);
+    script.silence(Silence::Reject, 2, 2.0, 15.0).check(|report| saw(report, "verdict: live", ..1));
+}
+
+#[test]
+fn a_driver_that_is_killed_on_another_machine_has_no_grace_period() {
+    let script = Script::new(1, [sleep(30.0)]).driver([put(LARGE, &[]), sleep(30.0)]);
+    script.at(2.0, crash(2, Plain)).check(|report| saw(report, "verdict: silently dead", ..1));
 }
 
 #[test]

@@ -92,7 +92,9 @@ impl Target for HeadTarget {
 
     fn invent(&mut self) -> Option<HeadEvent> {
         let connection = ConnectionId(self.latest_connection.0.saturating_add_signed(self.rng().i64(-3..=1)));
-        Some(match self.rng().u8(..10) {
+        Some(match self.rng().u8(..12) {
+            10 => HeadEvent::ClosedByKernel(connection),
+            11 => HeadEvent::Refused(self.forger.invent()?),
             0 => HeadEvent::Closed(connection),
             1 => HeadEvent::Gone(self.forger.invent()?),
             2..5 => HeadEvent::Received(connection, ToHead::Hello(self.forger.invent()?)),
