@@ -32,3 +32,9 @@ A call-back that cannot be made gets no answer, and no answer is no failure.
   The first refusal is reported as quickly as before, and a dead node has usually had its verdict before the second.
 - **A loopback address.** A driver on the head's machine that is given `127.0.0.1:7411` advertises loopback. The head can call it,
   but rightly relays to it for no other machine. So such a driver also looks for a node whose address is not its machine's.
+
+## Large packets
+
+A handshake fits in small packets. So with every packet over 1,400 bytes dropped, as on a VPN with a wrong MTU, `init` succeeded and
+the job hung in silence. Each end of the call-back now sends the other 12 KiB. A timeout alone would blame the network for a busy
+machine, so the sender asks its kernel, and only repeated retransmissions count.

@@ -12,7 +12,7 @@ REFUSALS = ["drop", "reject", "reject with tcp reset"]
 
 # The head and the driver share a machine, 10.9.0.1. The node has one of its own, 10.9.0.2.
 TWO_MACHINES = """
-import subprocess
+import subprocess, sys
 
 def shell(command):
     subprocess.run(command, shell=True, check=True)
@@ -105,6 +105,21 @@ def test_firewall_that_comes_after_init_is_warned_of_and_costs_only_time(site, r
     assert site.watch(lambda: re.search("warning.*Open TCP port 7500", driver.output()), 30), driver.output()
     driver.go_on()
     assert driver.read() == 10**6
+
+
+@pytest.mark.parametrize("direction", ["saddr 10.9.0.2", "daddr 10.9.0.2"], ids=["from_driver", "to_driver"])
+def test_init_says_when_large_packets_are_lost_and_works_once_they_are_not(site, direction):
+    driver = start(site, f"""
+        rule = "type filter hook input priority 0; ip {direction} meta length > 1400 drop"
+        for prefix in ("", there):
+            shell(f"{{prefix}} nft 'table ip mtu {{{{ chain in {{{{ {{rule}}; }}}}; }}}}'")
+        joining = [*there.split(), sys.executable, "-c", "import tenure; tenure.init('10.9.0.1:7411')"]
+        report(subprocess.run(joining, capture_output=True, text=True).stderr)
+        shell(f"nft flush ruleset && {{there}} nft flush ruleset")
+        report(subprocess.run(joining).returncode)
+        """)  # fmt: skip
+    assert re.search("ClusterConnectionError.*10.9.0.2:7500.*large ones are lost.*MTU", driver.read())
+    assert driver.read() == 0
 
 
 def test_init_refuses_a_loopback_address_when_a_node_is_on_another_machine(site):

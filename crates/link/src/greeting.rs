@@ -29,8 +29,11 @@ pub enum Purpose {
     /// Only to hear that the node is there.
     Probe(NodeId),
     Inquiry(NodeId),
-    /// Probe the caller, which is this node at this address, and accept only if that gets through.
+    /// Make a `LargeProbe` of the caller, which is this node at this address, and accept only if that gets through.
+    /// The caller may then send one large frame in the same way.
     CallBack(NodeId, SocketAddr),
+    /// Read one large frame, and close.
+    LargeProbe(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -47,6 +50,8 @@ pub enum Rebuff {
     StandsBy,
     #[error("the relay knows of no live node at that address")]
     NotAMember,
+    #[error("small packets reach the caller, and large ones do not")]
+    LargePacketsLost,
 }
 
 pub type Answer = Result<(), Rebuff>;

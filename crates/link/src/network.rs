@@ -363,6 +363,7 @@ async fn answer(
         }
         Purpose::Bulk(node) if node == us => uploader.serve(call.accept()).await,
         Purpose::Probe(node) if node == us => call.accept().close().await,
+        Purpose::LargeProbe(node) if node == us => callback::receive_large(call.accept()).await,
         Purpose::Inquiry(node) if node == us => drop(inquiry::serve(call.accept(), post).await),
         Purpose::Tunnel(to) => {
             let (permit, is_member) = oneshot::channel();
@@ -371,9 +372,11 @@ async fn answer(
         }
         Purpose::CallBack(node, address) => callback::answer(call, node, address, &credentials).await,
         Purpose::Head => call.rebuff(Rebuff::NotAHead).await,
-        Purpose::Control { .. } | Purpose::Bulk(_) | Purpose::Probe(_) | Purpose::Inquiry(_) => {
-            call.rebuff(Rebuff::SomebodyElse).await
-        }
+        Purpose::Control { .. }
+        | Purpose::Bulk(_)
+        | Purpose::Probe(_)
+        | Purpose::LargeProbe(_)
+        | Purpose::Inquiry(_) => call.rebuff(Rebuff::SomebodyElse).await,
     }
 }
 

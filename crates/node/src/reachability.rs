@@ -56,16 +56,21 @@ impl Reachability {
         self.stage != Stage::Joining
     }
 
-    /// A result waits until the node is admitted, since only then does it know the `runners`.
+    /// A result waits until the node is admitted, since only then does it know the `runners`. But a large roster
+    /// cannot arrive if large packets are lost.
     pub fn next_step(&mut self, address: SocketAddr, runners: impl Iterator<Item = Peer>) -> Option<Step> {
-        let result = match self.news.take_if(|_| self.stage != Stage::Joining)? {
+        let is_due = |check: &mut Check| {
+            self.stage != Stage::Joining
+                || matches!(check, Check::Made(Err(Unreachable::LargePacketsLost(_))))
+        };
+        let result = match self.news.take_if(is_due)? {
             Check::Made(result) => result.and_then(|()| tenure_link::check_loopback(address, runners)),
             Check::Skipped => Ok(()),
         };
         let next = if result.is_ok() { Stage::Running } else { Stage::Warned };
         match (std::mem::replace(&mut self.stage, next), result) {
             (Stage::Admitted, Ok(())) => Some(Step::Start),
-            (Stage::Admitted, Err(why)) => Some(Step::Stop(why)),
+            (Stage::Joining | Stage::Admitted, Err(why)) => Some(Step::Stop(why)),
             (Stage::Running, Err(why)) => Some(Step::Warn(why)),
             _ => None,
         }

@@ -135,6 +135,8 @@ pub enum Warning {
 pub enum Unreachable {
     /// Neither the head nor the nodes that were asked got through to this address.
     Blocked(SocketAddr),
+    /// Small packets get through between the head and this address, and large ones do not.
+    LargePacketsLost(SocketAddr),
     /// It listens on a loopback address, and this node is on another machine.
     Loopback { address: SocketAddr, node: SocketAddr },
 }
@@ -149,6 +151,13 @@ impl fmt::Display for Unreachable {
                  the port, which is otherwise any free one). Behind NAT, in a container with a private network or \
                  through a forwarded port, run the driver on the cluster's network instead",
                 address.port()
+            ),
+            Self::LargePacketsLost(address) => write!(
+                f,
+                "small packets get through between the cluster and this driver at {address}, but large ones are \
+                 lost, so no large value can be sent. A VPN or tunnel on the way probably has a smaller MTU than its \
+                 two ends. Lower the MTU of this machine's interface (`ip link set DEVICE mtu 1280`), or let ICMP \
+                 \"fragmentation needed\" through the firewalls"
             ),
             Self::Loopback { address, node } => write!(
                 f,
