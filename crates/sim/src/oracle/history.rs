@@ -193,20 +193,23 @@ impl History {
     /// Checks a line that the head saves: a verdict needs a death, or a silence.
     pub fn review(&mut self, member: &Member, machines: &Machines, env: &mut Env) -> Checked {
         let incarnation = member.peer.incarnation;
-        let Some(verdict) = member.verdict.filter(|_| !self.declared.contains_key(&incarnation)) else {
-            return Ok(());
-        };
-        self.declared.insert(incarnation, env.now());
-        let site = Site::Node(incarnation.node);
-        env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
+        let Some(verdict) = member.verdict else { return Ok(()) };
         let has_driver = self.knows(crate::driver_of(incarnation.node));
         // After a head has lost its folder, nobody may know what a node was. It is taken for a driver.
         let may_be_driver = has_driver || member.profile.is_none();
         // A node that misses a verdict later takes it to have been for silence.
         let may_be_missed = has_driver && env.troubles.end_of(|_| true) > env.now();
-        if may_be_driver && verdict == Verdict::Silent || may_be_missed {
+        // A head that has lost a verdict gives another, which may be the first that some node hears.
+        let is_repeat = self.declared.contains_key(&incarnation);
+        if may_be_driver && verdict == Verdict::Silent || may_be_missed && !is_repeat {
             self.taken_for_silent_drivers.insert(incarnation.node);
         }
+        if is_repeat {
+            return Ok(());
+        }
+        self.declared.insert(incarnation, env.now());
+        let site = Site::Node(incarnation.node);
+        env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
         if machines.get(incarnation.node).is_none_or(|it| it.core.incarnation() != incarnation) {
             env.coverage.count(if verdict == Verdict::Gone {
                 "verdict: gone"
