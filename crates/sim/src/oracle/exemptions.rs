@@ -78,6 +78,7 @@ exemptions! {
     ForcedCancel,
     TimeLimit,
     LostRace,
+    WorkerFrozen,
     OrphanedTask,
     DriverGone,
     NodeDeclaredDead,
