@@ -42,7 +42,7 @@ impl Stragglers {
         now: Time,
     ) -> Option<(NodeId, AttemptId)> {
         // It never started, so its backup may be the only attempt that is running.
-        if matches!(outcome, Outcome::HandedBack) {
+        if matches!(outcome, Outcome::HandedBack | Outcome::InputMissing) {
             self.on_lost(turn.id, now);
             return None;
         }
