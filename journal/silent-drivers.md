@@ -53,8 +53,9 @@ trial job, and all 12 handles that its tasks had made. These were reasoned about
 | An extra connection that carries nothing, so that a death always closes it in good order | One more connection and mechanism, to speed up a case that already keeps every promise. |
 | **Believe it after a FIN with no goodbye, or on the head's own machine** | Chosen. A driver that dies with bytes unread sends a reset, and has a grace period that it does not need. |
 
-The driver made the same mistake in reverse: it suspected each node whose link was refused. It now does so only while the head is known
-to be down. A head that is up gives its verdict on a killed node just as soon.
+The driver made the same mistake in reverse: it suspected each node whose link was refused. It now waits for the head's next word,
+which is at most half a second away, unless the head is known to be down. We first ignored refusals whenever the head was up, expecting
+its verdict just as soon. Two of 8,000 seeds showed otherwise: a machine that restarts refuses its peers before the head has missed it.
 
 ## What we got wrong
 

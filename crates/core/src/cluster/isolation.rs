@@ -7,10 +7,11 @@
 //! Nor does it take an owner for dead while it hears nobody, since the error would end a job that has lost nothing.
 //! It waits out its own grace period first, unless the head's machine shows that the network works.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::Time;
 use crate::timing::{DRIVER_GRACE_PERIOD, HEARTBEAT, PING_AFTER, TICK, VERDICT_AFTER};
+use crate::{Incarnation, Time};
 
 /// The head's answer to a heartbeat is overdue, so other members are pinged.
 const PING_OTHERS_AFTER: Duration = Duration::from_millis(700);
@@ -37,6 +38,8 @@ pub(super) struct Isolation {
     is_head_down: bool,
     /// When it last seemed to be cut off.
     cut_off: Option<Time>,
+    /// The links that were refused a moment ago, and when.
+    refusals: BTreeMap<Incarnation, Time>,
 }
 
 impl Isolation {
@@ -51,6 +54,7 @@ impl Isolation {
     /// `waited` is the longest that any peer has been waited for, and `gap` is the time since the last tick.
     pub fn review(&mut self, waited: Duration, gap: Duration, now: Time) {
         self.reviewed = now;
+        self.refusals.retain(|_, refused| now - *refused < POSTPONE_AFTER);
         self.silence = waited.min(now - self.heard_anybody);
         if self.silence >= CUT_OFF_AFTER && !self.is_head_down {
             self.cut_off = Some(now);
@@ -75,10 +79,22 @@ impl Isolation {
         (is_in_touch && has_settled) || self.silence >= DRIVER_GRACE_PERIOD
     }
 
-    /// Whether a refused link shows that its peer is gone. A firewall round this driver refuses them all, and so do
-    /// live peers after its verdict. Ignoring one costs little, since a head that is up notices a real death as soon.
-    pub fn trusts_refusals(&self, now: Time) -> bool {
-        self.is_head_down && !self.is_isolated(now)
+    /// Returns whether a refused link shows at once that its peer is gone. A firewall round this driver refuses every
+    /// link, so the refusal otherwise waits for the head's next word. And after a verdict, live peers refuse too.
+    pub fn on_refused(&mut self, peer: Incarnation, now: Time) -> bool {
+        if self.is_isolated(now) {
+            return false;
+        }
+        if !self.is_head_down {
+            self.refusals.insert(peer, now);
+        }
+        self.is_head_down
+    }
+
+    /// Call it when the head has spoken, which shows that no firewall caused these.
+    pub fn take_refusals(&mut self, now: Time) -> Vec<Incarnation> {
+        let refusals = std::mem::take(&mut self.refusals).into_keys();
+        refusals.filter(|_| !self.is_isolated(now)).collect()
     }
 
     /// Whether to ping one more member now. The pings back off, so a long cut does not dial the whole fleet.

@@ -19,7 +19,7 @@ use super::arrears::Arrears;
 use super::isolation::Isolation;
 use super::overload::{self, Overload};
 use crate::timing::{HEAD_SILENCE, LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
-use crate::{Map, NodeId, Time};
+use crate::{Incarnation, Map, NodeId, Time};
 
 /// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
 const FRESH: Duration = PING_AFTER.saturating_mul(2);
@@ -237,8 +237,13 @@ impl Suspicion {
         self.isolation.as_ref().is_none_or(|isolation| isolation.may_presume_loss(now))
     }
 
-    pub fn trusts_refusals(&self, now: Time) -> bool {
-        self.isolation.as_ref().is_none_or(|isolation| isolation.trusts_refusals(now))
+    /// Returns whether to suspect the peer at once. If not, [`take_refusals`](Self::take_refusals) may yet give it.
+    pub fn on_refused(&mut self, peer: Incarnation, now: Time) -> bool {
+        self.isolation.as_mut().is_none_or(|isolation| isolation.on_refused(peer, now))
+    }
+
+    pub fn take_refusals(&mut self, now: Time) -> Vec<Incarnation> {
+        self.isolation.as_mut().map(|isolation| isolation.take_refusals(now)).unwrap_or_default()
     }
 
     /// `gap` is the time since the last tick.

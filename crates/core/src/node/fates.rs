@@ -43,8 +43,13 @@ impl Node {
     }
 
     pub(super) fn on_link_broke(&mut self, peer: Incarnation) {
-        let is_evidence = self.services.cx.suspicion.trusts_refusals(self.services.cx.now);
-        if is_evidence && self.is_alive(peer) && peer.node != self.services.cx.me.node {
+        if self.services.cx.suspicion.on_refused(peer, self.services.cx.now) {
+            self.suspect_at_once(peer);
+        }
+    }
+
+    fn suspect_at_once(&mut self, peer: Incarnation) {
+        if self.is_alive(peer) && peer.node != self.services.cx.me.node {
             let overdue = self.services.cx.suspicion.suspect(peer.node, self.services.cx.now);
             self.on_overdue(overdue);
             self.abandon_attempts(peer.node);
@@ -114,6 +119,9 @@ impl Node {
             FromHead::Update(update) => self.on_roster_update(update),
             FromHead::Advice(advice) => self.on_advice(advice),
             _ => {}
+        }
+        for peer in self.services.cx.suspicion.take_refusals(self.services.cx.now) {
+            self.suspect_at_once(peer);
         }
     }
 
