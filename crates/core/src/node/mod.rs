@@ -292,7 +292,11 @@ impl Node {
 
     /// Whether an attempt of the task has been sent to this node, and has not ended.
     pub fn has_attempt_of(&self, task: TaskId) -> bool {
-        self.runner.explain(task.first_output()).next().is_some()
+        self.count_attempts_of(task) > 0
+    }
+
+    pub fn count_attempts_of(&self, task: TaskId) -> usize {
+        self.runner.explain(task.first_output()).count()
     }
 
     /// Whether this node keeps free resources from other tasks, for one that needs more.

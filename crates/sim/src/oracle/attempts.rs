@@ -9,7 +9,7 @@ use tenure_core::{NodeId, OwnerId, Time};
 
 use super::{Call, Oracle};
 use crate::env::Env;
-use crate::shell::Machines;
+use crate::shell::{Machine, Machines};
 use crate::troubles::Site;
 
 /// With no fault on the way, word of a run's end stops the other attempt within this long.
@@ -70,9 +70,12 @@ impl Oracle {
             })
         };
         // An attempt that waits for a new worker to start can be a straggler too.
-        let awaits_worker = |node| node != worker.node && self.history.worker_started(node, call.job, began);
+        let has_waiting_rival = |it: &Machine| {
+            self.history.worker_started(it.id, call.job, began)
+                && it.core.count_attempts_of(call.id) > usize::from(it.id == worker.node)
+        };
         runs.iter().enumerate().any(|(index, run)| Some(index) != own && overlaps(run))
-            || machines.running().any(|it| awaits_worker(it.id) && it.core.has_attempt_of(call.id))
+            || machines.running().any(has_waiting_rival)
     }
 
     /// The task's attempts that went to nodes which then failed or fell silent, each with when that last was.

@@ -457,19 +457,23 @@ impl Oracle {
     }
 
     fn is_unjudged(&self, node: NodeId, machines: &Machines, env: &Env) -> bool {
-        !machines.is_running(node) && self.history.declared_at(node).is_none_or(|at| at > env.ago(WAIT_LIMIT))
+        // A verdict after which it joined again was on an earlier incarnation.
+        let has_rejoined = |at| {
+            self.history.outlawed_until(node).is_some_and(|rejoined| (at..=env.now()).contains(&rejoined))
+        };
+        !machines.is_running(node)
+            && self.history.declared_at(node).is_none_or(|at| at > env.ago(WAIT_LIMIT) || has_rejoined(at))
     }
 
     /// Whether a node has died, and one of these may not have had the verdict 5 s ago.
     fn may_await_verdict(&self, node: NodeId, hearers: &[NodeId], machines: &Machines, env: &Env) -> bool {
-        let since = env.ago(WAIT_LIMIT);
         // A head that is back must listen for a while before it can give one.
         let had_no_head = |&it: &NodeId| {
             env.troubles.hindered_until(&[Site::Head, Site::Node(it)]).max(env.troubles.minority_until())
                 > env.ago(WAIT_LIMIT + VERDICT_AFTER)
         };
-        !machines.is_running(node)
-            && (self.history.declared_at(node).is_none_or(|at| at > since) || hearers.iter().any(had_no_head))
+        self.is_unjudged(node, machines, env)
+            || (!machines.is_running(node) && hearers.iter().any(had_no_head))
     }
 }
 
