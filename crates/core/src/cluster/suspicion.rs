@@ -47,6 +47,7 @@ pub(crate) struct Suspicion {
     isolation: Option<Isolation>,
     /// When the first and the last of the latest run of late answers came.
     late_answers: Range<Time>,
+    ticked: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -179,6 +180,8 @@ impl Suspicion {
 
     /// How long the node has been silent while something was expected of it.
     pub fn silence(&self, node: NodeId, now: Time) -> Duration {
+        // After this node's own pause, events may come ahead of the tick that excuses it.
+        let now = self.ticked.map_or(now, |ticked| now.min(ticked + OWN_PAUSE));
         self.watches.get(&node).map_or(Duration::ZERO, |watch| now - watch.silent_since)
     }
 
@@ -231,6 +234,7 @@ impl Suspicion {
 
     /// `gap` is the time since the last tick.
     pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
+        self.ticked = Some(now);
         self.excuse(gap, now);
         if let Some(isolation) = &mut self.isolation {
             let waited = self.watches.values().map(|watch| now - watch.unproven_since).max();
@@ -323,6 +327,14 @@ impl Watch {
 mod tests {
     use super::*;
     use crate::timing::PRESUME_LOST_AFTER;
+
+    #[test]
+    fn a_nodes_own_pause_is_not_its_peers_silence_even_before_the_next_tick() {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default());
+        suspicion.expect(NodeId(1), start);
+        suspicion.tick(TICK, start);
+        assert!(suspicion.silence(NodeId(1), start + Duration::from_secs(20)) <= OWN_PAUSE);
+    }
 
     #[test]
     fn peers_that_are_all_late_once_are_no_overload_but_twice_are() {
