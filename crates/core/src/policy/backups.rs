@@ -136,7 +136,7 @@ impl Backups {
         now: Time,
     ) -> BackupPlan {
         let due = self.find_due(times, fleet, has_idle_cpu, now);
-        let stop = self.stop_overruns(|job| due.iter().any(|it| it.job == job), times, now);
+        let stop = self.stop_overruns(|job| due.iter().any(|it| it.job == job), times, fleet, now);
         let (mut plan, mut budgets) = (BackupPlan { start: Vec::new(), stop }, Map::default());
         for straggler in &due {
             budgets.entry(straggler.job).or_insert_with(|| Budget::of(straggler.job, times));
@@ -180,6 +180,7 @@ impl Backups {
         &mut self,
         has_waiting: impl Fn(JobId) -> bool,
         times: &mut TaskTimes,
+        fleet: &Fleet,
         now: Time,
     ) -> Vec<(NodeId, AttemptId)> {
         let mut counts = Map::<JobId, usize>::default();
@@ -189,6 +190,10 @@ impl Backups {
         let mut stopped = Vec::new();
         for watched in self.watched.values_mut() {
             let Backup::Started { at, sent } = watched.backup else { continue };
+            // If the straggler's node has failed, the backup is the only attempt that is running.
+            if fleet.seat(watched.node).is_some_and(|seat| seat.is_suspect) {
+                continue;
+            }
             // The backup may need a new worker.
             let start = times.get(watched.function).map_or(Duration::ZERO, |it| it.longest_cold());
             if now - at > (at - watched.since).max(HICCUP + start)
