@@ -63,9 +63,11 @@ impl Oracle {
         let was_damaged = transfers.has_failed(is_output)
             || call.outputs().any(|it| !self.results[&it].rotten_on.is_empty());
         let is_pause = |trouble| trouble == Trouble::Paused(Site::Node(call.id.owner.node));
-        // A node that is not running has drained, since a crash is a fault.
-        let gave_up_its_disk =
-            |&node: &NodeId| self.history.disk_was_full(node, call.submitted) || !machines.is_running(node);
+        // A node that is leaving or has left is being drained, since a crash is a fault.
+        let gave_up_its_disk = |&node: &NodeId| {
+            self.history.disk_was_full(node, call.submitted)
+                || machines.get(node).is_none_or(|it| it.restart_after.is_some())
+        };
         let was_evicted = self.was_outlawed(call.id.owner, call.submitted)
             && (env.troubles.total(call.submitted, env.now(), is_pause) >= ORPHANS_KEPT_FOR
                 || nodes.iter().any(gave_up_its_disk));
