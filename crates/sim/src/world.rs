@@ -98,6 +98,9 @@ impl<'plan> World<'plan> {
                     }
                 }
             }
+            // A pause of the node has outlasted the freeze.
+            Action::Tell(node, Event::Frozen(process, _))
+                if machines.get(node).is_some_and(|it| !it.is_frozen(process, env.now())) => {}
             Action::Tell(node, event) => self.tell(node, Some(event)),
             Action::Answers(node) => machines.get_mut(node).into_iter().for_each(|it| it.report_answers(env)),
             Action::Disk(node) => machines.get_mut(node).map_or(Ok(()), |it| it.finish_disk(env, oracle))?,
@@ -261,6 +264,7 @@ impl<'plan> World<'plan> {
     pub fn stop_node(&mut self, node: NodeId, manner: Manner) -> Checked {
         let env = &mut self.env;
         self.machines.stop(node, manner, env, &mut self.oracle)?;
+        self.oracle.history.stopped.insert(node);
         self.network.close(node, None, env);
         if manner == Manner::Plain {
             self.network.reset(node, env);

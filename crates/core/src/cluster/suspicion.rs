@@ -19,7 +19,7 @@ use super::arrears::Arrears;
 use super::isolation::Isolation;
 use super::overload::{self, Overload};
 use crate::timing::{HEAD_SILENCE, LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
-use crate::{Map, NodeId, Time};
+use crate::{Incarnation, Map, NodeId, Time};
 
 /// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
 const FRESH: Duration = PING_AFTER.saturating_mul(2);
@@ -47,6 +47,7 @@ pub(crate) struct Suspicion {
     isolation: Option<Isolation>,
     /// When the first and the last of the latest run of late answers came.
     late_answers: Range<Time>,
+    ticked: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -80,6 +81,10 @@ impl Suspicion {
 
     pub fn on_head_heard(&mut self, now: Time) {
         self.isolation.iter_mut().for_each(|isolation| isolation.on_heard(now));
+    }
+
+    pub fn note_head_down(&mut self, is_down: bool) {
+        self.isolation.iter_mut().for_each(|isolation| isolation.note_head_down(is_down));
     }
 
     /// If nobody is being heard, starts to watch one more of these members. Its answer would show that there is no cut.
@@ -179,6 +184,8 @@ impl Suspicion {
 
     /// How long the node has been silent while something was expected of it.
     pub fn silence(&self, node: NodeId, now: Time) -> Duration {
+        // After this node's own pause, events may come ahead of the tick that excuses it.
+        let now = self.ticked.map_or(now, |ticked| now.min(ticked + OWN_PAUSE));
         self.watches.get(&node).map_or(Duration::ZERO, |watch| now - watch.silent_since)
     }
 
@@ -225,12 +232,26 @@ impl Suspicion {
     }
 
     /// Whether this is a driver that is, or has just been, paused or cut off.
-    pub fn is_isolated(&self, now: Time) -> bool {
+    fn is_isolated(&self, now: Time) -> bool {
         self.isolation.as_ref().is_some_and(|isolation| isolation.is_isolated(now))
+    }
+
+    pub fn may_presume_loss(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_none_or(|isolation| isolation.may_presume_loss(now))
+    }
+
+    /// Returns whether to suspect the peer at once. If not, [`take_refusals`](Self::take_refusals) may yet give it.
+    pub fn on_refused(&mut self, peer: Incarnation, now: Time) -> bool {
+        self.isolation.as_mut().is_none_or(|isolation| isolation.on_refused(peer, now))
+    }
+
+    pub fn take_refusals(&mut self, now: Time) -> Vec<Incarnation> {
+        self.isolation.as_mut().map(|isolation| isolation.take_refusals(now)).unwrap_or_default()
     }
 
     /// `gap` is the time since the last tick.
     pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
+        self.ticked = Some(now);
         self.excuse(gap, now);
         if let Some(isolation) = &mut self.isolation {
             let waited = self.watches.values().map(|watch| now - watch.unproven_since).max();
@@ -323,6 +344,14 @@ impl Watch {
 mod tests {
     use super::*;
     use crate::timing::PRESUME_LOST_AFTER;
+
+    #[test]
+    fn a_nodes_own_pause_is_not_its_peers_silence_even_before_the_next_tick() {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default());
+        suspicion.expect(NodeId(1), start);
+        suspicion.tick(TICK, start);
+        assert!(suspicion.silence(NodeId(1), start + Duration::from_secs(20)) <= OWN_PAUSE);
+    }
 
     #[test]
     fn peers_that_are_all_late_once_are_no_overload_but_twice_are() {

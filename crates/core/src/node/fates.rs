@@ -23,7 +23,13 @@ impl Node {
         placement.awaited(cx.now).for_each(|node| cx.expect(node));
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);
-        let members = cx.roster.live_peers().map(|peer| peer.incarnation.node);
+        // Another driver on this machine would answer though the machine were cut off.
+        let host = self.membership.host();
+        let is_beside = |line: &Member| {
+            line.peer.address.ip() == host && line.profile.as_ref().is_some_and(|it| it.is_only_driver())
+        };
+        let members = cx.roster.members().filter(|line| line.verdict.is_none() && !is_beside(line));
+        let members = members.map(|line| line.peer.incarnation.node);
         cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), cx.now);
         self.presume_losses();
         self.on_overdue(overdue);
@@ -37,9 +43,13 @@ impl Node {
     }
 
     pub(super) fn on_link_broke(&mut self, peer: Incarnation) {
-        // A driver that has been away may have been declared dead, and live peers then refuse its links too.
-        let is_evidence = !self.services.cx.suspicion.is_isolated(self.services.cx.now);
-        if is_evidence && self.is_alive(peer) && peer.node != self.services.cx.me.node {
+        if self.services.cx.suspicion.on_refused(peer, self.services.cx.now) {
+            self.suspect_at_once(peer);
+        }
+    }
+
+    fn suspect_at_once(&mut self, peer: Incarnation) {
+        if self.is_alive(peer) && peer.node != self.services.cx.me.node {
             let overdue = self.services.cx.suspicion.suspect(peer.node, self.services.cx.now);
             self.on_overdue(overdue);
             self.abandon_attempts(peer.node);
@@ -49,7 +59,7 @@ impl Node {
     pub(super) fn on_heard(&mut self, node: NodeId) {
         if self.services.cx.suspicion.on_heard(node, self.services.cx.now) {
             self.services.placement.policy.on_cleared(node);
-            self.services.placement.outages.withdraw(node);
+            self.services.placement.outages.on_recovered(node, self.services.cx.now);
             self.owners.on_cleared();
         }
     }
@@ -78,10 +88,20 @@ impl Node {
             return;
         }
         let outage = record(&mut placement.outages, node, cx.now);
-        for (attempt, task, strike) in placement.strikes(node, outage, cx) {
+        for (task, strike) in placement.strikes(node, outage, cx) {
             if let Some(owner) = self.owners.get_mut(task.owner) {
-                owner.on_strike(node, attempt, task.seq, strike);
+                owner.on_strike(task.seq, strike);
             }
+        }
+    }
+
+    /// A node died before this one joined. Under churn most nodes are new, and each would otherwise take the cluster for
+    /// calm. Its time is not known, so a driver leaves it out: every job is new, however calm the cluster has become.
+    fn note_earlier_outage(&mut self, dead: &Member) {
+        let Services { cx, placement, processes, .. } = &mut self.services;
+        let was_runner = dead.profile.as_ref().is_some_and(|it| it.resources.runs_tasks() && !it.has_driver);
+        if was_runner && processes.get(ProcessId::DRIVER).is_none() {
+            placement.outages.on_verdict(dead.peer.incarnation.node, cx.now);
         }
     }
 
@@ -109,6 +129,9 @@ impl Node {
             FromHead::Update(update) => self.on_roster_update(update),
             FromHead::Advice(advice) => self.on_advice(advice),
             _ => {}
+        }
+        for peer in self.services.cx.suspicion.take_refusals(self.services.cx.now) {
+            self.suspect_at_once(peer);
         }
     }
 
@@ -157,8 +180,12 @@ impl Node {
             self.learn(verdict);
         }
         let was_dead = self.services.cx.roster.is_dead(of.node);
+        let was_known = self.services.cx.roster.get(of.node).is_some();
         let Some(change) = self.services.cx.roster.merge(news) else { return };
         if let Some(dead) = change.died {
+            if !was_known {
+                self.note_earlier_outage(&dead);
+            }
             self.on_verdict(&dead);
         }
         let Services { cx, borrows, placement, store, .. } = &mut self.services;
@@ -276,11 +303,11 @@ impl Node {
     pub(super) fn kill(&mut self, process: ProcessId, doom: Doom) {
         let was_alive = self.runner.kill(process, doom, &mut self.services);
         match doom {
-            Doom::Stopped | Doom::TimedOut(_) if was_alive => {
+            Doom::Stopped | Doom::TimedOut(_) | Doom::Frozen if was_alive => {
                 self.reads.forget(process, &mut self.services);
                 self.owners.inherit(process);
             }
-            Doom::Stopped | Doom::TimedOut(_) => {}
+            Doom::Stopped | Doom::TimedOut(_) | Doom::Frozen => {}
             // This ends an inherited table too. Its tasks may hold the handle that the worker was too late for.
             Doom::Unwanted | Doom::TooLate(_) | Doom::OutOfMemory => self.dispossess(process),
         }

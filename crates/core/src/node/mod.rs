@@ -149,6 +149,7 @@ impl Node {
             Event::Revoked { process, claimed } => {
                 self.runner.on_revoked(process, claimed, &mut self.services)
             }
+            Event::Frozen(process, span) => self.runner.on_frozen(process, span, cx),
             Event::MemoryLow(usage) => self.runner.on_memory_low(&usage, cx),
             Event::Progressed(transfer, filled) => store.on_progressed(transfer, filled, cx),
             Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),
@@ -176,6 +177,11 @@ impl Node {
     /// Messages may have been waiting this long to be read, so peers may not be as silent as they seem.
     pub fn note_arrears(&mut self, now: Time, waited: Duration) {
         self.services.cx.suspicion.note_arrears(waited, now);
+    }
+
+    /// Whether the head is silent though its machine answers. If so, this node is not the one that is cut off.
+    pub fn note_head_down(&mut self, is_down: bool) {
+        self.services.cx.suspicion.note_head_down(is_down);
     }
 
     /// Says goodbye to the head and to peers, and ends the driver's tasks. Poll once more, then stop.
@@ -280,6 +286,11 @@ impl Node {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
     }
 
+    /// Whether that node is in this one's roster, alive or dead.
+    pub fn knows_of(&self, node: NodeId) -> bool {
+        self.services.cx.roster.get(node).is_some()
+    }
+
     /// Whether this node takes that one for slow or unreliable, and so sends it little work.
     pub fn is_avoiding(&self, node: NodeId) -> bool {
         self.services.placement.policy.is_avoiding(node)
@@ -287,7 +298,11 @@ impl Node {
 
     /// Whether an attempt of the task has been sent to this node, and has not ended.
     pub fn has_attempt_of(&self, task: TaskId) -> bool {
-        self.runner.explain(task.first_output()).next().is_some()
+        self.count_attempts_of(task) > 0
+    }
+
+    pub fn count_attempts_of(&self, task: TaskId) -> usize {
+        self.runner.explain(task.first_output()).count()
     }
 
     /// Whether this node keeps free resources from other tasks, for one that needs more.

@@ -750,12 +750,14 @@ impl Scheduler {
         // If the larger stores have gone for good, the task must run again to fail with the right error.
         let constraints @ &Constraints { store_bytes, .. } = task.constraints();
         let has_store = store_bytes > 0 && self.has_store_for(template, store_bytes);
-        self.fleet.best(Request {
+        let best = self.fleet.best(Request {
             constraints,
             store_bytes: if has_store { store_bytes } else { 0 },
             inherits_resources: ticket.rank.inherits_resources,
             ..self.request(template, &self.claim_of(template))
-        })
+        });
+        // A task that is to be isolated has probably just brought down the other nodes, which may be restarting.
+        best.filter(|node| !(constraints.prefers_idle_node && constraints.ancestors.contains(node)))
     }
 
     fn request<'a>(&'a self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {
@@ -786,24 +788,14 @@ fn claim_of(template: &Template, fleet: &Fleet) -> ClaimId {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{at_ms, template};
+    use crate::fixtures::{at_ms, profile, template};
     use crate::{Rank, Seq, TaskSeq};
 
     #[test]
     fn the_queue_with_the_most_urgent_task_comes_first() {
         for needs_by_depth in [[1, 8], [8, 1]] {
             let mut scheduler = Scheduler::new(NodeId(1));
-            let profile = Profile {
-                resources: Resources::cpus(64),
-                hostname: String::new(),
-                pid: 0,
-                program: String::new(),
-                started: Default::default(),
-                has_driver: false,
-                platform: Default::default(),
-                store_bytes: 1 << 20,
-            };
-            scheduler.on_joined(NodeId(2), &Arc::new(profile), false);
+            scheduler.on_joined(NodeId(2), &profile(64), false);
             let claim = scheduler.claim_of(&template(1, UNIT, Resources::cpus(1)));
             scheduler.fleet.borrow(&claim, NodeId(2));
             for (depth, cpus) in (0..).zip(needs_by_depth) {

@@ -33,6 +33,8 @@ pub struct Life {
     pub is_doomed: bool,
     /// It was killed to stop one task. As an owner it lives on, and `died` is when its node closed its table.
     pub is_inherited: bool,
+    /// When its inherited table came to an end.
+    pub table_closed: Option<Time>,
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
     pub died_with_node: bool,
@@ -83,6 +85,10 @@ pub struct History {
     reported_silent: FxHashMap<NodeId, Time>,
     /// The nodes that have a driver and no CPUs.
     pub only_drivers: FxHashSet<NodeId>,
+    /// The nodes whose processes have ended.
+    pub stopped: FxHashSet<NodeId>,
+    /// The nodes that have crashed with no connection closed.
+    pub died_in_silence: FxHashSet<NodeId>,
     /// When each node was first welcomed.
     admitted: FxHashMap<NodeId, Time>,
     /// When each node last went without draining, or had its connections reset.
@@ -128,6 +134,7 @@ impl History {
                 died: None,
                 is_doomed: false,
                 is_inherited: false,
+                table_closed: None,
                 was_retired: false,
                 died_with_node: false,
                 has_changed_files: false,
@@ -191,20 +198,23 @@ impl History {
     /// Checks a line that the head saves: a verdict needs a death, or a silence.
     pub fn review(&mut self, member: &Member, machines: &Machines, env: &mut Env) -> Checked {
         let incarnation = member.peer.incarnation;
-        let Some(verdict) = member.verdict.filter(|_| !self.declared.contains_key(&incarnation)) else {
-            return Ok(());
-        };
-        self.declared.insert(incarnation, env.now());
-        let site = Site::Node(incarnation.node);
-        env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
+        let Some(verdict) = member.verdict else { return Ok(()) };
         let has_driver = self.knows(crate::driver_of(incarnation.node));
         // After a head has lost its folder, nobody may know what a node was. It is taken for a driver.
         let may_be_driver = has_driver || member.profile.is_none();
         // A node that misses a verdict later takes it to have been for silence.
         let may_be_missed = has_driver && env.troubles.end_of(|_| true) > env.now();
-        if may_be_driver && verdict == Verdict::Silent || may_be_missed {
+        // A head that has lost a verdict gives another, which may be the first that some node hears.
+        let is_repeat = self.declared.contains_key(&incarnation);
+        if may_be_driver && verdict == Verdict::Silent || may_be_missed && !is_repeat {
             self.taken_for_silent_drivers.insert(incarnation.node);
         }
+        if is_repeat {
+            return Ok(());
+        }
+        self.declared.insert(incarnation, env.now());
+        let site = Site::Node(incarnation.node);
+        env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
         if machines.get(incarnation.node).is_none_or(|it| it.core.incarnation() != incarnation) {
             env.coverage.count(if verdict == Verdict::Gone {
                 "verdict: gone"
@@ -225,7 +235,8 @@ impl History {
         Ok(())
     }
 
-    /// Checks the head's report of a silent driver. It begins only when any other node could have had its verdict.
+    /// Checks the head's report of a silent driver. It begins only when any other node could have had its verdict,
+    /// and ends when the driver is back.
     pub fn review_grace_period(
         &mut self,
         driver: Incarnation,
@@ -236,12 +247,15 @@ impl History {
             return Ok(());
         }
         let (site, now) = (Site::Node(driver.node), env.now());
-        if self.reported_silent.insert(driver.node, now).is_none_or(|last| now - last > VERDICT_AFTER) {
+        let last = self.reported_silent.insert(driver.node, now);
+        if last.is_none_or(|last| now - last > VERDICT_AFTER) {
             env.coverage.count("head: reported a live driver as silent");
             let silence = silence_of(site, SILENCE_WINDOW, env);
             let is_fair = self.only_drivers.contains(&driver.node) && silence >= LEAST_SILENCE;
             ensure!(is_fair, NoFalseDeath, None, "{site} is reported as silent after {silence:?} of trouble");
         }
+        let is_out_of_touch = env.troubles.hindered_until(&[site, Site::Head]) > env.ago(VERDICT_AFTER);
+        ensure!(is_out_of_touch, NoFalseDeath, None, "{site} is back, and is still reported as silent");
         Ok(())
     }
 
@@ -312,7 +326,12 @@ impl History {
 
     /// Whether others may rightly take the process for dead.
     pub fn has_looked_dead(&self, process: OwnerId) -> bool {
-        self.is_dead(process) || self.seemed_dead_until(process.node).is_some()
+        self.is_dead(process) || self.outlawed_until(process.node).is_some()
+    }
+
+    /// The same, or it is a driver that has been reported as silent. That fails reads, but frees nothing.
+    pub fn has_been_reported_lost(&self, process: OwnerId) -> bool {
+        self.has_looked_dead(process) || self.reported_silent.contains_key(&process.node)
     }
 }
 

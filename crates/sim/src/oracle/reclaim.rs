@@ -72,7 +72,10 @@ impl Oracle {
     }
 
     fn was_owned_at(&self, result: ResultId, time: Time) -> bool {
-        self.history.life(result.owner).died.is_none_or(|died| died >= time)
+        let life = self.history.life(result.owner);
+        // A node also inherits the table of a worker that had crashed just before it was killed.
+        let ended = if life.is_inherited { life.table_closed } else { life.died };
+        ended.is_none_or(|ended| ended >= time)
     }
 
     /// Each result that is counted as held or has copies in shared memory, with those copies.
@@ -115,12 +118,10 @@ impl Oracle {
             (has_strangers || may_stay && nodes.iter().any(is_dead)) && is_recent(headless_until);
         let awaits_disk = (self.is_in_a_recipe(result) || nodes.iter().any(is_dead))
             && copies.iter().any(|&(node, _)| self.history.disk_was_full(node, env.ago(RECLAIM_LIMIT)));
-        let owners_disk_failed = env.troubles.end_of(|it| it == Trouble::DiskFailing(result.owner.node));
-        let awaits_pack = copies.is_empty() && is_recent(owners_disk_failed);
         Exemption::first_of([
             (Exemption::ReclaimAwaitsNode, awaits_node),
             (Exemption::ReclaimAwaitsHead, awaits_head),
-            (Exemption::ReclaimAwaitsDisk, awaits_disk || awaits_pack),
+            (Exemption::ReclaimAwaitsDisk, awaits_disk),
             (Exemption::BytesInUse, is_recent(self.garbage[&result].in_use_at)),
         ])
     }

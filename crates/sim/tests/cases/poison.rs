@@ -72,6 +72,18 @@ fn its_neighbours_finish_whether_they_were_queued_or_running() {
     }
 }
 
+/// The node's last message comes after its connection has been reset, and so it seems to have recovered.
+#[test]
+fn a_neighbour_that_finishes_as_the_node_dies_does_not_hide_the_outage() {
+    let mut tasks = vec![innocent(8.0); 30];
+    tasks[15] = poison(0.0, HARMS[0]);
+    let mut script = Script::new(8, run_all(tasks));
+    for seed in [321, 552] {
+        script.0.seed = seed;
+        failed_after(&passes(&script.0), 4..=4);
+    }
+}
+
 #[test]
 fn in_a_chain_it_is_told_from_the_steps_around_it() {
     for harm in HARMS {
@@ -90,11 +102,63 @@ fn another_jobs_tasks_finish() {
     }
 }
 
+/// Reads the task's value through this many ancestors.
+fn nested(task: Task, depth: usize) -> Task {
+    (0..depth).fold(task, |child, _| Task::new([submit(child, &[], &[]), get(0)], vec![value(SMALL, &[])]))
+}
+
+/// Each ancestor raises once, because its read fails. None is taken for the culprit.
+#[track_caller]
+fn failed_alone(report: &Report, depth: usize) {
+    failed_after(report, 4..=4);
+    saw(report, "error: raised", depth as u64..);
+}
+
 #[test]
-fn one_that_a_task_submits_fails_or_takes_that_task_with_it() {
+fn one_that_a_task_submits_fails_and_its_ancestors_are_told() {
+    for (harm, depth) in HARMS.into_iter().flat_map(|harm| [(harm, 1), (harm, 3), (harm, 6)]) {
+        for seconds in [0.0, 2.0] {
+            let script = Script::new(16, run_all([nested(poison(seconds, harm), depth)]));
+            script.check(|report| failed_alone(report, depth));
+        }
+    }
+}
+
+#[test]
+fn so_it_does_on_a_busy_cluster() {
     for harm in HARMS {
-        let parent = Task::new([submit(poison(0.0, harm), &[], &[]), get(0)], vec![value(SMALL, &[])]);
-        Script::new(16, run_all([parent])).check(|report| failed_after(report, 4..=4));
+        let mut tasks = vec![innocent(0.5); 120];
+        tasks[20] = nested(poison(0.0, harm), 3);
+        Script::new(8, run_all(tasks)).check(|report| failed_alone(report, 3));
+    }
+}
+
+#[test]
+fn so_it_does_with_one_node_to_spare_that_restarts() {
+    for (nodes, depth) in [(3, 1), (5, 3)] {
+        let script = Script::new(nodes, run_all([nested(poison(0.0, BRIEF_CRASH), depth)]));
+        script.check(|report| failed_alone(report, depth));
+    }
+}
+
+#[test]
+fn with_too_few_nodes_to_keep_them_apart_it_may_take_an_ancestor_with_it() {
+    for (nodes, depth) in [(1, 1), (2, 1), (3, 1), (2, 3), (4, 3)] {
+        for restart_after in [1, 20].map(Duration::from_secs) {
+            let task = nested(poison(0.0, Harm::Crash { manner: Manner::Plain, restart_after }), depth);
+            Script::new(nodes, run_all([task])).check(|report| failed_after(report, 4..=12));
+        }
+    }
+}
+
+#[test]
+fn one_that_stalls_its_node_and_then_fails_costs_four_nodes_too() {
+    for end in [Step::Crash { runs: u32::MAX }, Step::Raise { runs: u32::MAX }] {
+        for seconds in [0.0, 5.0] {
+            let stall = Step::BringDown { harm: Harm::Freeze(Duration::from_secs(4)), after_runs: 0 };
+            let task = Task::new([stall, sleep(seconds), end.clone()], vec![value(SMALL, &[])]);
+            Script::new(6, run_all([task])).check(|report| failed_after(report, 4..=4));
+        }
     }
 }
 
@@ -150,6 +214,18 @@ fn no_task_fails_under_constant_churn() {
 }
 
 #[test]
+fn nor_does_one_that_a_task_submits() {
+    let seeds = std::env::var("TENURE_CHURN_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
+    for (nodes, every, seconds) in [(4, 4.0, 5.0), (8, 1.5, 0.5), (16, 1.0, 10.0)] {
+        for seed in 0..seeds {
+            let parent = Task::new(run_all(vec![innocent(seconds); 12]), vec![value(SMALL, &[])]);
+            let script = Script::new(nodes, run_all(vec![parent; nodes]));
+            saw(&passes(&with_churn(script, nodes, every, seed).0), "error: nodes crashed", 0..=0);
+        }
+    }
+}
+
+#[test]
 fn a_poison_task_still_fails_under_constant_churn() {
     for seed in 0..12 {
         let steps = [vec![sleep(20.0)], run_all([poison(0.0, BRIEF_CRASH)])].concat();
@@ -174,4 +250,29 @@ fn no_task_fails_when_it_is_cut_off_from_one_node_after_another() {
         script = script.at(4.0 + 4.0 * round as f32, Fault::Cut { from, to, span: Duration::from_secs(3) });
     }
     script.check(|report| saw(report, "error", 0..=0));
+}
+
+#[test]
+fn an_isolated_task_that_is_blocked_lets_the_task_that_it_waits_for_start() {
+    // Both long tasks survive 50 s and are then struck at once, so each may be isolated for minutes.
+    let reader = Task::new([get(0)], vec![value(SMALL, &[])]);
+    let chain = [submit(innocent(60.0), &[], &[]), submit(innocent(30.0), &[0], &[])];
+    Script::new(1, [&chain[..], &[submit(reader, &[], &[1]), get(2)]].concat())
+        .at(5.0, crash(1, Manner::Plain))
+        .at(56.0, crash(1, Manner::Plain))
+        .at(57.5, crash(1, Manner::Plain))
+        .check(|report| {
+            saw(report, "error", ..1);
+            assert!(report.took < Duration::from_secs(180), "{:?}", report.took);
+        });
+}
+
+#[test]
+fn a_poison_task_that_always_queues_behind_a_rebuild_fails_in_the_end() {
+    // The wait for the only CPU counts as running time, so no strike looks sudden.
+    let input = Task::new([sleep(8.0)], vec![value(LARGE, &[])]);
+    let others = [submit(poison(0.4, BRIEF_CRASH), &[], &[]), submit(innocent(0.0), &[0, 1], &[]), get(2)];
+    let mut script = Script::new(1, [&[submit(input, &[], &[]), finish(0)], &others[..]].concat());
+    script.0.nodes[1].resources.cpu = tenure_core::UNIT;
+    script.check(|report| failed_after(report, 4..=24));
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tenure_core::timing::{DRIVER_GRACE_PERIOD, VERDICT_AFTER};
 use tenure_core::{Resources, UNIT};
 use tenure_sim::plan::{Contents, Fault, Manner, NodePlan, Pace, Pick, Plan, Slot, Step, Task};
 use tenure_sim::{Report, replay, run};
@@ -10,7 +11,7 @@ use tenure_sim::{Report, replay, run};
 pub const SMALL: u64 = 16;
 pub const LARGE: u64 = 200_000;
 
-/// Each case is run with this many different timings.
+/// Each case is run with this many different timings. `TENURE_TIMINGS` sweeps more.
 const TIMINGS: u64 = 12;
 
 pub struct Script(pub Plan);
@@ -52,7 +53,7 @@ impl Script {
     }
 
     pub fn check(mut self, assert: impl Fn(&Report)) {
-        for seed in 0..TIMINGS {
+        for seed in 0..std::env::var("TENURE_TIMINGS").map_or(TIMINGS, |count| count.parse().unwrap()) {
             self.0.seed = seed;
             assert(&passes(&self.0));
         }
@@ -159,4 +160,10 @@ pub fn stall(runs: std::ops::Range<u32>, seconds: f32) -> Step {
 
 pub fn sleep(seconds: f32) -> Step {
     Step::Sleep(Duration::from_secs_f32(seconds))
+}
+
+/// The script with a driver in this slot that has no grace period, and then with one that has. It is given the number
+/// of seconds by which that puts off the driver's verdict.
+pub fn with_either_driver(slot: Slot, script: impl Fn(f32) -> Script) -> [Script; 2] {
+    [script(0.0).without_grace_period(slot), script((DRIVER_GRACE_PERIOD - VERDICT_AFTER).as_secs_f32())]
 }

@@ -1,5 +1,8 @@
 //! Random plans. `tenure-sim run` takes far more of them.
 
+use std::time::Duration;
+
+use tenure_sim::plan::Fault;
 use tenure_sim::{Plan, replay};
 
 use crate::script::passes;
@@ -16,10 +19,34 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// Each once left a task waiting beside an idle node, or a value in memory after a late verdict.
+/// `journal/outliers.md` explains each.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [7236, 40514, 90064930, 90220471, 90304010, 90304584] {
+    for seed in [
+        810, 5318, 7236, 22592, 40514, 90064930, 90220471, 90304010, 90304584, 200008327, 200040369,
+        200042142, 200054572,
+    ] {
         passes(&Plan::from_seed(seed));
+    }
+}
+
+/// The retry is recalled again and again from the only node of its job's allocation that it does not avoid. It is
+/// supervised, and each wait for leave to begin once made its submitter forget that it had a backlog.
+#[test]
+fn a_supervised_task_that_keeps_being_recalled_borrows_an_idle_node() {
+    (0..100).for_each(|seed| drop(passes(&Plan { seed, ..Plan::from_seed(5550) })));
+}
+
+/// The random plans have no frozen workers of their own.
+#[test]
+fn seeds_keep_every_promise_with_frozen_workers_added() {
+    for seed in 0..200 {
+        let (mut plan, mut rng) = (Plan::from_seed(seed), fastrand::Rng::with_seed(seed));
+        for _ in 0..6 {
+            let freeze =
+                Fault::FreezeWorker(rng.usize(..plan.nodes.len()), Duration::from_millis(rng.u64(..4_000)));
+            plan.faults.push((Duration::from_millis(rng.u64(..5_000)), freeze));
+        }
+        passes(&plan);
     }
 }
