@@ -78,8 +78,49 @@ We did not get figures for B on 2,000 nodes, or for either design on 10,000. Tho
 
 ## On real machines
 
-VMROWS
+50 machines of 8 cores run the nodes, and 5 more run the drivers. Each night has 3 million tasks of 10 ms. Every answer was right,
+and no live node was declared dead. Each figure is one run, and is the share of the limit.
+
+| Nodes, jobs | 0.1 | Target | While we worked | With the handling of sick nodes |
+|---|---|---|---|---|
+| 50, 1 | 0.94; 0.90 on our machines | 0.94 | 0.875 | |
+| 50, 30 | 0.88 | 0.92 | 0.88 | |
+| 50, 300 | 0.80 | 0.88 | 0.83, 0.86, 0.82 | 0.83 |
+| 50, 30, values of 200 MiB | 0.81; first job in 47 s | 0.88 | | 0.87; first job in 20 s |
+| 400, 300 | none ended | 0.8 | 0.84 | |
+| 2,000, 30, values of 4 MiB | none ended | 0.8 | 0.785 | 0.74 |
+| 2,000, 300, values of 4 MiB | none ended | 0.8 | 0.77, 0.82 | |
+| The same, 3 machines lose power half-way | | 0.75 | | 0.74, with 28,000 rebuilds |
+| The same, jobs arriving over 30 s | | about the same | 0.75 | |
+| 2,000, 300, values of 32 MiB | | 0.65 | 0.73 | |
+| 2,000, 300, 6.2 million tasks of 4 ms | | 50,000 a second | | 61,600 a second, start to end |
+
+**The limit is uncertain.** All shares assume 3.88 billion rounds a second, which `nights.py --speed` gave on an earlier set of
+machines. On those of the last column it gave 3.47, which would raise that column by 12%. We kept the higher speed, because the
+fleet sustained more tasks a second than the lower one allows.
+
+**What is short, and why.**
+
+- With 300 jobs on 50 nodes, tasks have about 92% of the CPU in mid-run. The kernel has 3 to 4%, and 3% is idle between jobs' turns.
+- On 2,000 nodes, the loss is in the last 20 s, when the largest job has the fleet to itself. One thread of its driver then serves
+  2,000 connections, and is fully busy at 25,000 to 30,000 tasks a second. Most of its time is in the kernel. Its last phase, in
+  which no task follows another, runs at 5,000 a second. With 4 ms tasks it fell so far behind that it rebuilt 3,900 results.
+  Next we would move a driver's sockets to threads of their own, or stop allocating nodes to a job whose driver is saturated.
 
 ## What it costs elsewhere
 
-BENCHROWS
+On one machine of 32 cores, alternating with 0.1. Medians, with the range.
+
+| Benchmark | 0.1 | Now |
+|---|---|---|
+| `tasks`, thousands a second (9 runs) | 328 (270 to 371) | **282** (261 to 303) |
+| `tasks --scale 5` (3 runs) | 306 (297 to 314) | 302 (257 to 322) |
+| `latency`, µs (3 runs) | 252 (250 to 269) | 265 (255 to 272) |
+| `nightly`, share of the limit (3 runs) | 0.91 (0.90 to 1.04) | 0.88 (0.87 to 0.91) |
+| `nightly --fault none` (3 runs) | 0.94 (0.89 to 0.98) | 0.97 (0.87 to 0.98) |
+
+A share above 1 shows how noisy that machine is. Before the handling of sick nodes was added, `neighbour` had the same p99, `crowd`
+had the same rate with a third fewer workers, and `shares` was as fair, with CPUs busy for 0.977 of the time against 0.994.
+
+A burst of empty tasks is slower, and we have found no single cause. The driver's node thread is the limit. Choosing a node and
+counting demand take about a ninth of its time, and checking that each message is valid a little more than before.
