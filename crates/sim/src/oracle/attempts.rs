@@ -19,6 +19,8 @@ const STOP_ARRIVES_WITHIN: Duration = Duration::from_secs(2);
 pub(super) struct Attempts {
     pub sent: Vec<Sent>,
     pub runs: Vec<Run>,
+    /// When its owner last heard that an attempt had ended. A runner may keep an outcome back for a verdict.
+    pub end_heard: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,13 +61,13 @@ impl Oracle {
     /// Whether another attempt of the task overlapped this worker's, as far as the task's owner could tell. A retry or
     /// a rebuild only follows the earlier runs.
     pub(super) fn has_raced(&self, call: &Call, worker: OwnerId, machines: &Machines, env: &Env) -> bool {
-        let (runs, now) = (&call.attempts.borrow().runs, env.now());
+        let (Attempts { runs, end_heard, .. }, now) = (&*call.attempts.borrow(), env.now());
         let own = runs.iter().rposition(|run| run.worker == worker);
         let began = own.map_or(now, |own| runs[own].began);
         let overlaps = |rival: &Run| {
             let path = [rival.worker, call.id.owner, worker].map(|it| Site::Node(it.node));
             rival.ended.is_none_or(|ended| {
-                ended > began
+                ended.max(*end_heard) > began
                     || now - ended < STOP_ARRIVES_WITHIN + env.troubles.worst_delay(&path, ended, now)
             })
         };
@@ -95,7 +97,7 @@ impl Oracle {
         env: &Env,
     ) -> bool {
         let is_there = |call: &Call| {
-            let Attempts { sent, runs } = &*call.attempts.borrow();
+            let Attempts { sent, runs, .. } = &*call.attempts.borrow();
             let mut isolated = sent.iter().filter(|it| it.to == node && it.is_isolated);
             (call.id.owner.node == node || isolated.clone().next().is_some())
                 && (isolated.any(|it| it.at > since)

@@ -245,8 +245,14 @@ impl Oracle {
                 Message::Located { result, .. } => _ = self.located.insert((to, result), now),
                 Message::Run(ref attempt) => _ = self.attempts.insert((from, attempt.id), attempt.task),
                 Message::Listed { ref refused } => self.refusals.extend(refused.iter().map(|it| (to, it.0))),
-                Message::Ended { attempt, outcome: Outcome::NoRoom(_) } => {
-                    self.update(self.attempts[&(to, attempt)], |fate| fate.found_no_room = true)
+                Message::Ended { attempt, ref outcome } => {
+                    let Some(&task) = self.attempts.get(&(to, attempt)) else { continue };
+                    self.call_of(task).expect("it was submitted").attempts.borrow_mut().end_heard = now;
+                    match outcome {
+                        Outcome::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
+                        Outcome::NoWorker(_) => self.waits.note_no_worker(to, from, now),
+                        _ => {}
+                    }
                 }
                 _ => {}
             }

@@ -65,6 +65,8 @@ pub(super) struct Waits {
     overloaded_at: FxHashMap<NodeId, Time>,
     /// When each submitter last sent an attempt to each runner.
     sent_at: FxHashMap<(NodeId, NodeId), Time>,
+    /// When each submitter last heard from each runner that no worker would start.
+    no_worker_at: FxHashMap<(NodeId, NodeId), Time>,
     /// When each runner was last seen outside the allocation of each task that has long been ready.
     outside_at: FxHashMap<(TaskId, NodeId), Time>,
 }
@@ -72,6 +74,10 @@ pub(super) struct Waits {
 impl Waits {
     pub fn note_sent(&mut self, submitter: NodeId, runner: NodeId, now: Time) {
         self.sent_at.insert((submitter, runner), now);
+    }
+
+    pub fn note_no_worker(&mut self, submitter: NodeId, runner: NodeId, now: Time) {
+        self.no_worker_at.insert((submitter, runner), now);
     }
 
     /// A task has started or ended on this node.
@@ -353,7 +359,11 @@ impl Oracle {
         let heard_by = env.ago(WAIT_LIMIT + deaf_for);
         let was_outside = self.waits.outside_at.get(&(call.id, idle)) > Some(&env.ago(WAIT_LIMIT));
         let was_sent = machines.running().any(|it| it.core.has_attempt_of(call.id));
-        let mut false_starts = self.history.false_starts(call.job, env.ago(BROKEN_FOR + WAIT_LIMIT));
+        // The submitter's clock runs from when it hears of the failure.
+        let broken_since = env.ago(BROKEN_FOR + WAIT_LIMIT);
+        let has_just_heard = self.waits.no_worker_at.get(&(owner, idle)) > Some(&broken_since);
+        let mut false_starts =
+            self.history.false_starts(call.job, if has_just_heard { Time::default() } else { broken_since });
         Exemption::first_of([
             (Exemption::NodeIsolatesTask, self.waits.isolated_at.get(&idle) > Some(&env.ago(WAIT_LIMIT))),
             (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
