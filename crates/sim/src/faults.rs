@@ -11,6 +11,9 @@ use crate::troubles::{Site, Trouble};
 use crate::violation::Checked;
 use crate::world::World;
 
+/// As in the fork server.
+const FROZEN_CHECK_EVERY: Duration = Duration::from_millis(500);
+
 pub fn inject(fault: Fault, world: &mut World) -> Checked {
     match fault {
         Fault::CrashWorker(slot) => {
@@ -24,6 +27,9 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
         }
         Fault::CrashHead { manner, restart_after, folder } => world.head.is_running().then(|| {
             begin(Trouble::HeadDown, "fault: head crash", restart_after, world);
+            if manner == Manner::Silent {
+                world.env.troubles.add(Trouble::HeadMachineDown, world.env.now(), restart_after);
+            }
             world.head.crash(manner, &mut world.env);
             world.env.agenda.after(restart_after, Action::StartHead(folder));
         }),
@@ -36,6 +42,9 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             end(from)
                 .zip(end(to))
                 .map(|(from, to)| begin(Trouble::Cut { from, to }, "fault: cut", span, world))
+        }
+        Fault::Reject(slot, span) => {
+            strike(slot, "fault: reject", world).map(|node| reject(node, span, world))
         }
         Fault::Reconnect(slot) => strike(slot, "fault: reconnect", world).map(|node| {
             world.oracle.history.disturbed_at.insert(node, world.env.now());
@@ -102,6 +111,19 @@ fn begin(trouble: Trouble, name: &'static str, span: Duration, world: &mut World
     env.troubles.add(trouble, env.now(), span);
 }
 
+fn reject(node: NodeId, span: Duration, world: &mut World) {
+    let (env, site) = (&mut world.env, Some(Site::Node(node)));
+    for trouble in [
+        Trouble::Cut { from: site, to: None },
+        Trouble::Cut { from: None, to: site },
+        Trouble::Rejecting(node),
+    ] {
+        env.troubles.add(trouble, env.now(), span);
+    }
+    world.network.reset(node, env);
+    world.head.reset(node, env);
+}
+
 fn swamp(site: Site, round: Duration, span: Duration, world: &mut World) {
     let env = &mut world.env;
     env.coverage.count("fault: swamp");
@@ -124,8 +146,12 @@ fn crash_worker(node: NodeId, world: &mut World) {
 fn freeze_worker(node: NodeId, span: Duration, world: &mut World) {
     let machine = world.machines.get_mut(node).expect("it was struck");
     let worker = machine.workers().min_by_key(|it| (machine.processes[it].running_task().is_none(), *it));
-    if let Some(process) = worker.and_then(|worker| machine.processes.get_mut(&worker)) {
-        process.frozen_until = world.env.now() + span;
+    let Some((worker, process)) = worker.and_then(|it| Some((it, machine.processes.get_mut(&it)?))) else {
+        return;
+    };
+    process.frozen_until = world.env.now() + span;
+    for so_far in (2..).map(|checks| checks * FROZEN_CHECK_EVERY).take_while(|&it| it < span) {
+        world.env.agenda.after(so_far, Action::Tell(node, Event::Frozen(worker, so_far)));
     }
 }
 
