@@ -189,7 +189,9 @@ impl Oracle {
         let paused = env.troubles.end_of(|trouble| trouble == Trouble::Paused(here));
         let from_owner = if died_alone { env.troubles.parted_until(here, there) } else { Time::default() };
         let (isolation, isolated) = if is_driver(reader) {
-            (Exemption::DriverIsolated, self.deaf_until(reader.node, env))
+            // However long the cut lasts, a driver waits no longer than its own grace period.
+            let latest = since.max(paused).max(from_owner) + DRIVER_GRACE_PERIOD;
+            (Exemption::DriverIsolated, self.deaf_until(reader.node, env).min(latest))
         } else {
             (Exemption::WorkerIsolated, self.isolated_until(reader, env))
         };

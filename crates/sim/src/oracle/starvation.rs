@@ -403,7 +403,9 @@ impl Oracle {
                     || is_expected_back(other)
                     || self.may_await_verdict(other, &[call.id.owner.node], machines, env))
         };
+        let false_starts = self.history.false_starts(call.job, env.ago(LONGEST_EXCLUSION + WAIT_LIMIT));
         let has_cause = has_failed(FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
+            || false_starts.filter(|&it| it == node).count() >= FAILURES_TO_EXCLUDE as usize
             || (is_retry && has_failed_lately)
             || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
         has_cause && self.history.plans.iter().any(is_alternative)
