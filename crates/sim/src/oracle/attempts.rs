@@ -9,7 +9,7 @@ use tenure_core::{NodeId, OwnerId, Time};
 
 use super::{Call, Oracle};
 use crate::env::Env;
-use crate::shell::Machines;
+use crate::shell::{Machine, Machines};
 use crate::troubles::Site;
 
 /// With no fault on the way, word of a run's end stops the other attempt within this long.
@@ -72,9 +72,12 @@ impl Oracle {
             })
         };
         // An attempt that waits for a new worker to start can be a straggler too.
-        let awaits_worker = |node| node != worker.node && self.history.worker_started(node, call.job, began);
+        let has_waiting_rival = |it: &Machine| {
+            self.history.worker_started(it.id, call.job, began)
+                && it.core.count_attempts_of(call.id) > usize::from(it.id == worker.node)
+        };
         runs.iter().enumerate().any(|(index, run)| Some(index) != own && overlaps(run))
-            || machines.running().any(|it| awaits_worker(it.id) && it.core.has_attempt_of(call.id))
+            || machines.running().any(has_waiting_rival)
     }
 
     /// The task's attempts that went to nodes which then failed or fell silent, each with when that last was.
@@ -86,6 +89,12 @@ impl Oracle {
             (at > sent.at || !machines.is_running(sent.to)).then_some((sent, at))
         };
         call.attempts.borrow().sent.iter().filter_map(struck).collect()
+    }
+
+    /// How many nodes have failed under the task. Any under its ancestors count as one.
+    pub(super) fn count_strikes(&self, call: &Call, machines: &Machines, env: &Env) -> usize {
+        let own = |call| self.struck_attempts(call, machines, env).len();
+        own(call) + usize::from(self.ancestors(call).any(|it| own(it) > 0))
     }
 
     /// Whether the node has, or has lately had, an attempt of a task under which two nodes have failed.
@@ -105,9 +114,9 @@ impl Oracle {
                     || machines.get(node).is_some_and(|it| it.core.has_attempt_of(call.id)))
         };
         self.calls.iter().any(|call| {
-            call.runners.borrow().len() >= 2
+            call.runners.borrow().len() + usize::from(call.parent.is_some()) >= 2
                 && is_there(call)
-                && self.struck_attempts(call, machines, env).len() >= 2
+                && self.count_strikes(call, machines, env) >= 2
         })
     }
 }

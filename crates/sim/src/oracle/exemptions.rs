@@ -109,6 +109,7 @@ exemptions! {
     NodeAtWorkerLimit,
     NodeNotAllocated,
     NodeOfAnotherPlatform,
+    NodeRunsAncestor,
     NodeAvoided,
     NodeFailedToStartWorkers,
     NodeFailedTasks,

@@ -49,6 +49,13 @@ impl Oracle {
         has_differed && !self.history.plans.keys().any(could_have_run_it)
     }
 
+    /// Whether an ancestor is running again after making a value, and the task's parent is on another kind than this node.
+    pub(super) fn inherits_another_platform(&self, call: &Call, idle: NodeId) -> bool {
+        let kind = |node| self.history.plan_of(node).platform;
+        kind(call.id.owner.node) != kind(idle)
+            && self.ancestors(call).any(|it| !self.results[&it.id.first_output()].makers.is_empty())
+    }
+
     /// Whether the task has made its value on another kind of platform than this node's, and a better node is left:
     /// one of that kind, or any of a third kind if this node's has given a different value.
     pub(super) fn prefers_another_platform(&self, call: &Call, idle: NodeId, since: Time) -> bool {

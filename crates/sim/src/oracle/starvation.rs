@@ -35,6 +35,9 @@ const PROBATION: Duration = Duration::from_secs(1200);
 /// A retry keeps away from a node on which its job's tasks have failed for no longer than this.
 const RETRY_AVOIDS_FOR: Duration = Duration::from_secs(300);
 
+/// A task that may bring its node down keeps away from its ancestors' for this long.
+const KEPT_APART_FOR: Duration = Duration::from_secs(10);
+
 /// A task that has used up its retries waits for a refund for no longer than this.
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 
@@ -314,7 +317,18 @@ impl Oracle {
     pub(super) fn may_be_held_back(&self, call: &Call, machines: &Machines, env: &Env) -> bool {
         let (struck, since) =
             (self.struck_attempts(call, machines, env), env.ago(HELD_BACK_FOR + WAIT_LIMIT));
-        struck.len() >= 3 && struck.iter().any(|&(sent, at)| sent.is_isolated && at > since)
+        self.count_strikes(call, machines, env) >= 3
+            && struck.iter().any(|&(sent, at)| sent.is_isolated && at > since)
+    }
+
+    /// Whether the node runs an ancestor of the task, a node has failed under one of them, and the task has not waited long.
+    fn keeps_from_ancestor(&self, call: &Call, node: NodeId, machines: &Machines, env: &Env) -> bool {
+        let mut family = std::iter::once(call).chain(self.ancestors(call));
+        let struck_at = self.struck_attempts(call, machines, env).into_iter().map(|(_, at)| at);
+        family.any(|it| it.id.owner.node == node && !crate::is_driver(it.id.owner))
+            && self.count_strikes(call, machines, env) > 0
+            && struck_at.fold(self.waits.ready_since[&call.id], Time::max)
+                > env.ago(KEPT_APART_FOR + WAIT_LIMIT)
     }
 
     /// Whether the submitter has lately had cause to take the fleet for overloaded, and so has neither suspected the
@@ -373,6 +387,8 @@ impl Oracle {
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, was_outside && self.cannot_borrow(idle, call, env)),
             (Exemption::NodeOfAnotherPlatform, self.prefers_another_platform(call, idle, heard_by)),
+            (Exemption::NodeOfAnotherPlatform, self.inherits_another_platform(call, idle)),
+            (Exemption::NodeRunsAncestor, self.keeps_from_ancestor(call, idle, machines, env)),
             (Exemption::NodeAvoided, is_avoided && may_have_given_cause),
             (Exemption::NodeFailedToStartWorkers, false_starts.any(|node| node == idle)),
             (Exemption::NodeFailedTasks, self.may_be_kept_from(call, idle, machines, env)),
@@ -469,19 +485,23 @@ impl Oracle {
     }
 
     fn is_unjudged(&self, node: NodeId, machines: &Machines, env: &Env) -> bool {
-        !machines.is_running(node) && self.history.declared_at(node).is_none_or(|at| at > env.ago(WAIT_LIMIT))
+        // A verdict after which it joined again was on an earlier incarnation.
+        let has_rejoined = |at| {
+            self.history.outlawed_until(node).is_some_and(|rejoined| (at..=env.now()).contains(&rejoined))
+        };
+        !machines.is_running(node)
+            && self.history.declared_at(node).is_none_or(|at| at > env.ago(WAIT_LIMIT) || has_rejoined(at))
     }
 
     /// Whether a node has died, and one of these may not have had the verdict 5 s ago.
     fn may_await_verdict(&self, node: NodeId, hearers: &[NodeId], machines: &Machines, env: &Env) -> bool {
-        let since = env.ago(WAIT_LIMIT);
         // A head that is back must listen for a while before it can give one.
         let had_no_head = |&it: &NodeId| {
             env.troubles.hindered_until(&[Site::Head, Site::Node(it)]).max(env.troubles.minority_until())
                 > env.ago(WAIT_LIMIT + VERDICT_AFTER)
         };
-        !machines.is_running(node)
-            && (self.history.declared_at(node).is_none_or(|at| at > since) || hearers.iter().any(had_no_head))
+        self.is_unjudged(node, machines, env)
+            || (!machines.is_running(node) && hearers.iter().any(had_no_head))
     }
 }
 
