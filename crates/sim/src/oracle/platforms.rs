@@ -52,7 +52,13 @@ impl Oracle {
     /// Whether an ancestor is running again after making a value, and the task's parent is on another kind than this node.
     pub(super) fn inherits_another_platform(&self, call: &Call, idle: NodeId) -> bool {
         let kind = |node| self.history.plan_of(node).platform;
-        kind(call.id.owner.node) != kind(idle)
+        let wanted = kind(call.id.owner.node);
+        wanted != kind(idle)
+            && self
+                .history
+                .plans
+                .values()
+                .any(|it| it.platform == wanted && it.resources.can_run(&call.task.needs))
             && self.ancestors(call).any(|it| !self.results[&it.id.first_output()].makers.is_empty())
     }
 
