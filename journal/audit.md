@@ -472,3 +472,62 @@ the task's own pool ([outliers.md](outliers.md)).
 | Does it weaken the rule for cuts? | The two shared their 5 minutes, so a cut after a long overload brought verdicts on the majority at once. **Fixed.** |
 | Can one hiccup start it? | One pause of a node made all its answers late. **Fixed** for nodes. The head still reacts to one, which errs towards no verdict. |
 | Can one member hold the fleet in it? | No, since the head counts machines, unless it lies about its address. A node counts peers, so one slow machine with four of them can hold that node in it. That is now listed. |
+
+## Checks that changed with sick machines
+
+They were read by somebody who had written none of them. The files that `acceptance/` began with are unchanged, byte for byte.
+The three tests of known defects (a task that kills its node, a driver behind a firewall, a neighbour that takes memory) are in
+`tests/` with the same bodies, and pass.
+
+### Tests
+
+| Test | Verdict |
+|---|---|
+| A driver that is cut off (`cut_off.py`) | The old one was wrong: it required finished work to be rebuilt. Stricter: none may be, the stores must empty in 30 s and not 60, and there are more kinds of cut. |
+| Seven cases gave their driver a CPU, to keep its verdict at 6 s | **No longer covered a usual driver**, which has none. Each now also runs with one, 13 s later, and passes. |
+| Two cases in `found.rs` pause a node as well as the driver | The old ones were wrong, as an 8 s pause no longer loses a driver's results. The planted bug for the first is still caught. The second has none, so it rests on reading. |
+| Three cases of laggards, and one long task among short ones | The old ones were wrong: such a task now gets a backup. They still must run once with `backup=False`, and backups are bounded too. |
+| The tests of `paces.rs` | **Two of three were removed, though their rules stand**: one long attempt does not make a node slow, and a slow node recovers. Restored. |
+| A poison task that a task submits | Stricter. The parent must now survive. |
+| A node that starts after the faults has an unlimited disk | As strict. The limit always ended with the faults, and only poison tasks restart a node later. |
+| The random workload draws one more option | Any seed that varies its tasks' options now gives another plan, the pinned ones too. The six that were pinned before pass with the old generator. No random task has both `verify=False` and backups. |
+| Planted bug: a retry goes back to its node | **Missed**, since it named a case that does not catch it. It now names one that does. |
+
+### The oracle
+
+| Check | Verdict |
+|---|---|
+| `LostRace` | **Too wide**: any retry or rebuild could be killed. Two attempts must now have overlapped, as far as the owner could tell. Which was ahead is not checked. |
+| `TimeLimit` | It covered a rebuild, which has no limit. **Narrowed**, except on the owner's own node. That a limit is enforced in time is checked only by scripted cases. |
+| `NodeIsolatesTask`, `TaskAwaitsIsolation` | They took the core's word. **Narrowed** to a node that has a task under which two nodes have failed. Isolating every task at its first strike failed 6 seeds of 1,000, and now fails 65. |
+| `TaskHeldBack` | Any three attempts and one pause of the driver excused 71 s. **Narrowed**: an isolated attempt must have been struck. This **hid a bug**, below. |
+| `NodeFailedTasks` | It excused leaving the only node that fits, and one failed start excused 65 s or more. **Narrowed** in both ways. The count of failures is still for the whole run, and a retry may avoid a node for 300 s. |
+| `TaskAwaitsRefund` | **Narrowed** to 60 s from the task's own last failure, and not from any task's. |
+| `NodeOfAnotherPlatform` | It excused waiting for ever for a kind that had gone. **Narrowed** to when a better node is left. |
+| `PlatformGone` | True to its line, but a node that returns after a verdict still counts as lost. Only a scripted case covers that. |
+| `NodeCrashedError` for a task's ancestor | **Narrowed** to one that was on the node that its descendant brought down. With that, `RebuildKeepsFailing` and `InputFailed` are allowed. |
+| A driver that is reported as silent counts as having looked dead | Allowed for errors. But the report frees nothing, and it also excused freed results and closed tables. **Narrowed.** |
+| The report of a silent driver | It was checked only as it began. A head that never withdrew it failed 1 seed of 1,000, and now fails 59. |
+| `OwnDriverInGracePeriod` | **Short of promise 4 as it is worded**, by design, and listed. It ran from the read, and covered a driver that was plainly gone. **Narrowed** in both ways. |
+| `DriverIsolated` | **Short of promise 4 as it is worded**: 19 s, where it was 10. It is listed. It had no bound while the cut lasted, and is **narrowed** to 29 s. |
+| `ResultsOfSilentDriver`, `RebuildAfterEviction` | Allowed. The check of rebuilds is stricter than it was, since a driver's pause no longer excuses one. A cut still does, so only scripted cases and real processes check that. |
+| `TaskAwaitsCalm` | Allowed, but a full disk counted as a cause of overload. **Narrowed.** |
+| A node is allocated only in the task's own pool, or was outside it within 5 s | Allowed. It matters only with no head, or with less than one CPU free. |
+| `WorkerFrozen`, `NodeRunsAncestor` | New, and true to their lines. |
+| `JobAwaitsQuorum`, `TaskAwaitsVerdict`, `TaskAwaitsNode` | Each is a little wider: for a grace period, a forgotten verdict, a dead driver's task, a task that has just been moved and an unknown source. Allowed. |
+| `ReclaimAwaitsDisk` | Stricter. The part about a failing disk went with a fix. |
+
+That reader also loosened three things, which nobody else has read. A race counts until the owner has heard that the other attempt ended.
+The 30 s of `NodeFailedToStartWorkers` run from when the submitter hears. And four paused nodes are again a cause for `TaskAwaitsCalm`.
+
+### What the narrowing found
+
+In seed 5550 a retry was recalled and sent back to one busy node ten times a second, beside an idle node. It was supervised, and its
+runner reported it as blocked at the first tick after it asked for leave. So its submitter never saw a backlog last a second, and borrowed
+nothing. A runner now waits 250 ms for the answer. Of 1,500 timings of that plan, 38 failed before and none after.
+
+These were seen, cost only time, and are not fixed.
+
+- A backup can be queued behind its own straggler, on the same worker, which is then killed as the backup starts.
+- A backup that is running is stopped when its straggler crashes, and the task starts again.
+- A node can be excluded for workers that failed to start 35 s before, though it has run the job's tasks since.
