@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
-use crate::policy::Constraints;
+use crate::policy::{Constraints, Footprint};
 use crate::{AttemptId, FunctionId, JobId, Map, NodeId, NodePool, Outcome, TaskId, Template};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
@@ -37,6 +37,7 @@ pub(crate) struct Lane {
     /// That of its first attempt. All of them have the same needs.
     pub template: Arc<Template>,
     pub constraints: Option<Arc<Constraints>>,
+    pub footprint: Option<Footprint>,
     pub ran_us: u64,
     /// `None` if it needs a resource so rare that its nodes are not allocated.
     pub demand: Option<LaneDemand>,
@@ -113,6 +114,7 @@ impl Lanes {
             Lane {
                 template,
                 constraints: None,
+                footprint: None,
                 ran_us: 0,
                 demand,
                 front: id,
@@ -131,6 +133,10 @@ impl Lanes {
 
     pub fn constrain(&mut self, lane: AttemptId, constraints: Option<Arc<Constraints>>) {
         self.lanes.entry(lane).and_modify(|lane| lane.constraints = constraints);
+    }
+
+    pub fn attach_footprint(&mut self, lane: AttemptId, footprint: Footprint) {
+        self.lanes.get_mut(&lane).expect("it has just been started").footprint = Some(footprint);
     }
 
     pub fn task_of(&self, attempt: AttemptId) -> Option<TaskId> {

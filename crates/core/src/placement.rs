@@ -9,7 +9,8 @@ use crate::cluster::Membership;
 use crate::context::Context;
 use crate::lanes::{Ended, Lanes, Outstanding};
 use crate::policy::{
-    Backup, Borrowing, Constraints, OutageId, Outages, Prospect, Scheduler, Strike, Ticket, Watched,
+    Backup, Borrowing, Constraints, Footprint, OutageId, Outages, Prospect, Scheduler, Strike, Ticket,
+    Watched,
 };
 use crate::supervised::Supervised;
 use crate::{
@@ -153,6 +154,12 @@ impl Placement {
         if let Some(lanes) = self.outstanding.get_mut(&node) {
             lanes.constrain(attempt, constraints);
         }
+    }
+
+    /// The node is expected to have these values for as long as the lane, which has just been sent, is there.
+    pub fn attach_footprint(&mut self, node: NodeId, lane: AttemptId, footprint: Footprint) {
+        self.policy.expect_copies(node, &footprint);
+        self.outstanding.get_mut(&node).expect("it has the lane").attach_footprint(lane, footprint);
     }
 
     // Backup attempts
@@ -325,6 +332,7 @@ impl Placement {
     pub fn sizes(&self) -> Sizes {
         vec![
             ("ready tasks", self.policy.ready_tasks()),
+            ("expected copies", self.policy.expected_copies()),
             ("watched attempts", self.policy.watched_attempts()),
             ("supervised attempts", self.supervised.len()),
             ("attempts", self.outstanding.values().map(Lanes::len).sum()),

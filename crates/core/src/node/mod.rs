@@ -352,7 +352,7 @@ impl Node {
         }
         self.owners.work(WORK_BUDGET, &mut self.services);
         self.route_signals();
-        self.place_tasks();
+        let placing = self.place_tasks();
         let report = self.services.placement.report_demand(&self.membership, &mut self.services.cx);
         let recall = self.services.placement.rebalance(&mut self.services.cx);
         let expiry = self.reads.poll(&mut self.services);
@@ -370,13 +370,14 @@ impl Node {
         }
         // A tick that can wait comes with the next heartbeat, and so needs no waking of its own.
         let tick = self.ticked + if self.needs_ticks() { TICK } else { HEARTBEAT + TICK };
-        [report, recall, expiry, dispatch, self.membership.next_beat()]
+        [placing, report, recall, expiry, dispatch, self.membership.next_beat()]
             .into_iter()
             .flatten()
             .fold(tick, Time::min)
     }
 
-    fn place_tasks(&mut self) {
+    /// Says when to be called again, if that is soon.
+    fn place_tasks(&mut self) -> Option<Time> {
         let links = |ticket: &Ticket| {
             self.owners.of(ticket.owner).map_or(0, |owner| owner.links_behind(ticket.task.0))
         };
@@ -387,6 +388,7 @@ impl Node {
                 owner.place(ticket, choice, &mut self.services);
             }
         }
+        self.services.placement.policy.end_round(round)
     }
 
     /// `poll` calls this when it is due. It is public so that a checker can tick without moving the clock.

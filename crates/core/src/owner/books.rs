@@ -11,6 +11,7 @@ use super::timers::Timers;
 use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
+use crate::policy::ChainLengths;
 use crate::{JobId, OwnerId, Seq, TaskSeq};
 
 #[derive(Clone, Debug)]
@@ -18,6 +19,7 @@ pub(super) struct Books {
     pub results: Results,
     pub tasks: Tasks,
     pub waiters: Waiters,
+    pub chain_lengths: ChainLengths,
     pub lineage: Lineage,
     pub packs: Packs,
     pub stand_ins: StandIns,
@@ -54,6 +56,7 @@ impl Books {
             stand_ins: StandIns::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),
+            chain_lengths: ChainLengths::default(),
             stirred: VecDeque::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),

@@ -249,6 +249,7 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
         }
     }
     if !run.is_rebuild {
+        books.chain_lengths.remove(run.chain_length);
         books.tally += Tally { finished: 1, rebuilt: 0, failed };
         *books.sites.progress(site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
     }

@@ -36,6 +36,7 @@ mod estates;
 mod exceptions;
 mod failing;
 mod hedging;
+mod hints;
 mod holders;
 mod lineage;
 mod packs;

@@ -12,27 +12,18 @@ use smallvec::SmallVec;
 use super::books::Books;
 use super::entry::{Entry, Value};
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{failing, packs, poison, verifying};
+use super::{failing, hints, packs, poison, verifying};
 use crate::context::Services;
 use crate::locator::Asker;
-use crate::policy::{Backup, Choice, Constraints, Ticket, Watched};
+use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::timing::HICCUP;
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
     ResultId, Seq, TaskSeq,
 };
 
-/// Smaller inputs are as cheap to fetch as to go to.
-const WORTH_GOING_TO_BYTES: u64 = 32 << 10;
-
-/// A result with more copies than this is popular, and says nothing about where to run.
-const FEW_COPIES: usize = 2;
-
 /// Only this many of the tasks that wait for a result are considered for following its attempt.
 const FOLLOWER_CANDIDATES: usize = 4;
-
-/// The inputs of a task with no more than this many are worth making on one node.
-const SMALL_FAN_IN: usize = 4;
 
 /// When runners have failed so often to fetch a task's inputs, the fault may be the runner's, and others are tried in turn.
 const MISSES_BEFORE_MOVING: u8 = 4;
@@ -96,6 +87,14 @@ pub(super) fn on_constraints_eased(books: &mut Books, seq: TaskSeq, services: &m
         Phase::Placed(node, attempt) => services.placement.constrain(node, attempt, run.constraints.clone()),
         _ => {}
     }
+}
+
+/// Starts on a task that has just been submitted.
+pub(super) fn begin(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    for promoted in hints::measure_chain(books, seq) {
+        enqueue(books, promoted, services);
+    }
+    advance(books, seq, services);
 }
 
 /// Moves a waiting task on as far as its inputs allow.
@@ -175,7 +174,13 @@ pub(super) fn enqueue_backup(books: &mut Books, straggler: &Watched, services: &
         Arc::make_mut(constraints.get_or_insert_default()).avoid.insert(straggler.node);
     }
     // It is late already, so no longer chain goes ahead of it.
-    let ticket = Ticket { is_backup: true, length: u8::MAX, is_measured: true, ..ticket(books, seq) };
+    let ticket = Ticket {
+        is_backup: true,
+        is_critical: true,
+        length: u8::MAX,
+        is_measured: true,
+        ..ticket(books, seq)
+    };
     policy.enqueue(ticket, &task.template, constraints);
     true
 }
@@ -184,6 +189,7 @@ fn ticket(books: &Books, seq: TaskSeq) -> Ticket {
     let task = books.tasks.get(seq).expect("it has a run");
     Ticket {
         rank: task.rank(),
+        is_critical: task.run.as_ref().is_some_and(|run| run.is_critical),
         length: 0,
         is_measured: false,
         is_backup: false,
@@ -223,26 +229,26 @@ pub(super) fn place(books: &mut Books, seq: TaskSeq, choice: Choice, services: &
     {
         return restart(books, seq);
     }
-    let (bytes, sources) = near(books, seq);
-    let task = books.tasks.task(seq);
-    let should_move = |run: &Run| run.times_input_missing >= MISSES_BEFORE_MOVING || run.times_no_room > 0;
-    let takes_turns = task.template.spread || task.run.as_deref().is_some_and(should_move);
-    let policy = &mut services.placement.policy;
-    let constraints = task.constraints().map_or(Constraints::NONE, Arc::as_ref);
-    let node = policy.choose(choice.node, &task.template, constraints, (bytes, &sources), takes_turns);
-    send(books, seq, node, None, services);
-    extend_lane(books, seq, services);
-    for companion in companions(books, seq) {
-        let is_worth_it = books.tasks.phase(companion) == Some(Phase::Ready)
-            && near(books, companion).1.is_empty()
-            && books.tasks.task(companion).constraints().is_none()
-            && services.placement.policy.can_overfill(node, &books.tasks.task(companion).template)
-            && matches!(readiness(books, companion, 0, None, services), Readiness::Ready);
-        if is_worth_it {
-            send(books, companion, node, None, services);
-            extend_lane(books, companion, services);
-        }
+    let Some(Choice { node, footprint, .. }) = reconsider(books, seq, choice, services) else { return };
+    let lane = send(books, seq, node, None, services);
+    if let Some(footprint) = footprint {
+        services.placement.attach_footprint(node, lane, footprint);
     }
+    extend_lane(books, seq, services);
+}
+
+/// Lets the scheduler weigh the task's data, unless it has already. `None` if the task now waits for one particular node.
+fn reconsider(books: &Books, seq: TaskSeq, choice: Choice, services: &mut Services) -> Option<Choice> {
+    if choice.footprint.is_some() {
+        return Some(choice);
+    }
+    let (task, policy) = (books.tasks.get(seq).expect("it has a run"), &mut services.placement.policy);
+    let should_move = |run: &Run| run.times_input_missing >= MISSES_BEFORE_MOVING || run.times_no_room > 0;
+    if task.template.spread || task.run.as_deref().is_some_and(should_move) {
+        return Some(policy.take_turn(choice, &task.template));
+    }
+    let mut parts = hints::footprint(books, seq, policy.large_output_bytes(&task.template));
+    policy.place_near(choice, || ticket(books, seq), &task.template, &mut parts, services.cx.now)
 }
 
 /// Sends a backup attempt to a node, if it is still wanted.
@@ -358,21 +364,6 @@ fn ask_for(books: &mut Books, seq: TaskSeq, index: usize, services: &mut Service
     }
 }
 
-/// The size of the task's largest input, of those that few nodes have, and those nodes.
-fn near(books: &Books, seq: TaskSeq) -> (u64, SmallVec<[NodeId; 2]>) {
-    let task = books.tasks.get(seq).expect("it has a run");
-    let places = task.inputs().iter().filter_map(|&input| match books.results.own(input) {
-        Some(entry) => entry.stored().map(|stored| (stored.size, &stored.copies[..])),
-        None => match task.run.as_ref()?.borrowed.get(&input)? {
-            Some(Answer::Stored(location)) => Some((location.size, location.finished())),
-            _ => None,
-        },
-    });
-    let worth_going_to =
-        places.filter(|(size, nodes)| *size >= WORTH_GOING_TO_BYTES && nodes.len() <= FEW_COPIES);
-    worth_going_to.max_by_key(|(size, _)| *size).map(|(size, nodes)| (size, nodes.into())).unwrap_or_default()
-}
-
 fn send(
     books: &mut Books,
     seq: TaskSeq,
@@ -429,27 +420,11 @@ fn send(
 }
 
 fn is_sole_reader(books: &Books, leader: TaskSeq, follower: &Task) -> bool {
-    let mut inputs = SmallVec::<[_; SMALL_FAN_IN]>::from_slice(follower.inputs());
+    let mut inputs = SmallVec::<[_; 4]>::from_slice(follower.inputs());
     inputs.sort_unstable();
     let mut outputs = books.tasks.get(leader).into_iter().flat_map(|task| task.outputs(leader));
     outputs.all(|output| {
         let is_read = inputs.binary_search(&books.results.owner.result(output)).is_ok();
         books.results.get(output).is_none_or(|entry| entry.holds == u32::from(is_read))
     })
-}
-
-/// The ready tasks whose outputs will meet this one's in a small fan-in.
-fn companions(books: &Books, seq: TaskSeq) -> SmallVec<[TaskSeq; SMALL_FAN_IN]> {
-    let Some(consumer) =
-        books.waiters.tasks(seq.first_output()).first().and_then(|&task| books.tasks.get(task))
-    else {
-        return SmallVec::new();
-    };
-    if consumer.inputs().len() > SMALL_FAN_IN {
-        return SmallVec::new();
-    }
-    let inputs = consumer.inputs().iter();
-    let unshared = inputs.filter(|&&input| books.results.own(input).is_some_and(|entry| entry.retains == 1));
-    let makers = unshared.filter_map(|input| books.results.task_of(input.seq));
-    makers.filter(|&task| books.tasks.phase(task) == Some(Phase::Ready)).collect()
 }

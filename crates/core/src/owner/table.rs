@@ -81,7 +81,7 @@ impl Owner {
             verifying::inherit(books, seq, &ancestry, services);
             books.tasks.run(seq).ancestry = Some(ancestry);
         }
-        starting::advance(books, seq, services);
+        starting::begin(books, seq, services);
         self.next_seq = self.next_seq.max(seq.output(returns as usize));
     }
 

@@ -75,6 +75,10 @@ pub(super) struct Run {
     pub has_borrowed_handles: bool,
     /// The highest rank that blocked tasks which wait for it have passed on.
     pub inherited: Rank,
+    /// See [`ChainLengths`](crate::policy::ChainLengths). A rebuild is not measured, and has zero.
+    pub chain_length: u16,
+    /// Whether it leads to the end of a chain that should go first.
+    pub is_critical: bool,
     /// Where it should run, if anything has been learned of that.
     pub constraints: Option<Arc<Constraints>>,
     /// The outages of its nodes, and how they say that its next attempt should run.
@@ -306,6 +310,8 @@ impl Tasks {
             is_rebuild: kind == RunKind::Rebuild,
             has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
             inherited: Rank::default(),
+            chain_length: 0,
+            is_critical: false,
             constraints: None,
             strikes: None,
             supervision: None,

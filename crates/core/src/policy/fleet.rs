@@ -108,10 +108,10 @@ impl Fleet {
         }
     }
 
-    pub fn add_lane(&mut self, node: NodeId, needs: &Resources) {
+    pub fn add_lane(&mut self, node: NodeId, needs: &Resources, now: Time) {
         self.named_needs.add_named(needs);
         self.stop_leaving(node);
-        self.update(node, |seat| seat.add_lane(needs));
+        self.update(node, |seat| seat.add_lane(needs, now));
     }
 
     /// The node may have left the fleet since.
@@ -436,11 +436,16 @@ impl Fleet {
         };
         match self.pools.rare(request.needs) {
             Some(rare) => rare.map(|node| (node, &self.nodes[&node])).any(is_free),
-            None => {
-                let roomy = self.ranked(request.claim).take_while(|(each, _)| each.fill == 0);
-                roomy.map(|(each, seat)| (each.node, seat)).any(is_free)
-            }
+            None => self.with_free_cpu(request).any(|node| node != besides),
         }
+    }
+
+    /// The nodes in the task's scope that could start it now.
+    pub fn with_free_cpu(&self, request: Request) -> impl Iterator<Item = NodeId> {
+        let roomy = self.ranked(request.claim).take_while(|(each, _)| each.fill == 0);
+        roomy
+            .filter(move |(_, seat)| seat.has_cpu_for(request) && seat.takes(request))
+            .map(|(each, _)| each.node)
     }
 
     /// Whether there is a node outside the scopes on which a CPU may be free.
@@ -462,10 +467,6 @@ impl Fleet {
     /// How many nodes can lag before it is no longer they that are at fault, but the tasks or the network.
     pub fn most_laggards(&self) -> usize {
         self.scopes.values().map(|scope| scope.members.len()).sum::<usize>().div_ceil(8).max(1)
-    }
-
-    pub fn takes(&self, node: NodeId, request: Request) -> bool {
-        self.nodes.get(&node).is_some_and(|seat| seat.takes(request))
     }
 
     pub fn len(&self) -> usize {

@@ -8,7 +8,9 @@
 //! | `allocator` | which nodes each job should use; it runs in the head |
 //! | `scheduler` | which task goes to which node, drawing on the files below |
 //! | `ready`, `mostly_sorted` | which task goes next |
+//! | `chain_lengths` | which chains are so long that they should start early |
 //! | `fleet`, `seat` | which node has room for it |
+//! | `locality`, `footprint`, `node_queues` | whether it should rather wait for the node that has its data |
 //! | `health` | which nodes are degraded or excluded |
 //! | `failures` | whether a node or the job is at fault when tasks fail |
 //! | `constraints` | which nodes one task should avoid or prefer |
@@ -28,15 +30,19 @@
 mod absentees;
 mod allocator;
 mod backups;
+mod chain_lengths;
 mod claims;
 mod constraints;
 mod demand;
 mod failures;
 mod fleet;
+mod footprint;
 mod headless;
 mod health;
 mod hubs;
+mod locality;
 mod mostly_sorted;
+mod node_queues;
 mod outages;
 mod platforms;
 mod pools;
@@ -51,8 +57,10 @@ mod trees;
 
 pub(crate) use allocator::Allocator;
 pub(crate) use backups::{Backup, Watched};
+pub(crate) use chain_lengths::ChainLengths;
 pub(crate) use claims::Borrowing;
 pub(crate) use constraints::Constraints;
+pub(crate) use footprint::{Footprint, Located, Part};
 pub(crate) use hubs::Hubs;
 pub(crate) use outages::{OutageId, Outages};
 pub(crate) use platforms::PlatformId;

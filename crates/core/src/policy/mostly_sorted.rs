@@ -50,6 +50,11 @@ impl<T: Ord> MostlySorted<T> {
         self.in_order.into_iter().chain(self.out_of_order).collect()
     }
 
+    /// In no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.in_order.iter().chain(&self.out_of_order)
+    }
+
     pub fn len(&self) -> usize {
         self.in_order.len() + self.out_of_order.len()
     }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use rustc_hash::FxHasher;
 
 use super::constraints::Constraints;
+use super::footprint::Footprint;
 use super::mostly_sorted::MostlySorted;
 use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{JobId, ProcessId, Rank, Resources, Seq, TaskSeq, Template, Time};
@@ -29,6 +30,8 @@ const CLASS_BITS: u32 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket {
     pub rank: Rank,
+    /// See [`ChainLengths`](super::ChainLengths).
+    pub is_critical: bool,
     /// How long a chain it heads, coarsely. Zero until it has been measured.
     pub length: u8,
     pub seniority: Reverse<Seq>,
@@ -44,6 +47,8 @@ pub(super) struct ReadyTask {
     pub ticket: Ticket,
     pub template: Arc<Template>,
     pub constraints: Option<Arc<Constraints>>,
+    /// It has one only while it waits for a particular node.
+    pub footprint: Option<Footprint>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -248,6 +253,7 @@ mod tests {
     fn push(ready: &mut Ready, task: u64, depth: u16, needs: Resources) -> QueueId {
         let ticket = Ticket {
             rank: Rank { depth, ..Rank::default() },
+            is_critical: false,
             length: 0,
             seniority: Reverse(Seq(task)),
             task: Reverse(TaskSeq::of_first_output(Seq(task))),
@@ -257,7 +263,7 @@ mod tests {
         };
         let template = template(1, UNIT, needs);
         let id = QueueId::of(&template, Constraints::NONE);
-        ready.push(ReadyTask { ticket, template, constraints: None });
+        ready.push(ReadyTask { ticket, template, constraints: None, footprint: None });
         id
     }
 

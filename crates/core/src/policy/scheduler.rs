@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::absentees::Absentees;
 use super::backups::{Backup, BackupPlan, Watched};
 use super::claims::{Borrowing, Claims};
@@ -15,12 +17,15 @@ use super::constraints::Constraints;
 use super::demand::wants_of;
 use super::failures::{Evidence, Failures};
 use super::fleet::Fleet;
+use super::footprint::{Footprint, Located};
 use super::health::Reason;
+use super::locality::{self, Advice, Kind, Locality, WORTH_WAITING_FOR_BYTES};
 use super::platforms::Platforms;
 use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::seat::{Request, Seat};
 use super::stragglers::Stragglers;
+use super::task_times::TaskTimes;
 use crate::cluster::Suspicion;
 use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
 use crate::timing::{PING_AFTER, TICK};
@@ -33,8 +38,8 @@ use crate::{
 const WINDOW_US: u64 = 4_000;
 const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 
-/// A task leaves its job's scope to run beside an input of this size.
-const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
+/// A round looks at no more tasks than this. Most may only move to a node's queue, so windows do not bound it.
+const ROUND_LIMIT: usize = 4096;
 
 /// A queue is running out when it has no more than this many tasks for each CPU.
 const LAST_ROUNDS: usize = 16;
@@ -50,6 +55,7 @@ const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub(crate) struct Scheduler {
     ready: Ready,
+    locality: Locality,
     fleet: Fleet,
     claims: Claims,
     /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
@@ -65,12 +71,22 @@ pub(crate) struct Scheduler {
 
 /// The queues that may still have a task to place in this round. The job that has least outstanding for its weight
 /// goes first, and within a job the most urgent task.
-pub(crate) struct Round(BinaryHeap<(Reverse<u64>, Ticket, QueueId)>);
+pub(crate) struct Round {
+    open: BinaryHeap<OpenQueue>,
+    tasks_left: usize,
+    has_balanced: bool,
+    now: Time,
+}
+
+/// Its job's use of CPU, its first task, and which queue it is. It may be one for a particular node.
+type OpenQueue = (Reverse<u64>, Ticket, QueueId, Option<NodeId>);
 
 /// A node with room for a task, and the constraints under which it was chosen.
 pub(crate) struct Choice {
     pub node: NodeId,
     pub constraints: Option<Arc<Constraints>>,
+    /// `None` if the task has no large values, or they have yet to be weighed.
+    pub footprint: Option<Footprint>,
 }
 
 /// The best of the nodes that fit a task, and are not known to fail its job's tasks.
@@ -87,6 +103,7 @@ impl Scheduler {
     pub fn new(me: NodeId) -> Self {
         Self {
             ready: Ready::default(),
+            locality: Locality::default(),
             fleet: Fleet::new(me),
             claims: Claims::default(),
             cpu_by_job: Map::default(),
@@ -108,7 +125,7 @@ impl Scheduler {
         template: &Arc<Template>,
         constraints: Option<Arc<Constraints>>,
     ) {
-        self.ready.push(ReadyTask { ticket, template: template.clone(), constraints });
+        self.ready.push(ReadyTask { ticket, template: template.clone(), constraints, footprint: None });
     }
 
     /// `links` counts the tasks that wait in a chain behind one.
@@ -120,70 +137,152 @@ impl Scheduler {
         let (mut open, mut closed) = (BinaryHeap::new(), Vec::new());
         for (id, queue) in self.ready.queues() {
             if self.best(queue).is_some() {
-                open.push(self.turn_of(id, queue));
+                open.push(self.turn_of(id, None, queue.first()));
             } else if !self.fleet.can_run(&queue.first().template.needs, |_| true) {
                 closed.push(id);
             }
         }
         for id in closed {
             self.ready.park(id, now, |needs| self.fleet.can_run(needs, |_| true));
-            open.extend(self.ready.get(id).map(|queue| self.turn_of(id, queue)));
+            open.extend(self.reopen(id, None));
         }
-        Round(open)
+        open.extend(self.open_node_queues());
+        Round { open, tasks_left: ROUND_LIMIT, has_balanced: false, now }
     }
 
     /// The next task and a node with room for it, if there are both.
-    pub fn next(&mut self, Round(open): &mut Round) -> Option<(Ticket, Choice)> {
+    pub fn next(&mut self, round: &mut Round) -> Option<(Ticket, Choice)> {
         loop {
-            let (.., id) = open.pop()?;
-            let Some(node) = self.ready.get(id).and_then(|queue| self.best(queue)) else { continue };
-            let task = self.ready.pop(id)?;
-            open.extend(self.ready.get(id).map(|queue| self.turn_of(id, queue)));
-            return Some((task.ticket, Choice { node, constraints: task.constraints }));
+            if round.open.is_empty() && !std::mem::replace(&mut round.has_balanced, true) {
+                self.balance(round.now);
+                round.open.extend(self.open_node_queues());
+            }
+            let (.., id, only) = round.open.pop().filter(|_| round.tasks_left > 0)?;
+            let Some((node, task)) = self.pop(id, only) else { continue };
+            round.open.extend(self.reopen(id, only));
+            round.tasks_left -= 1;
+            return Some((
+                task.ticket,
+                Choice { node, constraints: task.constraints, footprint: task.footprint },
+            ));
         }
     }
 
-    /// Improves on the node from [`Self::next`], given the size of the task's largest input and the nodes that have it.
-    /// A task that `takes_turns` goes to another node each time, if that has a free CPU.
-    pub fn choose(
+    /// Says when another round is due, even if nothing happens meanwhile.
+    pub fn end_round(&self, round: Round) -> Option<Time> {
+        if round.tasks_left == 0 { Some(round.now) } else { self.locality.next_theft() }
+    }
+
+    /// Improves on a choice from [`Self::next`], for a task that should go to another node each time.
+    pub fn take_turn(&mut self, choice: Choice, template: &Template) -> Choice {
+        let (claim, constraints) = (self.claim_of(template), choice.constraints.as_deref());
+        let request = constrained(template, &claim, constraints, &self.failures, &self.stragglers.times);
+        Choice { node: self.fleet.take_turn(choice.node, request), ..choice }
+    }
+
+    /// Improves on a choice from [`Self::next`], given the task's large values. `None` if the task has been queued for
+    /// the node that has them.
+    pub fn place_near(
         &mut self,
-        best: NodeId,
-        template: &Template,
-        constraints: &Constraints,
-        (bytes, near): (u64, &[NodeId]),
-        takes_turns: bool,
-    ) -> NodeId {
-        if !takes_turns && near.is_empty() && template.needs.named.is_empty() {
-            return best;
+        mut choice: Choice,
+        ticket: impl FnOnce() -> Ticket,
+        template: &Arc<Template>,
+        parts: &mut [Located],
+        now: Time,
+    ) -> Option<Choice> {
+        choice.footprint = Footprint::of(parts);
+        if choice.footprint.is_some() {
+            let (claim, constraints, ticket) =
+                (self.claim_of(template), choice.constraints.as_deref(), ticket());
+            let kind = kind_of(template, &claim, constraints, &self.failures, &self.stragglers.times);
+            // Few nodes may suit such a task, and which of them has room is hard to foresee.
+            let is_particular =
+                constraints.is_some() || !template.needs.named.is_empty() || ticket.rank.inherits_resources;
+            match self.locality.advise(choice.node, parts, kind, !is_particular, &self.fleet, now) {
+                Advice::RunOn(node) => choice.node = node,
+                Advice::WaitFor(node) => {
+                    let (template, footprint) = (template.clone(), choice.footprint);
+                    let task = ReadyTask { ticket, template, constraints: None, footprint };
+                    self.locality.queues.push(kind.id, node, task, now);
+                    return None;
+                }
+            }
         }
-        let claim = self.claim_of(template);
-        let request = Request {
-            constraints,
-            store_bytes: constraints.store_bytes,
-            backlog_16ths: self.backlog_16ths(template),
-            ..unqueued(template, &claim, &self.failures)
-        };
-        if takes_turns {
-            return self.fleet.take_turn(best, request);
-        }
-        let may_use = |node| bytes >= WORTH_LEAVING_FOR_BYTES || self.fleet.is_in_scope(node, request);
-        let node =
-            near.iter().copied().find(|&node| may_use(node) && self.fleet.is_as_good(node, best, request));
-        let node = node.unwrap_or(best);
         if !template.needs.named.is_empty() {
-            self.fleet.note_turn(node);
+            self.fleet.note_turn(choice.node);
         }
-        node
+        Some(choice)
     }
 
-    /// Whether a task may go to a node whose window is full, for the sake of the bytes. That costs nothing
-    /// while plenty of other work is waiting, since no CPU elsewhere will go short.
-    pub fn can_overfill(&self, node: NodeId, template: &Template) -> bool {
-        let waiting = self.ready.get(QueueId::of(template, Constraints::NONE)).map_or(0, ReadyQueue::len);
+    /// How large such a task's output is likely to be, if that is worth keeping beside the values that it is read with.
+    pub fn large_output_bytes(&self, template: &Template) -> Option<u64> {
+        let bytes = self.stragglers.times.get(template.function)?.output_bytes;
+        bytes.filter(|&bytes| bytes >= WORTH_WAITING_FOR_BYTES)
+    }
+
+    /// Until the lane that has this footprint ends.
+    pub fn expect_copies(&mut self, node: NodeId, footprint: &Footprint) {
+        self.locality.queues.expected.add(footprint, node);
+    }
+
+    pub fn expected_copies(&self) -> usize {
+        self.locality.queues.expected.len()
+    }
+
+    fn pop(&mut self, id: QueueId, only: Option<NodeId>) -> Option<(NodeId, ReadyTask)> {
+        let Some(node) = only else { return Some((self.best(self.ready.get(id)?)?, self.ready.pop(id)?)) };
+        self.has_room_for(node, self.locality.queues.get(id, node)?.first()).then_some(())?;
+        Some((node, self.locality.queues.pop(id, node)?))
+    }
+
+    fn reopen(&self, id: QueueId, only: Option<NodeId>) -> Option<OpenQueue> {
+        let first = match only {
+            Some(node) => self.locality.queues.get(id, node)?.first(),
+            None => self.ready.get(id)?.first(),
+        };
+        Some(self.turn_of(id, only, first))
+    }
+
+    fn open_node_queues(&self) -> impl Iterator<Item = OpenQueue> {
+        let open =
+            self.locality.queues.queues().filter(|(_, node, queue)| self.has_room_for(*node, queue.first()));
+        open.map(|(id, node, queue)| self.turn_of(id, Some(node), queue.first()))
+    }
+
+    fn has_room_for(&self, node: NodeId, ReadyTask { template, .. }: &ReadyTask) -> bool {
         let claim = self.claim_of(template);
-        let request = self.request(template, &claim);
-        let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
-        !template.spread && waiting > 2 * self.fleet.allocated_cpus() && self.fleet.takes(node, doubled)
+        self.fleet.seat(node).is_some_and(|seat| {
+            seat.claims.contains(&claim) && seat.takes_large(self.request(template, &claim))
+        })
+    }
+
+    /// Lets idle nodes steal from the queues of others.
+    fn balance(&mut self, now: Time) {
+        if self.locality.queues.is_empty() || !self.locality.begin_balancing(now) {
+            return;
+        }
+        let templates = self.locality.queues.classes().map(|(_, class)| class.any_task().template.clone());
+        for template in templates.collect::<Vec<_>>() {
+            let claim = self.claim_of(&template);
+            let kind = kind_of(&template, &claim, None, &self.failures, &self.stragglers.times);
+            self.locality.balance(kind, &self.fleet, now);
+        }
+    }
+
+    /// Puts the tasks that wait for these nodes back among those that may go anywhere.
+    fn stop_waiting_for(&mut self, queues: Vec<(QueueId, NodeId)>) {
+        for (id, node) in queues {
+            for task in self.locality.queues.take_all(id, node) {
+                self.ready.push(ReadyTask { footprint: None, ..task });
+            }
+        }
+    }
+
+    /// One task of each class that is ready and has some node that fits it, and how many there are.
+    fn waiting(&self) -> impl Iterator<Item = (&Arc<Template>, usize)> {
+        let for_any = self.ready.queues().map(|(_, queue)| (&queue.first().template, queue.len()));
+        for_any
+            .chain(self.locality.queues.classes().map(|(_, class)| (&class.any_task().template, class.len())))
     }
 
     /// Whether no node could meet the task's constraints better than this one.
@@ -208,7 +307,7 @@ impl Scheduler {
             self.claims.demand(&template.job, pool, now).on_lane_started(*wants);
         }
         *self.cpu_by_job.entry(template.job.id).or_default() += template.needs.weight();
-        self.fleet.add_lane(node, &template.needs);
+        self.fleet.add_lane(node, &template.needs, now);
         demand
     }
 
@@ -282,6 +381,7 @@ impl Scheduler {
     }
 
     pub fn on_owner_gone(&mut self, owner: ProcessId) {
+        self.locality.queues.drop_stale(|ticket| ticket.owner != owner);
         self.ready.retain(|ticket| ticket.owner != owner);
     }
 
@@ -409,7 +509,8 @@ impl Scheduler {
             placeable.map(|(_, queue)| queue.first().template.needs.cpu.saturating_mul(queue.len() as u64));
         let seats = outstanding.keys().filter_map(|&node| self.fleet.seat(node));
         let there = seats.filter(|seat| seat.is_usable()).map(Seat::excess);
-        let waiting = here.chain(there).fold(0, u64::saturating_add);
+        let for_one_node = self.locality.queues.classes().map(|(_, class)| class.len() as u64 * UNIT);
+        let waiting = here.chain(for_one_node).chain(there).fold(0, u64::saturating_add);
         // With nothing else waiting, the allocator finds a CPU for whatever is queued next.
         waiting == 0 || self.fleet.free_cpu(waiting.saturating_add(1)) > waiting
     }
@@ -599,11 +700,9 @@ impl Scheduler {
         report: impl FnMut(DemandReport),
         now: Time,
     ) -> bool {
-        for (_, queue) in self.ready.queues() {
-            let template = &queue.first().template;
-            if let Some(LaneDemand { pool, wants }) = self.demand_of(template, queue.len()) {
-                self.claims.demand(&template.job, &pool, now).count_ready(wants);
-            }
+        let waiting = self.waiting().filter_map(|(it, count)| Some((it.clone(), self.demand_of(it, count)?)));
+        for (template, LaneDemand { pool, wants }) in waiting.collect::<SmallVec<[_; 4]>>() {
+            self.claims.demand(&template.job, &pool, now).count_ready(wants);
         }
         let is_review_due = now >= self.next_review;
         if is_review_due {
@@ -646,7 +745,7 @@ impl Scheduler {
 
     /// For each claim that has tasks waiting, here or on a runner, needs that are no more than those of any of them.
     fn backlogs(&self, outstanding: &Outstanding) -> BTreeMap<ClaimId, Resources> {
-        let here = self.ready.queues().map(|(_, queue)| &queue.first().template);
+        let here = self.waiting().map(|(template, _)| template);
         let there = self.lanes_on_overloaded(outstanding).map(|lane| &lane.template);
         let mut backlogs = BTreeMap::<ClaimId, Resources>::new();
         for Template { job, needs, .. } in here.chain(there).map(Arc::as_ref) {
@@ -677,7 +776,19 @@ impl Scheduler {
     }
 
     /// Returns the tasks whose drivers should be warned that no node fits them. `is_waiting` tells a ticket from a stale one.
-    pub fn review_ready(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, now: Time) -> Vec<Arc<Template>> {
+    pub fn review_ready(
+        &mut self,
+        mut is_waiting: impl FnMut(&Ticket) -> bool,
+        now: Time,
+    ) -> Vec<Arc<Template>> {
+        self.locality.queues.drop_stale(&mut is_waiting);
+        let hopeless = self.locality.queues.queues().filter(|(_, node, queue)| {
+            let (template, times) = (&queue.first().template, &self.stragglers.times);
+            let claim = self.claim_of(template);
+            let kind = kind_of(template, &claim, None, &self.failures, times);
+            !self.fleet.seat(*node).is_some_and(|seat| locality::can_be_waited_for(seat, kind, now))
+        });
+        self.stop_waiting_for(hopeless.map(|(id, node, _)| (id, node)).collect());
         self.ready.drop_stale(is_waiting);
         self.ready.take_warnings(now)
     }
@@ -696,13 +807,12 @@ impl Scheduler {
     }
 
     pub fn ready_tasks(&self) -> usize {
-        self.ready.len()
+        self.ready.len() + self.locality.queues.classes().map(|(_, class)| class.len()).sum::<usize>()
     }
 
-    fn turn_of(&self, id: QueueId, queue: &ReadyQueue) -> (Reverse<u64>, Ticket, QueueId) {
-        let ReadyTask { ticket, template, .. } = queue.first();
+    fn turn_of(&self, id: QueueId, only: Option<NodeId>, first: &ReadyTask) -> OpenQueue {
         let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
-        (Reverse(cpu.saturating_mul(UNIT) / template.job.weight.max(1)), *ticket, id)
+        (Reverse(cpu.saturating_mul(UNIT) / first.template.job.weight.max(1)), first.ticket, id, only)
     }
 
     fn claim_of(&self, template: &Template) -> ClaimId {
@@ -721,7 +831,8 @@ impl Scheduler {
         Some(LaneDemand { pool, wants })
     }
 
-    fn uncount(&mut self, node: NodeId, Lane { template, demand, ran_us, .. }: &Lane, now: Time) {
+    fn uncount(&mut self, node: NodeId, Lane { template, demand, footprint, ran_us, .. }: &Lane, now: Time) {
+        footprint.iter().for_each(|footprint| self.locality.queues.expected.remove(footprint, node));
         self.fleet.remove_lane(node, &template.needs);
         if let Some(LaneDemand { pool, wants }) = demand {
             self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, *ran_us);
@@ -761,13 +872,38 @@ impl Scheduler {
     }
 
     fn request<'a>(&'a self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {
-        Request { backlog_16ths: self.backlog_16ths(template), ..unqueued(template, claim, &self.failures) }
+        constrained(template, claim, None, &self.failures, &self.stragglers.times)
     }
+}
 
-    fn backlog_16ths(&self, template: &Template) -> u64 {
-        let lane_us = self.stragglers.times.lane_us(template.function);
-        let backlog = lane_us.map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
-        backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end())
+fn kind_of<'a>(
+    template: &'a Template,
+    claim: &'a ClaimId,
+    constraints: Option<&'a Constraints>,
+    failures: &'a Failures,
+    times: &TaskTimes,
+) -> Kind<'a> {
+    Kind {
+        id: QueueId::of(template, Constraints::NONE),
+        request: constrained(template, claim, constraints, failures, times),
+        runs_for: times.lane_us(template.function).map(Duration::from_micros),
+    }
+}
+
+fn constrained<'a>(
+    template: &'a Template,
+    claim: &'a ClaimId,
+    constraints: Option<&'a Constraints>,
+    failures: &'a Failures,
+    times: &TaskTimes,
+) -> Request<'a> {
+    let constraints = constraints.unwrap_or(Constraints::NONE);
+    let backlog = times.lane_us(template.function).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
+    Request {
+        constraints,
+        store_bytes: constraints.store_bytes,
+        backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
+        ..unqueued(template, claim, failures)
     }
 }
 
@@ -802,6 +938,7 @@ mod tests {
                 let seq = Seq(depth.into());
                 let ticket = Ticket {
                     rank: Rank { depth, ..Rank::default() },
+                    is_critical: false,
                     length: 0,
                     seniority: Reverse(seq),
                     task: Reverse(TaskSeq::of_first_output(seq)),

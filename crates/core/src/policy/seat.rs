@@ -38,6 +38,8 @@ pub(super) struct Seat {
     pub is_stuck: bool,
     /// When it last ran one of this node's attempts to its end.
     pub returned_at: Time,
+    /// When it was last sent a lane.
+    pub last_sent: Time,
     /// The longest that a cold attempt has been allowed there, and has still lost to its backup.
     pub slowest_start: Duration,
     /// The claims that have it in their scopes, and the sum of their shares of it.
@@ -120,6 +122,7 @@ impl Seat {
             health: Health::default(),
             is_stuck: false,
             returned_at: Time::default(),
+            last_sent: Time::default(),
             slowest_start: Duration::ZERO,
             claims: Vec::new(),
             allocated: 0,
@@ -140,8 +143,8 @@ impl Seat {
         self.profile.resources.cpu
     }
 
-    pub fn add_lane(&mut self, needs: &Resources) {
-        self.is_warm = true;
+    pub fn add_lane(&mut self, needs: &Resources, now: Time) {
+        (self.is_warm, self.last_sent) = (true, now);
         self.mine.cpu += needs.weight();
         self.mine.add_named(needs);
         self.cpuless_lanes += u64::from(needs.cpu == 0);
@@ -280,6 +283,11 @@ impl Seat {
 
     pub fn takes(&self, request: Request) -> bool {
         self.suits(request) && self.has_room(request)
+    }
+
+    /// For a task whose inputs are large. Those are prefetched for only one more task on each CPU.
+    pub fn takes_large(&self, request: Request) -> bool {
+        self.takes(request) && self.load.fetching <= self.share()
     }
 
     pub fn suits(&self, request: Request) -> bool {

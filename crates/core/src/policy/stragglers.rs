@@ -13,7 +13,7 @@ use super::fleet::Fleet;
 use super::health::Reason;
 use super::task_times::{TaskTimes, Timing};
 use crate::lanes::Turn;
-use crate::{AttemptId, NodeId, Outcome, Time};
+use crate::{AttemptId, NodeId, Outcome, Output, Time};
 
 const LATE_STRIKES: u8 = 2;
 const VERY_LATE_STRIKES: u8 = 4;
@@ -47,7 +47,7 @@ impl Stragglers {
             return None;
         }
         let watched = self.backups.unwatch(turn.id, &mut self.times, now);
-        let Outcome::Returned { ran_us, took_us, .. } = *outcome else {
+        let Outcome::Returned { ref outputs, ran_us, took_us, .. } = *outcome else {
             let has_run = matches!(outcome, Outcome::Raised { .. } | Outcome::WorkerDied(_));
             self.backups.on_failed(turn.id, has_run, &mut self.times, now);
             return watched?.sent_backup();
@@ -56,6 +56,7 @@ impl Stragglers {
         let is_sample = self.strikes(node) < SLOW_AT_STRIKES / 2;
         let times = self.times.entry(turn.function, turn.job);
         let timing = took_us.map(|took_us| times.judge(node, Duration::from_micros(took_us.into()), now));
+        times.record_output(outputs.iter().map(Output::stored_bytes).sum());
         if is_sample {
             times.record(node, ran_us.into());
         }

@@ -38,6 +38,8 @@ pub(super) struct FunctionTimes {
     last_on_time: (NodeId, Time, Duration),
     /// The mean of the lanes that begin with it.
     lane_us: Option<u64>,
+    /// The size of its outputs. It leans towards the smaller, so that one giant does not make all seem large.
+    pub output_bytes: Option<u64>,
     /// What its backup attempts have cost for nothing.
     pub waste: Waste,
 }
@@ -99,6 +101,7 @@ impl FunctionTimes {
             longest_cold,
             last_on_time,
             lane_us: None,
+            output_bytes: None,
             waste,
         }
     }
@@ -151,6 +154,10 @@ impl FunctionTimes {
         if self.peaks[1].1 > self.peaks[0].1 {
             self.peaks.swap(0, 1);
         }
+    }
+
+    pub fn record_output(&mut self, bytes: u64) {
+        self.output_bytes = Some(bytes.min(self.output_bytes.map_or(bytes, |last| 2 * last.max(1 << 10))));
     }
 
     pub fn record_cold(&mut self, took: Duration) {

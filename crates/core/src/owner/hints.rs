@@ -1,0 +1,90 @@
+//! What an owner reads from its graph of tasks for the scheduler: a task's large values, and the length of its chain.
+//!
+//! Nothing here is needed for a right answer.
+
+use smallvec::SmallVec;
+
+use super::books::Books;
+use super::entry::Entry;
+use super::tasks::{Phase, Task};
+use crate::policy::{Located, Part};
+use crate::{Answer, ResultId, TaskSeq};
+
+/// Smaller inputs are as cheap to fetch as to go to.
+const WORTH_GOING_TO_BYTES: u64 = 32 << 10;
+
+/// The inputs of a task that has more than this many are not worth making on one node.
+const WIDEST_GATHERED: usize = 256;
+
+/// The task's large inputs. If its own output is expected to be large, that and the values that will be read with it too.
+pub(super) fn footprint(
+    books: &Books,
+    seq: TaskSeq,
+    output_bytes: Option<u64>,
+) -> SmallVec<[Located<'_>; 2]> {
+    let task = books.tasks.get(seq).expect("it has a run");
+    let inputs = task.inputs().iter().filter_map(|&input| input_part(books, task, input));
+    let mut parts: SmallVec<_> = inputs.filter(|(part, _)| part.bytes >= WORTH_GOING_TO_BYTES).collect();
+    if let Some(bytes) = output_bytes.filter(|_| task.template.returns == 1) {
+        add_neighbours(&mut parts, books, seq, bytes);
+    }
+    parts
+}
+
+fn input_part<'a>(books: &'a Books, task: &'a Task, result: ResultId) -> Option<Located<'a>> {
+    if let Some(entry) = books.results.own(result) {
+        return stored_part(result, entry);
+    }
+    let Some(Answer::Stored(location)) = task.run.as_ref()?.borrowed.get(&result)? else { return None };
+    // Only its owner knows, but a value that has been lent is usually shared.
+    Some((Part { result, bytes: location.size, readers: 2 }, location.finished()))
+}
+
+fn stored_part(result: ResultId, entry: &Entry) -> Option<Located<'_>> {
+    let stored = entry.stored()?;
+    Some((Part { result, bytes: stored.size, readers: entry.holds }, &stored.copies))
+}
+
+/// Adds the task's output, and the other inputs of the first task that waits for it. Those that are unfinished are taken
+/// to be of the same size. One that many tasks read will be everywhere, and is left out.
+fn add_neighbours<'a>(parts: &mut SmallVec<[Located<'a>; 2]>, books: &'a Books, seq: TaskSeq, bytes: u64) {
+    let output = books.results.owner.result(seq.first_output());
+    let consumer = books.waiters.tasks(output.seq).first().and_then(|&task| books.tasks.get(task));
+    let together = consumer.map(Task::inputs).filter(|inputs| inputs.len() <= WIDEST_GATHERED);
+    let together = together.unwrap_or(std::slice::from_ref(&output));
+    parts.extend(together.iter().filter_map(|&result| {
+        let entry = books.results.own(result)?;
+        if !entry.is_finished() {
+            // Both the task that makes it and the one that reads it will look for it.
+            return Some((Part { result, bytes, readers: entry.holds.max(2) }, &[][..]));
+        }
+        stored_part(result, entry).filter(|_| entry.holds as usize <= 2 * together.len())
+    }));
+}
+
+/// Measures the chain of a task that has just begun a run. If that should go first, this marks all that the task waits
+/// for, and returns those of them that need a new place in their queues.
+pub(super) fn measure_chain(books: &mut Books, seq: TaskSeq) -> Vec<TaskSeq> {
+    let longest =
+        awaited(books, seq).filter_map(|task| Some(books.tasks.get(task)?.run.as_ref()?.chain_length));
+    let length = longest.max().unwrap_or(0).saturating_add(1);
+    books.tasks.run(seq).chain_length = length;
+    if !books.chain_lengths.add(length) {
+        return Vec::new();
+    }
+    let (mut unmarked, mut ready) = (vec![seq], Vec::new());
+    while let Some(seq) = unmarked.pop() {
+        let Some(run) = books.tasks.task(seq).run.as_mut().filter(|run| !run.is_critical) else { continue };
+        run.is_critical = true;
+        ready.extend((run.phase == Phase::Ready).then_some(seq));
+        unmarked.extend(awaited(books, seq));
+    }
+    ready
+}
+
+/// The tasks that make this one's unfinished inputs.
+fn awaited(books: &Books, seq: TaskSeq) -> impl Iterator<Item = TaskSeq> {
+    let inputs = books.tasks.get(seq).into_iter().flat_map(Task::inputs);
+    let unfinished = inputs.filter(|&&input| books.results.own(input).is_some_and(|it| !it.is_finished()));
+    unfinished.filter_map(|input| books.results.task_of(input.seq))
+}

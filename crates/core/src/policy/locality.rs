@@ -1,0 +1,142 @@
+//! Keeps tasks with their data: which node a task should go to or wait for, and when an idle node should take it instead.
+//!
+//! Invariant: no task waits for one node for long while another is idle. See [`Locality::balance`].
+
+use std::time::Duration;
+
+use super::fleet::Fleet;
+use super::footprint::{Footprint, Located, time_to_move};
+use super::node_queues::{NodeQueue, NodeQueues};
+use super::ready::QueueId;
+use super::seat::{Request, Seat};
+use crate::{NodeId, Time};
+
+/// A task waits for a node that saves moving this much, or a sixteenth of a store if that is less.
+pub(super) const WORTH_WAITING_FOR_BYTES: u64 = 1 << 20;
+
+/// A task leaves its job's scope to run beside this much.
+const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
+
+/// A node is not waited for once it has had no room for this long, beyond a few tasks' time.
+const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE_IN_TASKS: u32 = 3;
+
+/// Nobody steals from a queue that is newer than this, since the driver may be about to submit other work. A theft that
+/// is not worth making is looked at again after the same time.
+const THEFT_DELAY: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Locality {
+    pub queues: NodeQueues,
+    next_theft: Option<Time>,
+}
+
+pub(super) enum Advice {
+    RunOn(NodeId),
+    WaitFor(NodeId),
+}
+
+/// A kind of task: what it asks of the fleet, and how long it holds a CPU, if that is known.
+#[derive(Clone, Copy)]
+pub(super) struct Kind<'a> {
+    pub id: QueueId,
+    pub request: Request<'a>,
+    pub runs_for: Option<Duration>,
+}
+
+impl Locality {
+    /// Improves on `best`, which has the most room. `parts` has the heaviest first.
+    pub fn advise(
+        &mut self,
+        best: NodeId,
+        parts: &[Located],
+        kind: Kind,
+        may_wait: bool,
+        fleet: &Fleet,
+        now: Time,
+    ) -> Advice {
+        let candidates = self.queues.expected.candidates(parts);
+        let expected = &self.queues.expected;
+        let missing_on = |node| parts.iter().filter(move |part| !expected.is_on(part, node));
+        let cost_on = |node| missing_on(node).map(|(part, _)| part.weight()).sum::<u64>();
+        let cost_on_best = cost_on(best);
+        let options = candidates.into_iter().filter_map(|node| {
+            let cost = Some(cost_on(node)).filter(|&cost| cost < cost_on_best)?;
+            let seat = fleet.seat(node)?;
+            let saved = missing_on(best).filter(|part| expected.is_on(part, node));
+            let saved_bytes = saved.map(|(part, _)| part.bytes).sum::<u64>();
+            let is_worth_a_wait = saved_bytes >= WORTH_WAITING_FOR_BYTES.min(seat.profile.store_bytes / 16)
+                && cost <= cost_on_best - cost_on_best / 4;
+            let may_use = saved_bytes >= WORTH_LEAVING_FOR_BYTES || fleet.is_in_scope(node, kind.request);
+            let advice = if may_wait && is_worth_a_wait && can_be_waited_for(seat, kind, now) {
+                Advice::WaitFor(node)
+            } else if may_use && fleet.is_as_good(node, best, kind.request) {
+                Advice::RunOn(node)
+            } else {
+                return None;
+            };
+            let queued = self.queues.get(kind.id, node).map_or(0, NodeQueue::len);
+            Some(((cost, queued, seat.fill()), advice))
+        });
+        options.min_by_key(|(key, _)| *key).map_or(Advice::RunOn(best), |(_, advice)| advice)
+    }
+
+    /// Whether [`Self::balance`] should be called now, for each class. Call it when no other task can be placed.
+    pub fn begin_balancing(&mut self, now: Time) -> bool {
+        self.next_theft.take_if(|due| *due <= now);
+        self.next_theft.is_none()
+    }
+
+    /// When a theft that was put off should be looked at again.
+    pub fn next_theft(&self) -> Option<Time> {
+        self.next_theft.filter(|_| !self.queues.is_empty())
+    }
+
+    /// Lets each node that has a free CPU and no queue steal from the queue that has most work for each of its CPUs.
+    pub fn balance(&mut self, kind: Kind, fleet: &Fleet, now: Time) {
+        let idle = fleet.with_free_cpu(kind.request).filter(|&node| self.queues.get(kind.id, node).is_none());
+        for thief in idle.collect::<Vec<_>>() {
+            let Some((victim, first, most)) = self.plan_theft(thief, kind, fleet, now) else {
+                self.next_theft = Some(now + THEFT_DELAY);
+                return;
+            };
+            self.queues.steal(kind.id, [victim, thief], &first, most, now);
+        }
+    }
+
+    /// The victim, the footprint to begin with, and the most tasks to take.
+    fn plan_theft(
+        &self,
+        thief: NodeId,
+        kind: Kind,
+        fleet: &Fleet,
+        now: Time,
+    ) -> Option<(NodeId, Footprint, usize)> {
+        let class = self.queues.class(kind.id)?;
+        let cpu = kind.request.needs.weight();
+        let victims = class.queues().filter(|(_, queue)| now - queue.since >= THEFT_DELAY);
+        let victims = victims.filter_map(|(node, queue)| Some((fleet.seat(node)?, queue)));
+        let (seat, queue) =
+            victims.max_by_key(|(seat, queue)| (queue.len() as u64 * cpu << 8) / seat.share())?;
+        let first = queue.best_to_steal();
+        let missing = first.parts().iter().filter(|part| !self.queues.expected.contains(part.result, thief));
+        let moving_takes = time_to_move(missing.map(|part| part.bytes).sum()).min(PATIENCE);
+        // Its tasks take at least as long as it has had no room.
+        let each = kind.runs_for.unwrap_or_default().max(now - seat.last_sent);
+        let rounds = (queue.len() as u64 * cpu + seat.excess()).div_ceil(seat.share());
+        let is_worth_it = each.saturating_mul(rounds.try_into().unwrap_or(u32::MAX)) >= moving_takes
+            || seat.load.fetching > 0;
+        let fair_share = class.len().div_ceil(fleet.nodes_in_scope(kind.id.job).max(1));
+        is_worth_it.then(|| (seat.node, first.clone(), fair_share.min(queue.len().div_ceil(2))))
+    }
+}
+
+/// Whether the node belongs to the job, is well, and is making room.
+pub(super) fn can_be_waited_for(seat: &Seat, Kind { request, runs_for, .. }: Kind, now: Time) -> bool {
+    let patience = PATIENCE + PATIENCE_IN_TASKS * runs_for.unwrap_or_default();
+    seat.claims.contains(request.claim)
+        && seat.is_well_for(request.claim.job)
+        && seat.fits(request)
+        && seat.suits(request)
+        && (seat.has_room(request) || seat.load.fetching > 0 || now - seat.last_sent < patience)
+}
