@@ -116,6 +116,10 @@ impl ExpectedCopies {
     }
 }
 
+pub(super) fn bytes_moved_in(time: Duration) -> u64 {
+    time.as_micros() as u64 * BYTES_PER_US
+}
+
 pub(super) fn time_to_move(bytes: u64) -> Duration {
     Duration::from_micros(bytes / BYTES_PER_US)
 }

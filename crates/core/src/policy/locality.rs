@@ -2,17 +2,22 @@
 //!
 //! Invariant: no task waits for one node for long while another is idle. See [`Locality::balance`].
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::fleet::Fleet;
-use super::footprint::{Footprint, Located, time_to_move};
+use super::footprint::{Footprint, Located, bytes_moved_in, time_to_move};
 use super::node_queues::{NodeQueue, NodeQueues};
 use super::ready::QueueId;
 use super::seat::{Request, Seat};
 use crate::{NodeId, Time};
 
-/// A task waits for a node that saves moving this much, or a sixteenth of a store if that is less.
-pub(super) const WORTH_WAITING_FOR_BYTES: u64 = 1 << 20;
+/// A task waits for a node if that saves moving data for this fraction of its own time. Waiting upsets the order of
+/// tasks, and gathers a job's history on few nodes, so it must gain something.
+const TASK_TIME_PER_TIME_SAVED: u32 = 10;
+
+/// Less than this is never worth a wait, and more always is. Both are smaller for a very small store.
+pub(super) const WORTH_WAITING_FOR_BYTES: RangeInclusive<u64> = 1 << 20..=8 << 20;
 
 /// A task leaves its job's scope to run beside this much.
 const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
@@ -58,15 +63,19 @@ impl Locality {
         let candidates = self.queues.expected.candidates(parts);
         let expected = &self.queues.expected;
         let missing_on = |node| parts.iter().filter(move |part| !expected.is_on(part, node));
-        let cost_on = |node| missing_on(node).map(|(part, _)| part.weight()).sum::<u64>();
+        // The heaviest counts twice. Otherwise tasks with two equal inputs would go to either, and spread both everywhere.
+        let cost_on = |node| {
+            let heaviest = parts.first().filter(|part| !expected.is_on(part, node));
+            missing_on(node).chain(heaviest).map(|(part, _)| part.weight()).sum::<u64>()
+        };
         let cost_on_best = cost_on(best);
         let options = candidates.into_iter().filter_map(|node| {
             let cost = Some(cost_on(node)).filter(|&cost| cost < cost_on_best)?;
             let seat = fleet.seat(node)?;
             let saved = missing_on(best).filter(|part| expected.is_on(part, node));
             let saved_bytes = saved.map(|(part, _)| part.bytes).sum::<u64>();
-            let is_worth_a_wait = saved_bytes >= WORTH_WAITING_FOR_BYTES.min(seat.profile.store_bytes / 16)
-                && cost <= cost_on_best - cost_on_best / 4;
+            let is_worth_a_wait =
+                saved_bytes >= least_worth_a_wait(seat, kind) && cost <= cost_on_best - cost_on_best / 4;
             let may_use = saved_bytes >= WORTH_LEAVING_FOR_BYTES || fleet.is_in_scope(node, kind.request);
             let advice = if may_wait && is_worth_a_wait && can_be_waited_for(seat, kind, now) {
                 Advice::WaitFor(node)
@@ -129,6 +138,13 @@ impl Locality {
         let fair_share = class.len().div_ceil(fleet.nodes_in_scope(kind.id.job).max(1));
         is_worth_it.then(|| (seat.node, first.clone(), fair_share.min(queue.len().div_ceil(2))))
     }
+}
+
+fn least_worth_a_wait(seat: &Seat, kind: Kind) -> u64 {
+    let bytes = bytes_moved_in(kind.runs_for.unwrap_or_default() / TASK_TIME_PER_TIME_SAVED);
+    bytes
+        .clamp(*WORTH_WAITING_FOR_BYTES.start(), *WORTH_WAITING_FOR_BYTES.end())
+        .min(seat.profile.store_bytes / 16)
 }
 
 /// Whether the node belongs to the job, is well, and is making room.

@@ -217,7 +217,7 @@ impl Scheduler {
     /// How large such a task's output is likely to be, if that is worth keeping beside the values that it is read with.
     pub fn large_output_bytes(&self, template: &Template) -> Option<u64> {
         let bytes = self.stragglers.times.get(template.function)?.output_bytes;
-        bytes.filter(|&bytes| bytes >= WORTH_WAITING_FOR_BYTES)
+        bytes.filter(|&bytes| bytes >= *WORTH_WAITING_FOR_BYTES.start())
     }
 
     /// Until the lane that has this footprint ends.

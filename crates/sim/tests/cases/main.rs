@@ -15,6 +15,7 @@ mod headless;
 mod hubs;
 mod inherited;
 mod laggards;
+mod locality;
 mod memory;
 mod packs;
 mod platforms;

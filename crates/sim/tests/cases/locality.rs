@@ -1,0 +1,84 @@
+//! Tasks that wait for the node that has their data, and chains that start ahead of earlier work.
+
+use std::time::Duration;
+
+use tenure_sim::Report;
+use tenure_sim::plan::Manner::{Plain, Silent};
+use tenure_sim::plan::{Fault, Part, Pick, Place, Step, Task};
+
+use crate::script::*;
+
+const NODES: usize = 4;
+const BLOCK: u64 = 8 << 20;
+const START: f32 = 2.0;
+
+fn anywhere(seconds: f32, size: u64) -> Task {
+    Task::new([sleep(seconds)], vec![value(size, &[])])
+}
+
+fn get_all(places: std::ops::Range<usize>) -> Step {
+    Step::Get(places.map(Pick::At).collect())
+}
+
+/// So many tasks of 50 ms read the blocks in turn. On all 8 CPUs, each 160 take a second.
+fn pricing(blocks: usize, tasks: usize) -> Script {
+    let mut steps = vec![sleep(START)];
+    steps.extend(vec![submit(anywhere(0.05, BLOCK), &[], &[]); blocks]);
+    steps.extend((0..tasks).map(|task| submit(anywhere(0.05, SMALL), &[task % blocks], &[])));
+    steps.push(get_all(blocks..blocks + tasks));
+    Script::new(NODES, steps)
+}
+
+#[track_caller]
+fn took_under(seconds: f32, report: &Report) {
+    assert!(report.took.as_secs_f32() - START < seconds, "{:?}\n{}", report.took, report.coverage);
+}
+
+#[test]
+fn tasks_go_to_their_blocks_and_few_blocks_move() {
+    pricing(16, 480).check(|report| {
+        took_under(3.6, report);
+        saw(report, "download: done", ..16);
+    });
+}
+
+#[test]
+fn a_block_that_every_task_reads_is_copied_to_every_node() {
+    pricing(1, 480).check(|report| took_under(3.6, report));
+}
+
+#[test]
+fn tasks_do_not_wait_for_a_node_that_has_failed_or_is_slow() {
+    let span = Duration::from_secs(60);
+    let slow = Fault::Slow { slot: 1, part: Part::Cpu, factor: 300, span };
+    for fault in [crash(1, Plain), crash(1, Silent), Fault::Pause(Place::Node(1), span), slow] {
+        pricing(16, 480).at(START + 1.0, fault).check(|report| took_under(7.0, report));
+    }
+}
+
+#[test]
+fn overlapping_windows_are_made_and_read_in_stretches() {
+    const DAYS: usize = 240;
+    const WIDTH: usize = 6;
+    let mut steps = vec![sleep(START)];
+    steps.extend(vec![submit(anywhere(0.05, BLOCK / 4), &[], &[]); DAYS]);
+    let window = |first| submit(anywhere(0.05, SMALL), &Vec::from_iter(first..first + WIDTH), &[]);
+    steps.extend((0..DAYS - WIDTH).map(window));
+    steps.extend((0..DAYS).map(release));
+    steps.push(get_all(DAYS..2 * DAYS - WIDTH));
+    Script::new(NODES, steps).check(|report| {
+        took_under(3.6, report);
+        saw(report, "download: done", ..DAYS as u64);
+    });
+}
+
+#[test]
+fn a_long_chain_that_is_submitted_last_runs_beside_the_earlier_tasks() {
+    const CHEAP: usize = 800;
+    const LINKS: usize = 40;
+    let mut steps = vec![sleep(START)];
+    steps.extend(vec![submit(anywhere(0.02, SMALL), &[], &[]); CHEAP + 1]);
+    steps.extend((CHEAP..CHEAP + LINKS).map(|last| submit(anywhere(0.05, SMALL), &[last], &[])));
+    steps.push(get_all(0..CHEAP + LINKS + 1));
+    Script::new(NODES, steps).check(|report| took_under(2.8, report));
+}
