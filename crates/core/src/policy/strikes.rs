@@ -233,3 +233,29 @@ impl Strikes {
 fn outage_of<'a>(strike: &Strike, outages: &'a Outages) -> &'a Outage {
     outages.get(strike.outage).expect("strikes whose outages were withdrawn have been dropped")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at_ms;
+
+    /// The ruling so long after a second node's connection is reset, and one more message comes from it.
+    fn ruling_after_reset(millis: u64) -> Option<Ruling> {
+        let (mut outages, mut strikes) = (Outages::default(), Strikes::default());
+        strikes.add(Strike::new(outages.on_verdict(NodeId(1), at_ms(0)), NodeId(1), Some(AttemptId(1))));
+        let second = Strike::new(outages.on_suspected(NodeId(2), at_ms(100)), NodeId(2), Some(AttemptId(2)));
+        strikes.add(Strike { length: Some(SHORTEST), ..second });
+        outages.on_recovered(NodeId(2), at_ms(100));
+        strikes.rule(&mut outages, at_ms(100 + millis))
+    }
+
+    #[test]
+    fn a_dead_nodes_last_message_does_not_withdraw_its_strike() {
+        assert_eq!(ruling_after_reset(1), Some(Ruling::Run(Supervision::isolated(SHORTEST))));
+    }
+
+    #[test]
+    fn a_reset_connection_is_no_strike() {
+        assert_eq!(ruling_after_reset(1000), Some(Ruling::Run(Supervision::Confirmed)));
+    }
+}

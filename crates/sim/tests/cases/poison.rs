@@ -72,18 +72,6 @@ fn its_neighbours_finish_whether_they_were_queued_or_running() {
     }
 }
 
-/// The node's last message comes after its connection has been reset, and so it seems to have recovered.
-#[test]
-fn a_neighbour_that_finishes_as_the_node_dies_does_not_hide_the_outage() {
-    let mut tasks = vec![innocent(8.0); 30];
-    tasks[15] = poison(0.0, HARMS[0]);
-    let mut script = Script::new(8, run_all(tasks));
-    for seed in [321, 552] {
-        script.0.seed = seed;
-        failed_after(&passes(&script.0), 4..=4);
-    }
-}
-
 #[test]
 fn in_a_chain_it_is_told_from_the_steps_around_it() {
     for harm in HARMS {
