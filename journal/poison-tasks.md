@@ -63,8 +63,7 @@ A strike was first withdrawn as soon as its node spoke again. That was wrong twi
   when the next attempt was sent, so that was not isolated, and a fifth node was lost.
 
 A strike now stands while its attempt is outstanding, and for good if that fails. After a mere reset it stands for only 250 ms, or two resets
-would isolate an innocent task. The case then lost four nodes in each of 2,000 timings, for each
-of its six variants.
+would isolate an innocent task. That case then lost four nodes in each of 3,000 timings.
 
 ## What we got wrong
 
