@@ -524,7 +524,8 @@ The 30 s of `NodeFailedToStartWorkers` run from when the submitter hears. And fo
 
 In seed 5550 a retry was recalled and sent back to one busy node ten times a second, beside an idle node. It was supervised, and its
 runner reported it as blocked at the first tick after it asked for leave. So its submitter never saw a backlog last a second, and borrowed
-nothing. A runner now waits 250 ms for the answer. Of 1,500 timings of that plan, 38 failed before and none after.
+nothing. A runner now waits 250 ms for the answer. Of 1,500 timings of that plan, 38 failed before and none after. Other changes have since
+altered that run, so a scripted case pins the rule.
 
 These were seen, cost only time, and are not fixed.
 

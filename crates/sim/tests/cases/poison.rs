@@ -276,3 +276,16 @@ fn a_poison_task_that_always_queues_behind_a_rebuild_fails_in_the_end() {
     script.0.nodes[1].resources.cpu = tenure_core::UNIT;
     script.check(|report| failed_after(report, 4..=24));
 }
+
+/// A blocked attempt is no backlog. If one that kept being recalled seemed so, its job would never borrow an idle node.
+#[test]
+fn a_supervised_attempt_is_not_reported_as_blocked_while_its_submitter_answers_in_time() {
+    let mut script = Script::new(1, run_all([innocent(10.0)])).at(5.0, crash(1, Manner::Plain));
+    script.0.pace.link = Duration::from_millis(20);
+    for seed in 0..12 {
+        script.0.seed = seed;
+        let story: Vec<_> = tenure_sim::replay(&script.0).story.all().map(str::to_owned).collect();
+        assert!(story.iter().any(|line| line.contains("Prepared")));
+        assert_eq!(story.iter().find(|line| line.contains("Load { others: 0, blocked: 10000")), None);
+    }
+}

@@ -30,13 +30,6 @@ fn seeds_that_once_failed_keep_every_promise() {
     }
 }
 
-/// The retry is recalled again and again from the only node of its job's allocation that it does not avoid. It is
-/// supervised, and each wait for leave to begin once made its submitter forget that it had a backlog.
-#[test]
-fn a_supervised_task_that_keeps_being_recalled_borrows_an_idle_node() {
-    (0..100).for_each(|seed| drop(passes(&Plan { seed, ..Plan::from_seed(5550) })));
-}
-
 /// The random plans have no frozen workers of their own.
 #[test]
 fn seeds_keep_every_promise_with_frozen_workers_added() {
