@@ -256,7 +256,11 @@ impl World {
                 head::successor(node).into_iter().for_each(|successor| self.start(at, successor));
             }
             Fault::IsDeclaredDead => self.news.push(News::Silent(node)),
-            Fault::Suspects(peer) => self.tell(at, Event::LinkBroke(peer)),
+            Fault::Suspects(peer) => {
+                self.tell(at, Event::LinkBroke(peer));
+                // A driver acts on a broken link only once the head has spoken.
+                self.tell(at, head::update(Vec::new()));
+            }
             Fault::LeapsEarly => self.leap(at, Slack::TooShort),
         }
     }
