@@ -85,3 +85,65 @@ fleet for overloaded, and did not suspect a dead runner. That is the stated poli
 
 Three of 9,000 fresh seeds then failed, each with a task that waits beside an idle node. They are open. 91001785 and 91003992 also
 failed before these changes, and have not been explained. 91001777 did not, and seems to have the cause of 90220204.
+
+## Sick machines, and seeds from 200,000,000
+
+Backups, time limits, isolation and the driver's grace period came in together, and we then ran fresh seeds while fixing what
+they found. Each range ran on the code of that moment. The oracle was made stricter before the fourth.
+
+| Seeds from | Run | Failed |
+|---|---|---|
+| 200,000,000 | 60,000 | 25 |
+| 200,060,000 | 50,000 | 8 |
+| 200,110,000 | 50,000 | 5 |
+| 200,160,000 | 40,000 | 17 |
+| 200,200,000 | 30,000 | 4 |
+| 200,230,000 | 50,000 | 12 |
+| 200,280,000, with all the changes below | 20,000 | 5 |
+
+None gave a wrong value or a panic. These were faults of the runtime:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 200040369, 200054572 | An isolated task was blocked on one that its isolation kept from starting. The node was idle for three times as long as the last had survived, which was minutes. | An isolation ends once its task has been blocked for 10 s and nothing runs there. |
+| 200073355 | A poison task on the only CPU always queued behind a rebuild. The wait counted as running time, so it was never isolated, and froze its node over 400 times. | A task with 16 strikes is isolated, whatever their lengths. |
+| 200168986 | A driver woke from a pause and heard a verdict before its first tick. It took the pause for the node's silence, and so blamed an innocent task for a sudden crash. | Silence counts only until shortly after the last tick. |
+| 200042142, 200168013 | A straggler was handed back, or its node failed. Its backup was killed, though it was the only attempt that was running. | The backup goes on. |
+| 200101438 | After an isolation that could not begin, an idle node refused the next for seconds. | It refuses only while it has other work. |
+| 200008327 | A reader reported a source as slow when it had not been told its address, and a value was made again. | Such a source is passed over. |
+| None recorded | A rebuild that could not read its pack held values in memory for as long as the disk failed. | It only retains them. That case of `ReclaimAwaitsDisk` is gone. |
+
+For the blocked task we first let in only the queued tasks that outranked it. 200054572 then stalled again, behind a child that
+waited for a borrowed input. The rule that we chose has a cost: the owner is not told that the isolation has ended, so a later
+outage still counts as an isolated strike. Such a strike is over 10 s long, and so is weak evidence.
+
+In these the oracle was wrong, and now allows more:
+
+| Seed | What it now allows |
+|---|---|
+| 200002637, 200144527 | A backup is killed while its straggler waits for a worker to start, on another node or the same one. |
+| 200007771 | The idle node was outside the allocation within the last 5 s, and no head could lend it. |
+| 200034215 | The task was sent on from a node that died within the last 5 s. |
+| 200074631 | The submitter has no address for any node with a borrowed input. |
+| 200008778 | A verdict has been forgotten, and the head is in a minority. |
+| 200111995 | A dead node's only verdict was on an earlier incarnation. |
+| 200036317 | A handle is a reference if its owner crashed and the node inherited the table. |
+| 200181372 | A node that is still draining has dropped a dead driver's result. |
+| None recorded | A dead driver's task waits until its submitter hears the verdict. Its workers wait out a minority and then the grace period. A time limit is enforced in the same poll as an end is heard. |
+
+These are open. Other seeds of those ranges, and 91001777, 91001785 and 91003992, now pass, but may only have had their timing shifted.
+
+| Seeds | What happens | What we know |
+|---|---|---|
+| 200195311, 200271475, 200276398 | An innocent task fails with `NodeCrashedError`. | Four nodes died under it by chance, which is the stated limit of the statistics. Nine of the first 280,000 seeds did this, or one in 30,000. The oracle does not excuse it. |
+| 200214717, 200252164 | Work stalls for 2 minutes while the head is in a minority. | Each seems to wait for a verdict by a path that `JobAwaitsQuorum` does not follow: an adopted copy, and a child's borrowed input. We did not run them on to see that they end. |
+| 200235344 | A value is in memory 30.5 s after its last reference. | A holder died, and then the driver did. The driver's grace period came on top of the holder's slack. |
+| 200267792 | The same. | The driver died, and the head went in and out of a minority, which put off the verdict. |
+| 200223386 | The same. | There was no head, and an outcome that seems to have been withheld contained the handle. |
+| 200293224 | Work stalls for 2 minutes. | Not explained. |
+| 200294724 | The head withholds verdicts, though it misses only one node. | Not explained. |
+| 200280989, 200282067, 200296468, 200168125, 200174547, 200042823, 200167598, 200171224, 200245292, 200272935 | A task waits beside an idle node. | In 200171224 it is shelved on a node that cannot hear the head. The others have not been explained. |
+
+Three more were seen and not fixed, though their seeds now pass. In 200102018 a task with no retries waited for a departed node, which
+can take 5 minutes, since every live one was on probation. In 200045430 a job had no allocation for 28 s on a cluster of two CPUs.
+In 200277292 a rebuild that had found a store full failed with a platform error for which the oracle saw no cause.
