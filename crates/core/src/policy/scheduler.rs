@@ -249,10 +249,14 @@ impl Scheduler {
         open.map(|(id, node, queue)| self.turn_of(id, Some(node), queue.first()))
     }
 
+    /// While a CPU is free elsewhere, a task that cannot start at once stays where it can be stolen.
     fn has_room_for(&self, node: NodeId, ReadyTask { template, .. }: &ReadyTask) -> bool {
         let claim = self.claim_of(template);
+        let request = self.request(template, &claim);
         self.fleet.seat(node).is_some_and(|seat| {
-            seat.claims.contains(&claim) && seat.takes_large(self.request(template, &claim))
+            seat.claims.contains(&claim)
+                && seat.takes_large(request)
+                && (seat.has_cpu_for(request) || self.fleet.with_free_cpu(request).next().is_none())
         })
     }
 

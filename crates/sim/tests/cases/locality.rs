@@ -38,7 +38,7 @@ fn took_under(seconds: f32, report: &Report) {
 fn tasks_go_to_their_blocks_and_few_blocks_move() {
     pricing(16, 480).check(|report| {
         took_under(3.6, report);
-        saw(report, "download: done", ..16);
+        saw(report, "download: done", ..2 * 16);
     });
 }
 
