@@ -43,6 +43,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [task-cost](task-cost.md) | Fewer cache misses for each task, and a queue in which a busy node starved its peers. |
 | [spares](spares.md) | Second copies of costly results cost as much as they saved, and were taken out. |
 | [scheduling](scheduling.md) | Owners push. Nodes pulling was built too, and tied. |
+| [locality](locality.md) | A task waits for the node that has its data, and idle nodes steal tasks that share theirs. |
 | [other-shapes](other-shapes.md) | Fourteen other programs, against Ray. |
 | [filling-the-store](filling-the-store.md) | The cheapest way to write to pages that another process made warm. |
 | [spreading](spreading.md) | A large value flows down a pipelined tree. |

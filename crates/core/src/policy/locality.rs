@@ -10,7 +10,7 @@ use super::footprint::{Footprint, Located, bytes_moved_in, time_to_move};
 use super::node_queues::{NodeQueue, NodeQueues};
 use super::ready::QueueId;
 use super::seat::{Request, Seat};
-use crate::{NodeId, Time};
+use crate::{NodeId, Time, UNIT};
 
 /// A task waits for a node if that saves moving data for this fraction of its own time. Waiting upsets the order of
 /// tasks, and gathers a job's history on few nodes, so it must gain something.
@@ -126,7 +126,7 @@ impl Locality {
         let victims = class.queues().filter(|(_, queue)| now - queue.since >= THEFT_DELAY);
         let victims = victims.filter_map(|(node, queue)| Some((fleet.seat(node)?, queue)));
         let (seat, queue) =
-            victims.max_by_key(|(seat, queue)| (queue.len() as u64 * cpu << 8) / seat.share())?;
+            victims.max_by_key(|(seat, queue)| queue.len() as u64 * UNIT * UNIT / seat.share())?;
         let first = queue.best_to_steal();
         let missing = first.parts().iter().filter(|part| !self.queues.expected.contains(part.result, thief));
         let moving_takes = time_to_move(missing.map(|part| part.bytes).sum()).min(PATIENCE);

@@ -41,8 +41,8 @@ impl Stragglers {
         fleet: &mut Fleet,
         now: Time,
     ) -> Option<(NodeId, AttemptId)> {
-        // It never started, so its backup may be the only attempt that is running.
-        if matches!(outcome, Outcome::HandedBack | Outcome::InputMissing) {
+        // The task is not at fault, and its backup may be the only attempt that is running.
+        if matches!(outcome, Outcome::HandedBack | Outcome::InputMissing | Outcome::NoRoom(_)) {
             self.on_lost(turn.id, now);
             return None;
         }

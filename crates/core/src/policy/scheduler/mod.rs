@@ -3,11 +3,14 @@
 //! Tasks are pushed straight to runners, within a window on each that is just deep enough to hide a round
 //! trip. When a CPU is free somewhere and nothing is left to send there, queued work is recalled.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+mod rounds;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use rounds::Choice;
+use rounds::WINDOW_US;
 use smallvec::SmallVec;
 
 use super::absentees::Absentees;
@@ -17,32 +20,20 @@ use super::constraints::Constraints;
 use super::demand::wants_of;
 use super::failures::{Evidence, Failures};
 use super::fleet::Fleet;
-use super::footprint::{Footprint, Located};
 use super::health::Reason;
-use super::locality::{self, Advice, Kind, Locality, WORTH_WAITING_FOR_BYTES};
+use super::locality::Locality;
 use super::platforms::Platforms;
-use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
+use super::ready::{Ready, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::seat::{Request, Seat};
 use super::stragglers::Stragglers;
-use super::task_times::TaskTimes;
 use crate::cluster::Suspicion;
 use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
     AllocationUpdate, AttemptId, ClaimId, DemandReport, Exclusion, JobId, Load, Map, NodeId, NodePool,
-    Outcome, ProcessId, Profile, Resources, Symptom, Template, Time, UNIT,
+    Outcome, ProcessId, Profile, Resources, Symptom, Template, Time,
 };
-
-/// A window holds about this much work for each CPU, beyond what is running.
-const WINDOW_US: u64 = 4_000;
-const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
-
-/// A round looks at no more tasks than this. Most may only move to a node's queue, so windows do not bound it.
-const ROUND_LIMIT: usize = 4096;
-
-/// A queue is running out when it has no more than this many tasks for each CPU.
-const LAST_ROUNDS: usize = 16;
 
 /// So many of the lanes on a node stand for all of them, since a window can be thousands deep.
 const LANES_SAMPLED: usize = 16;
@@ -67,26 +58,6 @@ pub(crate) struct Scheduler {
     recalls: Recalls,
     next_review: Time,
     next_roll_call: Time,
-}
-
-/// The queues that may still have a task to place in this round. The job that has least outstanding for its weight
-/// goes first, and within a job the most urgent task.
-pub(crate) struct Round {
-    open: BinaryHeap<OpenQueue>,
-    tasks_left: usize,
-    has_balanced: bool,
-    now: Time,
-}
-
-/// Its job's use of CPU, its first task, and which queue it is. It may be one for a particular node.
-type OpenQueue = (Reverse<u64>, Ticket, QueueId, Option<NodeId>);
-
-/// A node with room for a task, and the constraints under which it was chosen.
-pub(crate) struct Choice {
-    pub node: NodeId,
-    pub constraints: Option<Arc<Constraints>>,
-    /// `None` if the task has no large values, or they have yet to be weighed.
-    pub footprint: Option<Footprint>,
 }
 
 /// The best of the nodes that fit a task, and are not known to fail its job's tasks.
@@ -115,186 +86,6 @@ impl Scheduler {
             next_review: Time::default(),
             next_roll_call: Time::default(),
         }
-    }
-
-    // Choosing
-
-    pub fn enqueue(
-        &mut self,
-        ticket: Ticket,
-        template: &Arc<Template>,
-        constraints: Option<Arc<Constraints>>,
-    ) {
-        self.ready.push(ReadyTask { ticket, template: template.clone(), constraints, footprint: None });
-    }
-
-    /// `links` counts the tasks that wait in a chain behind one.
-    pub fn put_long_chains_first(&mut self, links: impl FnMut(&Ticket) -> usize) {
-        self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.allocated_cpus(), links);
-    }
-
-    pub fn begin_round(&mut self, now: Time) -> Round {
-        let (mut open, mut closed) = (BinaryHeap::new(), Vec::new());
-        for (id, queue) in self.ready.queues() {
-            if self.best(queue).is_some() {
-                open.push(self.turn_of(id, None, queue.first()));
-            } else if !self.fleet.can_run(&queue.first().template.needs, |_| true) {
-                closed.push(id);
-            }
-        }
-        for id in closed {
-            self.ready.park(id, now, |needs| self.fleet.can_run(needs, |_| true));
-            open.extend(self.reopen(id, None));
-        }
-        open.extend(self.open_node_queues());
-        Round { open, tasks_left: ROUND_LIMIT, has_balanced: false, now }
-    }
-
-    /// The next task and a node with room for it, if there are both.
-    pub fn next(&mut self, round: &mut Round) -> Option<(Ticket, Choice)> {
-        loop {
-            if round.open.is_empty() && !std::mem::replace(&mut round.has_balanced, true) {
-                self.balance(round.now);
-                round.open.extend(self.open_node_queues());
-            }
-            let (.., id, only) = round.open.pop().filter(|_| round.tasks_left > 0)?;
-            let Some((node, task)) = self.pop(id, only) else { continue };
-            round.open.extend(self.reopen(id, only));
-            round.tasks_left -= 1;
-            return Some((
-                task.ticket,
-                Choice { node, constraints: task.constraints, footprint: task.footprint },
-            ));
-        }
-    }
-
-    /// Says when another round is due, even if nothing happens meanwhile.
-    pub fn end_round(&self, round: Round) -> Option<Time> {
-        if round.tasks_left == 0 { Some(round.now) } else { self.locality.next_theft() }
-    }
-
-    /// Improves on a choice from [`Self::next`], for a task that should go to another node each time.
-    pub fn take_turn(&mut self, choice: Choice, template: &Template) -> Choice {
-        let (claim, constraints) = (self.claim_of(template), choice.constraints.as_deref());
-        let request = constrained(template, &claim, constraints, &self.failures, &self.stragglers.times);
-        Choice { node: self.fleet.take_turn(choice.node, request), ..choice }
-    }
-
-    /// Improves on a choice from [`Self::next`], given the task's large values. `None` if the task has been queued for
-    /// the node that has them.
-    pub fn place_near(
-        &mut self,
-        mut choice: Choice,
-        ticket: impl FnOnce() -> Ticket,
-        template: &Arc<Template>,
-        parts: &mut [Located],
-        now: Time,
-    ) -> Option<Choice> {
-        choice.footprint = Footprint::of(parts);
-        if choice.footprint.is_some() {
-            let (claim, constraints, ticket) =
-                (self.claim_of(template), choice.constraints.as_deref(), ticket());
-            let kind = kind_of(template, &claim, constraints, &self.failures, &self.stragglers.times);
-            // Few nodes may suit such a task, and which of them has room is hard to foresee.
-            let is_particular =
-                constraints.is_some() || !template.needs.named.is_empty() || ticket.rank.inherits_resources;
-            match self.locality.advise(choice.node, parts, kind, !is_particular, &self.fleet, now) {
-                Advice::RunOn(node) => choice.node = node,
-                Advice::WaitFor(node) => {
-                    let (template, footprint) = (template.clone(), choice.footprint);
-                    let task = ReadyTask { ticket, template, constraints: None, footprint };
-                    self.locality.queues.push(kind.id, node, task, now);
-                    return None;
-                }
-            }
-        }
-        if !template.needs.named.is_empty() {
-            self.fleet.note_turn(choice.node);
-        }
-        Some(choice)
-    }
-
-    /// How large such a task's output is likely to be, if that is worth keeping beside the values that it is read with.
-    pub fn large_output_bytes(&self, template: &Template) -> Option<u64> {
-        let bytes = self.stragglers.times.get(template.function)?.output_bytes;
-        bytes.filter(|&bytes| bytes >= *WORTH_WAITING_FOR_BYTES.start())
-    }
-
-    /// Until the lane that has this footprint ends.
-    pub fn expect_copies(&mut self, node: NodeId, footprint: &Footprint) {
-        self.locality.queues.expected.add(footprint, node);
-    }
-
-    pub fn expected_copies(&self) -> usize {
-        self.locality.queues.expected.len()
-    }
-
-    fn pop(&mut self, id: QueueId, only: Option<NodeId>) -> Option<(NodeId, ReadyTask)> {
-        let Some(node) = only else { return Some((self.best(self.ready.get(id)?)?, self.ready.pop(id)?)) };
-        self.has_room_for(node, self.locality.queues.get(id, node)?.first()).then_some(())?;
-        Some((node, self.locality.queues.pop(id, node)?))
-    }
-
-    fn reopen(&self, id: QueueId, only: Option<NodeId>) -> Option<OpenQueue> {
-        let first = match only {
-            Some(node) => self.locality.queues.get(id, node)?.first(),
-            None => self.ready.get(id)?.first(),
-        };
-        Some(self.turn_of(id, only, first))
-    }
-
-    fn open_node_queues(&self) -> impl Iterator<Item = OpenQueue> {
-        let open =
-            self.locality.queues.queues().filter(|(_, node, queue)| self.has_room_for(*node, queue.first()));
-        open.map(|(id, node, queue)| self.turn_of(id, Some(node), queue.first()))
-    }
-
-    /// While a CPU is free elsewhere, a task that cannot start at once stays where it can be stolen.
-    fn has_room_for(&self, node: NodeId, ReadyTask { template, .. }: &ReadyTask) -> bool {
-        let claim = self.claim_of(template);
-        let request = self.request(template, &claim);
-        self.fleet.seat(node).is_some_and(|seat| {
-            seat.claims.contains(&claim)
-                && seat.takes_large(request)
-                && (seat.has_cpu_for(request) || self.fleet.with_free_cpu(request).next().is_none())
-        })
-    }
-
-    /// Lets idle nodes steal from the queues of others.
-    fn balance(&mut self, now: Time) {
-        if self.locality.queues.is_empty() || !self.locality.begin_balancing(now) {
-            return;
-        }
-        let templates = self.locality.queues.classes().map(|(_, class)| class.any_task().template.clone());
-        for template in templates.collect::<Vec<_>>() {
-            let claim = self.claim_of(&template);
-            let kind = kind_of(&template, &claim, None, &self.failures, &self.stragglers.times);
-            self.locality.balance(kind, &self.fleet, now);
-        }
-    }
-
-    /// Puts the tasks that wait for these nodes back among those that may go anywhere.
-    fn stop_waiting_for(&mut self, queues: Vec<(QueueId, NodeId)>) {
-        for (id, node) in queues {
-            for task in self.locality.queues.take_all(id, node) {
-                self.ready.push(ReadyTask { footprint: None, ..task });
-            }
-        }
-    }
-
-    /// One task of each class that is ready and has some node that fits it, and how many there are.
-    fn waiting(&self) -> impl Iterator<Item = (&Arc<Template>, usize)> {
-        let for_any = self.ready.queues().map(|(_, queue)| (&queue.first().template, queue.len()));
-        for_any
-            .chain(self.locality.queues.classes().map(|(_, class)| (&class.any_task().template, class.len())))
-    }
-
-    /// Whether no node could meet the task's constraints better than this one.
-    pub fn is_ideal(&self, node: NodeId, template: &Template, constraints: &Constraints) -> bool {
-        let claim = self.claim_of(template);
-        let request =
-            Request { constraints, store_bytes: constraints.store_bytes, ..self.request(template, &claim) };
-        self.fleet.seat(node).is_some_and(|seat| seat.fits(request) && seat.suits(request))
     }
 
     // Attempts
@@ -513,7 +304,8 @@ impl Scheduler {
             placeable.map(|(_, queue)| queue.first().template.needs.cpu.saturating_mul(queue.len() as u64));
         let seats = outstanding.keys().filter_map(|&node| self.fleet.seat(node));
         let there = seats.filter(|seat| seat.is_usable()).map(Seat::excess);
-        let for_one_node = self.locality.queues.classes().map(|(_, class)| class.len() as u64 * UNIT);
+        let classes = self.locality.queues.classes().map(|(_, class)| class);
+        let for_one_node = classes.map(|it| it.any_task().template.needs.cpu.saturating_mul(it.len() as u64));
         let waiting = here.chain(for_one_node).chain(there).fold(0, u64::saturating_add);
         // With nothing else waiting, the allocator finds a CPU for whatever is queued next.
         waiting == 0 || self.fleet.free_cpu(waiting.saturating_add(1)) > waiting
@@ -786,13 +578,7 @@ impl Scheduler {
         now: Time,
     ) -> Vec<Arc<Template>> {
         self.locality.queues.drop_stale(&mut is_waiting);
-        let hopeless = self.locality.queues.queues().filter(|(_, node, queue)| {
-            let (template, times) = (&queue.first().template, &self.stragglers.times);
-            let claim = self.claim_of(template);
-            let kind = kind_of(template, &claim, None, &self.failures, times);
-            !self.fleet.seat(*node).is_some_and(|seat| locality::can_be_waited_for(seat, kind, now))
-        });
-        self.stop_waiting_for(hopeless.map(|(id, node, _)| (id, node)).collect());
+        self.stop_hopeless_waits(now);
         self.ready.drop_stale(is_waiting);
         self.ready.take_warnings(now)
     }
@@ -812,11 +598,6 @@ impl Scheduler {
 
     pub fn ready_tasks(&self) -> usize {
         self.ready.len() + self.locality.queues.classes().map(|(_, class)| class.len()).sum::<usize>()
-    }
-
-    fn turn_of(&self, id: QueueId, only: Option<NodeId>, first: &ReadyTask) -> OpenQueue {
-        let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
-        (Reverse(cpu.saturating_mul(UNIT) / first.template.job.weight.max(1)), first.ticket, id, only)
     }
 
     fn claim_of(&self, template: &Template) -> ClaimId {
@@ -847,68 +628,6 @@ impl Scheduler {
             self.cpu_by_job.remove(&template.job.id);
         }
     }
-
-    fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
-        let task @ ReadyTask { ticket, template, .. } = queue.first();
-        let is_waiting = || {
-            matches!(self.prospect_of(template, task.constraints()), Prospect::Suspect | Prospect::Absentee)
-        };
-        // A task with no retries would fail for good on an excluded node.
-        let is_at_risk = template.max_retries == Some(0)
-            && self.fleet.with_findings().any(|seat| seat.health.doubts(Reason::FailsTasks(template.job.id)));
-        if (self.absentees.is_pausing() || is_at_risk) && is_waiting() {
-            return None;
-        }
-        if self.awaits_platform(template, task.constraints()) {
-            return None;
-        }
-        // If the larger stores have gone for good, the task must run again to fail with the right error.
-        let constraints @ &Constraints { store_bytes, .. } = task.constraints();
-        let has_store = store_bytes > 0 && self.has_store_for(template, store_bytes);
-        let best = self.fleet.best(Request {
-            constraints,
-            store_bytes: if has_store { store_bytes } else { 0 },
-            inherits_resources: ticket.rank.inherits_resources,
-            ..self.request(template, &self.claim_of(template))
-        });
-        // A task that is to be isolated has probably just brought down the other nodes, which may be restarting.
-        best.filter(|node| !(constraints.prefers_idle_node && constraints.ancestors.contains(node)))
-    }
-
-    fn request<'a>(&'a self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {
-        constrained(template, claim, None, &self.failures, &self.stragglers.times)
-    }
-}
-
-fn kind_of<'a>(
-    template: &'a Template,
-    claim: &'a ClaimId,
-    constraints: Option<&'a Constraints>,
-    failures: &'a Failures,
-    times: &TaskTimes,
-) -> Kind<'a> {
-    Kind {
-        id: QueueId::of(template, Constraints::NONE),
-        request: constrained(template, claim, constraints, failures, times),
-        runs_for: times.lane_us(template.function).map(Duration::from_micros),
-    }
-}
-
-fn constrained<'a>(
-    template: &'a Template,
-    claim: &'a ClaimId,
-    constraints: Option<&'a Constraints>,
-    failures: &'a Failures,
-    times: &TaskTimes,
-) -> Request<'a> {
-    let constraints = constraints.unwrap_or(Constraints::NONE);
-    let backlog = times.lane_us(template.function).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
-    Request {
-        constraints,
-        store_bytes: constraints.store_bytes,
-        backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
-        ..unqueued(template, claim, failures)
-    }
 }
 
 fn unqueued<'a>(template: &'a Template, claim: &'a ClaimId, failures: &'a Failures) -> Request<'a> {
@@ -923,38 +642,4 @@ fn unqueued<'a>(template: &'a Template, claim: &'a ClaimId, failures: &'a Failur
 fn claim_of(template: &Template, fleet: &Fleet) -> ClaimId {
     let pool = fleet.pools().classify(&template.needs).map_or(NodePool::Cpu, |(pool, _)| pool);
     ClaimId { job: template.job.id, pool }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixtures::{at_ms, profile, template};
-    use crate::{Rank, Seq, TaskSeq};
-
-    #[test]
-    fn the_queue_with_the_most_urgent_task_comes_first() {
-        for needs_by_depth in [[1, 8], [8, 1]] {
-            let mut scheduler = Scheduler::new(NodeId(1));
-            scheduler.on_joined(NodeId(2), &profile(64), false);
-            let claim = scheduler.claim_of(&template(1, UNIT, Resources::cpus(1)));
-            scheduler.fleet.borrow(&claim, NodeId(2));
-            for (depth, cpus) in (0..).zip(needs_by_depth) {
-                let seq = Seq(depth.into());
-                let ticket = Ticket {
-                    rank: Rank { depth, ..Rank::default() },
-                    is_critical: false,
-                    length: 0,
-                    seniority: Reverse(seq),
-                    task: Reverse(TaskSeq::of_first_output(seq)),
-                    owner: ProcessId::DRIVER,
-                    is_measured: false,
-                    is_backup: false,
-                };
-                scheduler.enqueue(ticket, &template(1, UNIT, Resources::cpus(cpus)), None);
-            }
-            let mut round = scheduler.begin_round(at_ms(0));
-            let order = std::iter::from_fn(|| scheduler.next(&mut round));
-            assert_eq!(order.map(|(ticket, _)| ticket.rank.depth).collect::<Vec<_>>(), [1, 0]);
-        }
-    }
 }

@@ -1,0 +1,51 @@
+# Keeping tasks with their data
+
+**The problem.** The scheduler took the next task, offered it the node with the most room, and followed its data only if that node
+was as free as any. In a busy job it seldom is. So when every portfolio was priced on each of 64 blocks, every node fetched every
+block again and again: 41 times the data's size. A deep chain that was submitted last started last.
+
+## What we built
+
+- **A footprint** for each task: its large inputs, each weighed by its size over its number of readers (`policy/footprint.rs`).
+  If the function's outputs have been large, the footprint also has the task's output, and the other inputs of its first reader.
+  That replaces the rule that sent "companions" into an overfull window.
+- **Expected copies.** A value counts as being on a node from when a task that needs it is sent or queued there.
+- **Delay scheduling** (Zaharia and others, 2010). A task queues for the node that lacks least of its footprint.
+- **Work stealing.** A node with a free CPU takes tasks from the back of the longest queue, if they would wait for longer than
+  their data takes to move. It takes those that share data, up to its fair share. For blocks that is one block's tasks. For
+  sliding windows it is one stretch of the history.
+- **Outlying chains go first.** A chain that is four times as long as the job's mean is marked, with all that it waits for. Marked
+  tasks keep their order among themselves, so a long fold still reads each input soon after it is made.
+
+## The numbers
+
+`shapes.py` on 8 nodes of 4 CPUs. The tasks sleep, and the machine was running other work. One run each. Bytes are multiples of the
+job's data.
+
+| Case | Times the limit, before | After | Moved, before | After | Spilled, before | After |
+|---|---|---|---|---|---|---|
+| `portfolios`: 64 blocks of 20 MiB | 1.24 | 1.04 | 41 | 0.37 | 0.30 | 0 |
+| `blockwise`: the driver puts them | 1.14 | 1.06 | 4.7 | 1.15 | 0 | 0 |
+| `skewed`: 200 MiB, Zipf | 2.38 | 1.08 | 48 | 0.82 | 4.9 | 0 |
+| `pairs`: two large inputs; the least is 2 | 1.21 | 1.03 | 6.7 | 3.75 | 0 | 0 |
+| `windows` | 1.59 | 1.08 | 3.6 | 0.16 | 0.33 | 0 |
+| `latecomer` | 1.99 | 1.05 | | | | |
+
+## What we got wrong, and what we only reasoned about
+
+- **Comparing each task's wait with its transfer** (not built). A block moves in the time of two tasks, so any real backlog would
+  send tasks everywhere. Waiting is free while all CPUs have work, so the comparison belongs to the node that has none.
+- **Two equal inputs** drew a task to either holder, and `pairs` moved 4.5 times its data. The heaviest input now counts twice.
+- **Waiting for any value of 1 MiB** (da441bc) failed two of the simulator's cases on slow nodes, whose tasks take 100 ms. It halved
+  their downloads, but a node with a slow link was found later and stranded more: up to 36 tasks ran again, against 13. A task
+  now waits only to save a tenth of its own time, or 8 MiB. Jobs with larger values still run that risk.
+- **A recalled task went straight back** to the node that had its data, 3,800 times in one seed. While any CPU is free, a task that
+  cannot start at once now stays in its queue, where it can be stolen.
+
+## What is short
+
+- With two large inputs, tasks are divided by one of them, not into tiles. On 32 nodes of one CPU, `pairs` moves 16 times its
+  data, and the least is 5.
+- Transfers are assumed to run at 500 MB/s, and are not measured.
+- A follower goes with its chain, wherever its other inputs are.
+- None of this has been run on real machines.
