@@ -489,9 +489,11 @@ The three tests of known defects (a task that kills its node, a driver behind a 
 | Three cases of laggards, and one long task among short ones | The old ones were wrong: such a task now gets a backup. They still must run once with `backup=False`, and backups are bounded too. |
 | The tests of `paces.rs` | **Two of three were removed, though their rules stand**: one long attempt does not make a node slow, and a slow node recovers. Restored. |
 | A poison task that a task submits | Stricter. The parent must now survive. |
+| Two pinned timings of a poison task became tests of `strikes.rs` | Narrower, but they no longer depend on a seed. |
+| The model's head speaks after a broken link | As strict. Without it a driver would suspect nobody. |
 | A node that starts after the faults has an unlimited disk | As strict. The limit always ended with the faults, and only poison tasks restart a node later. |
 | The random workload draws one more option | Any seed that varies its tasks' options now gives another plan, the pinned ones too. The six that were pinned before pass with the old generator. No random task has both `verify=False` and backups. |
-| Planted bug: a retry goes back to its node | **Missed**, since it named a case that does not catch it. It now names one that does. |
+| Planted bug: a retry goes back to its node | **Missed**, since it named a case that does not catch it. It now names one that does. Every other new or changed one is caught. |
 
 ### The oracle
 
@@ -532,3 +534,12 @@ These were seen, cost only time, and are not fixed.
 - A backup can be queued behind its own straggler, on the same worker, which is then killed as the backup starts.
 - A backup that is running is stopped when its straggler crashes, and the task starts again.
 - A node can be excluded for workers that failed to start 35 s before, though it has run the job's tasks since.
+
+These seeds are open, besides those in [outliers.md](outliers.md). Of those from 310,000,000, only the last passes without the narrowing.
+
+| Seeds | What happens |
+|---|---|
+| 12171, 310007773 | A driver's read of a dead worker's handle takes over 13 s. In the first the driver had heard nobody until a head came back. `DriverIsolated` seems to miss that a node which has just been introduced could not have been heard before. |
+| 310010410 | A value is in memory 30.5 s after its last reference. |
+| 12053 | The head withholds verdicts, though it misses only one node. |
+| 14562, 310000339, 310004279, 310006814, 310008937, 310023058, 310021979 | A task waits beside an idle node. In four of them it is a task's child, and the idle node is its parent's. |
