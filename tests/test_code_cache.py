@@ -260,3 +260,20 @@ def test_file_that_a_task_adds_to_its_working_dir_is_seen_by_its_job_alone(site)
     writer = start_job(site, "working_dir", f"run(lambda: open('output', 'w').close()); {exists}")
     assert writer.read() is True
     assert start_job(site, "working_dir", exists).read() is False
+
+
+def test_an_interrupt_that_is_pending_as_the_shipped_files_are_checked_does_not_end_the_worker(site):
+    site.add_nodes()
+    site.write("home/job/shipped.py", "def path(): return __file__")
+    driver = site.start("""
+        import shipped
+
+        lent, path = run(lambda: (tenure.put(7), shipped.path()))
+        # No bytecode runs in this task, so the interrupt stays pending until it has returned.
+        call = tenure.remote(sum).remote(range(2 * 10**8))
+        time.sleep(0.4)
+        open(path).close()
+        tenure.cancel(call)
+        report([run(abs, -1), outcome(lambda: tenure.get(lent))])
+    """)
+    assert driver.read() == [1, 7], driver.output()

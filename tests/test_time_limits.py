@@ -114,3 +114,23 @@ def test_a_rebuild_has_no_limit(cluster, trace):
 def test_a_limit_must_be_a_positive_number_of_seconds(timeout):
     with pytest.raises((TypeError, ValueError), match="timeout"):
         echo.options(timeout=timeout)
+
+
+def test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm(site):
+    (node,) = site.add_nodes()
+    site.write("home/job/imported_late.py")
+    driver = site.start("""
+        import signal, subprocess
+
+        @tenure.remote(timeout=1, max_retries=0)
+        def stall_the_driver_and_import(driver):
+            os.kill(driver, signal.SIGSTOP)
+            __import__("imported_late")
+
+        (lent,) = run(lambda: [tenure.put(7)])
+        subprocess.Popen(["sh", "-c", f"sleep 3; kill -CONT {os.getpid()}"])
+        late = stall_the_driver_and_import.remote(os.getpid())
+        report([outcome(lambda: tenure.get(late)), run(abs, -1), outcome(lambda: tenure.get(lent))])
+    """)
+    assert driver.read() == ["error", 1, 7], driver.output()
+    assert "broke the protocol" not in node.log.read_text()

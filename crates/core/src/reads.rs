@@ -57,6 +57,7 @@ struct Read {
     items: Vec<(ResultId, Progress)>,
     /// How many more must be ready.
     short: usize,
+    opened: Time,
     not_before: Time,
     /// For each owner to be asked after, one of its results that has been located. `None` if there will be none.
     witnesses: Option<Map<OwnerId, u32>>,
@@ -91,7 +92,8 @@ impl Reads {
         let reader = OwnerId { node: services.cx.me.node, process: id.process };
         let may_outlast_owner = mode == Mode::Get && results.iter().any(|result| result.owner != reader);
         let witnesses = may_outlast_owner.then(Map::default);
-        let mut read = Read { mode, items, short: enough, not_before: services.cx.now, witnesses };
+        let now = services.cx.now;
+        let mut read = Read { mode, items, short: enough, opened: now, not_before: now, witnesses };
         let mut unknown = Vec::new();
         for (index, result) in (0..).zip(results.iter().copied()) {
             let item = Item { read: id, index };
@@ -124,6 +126,10 @@ impl Reads {
 
     pub fn is_open(&self, id: ReadId) -> bool {
         self.open.contains_key(&id)
+    }
+
+    pub fn opened(&self, id: ReadId) -> Option<Time> {
+        Some(self.open.get(&id)?.opened)
     }
 
     pub fn readers(&self) -> impl Iterator<Item = ProcessId> {

@@ -69,7 +69,7 @@ impl Node {
             Message::Want(wanter, _) => is_senders(wanter.worker),
             Message::Supply(Wanter { worker, .. }, _) => {
                 // Any other process would take it for the reply to a request of another kind.
-                let has_exited = self.owners.get(*worker).is_none();
+                let has_exited = self.owners.get(*worker).is_none_or(|owner| owner.is_inherited());
                 require(
                     has_exited || self.runner.job_of(worker.process) == Some(JobId::of_driver(from)),
                     "a blob for another job",

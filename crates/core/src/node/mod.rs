@@ -383,7 +383,12 @@ impl Node {
         };
         self.services.placement.policy.put_long_chains_first(links);
         let mut round = self.services.placement.policy.begin_round(self.services.cx.now);
-        while let Some((ticket, choice)) = self.services.placement.policy.next(&mut round) {
+        while let Some((ticket, choice)) = self
+            .services
+            .placement
+            .policy
+            .next(&mut round, &|result, node| self.owners.has_copy_on(result, node))
+        {
             if let Some(owner) = self.owners.of(ticket.owner) {
                 owner.place(ticket, choice, &mut self.services);
             }

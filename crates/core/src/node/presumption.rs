@@ -5,8 +5,8 @@
 //! a worker makes of the error does not count (`runner/doubts.rs`).
 //!
 //! A worker gives up only while its job's driver answers. Otherwise it is more likely this node that is cut off,
-//! or else the job is over. So it never takes its own driver for lost. A driver gives up only while it hears somebody
-//! else (`cluster/isolation.rs`).
+//! or else the job is over. So it never takes its own driver for lost. A driver gives up on a worker only while it hears
+//! somebody else (`cluster/isolation.rs`), since a cut must not cost it the handles that its own tasks made.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,12 +32,19 @@ impl Node {
         bearings.take(reads.readers().filter_map(|process| runner.job_of(process)), cx);
         let missing = cx.suspicion.missing_for(PRESUME_LOST_AFTER, cx.now);
         let is_evidence = cx.suspicion.may_presume_loss(cx.now);
-        let lost: Vec<_> = missing.filter(|node| is_evidence && !confirmed.contains(node)).collect();
+        let profile = |node| cx.roster.get(node).and_then(|member| member.profile.as_ref());
+        let is_driver = |node| profile(node).is_some_and(|it| it.is_only_driver());
+        let lost = missing.filter(|&node| (is_evidence || is_driver(node)) && !confirmed.contains(&node));
+        let lost: Vec<_> = lost.collect();
         for &node in &lost {
             let now = cx.now;
             let may_give_up = |read: ReadId| match runner.job_of(read.process) {
                 Some(job) => reads.is_open(read) && bearings.is_in_touch(job, now),
-                None => read.process == ProcessId::DRIVER,
+                // Silence from before the read began may only have been this driver's own cut.
+                None => {
+                    read.process == ProcessId::DRIVER
+                        && (is_evidence || reads.opened(read).is_none_or(|at| now - at >= PRESUME_LOST_AFTER))
+                }
             };
             let is_told = |asker| matches!(asker, Asker::Read(item) if may_give_up(item.read));
             for asker in locator.give_up(node, is_told, cx) {

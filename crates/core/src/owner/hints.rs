@@ -16,6 +16,12 @@ const WORTH_GOING_TO_BYTES: u64 = 32 << 10;
 /// The inputs of a task that has more than this many are not worth making on one node.
 const WIDEST_GATHERED: usize = 256;
 
+/// The inputs of a task with no more than this many are worth making at one time.
+const SMALL_FAN_IN: usize = 4;
+
+/// A result with more copies than this is popular, and does not tie a task to any node.
+const FEW_COPIES: usize = 2;
+
 /// The task's large inputs. If its own output is expected to be large, that and the values that will be read with it too.
 pub(super) fn footprint(
     books: &Books,
@@ -49,8 +55,7 @@ fn stored_part(result: ResultId, entry: &Entry) -> Option<Located<'_>> {
 /// to be of the same size. One that many tasks read will be everywhere, and is left out.
 fn add_neighbours<'a>(parts: &mut SmallVec<[Located<'a>; 2]>, books: &'a Books, seq: TaskSeq, bytes: u64) {
     let output = books.results.owner.result(seq.first_output());
-    let consumer = books.waiters.tasks(output.seq).first().and_then(|&task| books.tasks.get(task));
-    let together = consumer.map(Task::inputs).filter(|inputs| inputs.len() <= WIDEST_GATHERED);
+    let together = read_together(books, seq).filter(|inputs| inputs.len() <= WIDEST_GATHERED);
     let together = together.unwrap_or(std::slice::from_ref(&output));
     parts.extend(together.iter().filter_map(|&result| {
         let entry = books.results.own(result)?;
@@ -62,14 +67,34 @@ fn add_neighbours<'a>(parts: &mut SmallVec<[Located<'a>; 2]>, books: &'a Books, 
     }));
 }
 
+/// The ready tasks whose outputs will meet this one's in a small fan-in, and that have no data of their own to go to.
+/// Made at once and on the same node, those outputs need neither wait nor move.
+pub(super) fn siblings(books: &Books, seq: TaskSeq) -> SmallVec<[TaskSeq; SMALL_FAN_IN]> {
+    let together =
+        read_together(books, seq).filter(|inputs| inputs.len() <= SMALL_FAN_IN).unwrap_or_default();
+    let unshared =
+        together.iter().filter(|&&input| books.results.own(input).is_some_and(|it| it.retains == 1));
+    let is_free = |task| footprint(books, task, None).iter().all(|(_, copies)| copies.len() > FEW_COPIES);
+    let makers = unshared.filter_map(|input| books.results.task_of(input.seq));
+    makers.filter(|&task| books.tasks.phase(task) == Some(Phase::Ready) && is_free(task)).collect()
+}
+
+/// The inputs of the first task that waits for this one.
+fn read_together(books: &Books, seq: TaskSeq) -> Option<&[ResultId]> {
+    Some(books.tasks.get(*books.waiters.tasks(seq.first_output()).first()?)?.inputs())
+}
+
 /// Measures the chain of a task that has just begun a run. If that should go first, this marks all that the task waits
 /// for, and returns those of them that need a new place in their queues.
 pub(super) fn measure_chain(books: &mut Books, seq: TaskSeq) -> Vec<TaskSeq> {
-    let longest =
-        awaited(books, seq).filter_map(|task| Some(books.tasks.get(task)?.run.as_ref()?.chain_length));
-    let length = longest.max().unwrap_or(0).saturating_add(1);
+    let runs = awaited(books, seq).filter_map(|task| books.tasks.get(task)?.run.as_deref());
+    let (longest, follows_critical) =
+        runs.fold((0, false), |(longest, any), run| (run.chain_length.max(longest), any || run.is_critical));
+    let length = longest.saturating_add(1);
     books.tasks.run(seq).chain_length = length;
-    if !books.chain_lengths.add(length) {
+    let is_outlier = books.chain_lengths.add(length);
+    // A chain that never ends must not stay ahead of everything else for ever.
+    if !(is_outlier || follows_critical) || length == u16::MAX {
         return Vec::new();
     }
     let (mut unmarked, mut ready) = (vec![seq], Vec::new());

@@ -66,7 +66,7 @@ pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, Set, Sizes, Stop, TaskId, Time};
+use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop, TaskId, Time};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -93,6 +93,11 @@ impl Owners {
     /// `None` if it is dead, or is not on this node.
     pub fn get(&self, id: OwnerId) -> Option<&Owner> {
         self.living.get(&id.process).filter(|_| id.node == self.node)
+    }
+
+    /// Whether an owner here lists a copy of the result on that node.
+    pub fn has_copy_on(&self, result: ResultId, node: NodeId) -> bool {
+        self.get(result.owner).is_some_and(|owner| owner.has_copy_on(result.seq, node))
     }
 
     pub fn get_mut(&mut self, id: OwnerId) -> Option<&mut Owner> {

@@ -235,6 +235,17 @@ pub(super) fn place(books: &mut Books, seq: TaskSeq, choice: Choice, services: &
         services.placement.attach_footprint(node, lane, footprint);
     }
     extend_lane(books, seq, services);
+    for sibling in hints::siblings(books, seq) {
+        let task = books.tasks.get(sibling).expect("it is ready");
+        let can_go = task.phase() == Some(Phase::Ready)
+            && task.constraints().is_none()
+            && services.placement.policy.can_overfill(node, &task.template)
+            && matches!(readiness(books, sibling, 0, None, services), Readiness::Ready);
+        if can_go {
+            send(books, sibling, node, None, services);
+            extend_lane(books, sibling, services);
+        }
+    }
 }
 
 /// Lets the scheduler weigh the task's data, unless it has already. `None` if the task now waits for one particular node.

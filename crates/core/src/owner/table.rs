@@ -455,6 +455,14 @@ impl Owner {
         copies::is_listed(&self.books, copy, node)
     }
 
+    pub fn has_copy_on(&self, seq: Seq, node: NodeId) -> bool {
+        self.books
+            .results
+            .get(seq)
+            .and_then(Entry::stored)
+            .is_some_and(|stored| stored.copies.contains(&node))
+    }
+
     pub fn is_inherited(&self) -> bool {
         matches!(self.creator, Creator::Stopped)
     }

@@ -1,9 +1,9 @@
 //! Which tasks are at the end of a chain so long that it should start before the work that was submitted earlier.
 //!
 //! A long chain uses one CPU, so if it starts last, the job ends with all the others idle. But order of submission is what
-//! keeps a job's memory small, so only a chain that is far longer than the job's others goes ahead.
+//! keeps a job's memory small, so only a chain that is far longer than the job's others goes ahead. The tasks that read
+//! its values go with it, or those values would pile up.
 
-const SHORTEST_OUTLIER: u16 = 16;
 const OUTLIER_FACTOR: u64 = 4;
 
 /// A task's *length* counts it and the unfinished tasks that it waits for, one upon another, when it is submitted.
@@ -18,7 +18,7 @@ impl ChainLengths {
     pub fn add(&mut self, length: u16) -> bool {
         self.pending += 1;
         self.total += u64::from(length);
-        length >= SHORTEST_OUTLIER && u64::from(length) * self.pending >= OUTLIER_FACTOR * self.total
+        u64::from(length) * self.pending >= OUTLIER_FACTOR * self.total
     }
 
     pub fn remove(&mut self, length: u16) {

@@ -10,7 +10,7 @@ use super::footprint::{Footprint, Located, bytes_moved_in, time_to_move};
 use super::node_queues::{NodeQueue, NodeQueues};
 use super::ready::QueueId;
 use super::seat::{Request, Seat};
-use crate::{NodeId, Time, UNIT};
+use crate::{NodeId, ResultId, Time, UNIT};
 
 /// A task waits for a node if that saves moving data for this fraction of its own time. Waiting upsets the order of
 /// tasks, and gathers a job's history on few nodes, so it must gain something.
@@ -22,9 +22,10 @@ pub(super) const WORTH_WAITING_FOR_BYTES: RangeInclusive<u64> = 1 << 20..=8 << 2
 /// A task leaves its job's scope to run beside this much.
 const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
 
-/// A node is not waited for once it has had no room for this long, beyond a few tasks' time.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// A node that has no room is waited for during a few tasks' time, and a little longer for each task that would lose its data.
 const PATIENCE_IN_TASKS: u32 = 3;
+const PATIENCE_FOR_EACH: Duration = Duration::from_millis(50);
+const MOST_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Nobody steals from a queue that is newer than this, since the driver may be about to submit other work. A theft that
 /// is not worth making is looked at again after the same time.
@@ -35,6 +36,9 @@ pub(super) struct Locality {
     pub queues: NodeQueues,
     next_theft: Option<Time>,
 }
+
+/// Whether a node has a copy of a value, as far as the owners here know.
+pub(crate) type HasCopy<'a> = &'a dyn Fn(ResultId, NodeId) -> bool;
 
 pub(super) enum Advice {
     RunOn(NodeId),
@@ -77,14 +81,14 @@ impl Locality {
             let is_worth_a_wait =
                 saved_bytes >= least_worth_a_wait(seat, kind) && cost <= cost_on_best - cost_on_best / 4;
             let may_use = saved_bytes >= WORTH_LEAVING_FOR_BYTES || fleet.is_in_scope(node, kind.request);
-            let advice = if may_wait && is_worth_a_wait && can_be_waited_for(seat, kind, now) {
+            let queued = self.queues.get(kind.id, node).map_or(0, NodeQueue::len);
+            let advice = if may_wait && is_worth_a_wait && can_be_waited_for(seat, kind, queued + 1, now) {
                 Advice::WaitFor(node)
             } else if may_use && fleet.is_as_good(node, best, kind.request) {
                 Advice::RunOn(node)
             } else {
                 return None;
             };
-            let queued = self.queues.get(kind.id, node).map_or(0, NodeQueue::len);
             Some(((cost, queued, seat.fill()), advice))
         });
         options.min_by_key(|(key, _)| *key).map_or(Advice::RunOn(best), |(_, advice)| advice)
@@ -102,10 +106,10 @@ impl Locality {
     }
 
     /// Lets each node that has a free CPU and no queue steal from the queue that has most work for each of its CPUs.
-    pub fn balance(&mut self, kind: Kind, fleet: &Fleet, now: Time) {
+    pub fn balance(&mut self, kind: Kind, fleet: &Fleet, has_copy: HasCopy, now: Time) {
         let idle = fleet.with_free_cpu(kind.request).filter(|&node| self.queues.get(kind.id, node).is_none());
         for thief in idle.collect::<Vec<_>>() {
-            let Some((victim, first, most)) = self.plan_theft(thief, kind, fleet, now) else {
+            let Some((victim, first, most)) = self.plan_theft(thief, kind, fleet, has_copy, now) else {
                 self.next_theft = Some(now + THEFT_DELAY);
                 return;
             };
@@ -119,6 +123,7 @@ impl Locality {
         thief: NodeId,
         kind: Kind,
         fleet: &Fleet,
+        has_copy: HasCopy,
         now: Time,
     ) -> Option<(NodeId, Footprint, usize)> {
         let class = self.queues.class(kind.id)?;
@@ -128,8 +133,9 @@ impl Locality {
         let (seat, queue) =
             victims.max_by_key(|(seat, queue)| queue.len() as u64 * UNIT * UNIT / seat.share())?;
         let first = queue.best_to_steal();
-        let missing = first.parts().iter().filter(|part| !self.queues.expected.contains(part.result, thief));
-        let moving_takes = time_to_move(missing.map(|part| part.bytes).sum()).min(PATIENCE);
+        let is_on_thief = |result| has_copy(result, thief) || self.queues.expected.contains(result, thief);
+        let missing = first.parts().iter().filter(|part| !is_on_thief(part.result));
+        let moving_takes = time_to_move(missing.map(|part| part.bytes).sum()).min(MOST_PATIENCE);
         // Its tasks take at least as long as it has had no room.
         let each = kind.runs_for.unwrap_or_default().max(now - seat.last_sent);
         let rounds = (queue.len() as u64 * cpu + seat.excess()).div_ceil(seat.share());
@@ -147,9 +153,15 @@ fn least_worth_a_wait(seat: &Seat, kind: Kind) -> u64 {
         .min(seat.profile.store_bytes / 16)
 }
 
-/// Whether the node belongs to the job, is well, and is making room.
-pub(super) fn can_be_waited_for(seat: &Seat, Kind { request, runs_for, .. }: Kind, now: Time) -> bool {
-    let patience = PATIENCE + PATIENCE_IN_TASKS * runs_for.unwrap_or_default();
+/// Whether the node belongs to the job, is well, and is making room for so many tasks.
+pub(super) fn can_be_waited_for(
+    seat: &Seat,
+    Kind { request, runs_for, .. }: Kind,
+    tasks: usize,
+    now: Time,
+) -> bool {
+    let at_stake = PATIENCE_FOR_EACH.saturating_mul(tasks.try_into().unwrap_or(u32::MAX)).min(MOST_PATIENCE);
+    let patience = PATIENCE_IN_TASKS * runs_for.unwrap_or_default() + at_stake;
     seat.claims.contains(request.claim)
         && seat.is_well_for(request.claim.job)
         && seat.fits(request)

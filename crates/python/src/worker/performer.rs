@@ -65,8 +65,9 @@ impl<'a> Performer<'a> {
         let outcome = loaded
             .and_then(|(callable, inputs)| execute(session, function, callable, &args, inputs, &mut litter));
         let ran_us = began.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
-        let files_changed = if session.channel.is_open() { self.files.check_after_task(py)? } else { None };
+        // From here on no interrupt is raised, which would otherwise end the worker in the middle of the check.
         let ran = activity.end();
+        let files_changed = if session.channel.is_open() { self.files.check_after_task(py)? } else { None };
         if !session.channel.is_open() {
             // The task forked, and this is the child returning from it.
             return outcome.and_then(|_| session.channel.check_open());

@@ -191,7 +191,9 @@ impl Oracle {
         let (isolation, isolated) = if is_driver(reader) {
             // However long the cut lasts, a driver waits no longer than its own grace period.
             let latest = since.max(paused).max(from_owner) + DRIVER_GRACE_PERIOD;
-            (Exemption::DriverIsolated, self.deaf_until(reader.node, env).min(latest))
+            let is_excused = !(is_driver(owner) && self.history.only_drivers.contains(&owner.node));
+            let deaf = if is_excused { self.deaf_until(reader.node, env) } else { Time::default() };
+            (Exemption::DriverIsolated, deaf.min(latest))
         } else {
             (Exemption::WorkerIsolated, self.isolated_until(reader, env))
         };

@@ -258,6 +258,18 @@ fn a_borrower_that_was_told_of_a_loss_can_read_once_the_driver_is_back() {
 }
 
 #[test]
+fn a_driver_that_is_cut_off_is_told_in_time_that_another_driver_has_died() {
+    let peek = Step::Peek(vec![Pick::At(0)], seconds(9.0));
+    let script = borrower([peek, release(0)]).at(2.0, crash(3, Silent)).silence(Silence::Cut, 0, 4.0, 15.0);
+    script.check(|report| saw(report, "error: owner lost", 1..=1));
+}
+
+#[test]
+fn a_driver_that_has_been_cut_off_reads_another_drivers_value_at_once() {
+    loses_nothing(borrower([sleep(12.0), get(0), release(0)]).silence(Silence::Cut, 0, 3.0, 12.0));
+}
+
+#[test]
 fn a_name_is_refused_during_its_owners_grace_period() {
     borrower([release(0), sleep(1.0), Step::Load(0)]).silence(Silence::Stall, 3, 3.5, 15.0).check(|report| {
         saw(report, "hold: name's owner lost", 1..=1);

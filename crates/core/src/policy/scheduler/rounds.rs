@@ -13,7 +13,7 @@ use crate::policy::constraints::Constraints;
 use crate::policy::failures::Failures;
 use crate::policy::footprint::{Footprint, Located};
 use crate::policy::health::Reason;
-use crate::policy::locality::{self, Advice, Kind, WORTH_WAITING_FOR_BYTES};
+use crate::policy::locality::{self, Advice, HasCopy, Kind, WORTH_WAITING_FOR_BYTES};
 use crate::policy::ready::{QueueId, ReadyQueue, ReadyTask, Ticket};
 use crate::policy::seat::Request;
 use crate::policy::task_times::TaskTimes;
@@ -82,10 +82,10 @@ impl Scheduler {
     }
 
     /// The next task and a node with room for it, if there are both.
-    pub fn next(&mut self, round: &mut Round) -> Option<(Ticket, Choice)> {
+    pub fn next(&mut self, round: &mut Round, has_copy: HasCopy) -> Option<(Ticket, Choice)> {
         loop {
             if round.open.is_empty() && !std::mem::replace(&mut round.has_balanced, true) {
-                self.balance(round.now);
+                self.balance(has_copy, round.now);
                 round.open.extend(self.open_node_queues());
             }
             let (.., id, only) = round.open.pop().filter(|_| round.tasks_left > 0)?;
@@ -145,6 +145,18 @@ impl Scheduler {
         Some(choice)
     }
 
+    /// Whether a task may go to a node whose window is full, for the sake of the bytes. That costs nothing
+    /// while plenty of other work is waiting, since no CPU elsewhere will go short.
+    pub fn can_overfill(&self, node: NodeId, template: &Template) -> bool {
+        let waiting = self.ready.get(QueueId::of(template, Constraints::NONE)).map_or(0, ReadyQueue::len);
+        let claim = self.claim_of(template);
+        let request = self.request(template, &claim);
+        let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
+        !template.spread
+            && waiting > 2 * self.fleet.allocated_cpus()
+            && self.fleet.seat(node).is_some_and(|seat| seat.takes(doubled))
+    }
+
     /// How large such a task's output is likely to be, if that is worth keeping beside the values that it is read with.
     pub fn large_output_bytes(&self, template: &Template) -> Option<u64> {
         let bytes = self.stragglers.times.get(template.function)?.output_bytes;
@@ -192,7 +204,7 @@ impl Scheduler {
     }
 
     /// Lets idle nodes steal from the queues of others.
-    fn balance(&mut self, now: Time) {
+    fn balance(&mut self, has_copy: HasCopy, now: Time) {
         if self.locality.queues.is_empty() || !self.locality.begin_balancing(now) {
             return;
         }
@@ -200,7 +212,7 @@ impl Scheduler {
         for template in templates.collect::<Vec<_>>() {
             let claim = self.claim_of(&template);
             let kind = kind_of(&template, &claim, None, &self.failures, &self.stragglers.times);
-            self.locality.balance(kind, &self.fleet, now);
+            self.locality.balance(kind, &self.fleet, has_copy, now);
         }
     }
 
@@ -210,7 +222,10 @@ impl Scheduler {
             let (template, times) = (&queue.first().template, &self.stragglers.times);
             let claim = self.claim_of(template);
             let kind = kind_of(template, &claim, None, &self.failures, times);
-            !self.fleet.seat(*node).is_some_and(|seat| locality::can_be_waited_for(seat, kind, now))
+            !self
+                .fleet
+                .seat(*node)
+                .is_some_and(|seat| locality::can_be_waited_for(seat, kind, queue.len(), now))
         });
         for (id, node) in hopeless.map(|(id, node, _)| (id, node)).collect::<Vec<_>>() {
             for task in self.locality.queues.take_all(id, node) {
@@ -330,7 +345,7 @@ mod tests {
                 scheduler.enqueue(ticket, &template(1, UNIT, Resources::cpus(cpus)), None);
             }
             let mut round = scheduler.begin_round(at_ms(0));
-            let order = std::iter::from_fn(|| scheduler.next(&mut round));
+            let order = std::iter::from_fn(|| scheduler.next(&mut round, &|_, _| false));
             assert_eq!(order.map(|(ticket, _)| ticket.rank.depth).collect::<Vec<_>>(), [1, 0]);
         }
     }
