@@ -22,7 +22,7 @@ TRANSFER_BYTES = 200_000_000
 
 @pytest.mark.privileged
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize("outage_s", [15, 60])
+@pytest.mark.parametrize("outage_s", [1.5, 15, 60])
 @pytest.mark.parametrize("how", ["unplugged", "resets_both"])
 def test_a_driver_that_is_cut_off_gets_the_right_answer_and_repeats_no_finished_work(how, outage_s):
     os.environ["ACCEPTANCE_ISOLATED"] = "1"  # the sandbox has a network of its own

@@ -13,6 +13,9 @@ use std::time::Duration;
 use crate::timing::{DRIVER_GRACE_PERIOD, HEARTBEAT, PING_AFTER, TICK, VERDICT_AFTER};
 use crate::{Incarnation, Time};
 
+/// A shorter cut ends before TCP's third try, which would come after a peer is suspected.
+const SHORT_CUT_AFTER: Duration = Duration::from_millis(600);
+
 /// The head's answer to a heartbeat is overdue, so other members are pinged.
 const PING_OTHERS_AFTER: Duration = Duration::from_millis(700);
 
@@ -63,6 +66,11 @@ impl Isolation {
             self.until = now + RECONNECTING_TAKES;
         } else if self.silence >= POSTPONE_AFTER {
             self.until = self.until.max(now + TICK);
+        }
+        // After a short cut, TCP's back-off keeps some links silent for as long again. That is no excuse for a peer which
+        // had fallen silent before.
+        if (SHORT_CUT_AFTER..CUT_OFF_AFTER).contains(&self.silence) && waited - self.silence < HEARTBEAT {
+            self.until = self.until.max(now + self.silence + PING_AFTER);
         }
     }
 
