@@ -102,6 +102,10 @@ impl Gates {
         self.closed.len()
     }
 
+    pub fn closed(&self) -> impl Iterator<Item = Gate> {
+        self.closed.values().map(|closed| closed.gate)
+    }
+
     pub fn get(&self, claim: Claim) -> Option<Gate> {
         let Claim::Gate(id) = claim else { return None };
         Some(self.closed.get(&id)?.gate)

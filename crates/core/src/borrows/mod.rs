@@ -280,6 +280,11 @@ impl Borrows {
         self.lenders.iter().filter(|(_, lender)| !lender.asked.is_empty()).map(|(&node, _)| node)
     }
 
+    /// The values that are held until this node has been listed for the handles that came out of them.
+    pub fn gated_containers(&self) -> impl Iterator<Item = ResultId> {
+        self.gates.closed().filter_map(|gate| if let Gate::Container(it) = gate { Some(it) } else { None })
+    }
+
     pub fn has_news(&self) -> bool {
         !self.due.is_empty()
     }

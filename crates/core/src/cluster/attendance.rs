@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use super::arrears::Arrears;
-use super::overload::Overload;
+use super::overload::{self, Overload};
 use super::quorum::{Census, Quorum};
 use crate::timing::{DRIVER_GRACE_PERIOD, HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
 use crate::{ConnectionId, FromHead, Incarnation, Member, NodeId, Peer, ProbeStamp, Time, Unheard, Usage};
@@ -61,6 +61,8 @@ pub(super) struct Attendance {
     lapsed: Duration,
     /// On that clock, when it last restarted them.
     restarted: Duration,
+    /// On that clock, when it last woke from a pause that was longer than a late answer counts for.
+    woke: Option<Duration>,
     started: Time,
     ticked: Time,
     heard_anybody: Time,
@@ -129,6 +131,7 @@ impl Attendance {
             listened,
             lapsed: Duration::ZERO,
             restarted: Duration::ZERO,
+            woke: None,
             started: now,
             ticked: now,
             heard_anybody: now,
@@ -248,6 +251,9 @@ impl Attendance {
         if elapsed >= OWN_PAUSE || is_behind {
             self.lapsed = self.listened;
         }
+        if elapsed >= overload::WINDOW {
+            self.woke = Some(self.listened);
+        }
         self.misses_most = self.census(QUIET_AFTER).is_minority();
         self.is_established |= self.awake >= GATHERING_TAKES || (self.lives.len() > 1 && !self.misses_most);
         let machines = || self.lives.values().map(|life| life.peer.address.ip()).collect::<BTreeSet<_>>();
@@ -362,9 +368,15 @@ impl Attendance {
         self.ticked
     }
 
-    /// A member that is only now finding this head is not late.
+    /// A member that is only now finding this head is not late. And an answer that waited out a long pause of the head's
+    /// says nothing about the fleet as it is now.
     fn note_if_late(&mut self, sender: Incarnation) {
         let listened = self.listened;
+        let has_just_woken = self.heard_anybody - self.ticked >= overload::WINDOW
+            || self.woke.is_some_and(|woke| listened - woke < QUIET_AFTER);
+        if has_just_woken {
+            return;
+        }
         let is_late = |life: &&mut Life| {
             !matches!(life.contact, Contact::Awaited(_)) && listened - life.heard >= LATE_AFTER
         };

@@ -204,7 +204,7 @@ impl Node {
     fn on_verdict(&mut self, dead: &Member) {
         let node = dead.peer.incarnation.node;
         self.admission.on_verdict(dead.peer.incarnation);
-        self.parking.on_verdict(self.services.cx.now);
+        self.parking.on_verdict(dead, self.services.cx.now);
         // Its job's workers go first. If they saw the driver's death they might catch the error, and
         // turn it into a different result for a driver that comes back.
         self.kill_workers(|job| job.driver() == node);

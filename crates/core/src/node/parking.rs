@@ -2,14 +2,15 @@
 //!
 //! Only a verdict may free it, since those peers may be alive behind a cut. On disk it is still there for them, and
 //! takes no shared memory. A verdict that comes late leaves no time for the slack, so the rest of that is spent on disk too.
+//! Nor is there time for a driver's grace period on top of a dead holder's slack.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use super::Node;
 use crate::context::Services;
-use crate::timing::PARK_SILENT_AFTER;
-use crate::{NodeId, Set, Time};
+use crate::timing::{PARK_AFTER, PARK_SILENT_AFTER, SLACK, VERDICT_AFTER};
+use crate::{Member, NodeId, Set, Time, Verdict};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
 
@@ -29,10 +30,17 @@ pub(super) struct Parking {
     outage: Range<Time>,
     /// When to sweep for the nodes whose verdicts came in that time.
     late_sweep_at: Option<Time>,
+    /// Whether there has been no head at any time since the last review.
+    has_missed_head: bool,
+    /// A driver that is found in its grace period before this may have died with a dead holder's holds still to free.
+    may_follow_slack_until: Time,
 }
 
 impl Parking {
-    pub fn on_verdict(&mut self, now: Time) {
+    pub fn on_verdict(&mut self, dead: &Member, now: Time) {
+        if dead.verdict == Some(Verdict::Silent) {
+            self.may_follow_slack_until = now + SLACK + PARK_AFTER + VERDICT_AFTER + REVIEW_EVERY;
+        }
         if now < self.outage.end {
             self.late_sweep_at.get_or_insert(self.outage.start + SWEEP_FOR_THE_DEAD_AFTER);
         }
@@ -45,8 +53,9 @@ impl Parking {
 
 impl Node {
     pub(super) fn park_for_silent_peers(&mut self) {
-        let Services { cx, store, .. } = &mut self.services;
+        let Services { cx, borrows, store, .. } = &mut self.services;
         let has_head = self.membership.expects_verdicts(cx.now);
+        self.parking.has_missed_head |= !has_head;
         if !has_head && self.membership.is_admitted() {
             self.parking.note_no_head(cx.now);
         }
@@ -56,12 +65,17 @@ impl Node {
         self.parking.review_at = cx.now + REVIEW_EVERY;
         // A peer that merely holds a result is otherwise never pinged, since the head watches it.
         // A driver in its grace period is, or losing the head late in that period would leave too little time.
+        let has_missed_head = std::mem::take(&mut self.parking.has_missed_head);
+        let mut silent: Set<_> = cx.suspicion.missing_for(PARK_SILENT_AFTER, cx.now).collect();
         for node in self.owners.holders().chain(store.owners().map(|owner| owner.node)) {
-            if !has_head || self.membership.is_in_grace_period(node, cx) {
+            let is_in_grace_period = self.membership.is_in_grace_period(node, cx);
+            if has_missed_head || is_in_grace_period {
                 cx.expect(node);
             }
+            if is_in_grace_period && cx.now < self.parking.may_follow_slack_until {
+                silent.insert(node);
+            }
         }
-        let silent: Set<_> = cx.suspicion.missing_for(PARK_SILENT_AFTER, cx.now).collect();
         let is_due = cx.now >= self.parking.sweep_at || !silent.is_subset(&self.parking.silent);
         let has_late_verdict = self.parking.late_sweep_at.take_if(|due| *due <= cx.now).is_some();
         if has_late_verdict || (is_due && !silent.is_empty()) {
@@ -69,7 +83,8 @@ impl Node {
             store.park_owners(|owner| silent.contains(&owner.node), cx);
             // They may be waiting for one of those peers, and nobody can read them meanwhile.
             store.park_unused(self.runner.withheld_outputs().collect(), cx);
-            self.owners.park_for(&silent, &mut self.services);
+            let gated = borrows.gated_containers().chain(self.runner.withheld_handles()).collect();
+            self.owners.park_for(&silent, &gated, &mut self.services);
         }
         self.parking.silent = silent;
     }

@@ -65,7 +65,7 @@ pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, Set, Sizes, Stop, TaskId, Time};
+use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop, TaskId, Time};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -193,9 +193,9 @@ impl Owners {
         self.living.values().flat_map(|owner| owner.parts().1.listed_nodes())
     }
 
-    pub fn park_for(&self, silent: &Set<NodeId>, services: &mut Services) {
+    pub fn park_for(&self, silent: &Set<NodeId>, gated: &Set<ResultId>, services: &mut Services) {
         for (books, holders) in self.living.values().map(Owner::parts) {
-            parking::park_for(books, holders, silent, services);
+            parking::park_for(books, holders, silent, gated, services);
         }
     }
 

@@ -1,20 +1,28 @@
 //! Finds the results that only silent nodes hold, and has every copy of them moved to disk.
 //!
 //! A silent node holds what it is listed for, the handles of the finished tasks that still have an attempt there, and
-//! whatever is inside those values. So does a dead one, until its slack ends. Nothing is freed, so a mistake here costs
-//! only time.
+//! whatever is inside those values. So does a dead one, until its slack ends. What this node holds while it waits to be
+//! listed counts too, since it may be waiting for a silent node. Nothing is freed, so a mistake here costs only time.
 
 use std::collections::BTreeMap;
 
 use super::books::Books;
 use super::holders::Holders;
 use crate::context::Services;
-use crate::{CopyId, Map, Message, NodeId, Seq, Set, TaskSeq};
+use crate::{CopyId, Map, Message, NodeId, ResultId, Seq, Set, TaskSeq};
 
-pub(super) fn park_for(books: &Books, holders: &Holders, silent: &Set<NodeId>, services: &mut Services) {
+/// `gated` are the results that this node holds until some other owner has listed it.
+pub(super) fn park_for(
+    books: &Books,
+    holders: &Holders,
+    silent: &Set<NodeId>,
+    gated: &Set<ResultId>,
+    services: &mut Services,
+) {
     let Books { results, tasks, .. } = books;
     let listed = silent.iter().flat_map(|&node| holders.held_by(node));
-    let mut holds: Vec<Seq> = listed.chain(holders.lingering()).collect();
+    let gated = holders.held_by(results.owner.node).filter(|&seq| gated.contains(&results.owner.result(seq)));
+    let mut holds: Vec<Seq> = listed.chain(gated).chain(holders.lingering()).collect();
 
     let mut attempts = Map::<TaskSeq, u32>::default();
     let stalled = silent.iter().flat_map(|&node| services.placement.tasks_on(node));

@@ -738,8 +738,9 @@ impl Scheduler {
         let is_waiting = || {
             matches!(self.prospect_of(template, task.constraints()), Prospect::Suspect | Prospect::Absentee)
         };
-        // A task with no retries would fail for good on an excluded node.
+        // A task with no retries would fail for good on an excluded node. A rebuild has retries of its own.
         let is_at_risk = template.max_retries == Some(0)
+            && !ticket.rank.rebuild
             && self.fleet.with_findings().any(|seat| seat.health.doubts(Reason::FailsTasks(template.job.id)));
         if (self.absentees.is_pausing() || is_at_risk) && is_waiting() {
             return None;

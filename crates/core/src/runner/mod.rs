@@ -58,7 +58,7 @@ use crate::store::Unavailable;
 use crate::vocabulary::require;
 use crate::{
     Attempt, CopyId, Extent, JobId, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId,
-    Sizes, Template, TemplateId, Time, Usage, Violation,
+    Sizes, TaskId, Template, TemplateId, Time, Usage, Violation,
 };
 
 #[derive(Clone, Debug)]
@@ -246,9 +246,19 @@ impl Runner {
     }
 
     pub fn withheld_outputs(&self) -> impl Iterator<Item = CopyId> {
+        self.withheld().flat_map(|(task, outcome)| outcome.copies(task))
+    }
+
+    /// The handles inside those outputs.
+    pub fn withheld_handles(&self) -> impl Iterator<Item = ResultId> {
+        let values = self.withheld().flat_map(|(task, outcome)| outcome.values(task));
+        values.flat_map(|(_, output)| output.inner.iter().copied())
+    }
+
+    fn withheld(&self) -> impl Iterator<Item = (TaskId, &Outcome)> {
         let withheld = self.slots.find(|_, slot| slot.has_outcome()).into_iter();
-        withheld.filter_map(|id| self.slots.get(id)).flat_map(|slot| match &slot.stage {
-            Stage::Listing(outcome) => outcome.copies(slot.attempt.task),
+        withheld.filter_map(|id| self.slots.get(id)).map(|slot| match &slot.stage {
+            Stage::Listing(outcome) => (slot.attempt.task, &**outcome),
             _ => unreachable!("it has its outcome"),
         })
     }
