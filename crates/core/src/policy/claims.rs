@@ -105,8 +105,8 @@ impl Claims {
     ) -> bool {
         let mut has_borrowed = false;
         for (id, claim) in &mut self.by_id {
-            let backlog = backlogs.remove(id).filter(|_| borrowing != Borrowing::Suspended);
-            claim.demand.note_backlog(backlog, now);
+            let backlog = backlogs.remove(id).or_else(|| claim.demand.lately_handed_back(now));
+            claim.demand.note_backlog(backlog.filter(|_| borrowing != Borrowing::Suspended), now);
             if borrowing == Borrowing::ByTrial {
                 has_borrowed |= claim.grow_without_head(id, fleet, now);
             } else if !claim.demand.has_backlog() {

@@ -34,6 +34,9 @@ const DRIFT_REPORTS_EVERY: Duration = Duration::from_secs(2);
 /// A job whose tasks have waited this long may use idle nodes outside its allocation.
 const WAITING_AFTER: Duration = Duration::from_secs(1);
 
+/// A task that has been handed back counts as waiting for this long.
+const PLACED_AGAIN_WITHIN: Duration = Duration::from_millis(150);
+
 #[derive(Clone, Debug)]
 pub(super) struct DemandEstimate {
     pub weight: u64,
@@ -54,8 +57,8 @@ pub(super) struct DemandEstimate {
     no_progress_since: Option<Time>,
     /// Since when tasks have been waiting without a break, and the least that they need.
     backlog: Option<(Time, Resources)>,
-    /// A lane has ended without running, since the backlog was last noted.
-    has_had_lane_back: bool,
+    /// When a lane last ended without running, and what it needs.
+    handed_back: Option<(Time, Resources)>,
     /// What the head was last told on this connection.
     reported: Option<Reported>,
 }
@@ -88,7 +91,7 @@ impl DemandEstimate {
             last_had_tasks: now,
             no_progress_since: None,
             backlog: None,
-            has_had_lane_back: false,
+            handed_back: None,
             reported: None,
         }
     }
@@ -97,13 +100,13 @@ impl DemandEstimate {
         self.outstanding += lane;
     }
 
-    pub fn on_lane_ended(&mut self, lane: Wants, ran_us: u64) {
+    pub fn on_lane_ended(&mut self, lane: Wants, needs: &Resources, ran_us: u64, now: Time) {
         self.outstanding -= lane;
         self.mean_used += lane.share as f64 * ran_us as f64 / MEAN_OVER.as_micros() as f64;
         if ran_us > 0 {
             self.no_progress_since = None;
         } else {
-            self.has_had_lane_back = true;
+            self.handed_back = Some((now, needs.clone()));
         }
     }
 
@@ -142,12 +145,17 @@ impl DemandEstimate {
 
     /// Call it on every tick, with the least that the waiting tasks need, if there are any.
     pub fn note_backlog(&mut self, needs: Option<Resources>, now: Time) {
-        // A task that was handed back is in no queue while it asks after its inputs, but it is still waiting.
-        if std::mem::take(&mut self.has_had_lane_back) && needs.is_none() {
-            return;
-        }
         let since = self.backlog.as_ref().map_or(now, |(since, _)| *since);
         self.backlog = needs.map(|needs| (since, needs));
+    }
+
+    /// A task that was handed back is in no queue while it asks after its inputs, but it is still waiting. If it is
+    /// recalled at once each time, no tick may ever find it in one.
+    pub fn lately_handed_back(&self, now: Time) -> Option<Resources> {
+        self.handed_back
+            .as_ref()
+            .filter(|(at, _)| now - *at < PLACED_AGAIN_WITHIN)
+            .map(|(_, needs)| needs.clone())
     }
 
     pub fn has_backlog(&self) -> bool {

@@ -724,7 +724,7 @@ impl Scheduler {
     fn uncount(&mut self, node: NodeId, Lane { template, demand, ran_us, .. }: &Lane, now: Time) {
         self.fleet.remove_lane(node, &template.needs);
         if let Some(LaneDemand { pool, wants }) = demand {
-            self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, *ran_us);
+            self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, &template.needs, *ran_us, now);
         }
         let cpu = self.cpu_by_job.get_mut(&template.job.id).expect("its lane was counted");
         *cpu -= template.needs.weight();

@@ -87,6 +87,12 @@ impl Strike {
         })
     }
 
+    /// Whether it may yet turn out that the node only had its connection reset.
+    fn may_be_reset(&self, outages: &Outages, now: Time) -> bool {
+        let outage = outage_of(self, outages);
+        !outage.is_confirmed && outage.recovered_at.unwrap_or(now) - outage.at < PING_AFTER
+    }
+
     fn is_confirmed(&self, outages: &Outages) -> bool {
         outage_of(self, outages).is_confirmed || self.has_failed == Some(true)
     }
@@ -179,6 +185,10 @@ impl Strikes {
             let is_saturated = self.all.len() == MOST_REMEMBERED;
             last.length() < SUDDEN || is_saturated || self.chance(&self.all, outages, now) <= limit
         });
+        // If the owner's own connections are reset, every attempt of the task is struck at once.
+        if is_suspicious && self.all.iter().all(|strike| strike.may_be_reset(outages, now)) {
+            return Some(Ruling::HoldBack);
+        }
         Some(Ruling::Run(match supervised.iter().map(Strike::length).max() {
             Some(longest) if is_suspicious => Supervision::isolated(longest),
             _ => Supervision::Confirmed,
@@ -252,6 +262,20 @@ mod tests {
     #[test]
     fn a_dead_nodes_last_message_does_not_withdraw_its_strike() {
         assert_eq!(ruling_after_reset(1), Some(Ruling::Run(Supervision::isolated(SHORTEST))));
+    }
+
+    #[test]
+    fn resets_alone_isolate_no_task() {
+        let (mut outages, mut strikes) = (Outages::default(), Strikes::default());
+        for id in 1..=2 {
+            let strike =
+                Strike::new(outages.on_suspected(NodeId(id), at_ms(0)), NodeId(id), Some(AttemptId(id)));
+            strikes.add(Strike { length: Some(SHORTEST), ..strike });
+        }
+        assert_eq!(strikes.rule(&mut outages, at_ms(0)), Some(Ruling::HoldBack));
+        (1..=2).for_each(|id| outages.on_recovered(NodeId(id), at_ms(1)));
+        assert_eq!(strikes.rule(&mut outages, at_ms(1)), Some(Ruling::HoldBack));
+        assert_eq!(strikes.rule(&mut outages, at_ms(1) + PING_AFTER), None);
     }
 
     #[test]

@@ -32,7 +32,7 @@ pub(super) struct Slots {
     pub isolation: Isolation,
     /// How many outcomes wait for this node to be listed.
     pub withheld: usize,
-    /// The supervised attempts that have lately asked for leave to begin, each with when.
+    /// The supervised attempts that have lately begun to wait for leave or for their isolation, each with when.
     pub prepared: Vec<(SlotId, Time)>,
     arrivals: u64,
     pub recent: Recent,
@@ -226,8 +226,9 @@ impl Slots {
         }
     }
 
-    /// An attempt whose submitter is slow to let it begin must not make the node seem busy to others. One that is
-    /// answered in time keeps counting, or its submitter would see no backlog, and would never borrow an idle node.
+    /// An attempt that waits long for leave, or for its turn to be isolated, must not make the node seem busy to others.
+    /// One that is answered in time keeps counting, or its submitter would see no backlog, and would never borrow an
+    /// idle node.
     pub fn report_unanswered(&mut self, now: Time) {
         let overdue = self.prepared.partition_point(|&(_, asked)| now - asked >= PING_AFTER);
         for (id, _) in self.prepared.drain(..overdue).collect::<Vec<_>>() {
@@ -269,11 +270,9 @@ impl Slots {
         }
         if let Some(supervision) = slot.attempt.supervision {
             slot.stage = Stage::AwaitingLeave;
+            self.prepared.push((id, services.cx.now));
             match supervision {
-                Supervision::Confirmed => {
-                    self.prepared.push((id, services.cx.now));
-                    services.cx.send(id.submitter, Message::Prepared(id.attempt));
-                }
+                Supervision::Confirmed => services.cx.send(id.submitter, Message::Prepared(id.attempt)),
                 Supervision::Isolated(terms) => self.isolation.request(id, terms, services.cx.now),
             }
             return self.set_activity(id, Activity::Active);
