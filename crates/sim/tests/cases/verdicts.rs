@@ -149,3 +149,16 @@ fn what_only_a_dead_member_holds_spends_the_slack_on_disk_if_the_verdict_is_late
     script().at(8.4, no_head).check(|report| saw(report, "disk: spilled", 1..));
     script().check(|report| saw(report, "disk: spilled", ..1));
 }
+
+/// The driver dies just before the holder's slack would have ended, and its grace period then begins.
+#[test]
+fn a_drivers_grace_period_is_spent_on_disk_if_it_follows_a_holders_slack() {
+    let holder = task_on(1, [fork(&[0], [sleep(100.0)])], value(SMALL, &[]));
+    let made = [submit(leaf(2), &[], &[]), finish(0)];
+    let lend = [submit(holder, &[], &[0]), finish(1), release(0), release(1), sleep(60.0)];
+    let dies = |slot| Fault::CrashNode { slot, manner: Manner::Silent, restart_after: seconds(50.0) };
+    Script::new(4, [&made[..], &lend].concat())
+        .at(3.0, dies(1))
+        .at(18.0, dies(0))
+        .check(|report| saw(report, "disk: spilled", 1..));
+}
