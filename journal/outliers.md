@@ -131,18 +131,48 @@ In these the oracle was wrong, and now allows more:
 | 200181372 | A node that is still draining has dropped a dead driver's result. |
 | None recorded | A dead driver's task waits until its submitter hears the verdict. Its workers wait out a minority and then the grace period. A time limit is enforced in the same poll as an end is heard. |
 
-These are open. Other seeds of those ranges, and 91001777, 91001785 and 91003992, now pass, but may only have had their timing shifted.
+Twenty seeds were then still failing. Other seeds of those ranges, and 91001777, 91001785 and 91003992, passed, but may only have had
+their timing shifted. We read the twenty, and changed no check. Eight were faults of the runtime:
 
-| Seeds | What happens | What we know |
+| Seed | Cause | Change |
 |---|---|---|
-| 200195311, 200271475, 200276398 | An innocent task fails with `NodeCrashedError`. | Four nodes died under it by chance, which is the stated limit of the statistics. Nine of the first 280,000 seeds did this, or one in 30,000. The oracle does not excuse it. |
-| 200214717, 200252164 | Work stalls for 2 minutes while the head is in a minority. | Each seems to wait for a verdict by a path that `JobAwaitsQuorum` does not follow: an adopted copy, and a child's borrowed input. We did not run them on to see that they end. |
-| 200235344 | A value is in memory 30.5 s after its last reference. | A holder died, and then the driver did. The driver's grace period came on top of the holder's slack. |
-| 200267792 | The same. | The driver died, and the head went in and out of a minority, which put off the verdict. |
-| 200223386 | The same. | There was no head, and an outcome that seems to have been withheld contained the handle. |
-| 200293224 | Work stalls for 2 minutes. | Not explained. |
-| 200294724 | The head withholds verdicts, though it misses only one node. | Not explained. |
-| 200280989, 200282067, 200296468, 200168125, 200174547, 200042823, 200167598, 200171224, 200245292, 200272935 | A task waits beside an idle node. | In 200171224 it is shelved on a node that cannot hear the head. The others have not been explained. |
+| 200293224 | A rebuild of a task with no retries kept away from the only node of its platform, which was on probation. It waited for departed nodes, which can take 5 minutes. | A rebuild has retries of its own, so it does not wait. |
+| 200235344 | Promise 3. A holder died, and then the driver did. The grace period came on top of the holder's slack. | Within 21 s of a verdict for silence, a driver's results are parked as soon as it is reported silent. A stall alone still writes nothing. |
+| 200267792 | Promise 3. A swamped head was missed only between two reviews, so nobody pinged the dead driver. The head's clock ran slowly meanwhile. | Any loss of the head since the last review counts. |
+| 200223386 | Promise 3. With no head, a node held a value while it waited for a dead owner to list it. | Such a hold counts as a silent one, if the value's owner is on the same node. |
+| 200294724 | A head woke from a pause of 31 s, and took the late answers that had waited it out for an overload. | After a pause of 6 s, nobody is late for the first second. |
+| 200167598 | A wide task was recalled within 2 ms each time, and then asked after its input for 50 ms. No tick found it in a queue, so its job never borrowed the idle node. | A hand-back begins a wait, as well as continuing one. |
+| 200168125 | A reset of the driver's connections struck two attempts of a task at once, and a node was isolated for it. | A task is held back for a moment while all of its strikes may be resets. |
+| 200174547 | An attempt that waited for its turn to be isolated counted as using a CPU, so nothing was recalled for that CPU. | It counts as blocked after 250 ms. |
+
+For 200168125 we first asked only about nodes that had already answered. That changed nothing, since the ruling comes before the answer.
+Two gaps are left. An owner on another node is not told that a hold like that of 200223386 is stalled, which would take a new message.
+And a head that is behind only in spells of less than 2 s is never missed, though its verdicts are late.
+
+The other twelve are open. In these we think that the runtime follows a stated policy, and the oracle fails to see that it applies.
+Nobody has reviewed the arguments, so the oracle is as it was, and all but 200280989 still fail. That one passes only because its timing shifted.
+
+| Seeds | Exemption that is missed | Why |
+|---|---|---|
+| 200214717, 200252164 | `JobAwaitsQuorum` | It does not follow an adopted copy, or a child's borrowed input. With the limit raised for one run, both end, after verdicts at 322 s and 379 s. The dead nodes' addresses had been taken by new ones, which a real head's probe takes for proof. The simulator's does not. |
+| 200282067, 200296468 | `NodeRunsAncestor` | Another thread of the worker submitted the task. The runtime takes it for a child of the running task, as it must for a pool of threads. The oracle gives it no parent. |
+| 200042823 | `NodeFailedTasks` | The driver was paused, and excluded the node 75 s after the failures. The oracle counts from the failures. |
+| 200171224 | `TaskAwaitsVerdict` | The attempt is shelved on a node that has no head. The oracle asks only about the last attempt's node, and that one had been handed back. |
+| 200272935 | `TaskAwaitsIsolation` | The attempt is on its owner's node, where the oracle does not see it. It does wait beside a node that joined later, since an isolation that is clearing its node is not recalled. |
+| 200245292 | `TaskTriesDeadNodes` | The task tried one dead node and one paused one, in 5.9 s. The oracle wants two dead ones. |
+| 200280989 | `NodeIsolatesTask` | One strike came from a node that was silent because it had yet to be admitted. The oracle does not count that. |
+
+In 200195311, 200271475 and 200276398 the oracle is right: an innocent task fails with `NodeCrashedError`. We looked for evidence that
+would have cleared it, and found none. No isolated attempt had finished, and the nodes under it went on dying after the hold. In 200271475
+the last one died 0.2 ms after it was given leave to begin. Only a higher number of nodes, or a longer hold, would make this rarer than one seed in 30,000.
+
+Of 30,000 fresh seeds from 200,300,000, five then failed. All five also fail without these changes.
+
+| Seeds | What happens |
+|---|---|
+| 200315337, 200323302 | An innocent task fails with `NodeCrashedError`. |
+| 200320185, 200304439 | A task keeps away from its owner's node, and the oracle sees no cause. In the first, another thread submitted it. The second has not been explained. |
+| 200306246 | A read fails after 12 s. The head was down and every node that the driver knew had died, so it took itself for cut off. The error came 1.1 s after a head was back. |
 
 Three more were seen and not fixed, though their seeds now pass. In 200102018 a task with no retries waited for a departed node, which
 can take 5 minutes, since every live one was on probation. In 200045430 a job had no allocation for 28 s on a cluster of two CPUs.
