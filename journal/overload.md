@@ -53,5 +53,8 @@ head, and since heartbeats can get through when nothing larger does.
 | The head and one machine of nodes are cut off for 45 s | about full | 14,000 | at once |
 | A cut into three even parts for 60 s | 9,000 in the head's part | 482,000 | 15 s |
 
+A shuffle of 984,000 blocks of 10 KB, on 992 nodes that shared 32 machines of 4 cores, took 34 s with no verdict. On 25 machines of 8
+cores, 0.1 took 46 s and gave 254 false verdicts. There `fleet.py loans` now gives none either.
+
 The first two rows were measured before this rule. In the last, each job had lost touch with two thirds of its results, and
 computed them again rather than wait.

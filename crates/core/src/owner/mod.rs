@@ -199,9 +199,9 @@ impl Owners {
         self.living.values().flat_map(|owner| owner.parts().1.listed_nodes())
     }
 
-    pub fn park_for(&self, silent: &Set<NodeId>, services: &mut Services) {
+    pub fn park_for(&self, silent: &Set<NodeId>, gated: &Set<ResultId>, services: &mut Services) {
         for (books, holders) in self.living.values().map(Owner::parts) {
-            parking::park_for(books, holders, silent, services);
+            parking::park_for(books, holders, silent, gated, services);
         }
     }
 

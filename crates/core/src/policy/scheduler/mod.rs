@@ -620,7 +620,7 @@ impl Scheduler {
         footprint.iter().for_each(|footprint| self.locality.queues.expected.remove(footprint, node));
         self.fleet.remove_lane(node, &template.needs);
         if let Some(LaneDemand { pool, wants }) = demand {
-            self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, *ran_us);
+            self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, &template.needs, *ran_us, now);
         }
         let cpu = self.cpu_by_job.get_mut(&template.job.id).expect("its lane was counted");
         *cpu -= template.needs.weight();
