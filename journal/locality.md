@@ -13,8 +13,8 @@ block again and again: 41 times the data's size. A deep chain that was submitted
 - **Work stealing.** A node with a free CPU takes tasks from the back of the longest queue, if they would wait for longer than
   their data takes to move. It takes those that share data, up to its fair share. For blocks that is one block's tasks. For
   sliding windows it is one stretch of the history.
-- **Outlying chains go first.** A chain that is four times as long as the job's mean is marked, with all that it waits for or feeds. Marked
-  tasks keep their order among themselves, so a long fold still reads each input soon after it is made.
+- **Outlying chains go first.** A chain that is four times as long as the job's mean is marked, with the few tasks that it waits for or
+  feeds. Marked tasks keep their order among themselves.
 
 ## The numbers
 
@@ -35,7 +35,7 @@ On 32 real machines of 4 cores, whose network is slow, one run each:
 | Times the limit | `portfolios` | `blockwise` | `skewed` | `windows` |
 |---|---|---|---|---|
 | Before | 1.34 | | | 12.9 |
-| After, but before the last three changes below | 1.21 | 1.70 | 2.13 | 1.98 |
+| After, but before the last four changes below | 1.21 | 1.70 | 2.13 | 1.98 |
 
 ## What we got wrong, and what we only reasoned about
 
@@ -48,11 +48,13 @@ On 32 real machines of 4 cores, whose network is slow, one run each:
 - **A recalled task went straight back** to the node that had its data, 3,800 times in one seed. While any CPU is free, a task that
   cannot start at once now stays in its queue, where it can be stolen.
 
-Somebody who had read only the guide found three cases that had become worse:
+Somebody who had read only the guide found four cases that had become worse:
 
 - **We deleted the rule that sends a task's few siblings with it**, thinking that footprints covered it. They keep values together
   in place, but not in time. A tree that pairs each leaf with a distant one spilled 337 MB, against none. The rule is back.
 - **A long chain went ahead of the tasks that read its states**, which piled up and spilled 650 MB. They now go with it.
+- **All that fed a long chain went ahead of earlier tasks** (f4617fd). A running total over 2,000 tasks kept 500 earlier ones
+  waiting for 8 s, against 1.6, and gained nothing. A chain may now bring only four ready tasks forward (`owner/critical.rs`).
 - **One task waited 2 s** for a node that long tasks held, to save a copy of 20 ms. The wait now grows with the number of tasks.
 
 ## What is short
@@ -63,4 +65,5 @@ Somebody who had read only the guide found three cases that had become worse:
 - A follower goes with its chain, wherever its other inputs are.
 - Windows over a history that one chain makes move 2.5 times its size, since each theft takes only the few that are ready.
 - A few makers of huge blocks all start on one node, whatever its store can hold.
+- A long chain that takes a new independent input at each step still starts in its turn.
 - Makers are never held back for a reader that is slower than they are, so their outputs spill.

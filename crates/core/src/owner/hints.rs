@@ -1,4 +1,4 @@
-//! What an owner reads from its graph of tasks for the scheduler: a task's large values, and the length of its chain.
+//! What an owner reads from its graph of tasks for the scheduler: a task's large values, and the tasks that should go with it.
 //!
 //! Nothing here is needed for a right answer.
 
@@ -82,34 +82,4 @@ pub(super) fn siblings(books: &Books, seq: TaskSeq) -> SmallVec<[TaskSeq; SMALL_
 /// The inputs of the first task that waits for this one.
 fn read_together(books: &Books, seq: TaskSeq) -> Option<&[ResultId]> {
     Some(books.tasks.get(*books.waiters.tasks(seq.first_output()).first()?)?.inputs())
-}
-
-/// Measures the chain of a task that has just begun a run. If that should go first, this marks all that the task waits
-/// for, and returns those of them that need a new place in their queues.
-pub(super) fn measure_chain(books: &mut Books, seq: TaskSeq) -> Vec<TaskSeq> {
-    let runs = awaited(books, seq).filter_map(|task| books.tasks.get(task)?.run.as_deref());
-    let (longest, follows_critical) =
-        runs.fold((0, false), |(longest, any), run| (run.chain_length.max(longest), any || run.is_critical));
-    let length = longest.saturating_add(1);
-    books.tasks.run(seq).chain_length = length;
-    let is_outlier = books.chain_lengths.add(length);
-    // A chain that never ends must not stay ahead of everything else for ever.
-    if !(is_outlier || follows_critical) || length == u16::MAX {
-        return Vec::new();
-    }
-    let (mut unmarked, mut ready) = (vec![seq], Vec::new());
-    while let Some(seq) = unmarked.pop() {
-        let Some(run) = books.tasks.task(seq).run.as_mut().filter(|run| !run.is_critical) else { continue };
-        run.is_critical = true;
-        ready.extend((run.phase == Phase::Ready).then_some(seq));
-        unmarked.extend(awaited(books, seq));
-    }
-    ready
-}
-
-/// The tasks that make this one's unfinished inputs.
-fn awaited(books: &Books, seq: TaskSeq) -> impl Iterator<Item = TaskSeq> {
-    let inputs = books.tasks.get(seq).into_iter().flat_map(Task::inputs);
-    let unfinished = inputs.filter(|&&input| books.results.own(input).is_some_and(|it| !it.is_finished()));
-    unfinished.filter_map(|input| books.results.task_of(input.seq))
 }

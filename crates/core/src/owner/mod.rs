@@ -30,6 +30,7 @@
 mod books;
 mod copies;
 mod creator;
+mod critical;
 mod ending;
 mod entry;
 mod estates;

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::books::Books;
 use super::entry::{Entry, Value};
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{failing, hints, packs, poison, verifying};
+use super::{critical, failing, hints, packs, poison, verifying};
 use crate::context::Services;
 use crate::locator::Asker;
 use crate::policy::{Backup, Choice, Ticket, Watched};
@@ -91,7 +91,7 @@ pub(super) fn on_constraints_eased(books: &mut Books, seq: TaskSeq, services: &m
 
 /// Starts on a task that has just been submitted.
 pub(super) fn begin(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    for promoted in hints::measure_chain(books, seq) {
+    for promoted in critical::judge(books, seq) {
         enqueue(books, promoted, services);
     }
     advance(books, seq, services);
@@ -189,7 +189,7 @@ fn ticket(books: &Books, seq: TaskSeq) -> Ticket {
     let task = books.tasks.get(seq).expect("it has a run");
     Ticket {
         rank: task.rank(),
-        is_critical: task.run.as_ref().is_some_and(|run| run.is_critical),
+        is_critical: task.run.as_ref().is_some_and(|run| run.urgency.is_critical()),
         length: 0,
         is_measured: false,
         is_backup: false,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use super::critical::Urgency;
 use super::packs::is_pack;
 use super::results::Results;
 use super::retries::Setbacks;
@@ -77,8 +78,7 @@ pub(super) struct Run {
     pub inherited: Rank,
     /// See [`ChainLengths`](crate::policy::ChainLengths). A rebuild is not measured, and has zero.
     pub chain_length: u16,
-    /// Whether it leads to the end of a chain that should go first.
-    pub is_critical: bool,
+    pub urgency: Urgency,
     /// Where it should run, if anything has been learned of that.
     pub constraints: Option<Arc<Constraints>>,
     /// The outages of its nodes, and how they say that its next attempt should run.
@@ -311,7 +311,7 @@ impl Tasks {
             has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
             inherited: Rank::default(),
             chain_length: 0,
-            is_critical: false,
+            urgency: Urgency::Ordinary,
             constraints: None,
             strikes: None,
             supervision: None,

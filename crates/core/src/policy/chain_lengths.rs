@@ -1,8 +1,7 @@
 //! Which tasks are at the end of a chain so long that it should start before the work that was submitted earlier.
 //!
 //! A long chain uses one CPU, so if it starts last, the job ends with all the others idle. But order of submission is what
-//! keeps a job's memory small, so only a chain that is far longer than the job's others goes ahead. The tasks that read
-//! its values go with it, or those values would pile up.
+//! keeps a job's memory small, so only a chain that is far longer than the job's others goes ahead.
 
 const OUTLIER_FACTOR: u64 = 4;
 

@@ -82,3 +82,16 @@ fn a_long_chain_that_is_submitted_last_runs_beside_the_earlier_tasks() {
     steps.push(get_all(0..CHEAP + LINKS + 1));
     Script::new(NODES, steps).check(|report| took_under(2.8, report));
 }
+
+#[test]
+fn a_running_total_does_not_take_its_many_inputs_ahead_of_earlier_tasks() {
+    const EARLY: usize = 160;
+    let mut steps = vec![sleep(START)];
+    steps.extend(vec![submit(anywhere(0.05, SMALL), &[], &[]); EARLY + 1]);
+    for total in (EARLY..).step_by(2).take(400) {
+        steps.push(submit(anywhere(0.05, SMALL), &[], &[]));
+        steps.push(submit(anywhere(0.0, SMALL), &[total, total + 1], &[]));
+    }
+    steps.push(Step::Peek((0..EARLY).map(Pick::At).collect(), Duration::from_millis(1500)));
+    Script::new(NODES, steps).check(|report| saw(report, "get: expired", ..1));
+}
