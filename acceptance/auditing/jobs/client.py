@@ -117,6 +117,14 @@ class Job:
             self.check(Item(submit(tasks.fan_out, name, size, 3), name, tag, size))
             time.sleep(0.5)
 
+    def endure(self) -> None:
+        """Long and innocent, so that node after node may die under it. It would distort the newcomer's share."""
+        while self.goes_on():
+            if (folder() / "raging").exists():
+                name = self.fresh()
+                self.check(Item(submit(tasks.endure, name, 8), name, tag_from(name.salt), 64))
+            time.sleep(0.5)
+
     def block(self) -> Item:
         name, size = self.fresh(), self.random.choice(BLOCK_SIZES)
         tag, is_put = tag_from(name.salt), self.random.random() < 0.3
@@ -131,7 +139,8 @@ class Job:
             for name in [self.fresh() for _ in range(16)]:
                 inputs = self.random.sample(blocks, self.random.choice([1, 1, 1, 2]))
                 handle = submit(tasks.price, name, 0.05, *(it.handle for it in inputs))
-                items.append(Item(handle, name, tag_from(name.salt, *(it.tag for it in inputs)), 2 * KIB))
+                tag = tag_from(name.salt, *(it.tag for it in inputs))
+                items.append(Item(handle, name, tag, 2 * KIB, {"submitted": now()}))
             self.confirm(list(blocks))
             for item in items:
                 self.check(item)
@@ -164,10 +173,16 @@ class Job:
         try:
             work(self)
         except Exception as error:
-            note("refused", job=self.name, work=work.__name__, error=type(error).__name__, text=str(error)[-400:])
+            note(
+                "refused",
+                job=self.name,
+                work=work.__name__,
+                error=type(error).__name__,
+                text=str(error)[-400:],
+            )
 
 
-WORK = [Job.flood, Job.hoard, Job.borrow, Job.chain, Job.nest, Job.scan, Job.overrun, Job.poison]
+WORK = [Job.flood, Job.hoard, Job.borrow, Job.chain, Job.nest, Job.endure, Job.scan, Job.overrun, Job.poison]
 
 
 def arrive(job: Job) -> None:

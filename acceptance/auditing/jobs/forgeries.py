@@ -16,11 +16,19 @@ def _run(at, salt, seconds=0.1, **where):
 def _read(at, salt, error=None, tag=7, seconds=1, **traits):
     outcome = {"error": [error], "text": ""} if error else {"tag": tag, "size": 8}
     fields = {"names_poison": True} | outcome | traits
-    return Event(kind="read", at=at, start=at - seconds, job="j0", batch=salt, salt=salt, want=[7, 8], **fields)
+    return Event(
+        kind="read", at=at, start=at - seconds, job="j0", batch=salt, salt=salt, want=[7, 8], **fields
+    )
 
 
 def _roster(at, name="n1", alive=True, incarnation=1, excluded_by=(), seconds=0.1, answered=True):
-    member = {"name": name, "id": name, "incarnation": incarnation, "alive": alive, "excluded_by": excluded_by}
+    member = {
+        "name": name,
+        "id": name,
+        "incarnation": incarnation,
+        "alive": alive,
+        "excluded_by": excluded_by,
+    }
     return Event(kind="roster", at=at, start=at - seconds, answered=answered, members=[member])
 
 
@@ -86,6 +94,7 @@ FORGERIES = [
     ("time limits", _overrun(40, 9, 1)[:1]),
     ("shares", _run(2, 12, seconds=1)),
     ("progress", [Event(kind="joined", at=0, job="j1"), *_run(1, 13, job="j1")]),
+    ("large inputs", [*_run(51, 14), _read(52, 14, submitted=20)]),
     ("status", [_roster(100, seconds=2.1)]),
     ("status", [_roster(100, answered=False)]),
     ("P3", [_status(235, objects=1)]),

@@ -20,6 +20,7 @@ POISON_NODES, POISON_CALM_S = 4, 120
 EXCLUDE_AFTER_FAILURES, EXCLUDE_S = 8, 10  # The documents say five in a row, and "within seconds".
 SHARE_FROM_S, SHARE_UNTIL_S, LEAST_OF_FAIR = 2, 6, 0.8  # A tenth may be lost to the allocation.
 STANDSTILL_S = 10
+STRANDED_S = 30  # More than a verdict, a rebuild and a backup attempt take together.
 STATUS_S = 2
 OUTAGES = SILENCES | {"restart", "restart_empty", "drain", "poison", "cut_head_machine"}
 SICKNESSES = {"stale_mount", "illegal_instruction"}
@@ -73,6 +74,7 @@ class Judge(judge.Judge):
             "time limits": self.missed_time_limits,
             "shares": self.unfair_shares,
             "progress": self.standstills,
+            "large inputs": self.stranded_tasks,
             "status": self.late_statuses,
         }
         for promise, check in checks.items():
@@ -98,7 +100,10 @@ class Judge(judge.Judge):
         for read in self.of["read"]:
             if not self.is_right(read):
                 got = f"{_error(read)}: {read.text!r}" if _error(read) else "a wrong value"
-                yield read.at, f"{read.job}'s read of {read.salt} took {read.at - read.start:.1f} s and gave {got}"
+                yield (
+                    read.at,
+                    f"{read.job}'s read of {read.salt} took {read.at - read.start:.1f} s and gave {got}",
+                )
 
     def is_right(self, read: Event) -> bool:
         errors = getattr(read, "error", [])
@@ -115,7 +120,11 @@ class Judge(judge.Judge):
         node, pid = read.lender
         since = self.attempts[read.batch][0].at
         crashed = any(it.pid == pid and it.crashed and it.at < read.at for it in self.of["failed"])
-        return crashed or self.was_away(node, since, read.at) or bool(self.long_silences(read.job, since, read.at))
+        return (
+            crashed
+            or self.was_away(node, since, read.at)
+            or bool(self.long_silences(read.job, since, read.at))
+        )
 
     def needless_runs(self):
         self.judged["finished tasks"] = len(self.returned)
@@ -131,6 +140,8 @@ class Judge(judge.Judge):
         earlier = [it for it in self.attempts[run.batch] if it.at < run.at]
         if any(self.was_away(it.node, it.at, run.at) for it in earlier):
             return True
+        if any(self.struck(it.node, it.at, run.at, {"throttle"}) for it in earlier):
+            return True  # A value that is far slower to fetch than to make may be made again.
         returned, finished = self.returned[run.salt], self.finished.get(run.salt, math.inf)
         for frozen in (it for it in self.of["frozen"] if it.at < min(run.at, finished)):
             if any(it.pid == frozen.pid and it.at < frozen.at for it in earlier):
@@ -180,7 +191,9 @@ class Judge(judge.Judge):
                     times = [it.at for it in failures if it.job == job and it.salt == it.batch]
                     for since in times[EXCLUDE_AFTER_FAILURES - 1 :][:1]:
                         until = since + EXCLUDE_S
-                        is_hindered = any(self.struck(it, sickness.start, until) for it in (node, job, "head"))
+                        is_hindered = any(
+                            self.struck(it, sickness.start, until) for it in (node, job, "head")
+                        )
                         if until < sickness.end and not is_hindered:
                             yield node, job, since
 
@@ -245,6 +258,17 @@ class Judge(judge.Judge):
                     since = max([since, *(it.end for it in self.struck(job, since, until))])
                     if until - since > STANDSTILL_S:
                         yield since, f"{job} finished no task for {until - since:.0f} s"
+
+    def stranded_tasks(self):
+        """A task that waits for the node with its data must not go on waiting when that node fails."""
+        for read in (it for it in self.of["read"] if hasattr(it, "submitted")):
+            self.judged["tasks with large inputs"] += 1
+            since, until = read.submitted, self.returned.get(read.salt, read.at)
+            since = max([since, *(it.end for it in self.struck(read.job, since, until))])
+            longest = "s at most for one of those"
+            self.judged[longest] = max(self.judged[longest], math.ceil(until - since))
+            if until - since > STRANDED_S:
+                yield since, f"{read.job}'s {read.salt} took {until - since:.0f} s"
 
     def late_statuses(self):
         for it in self.of["roster"]:

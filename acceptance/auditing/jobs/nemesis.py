@@ -1,6 +1,6 @@
 """The faults. A theme is a set of lanes, and each lane has a thread and a seeded schedule of its own.
 
-A fault of a node excuses much, so only the last two themes have all kinds at once.
+The loss of a node excuses much, so the first three themes have none.
 """
 
 import contextlib
@@ -17,12 +17,16 @@ from auditing import nemesis
 from auditing.record import folder, note
 
 THEMES = {
-    "stalls": ["driver0", "driver1", "driver2", "head_machine"],
+    "stalls": ["driver0", "driver1", "driver2"],
+    "cut": ["head_machine", "driver0"],
     "sickness": ["sick_node", "hangs", "workers"],
     "poison": ["poison"],
     "churn": ["nodes", "spot", "sick_node", "hangs", "head"],
+    "blocks": ["nodes", "sick_node", "hangs", "driver0", "slow_link"],
     "everything": ["driver0", "head_machine", "nodes", "sick_node", "hangs", "workers", "poison"],
 }
+# On a full cluster no node steals, so one theme leaves CPUs idle.
+LEFT_OUT = {"blocks": ["flood", "chain", "nest", "endure"]}
 SILENCES = ["pause", "pause", "unplug", "unplug", "deafen", "mute"]
 DRIVER_LANE = (10, SILENCES, [3, 7, 10, 13, 14.5, 14.5, 17, 21, 24, 30])
 # The mean gap, the faults, and how long they last.
@@ -30,10 +34,11 @@ LANES = {
     "driver0": DRIVER_LANE,
     "driver1": DRIVER_LANE,
     "driver2": DRIVER_LANE,
-    "head_machine": (15, ["cut_head_machine"], [7, 12, 25, 40]),
+    "head_machine": (10, ["cut_head_machine"], [7, 12, 25, 40]),
     "head": (20, ["restart", "restart_empty", "pause"], [1, 5, 12]),
     "nodes": (4, ["restart", "restart_empty", "drain", *SILENCES], [1, 2, 5, 7, 12]),
     "spot": (4, ["restart"], [1, 3]),
+    "slow_link": (10, ["throttle"], [5, 12]),
     "sick_node": (5, ["stale_mount", "illegal_instruction"], [15, 25]),
     "hangs": (4, ["freeze_task", "stall_task"], [1]),
     "workers": (5, ["freeze_worker"], [0]),
@@ -45,13 +50,14 @@ REBOOT_S, FREEZE_S = 3, 9
 
 class Nemesis(nemesis.Nemesis):
     def __init__(self, site, seed: int, without: list[str], theme: str):
-        super().__init__(site, seed, without)
+        super().__init__(site, seed, [*without, *LEFT_OUT.get(theme, [])])
         self.lanes = [lane for lane in THEMES[theme] if lane not in without]
         self.busy = defaultdict(threading.Lock)  # A machine cannot be restarted by two lanes at once.
         self.frozen: list[psutil.Process] = []
 
     def rage(self, seconds: float) -> None:
         """Returns once every fault has healed, but for the frozen workers."""
+        (folder() / "raging").touch()
         lanes = [threading.Thread(target=self.run_lane, args=[lane]) for lane in self.lanes]
         for lane in lanes:
             lane.start()
@@ -64,9 +70,13 @@ class Nemesis(nemesis.Nemesis):
         site = self.site
         if lane.startswith("driver"):
             return [site.drivers[int(lane[-1])]]
-        special = {"head": [site.cluster.head], "head_machine": [site.cluster.head], "poison": site.drivers[-1:]}
+        special = {
+            "head": [site.cluster.head],
+            "head_machine": [site.cluster.head],
+            "poison": site.drivers[-1:],
+        }
         # To cut the first node off would be to cut the head off too.
-        return special.get(lane, site.nodes[1:] if lane == "nodes" else site.nodes)
+        return special.get(lane, site.nodes[1:] if lane in ("nodes", "slow_link") else site.nodes)
 
     def run_lane(self, lane: str) -> None:
         choices, (gap_s, faults, lengths_s) = random.Random(f"{self.seed} {lane}"), LANES[lane]

@@ -35,7 +35,15 @@ class Site:
 
     def start_job(self, name: str, seed: int, without: list[str]) -> Machine:
         host = self.network.add_host()
-        client = [sys.executable, "-m", "auditing.jobs.client", name, self.cluster.address, str(seed), *without]
+        client = [
+            sys.executable,
+            "-m",
+            "auditing.jobs.client",
+            name,
+            self.cluster.address,
+            str(seed),
+            *without,
+        ]
         driver = Machine(name, [*host.prefix, *client], self.cluster.folder / name)
         self.hosts[driver] = host
         return driver
@@ -97,7 +105,9 @@ def run(seed: int, seconds: float, without: list[str], theme: str) -> str:
 
 def _run(site: Site, nemesis: Nemesis, seconds: float) -> str:
     site.drivers += [site.start_job(f"j{index}", nemesis.seed, nemesis.without) for index in range(JOBS)]
-    wait_until(lambda: all((folder() / "record" / str(it.process.pid)).exists() for it in site.drivers), 60, "jobs")
+    wait_until(
+        lambda: all((folder() / "record" / str(it.process.pid)).exists() for it in site.drivers), 60, "jobs"
+    )
     threading.Thread(target=site.watch_status).start()
     threading.Thread(target=site.watch_workers, args=[nemesis]).start()
     time.sleep(WARM_UP_S)

@@ -41,6 +41,11 @@ def price(name: Name, seconds: float, *blocks):
         return blend(name.salt, 2048, *blocks, seconds=seconds)
 
 
+def endure(name: Name, seconds: float):
+    with _attempt(name):
+        return blend(name.salt, 64, seconds=seconds)
+
+
 def make_block(name: Name, size: int):
     with _attempt(name):
         return blend(name.salt, size, seconds=0.05)
