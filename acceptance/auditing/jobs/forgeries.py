@@ -80,6 +80,7 @@ FORGERIES = [
     ("nothing recomputed", _run(166, 1)),
     ("verdicts", [_roster(100, "n1", alive=False)]),
     ("verdicts", [_roster(112, "n1", incarnation=2)]),
+    ("verdicts", [_roster(130, "n2", incarnation=2), _roster(135, "n2", alive=False)]),
     ("verdicts", [_roster(100, "j0", alive=False)]),
     ("verdicts", [_roster(74, "j0", alive=False)]),
     ("exclusion", [_roster(23, "n1", excluded_by=["j0"])]),

@@ -22,7 +22,8 @@ SHARE_FROM_S, SHARE_UNTIL_S, LEAST_OF_FAIR = 2, 6, 0.8  # A tenth may be lost to
 STANDSTILL_S = 10
 STRANDED_S = 30  # More than a verdict, a rebuild and a backup attempt take together.
 STATUS_S = 2
-OUTAGES = SILENCES | {"restart", "restart_empty", "drain", "poison", "cut_head_machine"}
+KILLS = {"restart", "restart_empty", "drain", "poison"}
+OUTAGES = SILENCES | KILLS | {"cut_head_machine"}
 SICKNESSES = {"stale_mount", "illegal_instruction"}
 HEADS_NODE = "n0"
 
@@ -150,20 +151,23 @@ class Judge(judge.Judge):
         return any(it.start < finished for it in self.long_silences(run.job, returned, run.at))
 
     def false_verdicts(self):
-        living = {}
+        """A restarted node has a new id, and its old one may be listed as alive until the head can tell."""
+        lives = {}
         for roster in self.of["roster"]:
             for member in roster.members:
-                name, life = member["name"], (member["id"], member["incarnation"])
-                known, seen = living.get(name, (life, None))
-                has_ended = life != known if member["alive"] else life == known
-                if seen is not None and has_ended:
-                    del living[name]
-                    self.judged["verdicts"] += 1
-                    causes = self.long_silences if name in self.jobs else self.struck
-                    if not causes(name, seen, roster.at):
-                        yield roster.at, f"{name} was declared dead"
+                life = lives.get(member["id"])
+                if life and (not member["alive"] or member["incarnation"] != life.incarnation):
+                    self.judged["verdicts on drivers" if life.name in self.jobs else "verdicts on nodes"] += 1
+                    if not self.may_be_declared_dead(lives.pop(member["id"]), roster.at):
+                        yield roster.at, f"{life.name} was declared dead"
                 if member["alive"]:
-                    living[name] = life, roster.start
+                    lives.setdefault(member["id"], Event(**member, first=roster.start)).last = roster.start
+
+    def may_be_declared_dead(self, life: Event, at: float) -> bool:
+        if life.name in self.jobs:
+            return bool(self.long_silences(life.name, life.last, at))
+        kills = (it for it in self.struck(life.name, life.first, at, KILLS) if it.end > life.first)
+        return any(kills) or bool(self.struck(life.name, life.last, at))
 
     def wrong_exclusions(self):
         shown = defaultdict(list)

@@ -108,7 +108,7 @@ def _run(site: Site, nemesis: Nemesis, seconds: float) -> str:
     wait_until(
         lambda: all((folder() / "record" / str(it.process.pid)).exists() for it in site.drivers), 60, "jobs"
     )
-    threading.Thread(target=site.watch_status).start()
+    (watching := threading.Thread(target=site.watch_status)).start()
     threading.Thread(target=site.watch_workers, args=[nemesis]).start()
     time.sleep(WARM_UP_S)
     site.start_job(NEWCOMER, nemesis.seed, []).process.wait(PATIENCE_S)
@@ -129,5 +129,6 @@ def _run(site: Site, nemesis: Nemesis, seconds: float) -> str:
     wait_until(lambda: len(site.cluster.runtime._alive(site.cluster.address)) >= NODES + JOBS, 30, "members")
     site.watch_reclaiming()
     site.over.set()
+    watching.join()
     site.note_warnings()
     return "ran to its end"
