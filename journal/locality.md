@@ -8,13 +8,12 @@ block again and again: 41 times the data's size. A deep chain that was submitted
 
 - **A footprint** for each task: its large inputs, each weighed by its size over its number of readers (`policy/footprint.rs`).
   If the function's outputs have been large, the footprint also has the task's output, and the other inputs of its first reader.
-  That replaces the rule that sent "companions" into an overfull window.
 - **Expected copies.** A value counts as being on a node from when a task that needs it is sent or queued there.
 - **Delay scheduling** (Zaharia and others, 2010). A task queues for the node that lacks least of its footprint.
 - **Work stealing.** A node with a free CPU takes tasks from the back of the longest queue, if they would wait for longer than
   their data takes to move. It takes those that share data, up to its fair share. For blocks that is one block's tasks. For
   sliding windows it is one stretch of the history.
-- **Outlying chains go first.** A chain that is four times as long as the job's mean is marked, with all that it waits for. Marked
+- **Outlying chains go first.** A chain that is four times as long as the job's mean is marked, with all that it waits for or feeds. Marked
   tasks keep their order among themselves, so a long fold still reads each input soon after it is made.
 
 ## The numbers
@@ -31,6 +30,13 @@ job's data.
 | `windows` | 1.59 | 1.08 | 3.6 | 0.16 | 0.33 | 0 |
 | `latecomer` | 1.99 | 1.05 | | | | |
 
+On 32 real machines of 4 cores, whose network is slow, one run each:
+
+| Times the limit | `portfolios` | `blockwise` | `skewed` | `windows` |
+|---|---|---|---|---|
+| Before | 1.34 | | | 12.9 |
+| After, but before the last three changes below | 1.21 | 1.70 | 2.13 | 1.98 |
+
 ## What we got wrong, and what we only reasoned about
 
 - **Comparing each task's wait with its transfer** (not built). A block moves in the time of two tasks, so any real backlog would
@@ -42,10 +48,19 @@ job's data.
 - **A recalled task went straight back** to the node that had its data, 3,800 times in one seed. While any CPU is free, a task that
   cannot start at once now stays in its queue, where it can be stolen.
 
+Somebody who had read only the guide found three cases that had become worse:
+
+- **We deleted the rule that sends a task's few siblings with it**, thinking that footprints covered it. They keep values together
+  in place, but not in time. A tree that pairs each leaf with a distant one spilled 337 MB, against none. The rule is back.
+- **A long chain went ahead of the tasks that read its states**, which piled up and spilled 650 MB. They now go with it.
+- **One task waited 2 s** for a node that long tasks held, to save a copy of 20 ms. The wait now grows with the number of tasks.
+
 ## What is short
 
 - With two large inputs, tasks are divided by one of them, not into tiles. On 32 nodes of one CPU, `pairs` moves 16 times its
   data, and the least is 5.
 - Transfers are assumed to run at 500 MB/s, and are not measured.
 - A follower goes with its chain, wherever its other inputs are.
-- None of this has been run on real machines.
+- Windows over a history that one chain makes move 2.5 times its size, since each theft takes only the few that are ready.
+- A few makers of huge blocks all start on one node, whatever its store can hold.
+- Makers are never held back for a reader that is slower than they are, so their outputs spill.

@@ -75,3 +75,17 @@ on the slow node and of extra runs were within 4 of each other in all but two of
 - An exception that is not retried says nothing, so a stale mount needs `retry_exceptions`.
 - Exclusion takes as long as a task does, since some must succeed elsewhere first.
 - One task alone that fails on as many sick nodes as it has tries cannot be told from a bug.
+
+## A bad night
+
+`acceptance/bad_night.py` on 32 real machines of 4 cores, with 428,000 tasks of 50 ms. One run. The healthy night took 151 s, and the
+bad one 168 s: 1.11 times as long, or 0.99 without the driver's stall and the capacity that was taken away. Both answers were right.
+
+| Fault | What it cost |
+|---|---|
+| A node failed every task for 150 s | 170 attempts, and no task |
+| The driver was stopped for 10 s | that time |
+| Another job's task killed its nodes | 4 nodes in 3.6 s, and then `NodeCrashedError` |
+| A worker froze | it was replaced after 1.9 s |
+| The head's machine was cut off for 15 s | its node's results; with the killed nodes', 14,800 tasks were rebuilt |
+| A task stalled for 60 s | it was ended after 13 s |

@@ -81,3 +81,11 @@ On real processes, in network namespaces on one busy machine, with the driver's 
 
 Past the grace period, tasks that were in flight run again even if they finished during the silence. Their outcomes were in the links of the dead
 incarnation. Saving them would make every runner keep each outcome until it is acknowledged, which every task would pay for.
+
+## What the audit found
+
+- **Short cuts were worse than long ones.** A cut of 0.8 to 2.2 s made 12 to 39 of 160 finished steps run again, and one of 2.6 s
+  none. The first link to come back ended the driver's patience, while the others were still in TCP's back-off. After any silence
+  of 0.6 s it now waits as long again, and none ran twice.
+- **A cut-off driver waited 19 s for any owner**, which promise 4 does not allow. Only the handles that workers own need that. A read
+  of another driver's handle gives up after 8 s again.
