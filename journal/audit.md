@@ -543,3 +543,66 @@ These seeds are open, besides those in [outliers.md](outliers.md). Of those from
 | 310010410 | A value is in memory 30.5 s after its last reference. |
 | 12053 | The head withholds verdicts, though it misses only one node. |
 | 14562, 310000339, 310004279, 310006814, 310008937, 310023058, 310021979 | A task waits beside an idle node. In four of them it is a task's child, and the idle node is its parent's. |
+
+## The seventh audit: many jobs and sick machines
+
+It was made by somebody who had written none of the runtime. **`python acceptance/audit_all.py` repeats it** on new seeds, as
+root: two runs of `chaos.py`, three of `audit.py`, and one of each theme of `audit_jobs.py`. That took 7 min 22 s and 7 min 44 s
+on ten cores of a shared machine.
+
+`audit_jobs.py` has four jobs keep eight nodes of two CPUs full, on default settings. One node shares the head's machine. Every
+attempt, answer and fault is recorded, and `tenure status` twice a second. The loss of a node excuses much, so each run has one
+theme, and three themes lose no node. Each run first shows that the judge catches 38 forgeries, at least one for each check.
+
+| Promise, and where it is made | Theme | Check |
+|---|---|---|
+| The five promises (README) | `audit.py`, `chaos.py` | As above. Every theme also checks each value, and that the stores empty in 30 s. |
+| A driver that is silent for 15 s loses no work and no handle (guarantees) | `stalls` | Three drivers are paused, unplugged, deafened or muted for 3 to 30 s. No task that has returned begins again, no worker's handle is lost, and there is no verdict. |
+| After longer, its finished results are not computed again (guarantees) | `stalls` | The same, for results that it had seen finish. Its own handles read right. |
+| A cut at the head brings no verdict on the majority, and costs it no result (guarantees) | `cut` | Cuts of 7 to 40 s. Every verdict needs a fault of that member, and every repeated run a fault of a node that ran its graph. |
+| `tenure status` answers whenever the head can be reached (operating) | all | Within 2 s. |
+| A new job gets its share, and jobs go on with no head (sharing) | all | A fifth job has 0.8 of a fair share from its second to its sixth second. No job finishes nothing for 10 s. |
+| A sick node fails no task that may be retried (operating) | `sickness` | SIGILL or a stale mount, with three retries. No error is allowed. |
+| It is excluded, shown and warned of. A bug excludes nobody (operating) | `sickness` | Within 10 s of a job's eighth failure there. Tasks that always time out run throughout. |
+| A poison task fails with `NodeCrashedError` after four nodes of a calm cluster (operating) | `poison` | It kills or freezes its node, as a task or a task's child. The error names it. |
+| An innocent task never does (operating) | `poison`, `churn` | Tasks of 10 ms to 8 s, while a node is lost every few seconds. |
+| A frozen or stalled task is run again, and its worker's handles stay valid (guide) | `sickness` | Within 15 s or 30 s. Workers are also stopped from outside at any moment. |
+| `timeout=` ends a task (guide) | all | Within 1 s of the limit and not before it: asleep, stopped or in native code. |
+| A task waits for the node with its large inputs, but not for a failed one (guide) | `blocks` | One or two blocks of 8 to 24 MiB, with idle CPUs. Each task returns within 30 s. |
+| All of those at once | `everything` | The same checks. |
+
+**Not attacked:** silences of over 30 s and cuts of over 40, standby heads under these checks, weights and other resources than CPU,
+that an excluded node is tried again, the budget for backups, `backup=False`, unlike platforms, firewalls, kills for memory, and
+anything that needs more than 28 nodes.
+
+### Runs
+
+| Commit | Runs | Failed |
+|---|---|---|
+| 6b1139c | `chaos.py` 701, 702, 710, 712 | None. |
+| | `audit.py` 594, 701 to 703, 711, 713, 714 | 594, 701, 702, 713, 714. |
+| | `audit_jobs.py` 1 to 5, 715 to 721, 731 to 738. The attack grew after seed 5. | 715, 721, and by the judge's own errors 5 and 716. |
+| f4617fd | `audit_all.py --seed 740` | 741, 745, 746. |
+| | 594, 701, 702, 713, 714 and 721 again, once each | 702, 714. |
+
+No run gave a wrong value. The newcomer had 0.93 of its fair share or more. Seed 594's first failure did not recur, but a seed
+fixes only the choice of faults, and not their timing.
+
+### Findings
+
+| Seeds | What happened | Outcome |
+|---|---|---|
+| 701, 713 | A healthy driver was declared dead for breaking the protocol. It had sent a module to a worker that the runtime had ended meanwhile. | **Fixed** in 3ee06f8. |
+| 594 | An unforced `cancel` killed a worker as it checked the shipped files, and its earlier tasks' handles were lost. | **Fixed** in 3ee06f8. |
+| 721 | A driver that was cut off for 1.5 s computed finished steps again. In a script, cuts of 0.8 to 2.2 s repeated 12 to 39 steps of 160, and longer ones none. | **Fixed** in 8506e0e. None is repeated now. |
+| 702, 714 | A driver that was cut off got `OwnerLostError` 20 to 31 s after the owner's death. | **Fixed** for other drivers' handles in 3ee06f8. **Open** for its own workers': 12 and 20 s. That is `DriverIsolated`, where promise 4 as worded and the 15 s cannot both hold. |
+| 745 | A stalled task was waited for the whole 60 s. It was one of three children of a task on a node that had just restarted, and had seen only two return. | **Open.** It is a listed limit. |
+| 715, 745 | With the head cut off and most nodes dead, a job finished nothing for 11 to 19 s, and some tasks took over 30 s. At times others ran on the nodes that were left, and for 3 s none was healthy. | **Open.** Probably `TaskTriesDeadNodes`, which is inferred. The judge's limits are stricter than the documents. |
+| 741 | A driver was deaf for 2 s, just before the head and the owner went. It gave up 8.1 s after it had last heard either. | The judge is wrong: that is `GaveUpWithoutHead`. |
+| 746 | Six of 13,206 finished tasks ran again while other nodes' links were slow or deaf. Three did so as their driver's silence ended. | Probably `RebuildOfSlowDownload`, which is inferred. The judge excuses only the node that ran the task. |
+
+No judge was loosened for the last five rows, so they can recur.
+
+The new tool was changed twice after it had failed a run, and nobody else has checked either change. It took a restarted node's old
+and new ids for one member, and so reported verdicts that were never given (seeds 5 and 715). It now follows each id. And it counted
+a `tenure status` that the end of the run had killed (seed 716), and now waits for the last one.
