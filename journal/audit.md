@@ -560,7 +560,7 @@ theme, and three themes lose no node. Each run first shows that the judge catche
 | A driver that is silent for 15 s loses no work and no handle (guarantees) | `stalls` | Three drivers are paused, unplugged, deafened or muted for 3 to 30 s. No task that has returned begins again, no worker's handle is lost, and there is no verdict. |
 | After longer, its finished results are not computed again (guarantees) | `stalls` | The same, for results that it had seen finish. Its own handles read right. |
 | A cut at the head brings no verdict on the majority, and costs it no result (guarantees) | `cut` | Cuts of 7 to 40 s. Every verdict needs a fault of that member, and every repeated run a fault of a node that ran its graph. |
-| `tenure status` answers whenever the head can be reached (operating) | all | Within 2 s. |
+| `tenure status` answers whenever the head can be reached (a target, and in no document) | all | Within 2 s. |
 | A new job gets its share, and jobs go on with no head (sharing) | all | A fifth job has 0.8 of a fair share from its second to its sixth second. No job finishes nothing for 10 s. |
 | A sick node fails no task that may be retried (operating) | `sickness` | SIGILL or a stale mount, with three retries. No error is allowed. |
 | It is excluded, shown and warned of. A bug excludes nobody (operating) | `sickness` | Within 10 s of a job's eighth failure there. Tasks that always time out run throughout. |
