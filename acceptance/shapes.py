@@ -23,9 +23,10 @@ from pathlib import Path
 
 import bench
 from cluster import isolate
-from programs import arrays, drivers, frames, nested, probes
+from programs import arrays, chains, drivers, frames, nested, probes
 
-BENCHMARKS = {case.__name__: case for module in (arrays, nested, drivers, frames, probes) for case in module.CASES}
+MODULES = (arrays, nested, drivers, frames, probes, chains)
+BENCHMARKS = {case.__name__: case for module in MODULES for case in module.CASES}
 FAULTS = ("none", "kill", "pause")
 TIMED_OUT = 124  # the exit code of timeout(1)
 
