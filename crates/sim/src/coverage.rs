@@ -34,6 +34,8 @@ impl Coverage {
                 "message: of a stand-in"
             }
             Message::ProbeAck(_) => "message: indirect probe answered",
+            Message::Replicate(_) => "message: replicate",
+            Message::Archive(_) => "message: archive",
             Message::Park(_) => "message: park",
             Message::Doubt(_) => "message: doubt",
             Message::Crawling(_) => "message: crawling",

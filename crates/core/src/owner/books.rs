@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::lineage::Lineage;
 use super::packs::Packs;
+use super::replicas::Replicas;
 use super::results::Results;
 use super::stand_ins::StandIns;
 use super::tasks::Tasks;
@@ -20,6 +21,7 @@ pub(super) struct Books {
     pub waiters: Waiters,
     pub lineage: Lineage,
     pub packs: Packs,
+    pub replicas: Replicas,
     pub stand_ins: StandIns,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
@@ -51,6 +53,7 @@ impl Books {
             results: Results::new(owner, job),
             lineage: Lineage::new(recipe_budget_bytes),
             packs: Packs::default(),
+            replicas: Replicas::default(),
             stand_ins: StandIns::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),

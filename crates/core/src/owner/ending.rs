@@ -8,7 +8,9 @@ use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{exceptions, failing, hedging, lineage, poison, retries, securing, starting, verifying};
+use super::{
+    exceptions, failing, hedging, lineage, poison, replicas, retries, securing, starting, verifying,
+};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
@@ -47,6 +49,7 @@ pub(super) fn on_ended(
                 discard(books, runner, ended, &outcome, &mut services.cx);
             } else {
                 accept(books, runner, ended, outputs, reach, services);
+                replicas::on_made(books, seq, runner, (outputs, ran_us), services);
             }
             can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, outputs);
         }

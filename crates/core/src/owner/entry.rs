@@ -17,6 +17,8 @@ pub(super) struct Entry {
     pub task_holds: u32,
     /// The recipes, containers and silent drivers that may want the value again one day.
     pub retains: u32,
+    /// How many of those are shielded tasks', which no rebuild would run.
+    pub shielded_retains: u32,
     /// Which of its task's results it is, for as long as it depends on that task.
     pub output: Option<u32>,
     /// Whether anybody may have seen the value, after which it must never change.
@@ -26,6 +28,8 @@ pub(super) struct Entry {
     pub lineage_bytes: u32,
     /// About how many bytes of kept values, such as arguments, its recipe and its inner handles lead to.
     pub kept_bytes: u32,
+    /// About how long it would take to make again from the nearest replicas.
+    pub replay_us: u32,
     pub site: SiteId,
 }
 
@@ -49,6 +53,8 @@ pub(super) struct Stored {
     pub is_irreplaceable: bool,
     /// It has been rebuilt for a slow reader. If that gave no second copy, nor would another try.
     pub is_hedged: bool,
+    /// Its first two copies outlast its holds, until it is superseded.
+    pub is_replicated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +90,14 @@ pub(super) enum Search {
 
 impl Stored {
     pub fn on(node: NodeId, checksum: Checksum, size: u64) -> Self {
-        Self { checksum, size, copies: smallvec![node], is_irreplaceable: false, is_hedged: false }
+        Self {
+            checksum,
+            size,
+            copies: smallvec![node],
+            is_irreplaceable: false,
+            is_hedged: false,
+            is_replicated: false,
+        }
     }
 
     /// A value that no task makes.
@@ -102,17 +115,28 @@ impl Entry {
             holds: 1,
             task_holds: 0,
             retains: 0,
+            shielded_retains: 0,
             output,
             is_seen: false,
             inner: None,
             lineage_bytes: 0,
             kept_bytes: 0,
+            replay_us: 0,
             site,
         }
     }
 
     pub fn is_finished(&self) -> bool {
         matches!(self.stage, Stage::Finished(_))
+    }
+
+    pub fn is_replicated(&self) -> bool {
+        self.stored().is_some_and(|stored| stored.is_replicated)
+    }
+
+    /// Whether neither a reader nor a rebuild would want it, unless a replica were lost.
+    pub fn is_superseded(&self) -> bool {
+        self.holds == 0 && self.retains == self.shielded_retains
     }
 
     /// Whether it can be read now, even if as an error.

@@ -13,7 +13,9 @@ use super::holders::{Departure, Holders};
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
-use super::{copies, ending, failing, hedging, lineage, packs, poison, retries, starting, unread, verifying};
+use super::{
+    copies, ending, failing, hedging, lineage, packs, poison, replicas, retries, starting, unread, verifying,
+};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::policy::{Choice, Strike, Ticket, Watched};
@@ -355,6 +357,7 @@ impl Owner {
     pub fn on_reborn(&mut self, now: Time) {
         self.lapsed_below = self.next_seq;
         let Books { results, tasks, .. } = &mut self.books;
+        results.archive_again(now);
         let handles = tasks.prolonged().filter_map(|seq| tasks.get(seq)).flat_map(|task| task.handles());
         let given = handles.filter(|&&handle| results.own(handle).is_some()).map(|handle| handle.seq);
         for seq in self.holders.lingering().chain(given).collect::<Vec<_>>() {
@@ -416,7 +419,7 @@ impl Owner {
                 books.tasks.lose_dependent(task, &mut books.results);
             }
         } else {
-            return false;
+            return replicas::step(books, services);
         }
         true
     }
@@ -431,6 +434,7 @@ impl Owner {
         books.tasks.tick(&mut books.results, services);
         books.results.park(services);
         lineage::expire(books, services.cx.now);
+        replicas::expire(books, services.cx.now);
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
         retries::tick(books, services);

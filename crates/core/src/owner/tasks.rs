@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use super::entry::Entry;
 use super::packs::is_pack;
 use super::results::Results;
 use super::retries::Setbacks;
@@ -57,6 +58,8 @@ pub(super) struct Task {
     covers: u32,
     /// The results that depend on it.
     dependents: u32,
+    /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
+    safe_outputs: u32,
     pub depth: u16,
     /// The kind of platform that made its results' values.
     pub made_on: Option<PlatformId>,
@@ -139,6 +142,17 @@ impl Task {
     /// keep it waiting for its pack for longer than those values may stay in memory.
     fn held(&self) -> &[ResultId] {
         if self.is_packed() { self.inputs() } else { &self.handles }
+    }
+
+    fn is_shielded(&self) -> bool {
+        self.safe_outputs == self.template.returns
+    }
+
+    fn unshield(&mut self, results: &mut Results) {
+        if self.is_shielded() {
+            results.unshield(&self.handles);
+        }
+        self.safe_outputs = 0;
     }
 
     pub fn is_packed(&self) -> bool {
@@ -230,6 +244,7 @@ impl Tasks {
                 inputs,
                 covers: 0,
                 dependents,
+                safe_outputs: 0,
                 depth,
                 made_on: None,
                 head_start,
@@ -244,6 +259,7 @@ impl Tasks {
     /// holding the borrowed ones for as long as it covers an attempt.
     pub fn substitute(&mut self, seq: TaskSeq, stand_ins: &Map<ResultId, Seq>, results: &mut Results) {
         let task = self.task(seq);
+        task.unshield(results);
         let mut handles = std::mem::take(&mut task.handles).into_vec();
         for index in 0..task.inputs as usize {
             if let Some(&stand_in) = stand_ins.get(&handles[index]) {
@@ -269,6 +285,10 @@ impl Tasks {
         task.inputs = inputs.len() as u32;
         let before = std::mem::replace(&mut task.handles, [inputs, carried].concat().into());
         task.handles.iter().for_each(|handle| results.retain(handle.seq));
+        if task.is_shielded() {
+            results.shield(&task.handles);
+            results.unshield(&before);
+        }
         if task.is_covering() {
             task.held().iter().for_each(|handle| results.hold_for_task(handle.seq));
             before[..held_before].iter().for_each(|handle| results.release_for_task(handle.seq));
@@ -323,6 +343,7 @@ impl Tasks {
             borrowed: Map::default(),
             raised: None,
         };
+        self.task(seq).unshield(results);
         assert!(self.task(seq).run.replace(Box::new(run)).is_none(), "task {seq:?} has two runs");
         self.cover(seq, results, services);
     }
@@ -385,7 +406,23 @@ impl Tasks {
     /// One of its results is gone, or is now kept.
     pub fn lose_dependent(&mut self, seq: TaskSeq, results: &mut Results) {
         self.task(seq).dependents -= 1;
+        if self.task(seq).dependents > 0 {
+            self.shield_if_safe(seq, results);
+        }
         self.forget_if_unneeded(seq, results);
+    }
+
+    /// Shields a task if none of its outputs would have it run again. It stays so until it does run.
+    pub fn shield_if_safe(&mut self, seq: TaskSeq, results: &mut Results) {
+        let task = self.task(seq);
+        let is_safe =
+            |entry: &Entry| entry.output.is_none() || entry.is_replicated() || entry.is_superseded();
+        while !task.is_shielded() && results.get(seq.output(task.safe_outputs as usize)).is_none_or(is_safe) {
+            task.safe_outputs += 1;
+            if task.is_shielded() {
+                results.shield(&task.handles);
+            }
+        }
     }
 
     fn head_start(&self, call: &Call, results: &Results) -> u32 {
@@ -404,6 +441,7 @@ impl Tasks {
         if task.covers > 0 || task.dependents > 0 {
             return;
         }
+        task.unshield(results);
         self.bytes -= task.bytes();
         for handle in self.all.remove(seq.first_output()).expect("it was just found").handles {
             if results.own(handle).is_some() {
@@ -437,6 +475,9 @@ impl Tasks {
 
     pub fn validate(&self, results: &Results) {
         assert_eq!(self.all.iter().filter(|(_, task)| task.is_covering()).count(), self.covering);
+        results.validate_shielded(
+            self.iter().filter(|(_, task)| task.is_shielded()).flat_map(|(_, task)| task.handles()),
+        );
         for (seq, task) in self.iter() {
             let dependents = task.outputs(seq).filter(|&output| results.task_of(output) == Some(seq)).count();
             assert_eq!(dependents, task.dependents as usize, "{:?}: {task:?}", results.owner.task(seq));

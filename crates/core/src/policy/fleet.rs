@@ -393,7 +393,14 @@ impl Fleet {
         Some(next)
     }
 
-    fn round_from(&self, last: NodeId) -> impl Iterator<Item = NodeId> {
+    pub fn scope_from(&self, claim: &ClaimId, last: NodeId) -> impl Iterator<Item = NodeId> + use<'_> {
+        let ring = self.scopes.get(claim).into_iter().flat_map(move |Scope { members, .. }| {
+            members.range((Bound::Excluded(last), Bound::Unbounded)).chain(members.range(..=last))
+        });
+        ring.map(|(&node, _)| node)
+    }
+
+    pub fn round_from(&self, last: NodeId) -> impl Iterator<Item = NodeId> {
         let later = self.nodes.range((Bound::Excluded(last), Bound::Unbounded));
         later.chain(self.nodes.range(..=last)).map(|(&node, _)| node)
     }

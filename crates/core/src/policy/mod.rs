@@ -23,6 +23,7 @@
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
 //! | `strikes`, `outages` | whether a task is the reason that its nodes fail. This alone can end a task, with an error |
 //! | `platforms` | which nodes are of the kind that made a value |
+//! | `replication` | which values get a second copy, and on which node |
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
@@ -42,6 +43,7 @@ mod platforms;
 mod pools;
 mod ready;
 mod recalls;
+mod replication;
 mod scheduler;
 mod seat;
 mod stragglers;
@@ -57,6 +59,7 @@ pub(crate) use hubs::Hubs;
 pub(crate) use outages::{OutageId, Outages};
 pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;
+pub(crate) use replication::{Outputs, Replay, Replication, replica_node};
 pub(crate) use scheduler::{Choice, Prospect, Scheduler};
 pub(crate) use strikes::{Ruling, Strike, Strikes};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

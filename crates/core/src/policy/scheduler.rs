@@ -316,6 +316,15 @@ impl Scheduler {
         self.fleet.next_heir()
     }
 
+    /// The nodes in the task's scope, and all the nodes, each in a ring that begins after this one.
+    pub(super) fn rings_from(
+        &self,
+        node: NodeId,
+        template: &Template,
+    ) -> (impl Iterator<Item = NodeId>, impl Iterator<Item = NodeId>) {
+        (self.fleet.scope_from(&self.claim_of(template), node), self.fleet.round_from(node))
+    }
+
     pub fn on_load(&mut self, node: NodeId, reported: Load) {
         self.fleet.update(node, |seat| seat.on_load(reported));
         if self.fleet.is_contended(node) {

@@ -20,6 +20,8 @@ pub(super) enum Kind {
     Primary,
     /// Its owner is a driver that has been declared dead, and may return (`orphans.rs`).
     Orphan,
+    /// Only a rebuild would read it (`archive.rs`).
+    Archived,
 }
 
 #[derive(Clone, Debug)]
@@ -55,7 +57,7 @@ struct Share {
     bytes: u64,
     count: usize,
     /// Oldest first, for each kind. An entry whose copy has gone or moved is skipped when it comes up.
-    lines: [VecDeque<(CopyId, u64)>; 3],
+    lines: [VecDeque<(CopyId, u64)>; 4],
 }
 
 impl Copy {

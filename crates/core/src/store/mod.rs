@@ -14,8 +14,10 @@
 //! | `meters` | which sources are slow |
 //! | `handover` | emptying a node that is draining |
 //! | `orphans` | what is kept for a driver that has been declared dead |
+//! | `archive` | what is kept only to shorten a rebuild |
 //! | `audit` | the backstop against leaks |
 
+mod archive;
 mod arrivals;
 mod audit;
 mod copies;
@@ -31,6 +33,7 @@ mod shelf;
 mod sources;
 mod space;
 
+use archive::Archive;
 use arrivals::Arrivals;
 use audit::Audit;
 use copies::Kind;
@@ -70,6 +73,8 @@ pub(crate) enum Taker {
         copy: CopyId,
         job: JobId,
     },
+    /// This node, which was asked for a second copy and must answer.
+    Replica(CopyId),
     /// A local owner, whose task has an output that waits for this input.
     StandIn {
         task: TaskId,
@@ -89,6 +94,7 @@ impl Taker {
             Self::Read(_) | Self::Input { .. } => Access::View,
             Self::Owner { .. }
             | Self::Heir { .. }
+            | Self::Replica(_)
             | Self::StandIn { .. }
             | Self::Unpacker(_)
             | Self::Nobody => Access::Keep,
@@ -120,6 +126,7 @@ pub(crate) struct Store {
     arrivals: Arrivals,
     handover: Handover,
     orphans: Orphans,
+    archive: Archive,
     audit: Audit,
     uploads: Map<TransferId, Extent>,
     forwards: Vec<Forward>,
@@ -134,6 +141,7 @@ impl Store {
             arrivals: Arrivals::default(),
             handover: Handover::default(),
             orphans: Orphans::default(),
+            archive: Archive::default(),
             audit: Audit::default(),
             uploads: Map::default(),
             forwards: Vec::new(),
@@ -212,6 +220,31 @@ impl Store {
 
     pub fn park_owners(&mut self, is_wanted: impl FnMut(OwnerId) -> bool, cx: &mut Context) {
         self.park_unused(self.shelf.copies.of_owners(is_wanted).collect(), cx);
+    }
+
+    // Replicas
+
+    /// A replica is only a precaution, so it is a cached copy, and is fetched only if a quarter of the store stays free.
+    pub fn replicate(&mut self, location: &Location, cx: &mut Context) {
+        let has_room = self.shelf.extents.memory_bytes() + location.size <= self.room.budget / 4 * 3;
+        if has_room && !self.has(location.copy) {
+            self.arrivals.want(location, Taker::Replica(location.copy), &mut self.shelf, &mut self.room, cx);
+            self.admit(cx);
+        } else {
+            self.report(location.copy, cx);
+        }
+    }
+
+    /// Tells the owner whether the copy is here.
+    pub fn report(&self, copy: CopyId, cx: &mut Context) {
+        cx.send(
+            copy.result.owner.node,
+            if self.has(copy) { Message::Copied(copy) } else { Message::Dropped(copy) },
+        );
+    }
+
+    pub fn archive(&mut self, copy: CopyId, cx: &mut Context) {
+        self.archive.add(copy, self.room.budget, &mut self.shelf, cx);
     }
 
     // Using them
@@ -440,6 +473,10 @@ impl Store {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.shelf.is_disk_wanted) {
+            self.archive.drop_all(&mut self.shelf, cx);
+            self.orphans.drop_all(&mut self.shelf);
+        }
         self.orphans.tick(&mut self.shelf, cx);
         self.arrivals.tick(&self.shelf, cx);
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);

@@ -8,16 +8,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::copies::{Copy, Kind};
-use super::shelf::Shelf;
+use super::shelf::{SPILL_WINDOW_BYTES, Shelf};
 use crate::context::Context;
 use crate::timing::{ORPHANS_KEPT_FOR, ORPHANS_LEAVE_MEMORY_WITHIN};
 use crate::{CopyId, Map, Message, NodeId, OwnerId, ProcessId, Time};
 
 /// A driver sends its claims as it rejoins. What is unclaimed after this long, it has no use for.
 const CLAIMS_ARRIVE_WITHIN: Duration = Duration::from_secs(20);
-
-/// No more is queued for the disk at once, since a write that has been queued cannot be called off.
-const SPILL_WINDOW_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Orphans {
@@ -28,10 +25,10 @@ pub(super) struct Orphans {
 }
 
 impl Orphans {
-    /// A cached copy is dropped, since some other node has the primary.
+    /// A cached copy is dropped, since some other node has the primary. So is an archived one, which nothing holds.
     pub fn on_verdict(&mut self, driver: NodeId, shelf: &mut Shelf, now: Time) {
         for id in copies_of(driver, shelf) {
-            if shelf.copies.get(id).is_some_and(|copy| copy.kind == Kind::Cached) {
+            if shelf.copies.get(id).is_some_and(|copy| matches!(copy.kind, Kind::Cached | Kind::Archived)) {
                 shelf.remove(id);
             } else {
                 shelf.copies.set_kind(id, Kind::Orphan);
@@ -48,9 +45,6 @@ impl Orphans {
     }
 
     pub fn tick(&mut self, shelf: &mut Shelf, cx: &mut Context) {
-        if std::mem::take(&mut shelf.is_disk_wanted) {
-            self.drop_all(shelf);
-        }
         for (driver, _) in self.expiries.extract_if(|_, expiry| *expiry <= cx.now) {
             drop_orphans_of(driver, shelf);
         }
@@ -81,7 +75,7 @@ impl Orphans {
 pub(super) fn claim(id: CopyId, shelf: &mut Shelf, cx: &mut Context) {
     match shelf.copies.get(id).map(|copy| copy.kind) {
         Some(Kind::Orphan) => shelf.copies.set_kind(id, Kind::Primary),
-        Some(Kind::Primary | Kind::Cached) => {}
+        Some(Kind::Primary | Kind::Cached | Kind::Archived) => {}
         None => cx.send(id.result.owner.node, Message::Dropped(id)),
     }
 }

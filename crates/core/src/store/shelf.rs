@@ -13,6 +13,10 @@ use crate::context::Context;
 use crate::timing::DISK_REST;
 use crate::{CopyId, DiskError, DiskOp, Effect, Extent, JobId, Message, Round, Time};
 
+/// Copies that could be dropped instead are not queued for the disk behind more than this, since a write that has been
+/// queued cannot be called off.
+pub(super) const SPILL_WINDOW_BYTES: u64 = 64 << 20;
+
 #[derive(Clone, Debug)]
 pub(super) struct Shelf {
     pub copies: Copies,
@@ -23,7 +27,7 @@ pub(super) struct Shelf {
     pub spilling_bytes: u64,
     pub spilled_bytes_total: u64,
     disk_rests_until: Time,
-    /// The disk has refused something other than an orphan, since the last tick.
+    /// The disk has refused something other than an orphan or an archived copy, since the last tick.
     pub is_disk_wanted: bool,
     pub next_round: Round,
 }
@@ -224,10 +228,13 @@ impl Shelf {
         Finished::Read(id)
     }
 
-    fn on_disk_full(&mut self, unspilled: Option<CopyId>, cx: &Context) {
+    fn on_disk_full(&mut self, unspilled: Option<CopyId>, cx: &mut Context) {
         self.disk_rests_until = cx.now + DISK_REST;
         match unspilled {
             Some(id) if self.copies.get(id).is_some_and(Copy::is_orphan) => self.remove(id),
+            Some(id) if self.copies.get(id).is_some_and(|copy| copy.kind == Kind::Archived) => {
+                self.drop_and_report(id, cx)
+            }
             _ => {
                 self.is_disk_wanted = true;
                 unspilled.into_iter().for_each(|id| self.copies.enqueue(id));

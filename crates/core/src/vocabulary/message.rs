@@ -86,6 +86,10 @@ pub enum Message {
     Claim(Vec<CopyId>),
     /// Move these to disk: only silent nodes hold them.
     Park(Vec<CopyId>),
+    /// Fetch this second copy, if there is plenty of room. Answered by `Copied` or `Dropped`.
+    Replicate(Location),
+    /// Only a rebuild would read this copy. Move it to disk, or drop it.
+    Archive(CopyId),
     /// To a source: what it sent failed the checksum.
     Doubt(CopyId),
     /// To an owner, again and again while it lasts. It may be answered by `Divert`.

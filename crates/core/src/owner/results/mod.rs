@@ -1,9 +1,10 @@
 //! An owner's table of results: what holds each, and what goes when nothing does.
 //!
 //! A value and its recipe have separate lives. The value goes with its last hold, unless it cannot be
-//! rebuilt, and the entry goes when nothing retains it either.
+//! rebuilt or is replicated, and the entry goes when nothing retains it either.
 
 mod containers;
+mod replicated;
 mod retained;
 mod values;
 
@@ -28,9 +29,11 @@ pub(super) struct Results {
     copies: CopyIndex,
     /// Those that may have lost their last hold, or their last retainer.
     loose: Vec<Seq>,
+    /// Those that may have been superseded.
+    superseded: Vec<Seq>,
     /// Other owners' handles inside values that are held again, which this node has yet to count.
     revived: Vec<ResultId>,
-    /// Kept values that nothing holds, and when to move them to disk.
+    /// Kept and replicated values that nothing holds, and when to move them to disk.
     parking: Timers<Seq>,
     retained: Retained,
     /// Spreads readers over the copies of a popular result.
@@ -55,6 +58,7 @@ impl Results {
             unheld: 0,
             copies: CopyIndex::default(),
             loose: Vec::new(),
+            superseded: Vec::new(),
             revived: Vec::new(),
             parking: Timers::default(),
             retained: Retained::default(),
@@ -144,11 +148,13 @@ impl Results {
         entry.retains -= 1;
         if entry.retains == 0 && entry.holds == 0 {
             self.loose.push(seq);
+        } else {
+            self.note_if_superseded(seq);
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.loose.is_empty() && self.revived.is_empty()
+        self.loose.is_empty() && self.superseded.is_empty() && self.revived.is_empty()
     }
 
     /// Lets go of what the next unheld result no longer needs. `None` once there are no more.
@@ -173,7 +179,7 @@ impl Results {
         let me = self.owner.node;
         let stored = self.entry(seq).stored();
         if task.is_some() {
-            self.free_copies(seq, |_| true, &mut services.cx);
+            self.free_unless_replicated(seq, &mut services.cx);
         } else if let Some(size) = stored.filter(|stored| stored.copies.contains(&me)).map(|it| it.size) {
             self.retained.insert(seq, size);
             self.free_copies(seq, |node| node != me, &mut services.cx);
@@ -182,12 +188,14 @@ impl Results {
         Some(Swept { seq, task: None, is_gone: false })
     }
 
-    /// Moves to disk the kept values that have gone unheld for long enough.
+    /// Moves to disk the kept and replicated values that have gone unheld for long enough.
     pub fn park(&mut self, services: &mut Services) {
         while let Some(seq) = self.parking.pop_due(services.cx.now) {
             let unheld = self.get(seq).filter(|entry| entry.holds == 0).and_then(Entry::stored);
             let Some(copy) = unheld.map(|stored| self.copy(seq, stored.checksum)) else { continue };
-            if !services.store.park(copy, &mut services.cx) {
+            if self.task_of(seq).is_some() {
+                self.archive(copy, &mut services.cx);
+            } else if !services.store.park(copy, &mut services.cx) {
                 self.parking.push(services.cx.now + PARK_AFTER, seq);
             }
         }

@@ -1,0 +1,145 @@
+//! Which values are worth a second copy on another node, and which node should have it.
+//!
+//! A value's *replay time* is how long it would take to make again from the nearest replicas, along its longest
+//! chain of tasks. It is replicated once that is far more than the copy would cost. So a node's death sets a chain
+//! back by a bounded time, however deep it is. A budget bounds what all of an owner's replicas cost together.
+
+use std::net::IpAddr;
+
+use super::Scheduler;
+use crate::{NodeId, Template};
+
+/// About what a copy costs the nodes: its messages and wake-ups, and then its bytes.
+const COPY_US: u64 = 200;
+const COPY_BYTES_PER_US: u64 = 1000;
+
+/// A chain runs for this many times the cost of a copy between one replica and the next.
+const WORK_PER_COPY_COST: u64 = 200;
+
+/// And for this long besides. A death costs as much anyway, in noticing it and in moving the work.
+const NEGLIGIBLE_REPLAY_US: u64 = 300_000;
+
+/// Replicas cost no more than one part in so many of the time that the owner's tasks have run. That leaves slack over
+/// [`WORK_PER_COPY_COST`], since the neighbours in a stencil do not all fall due at the same step.
+const WORK_PER_BUDGET: u64 = 50;
+
+/// An input that more tasks read is replayed once for all of them. If it counted in their replay times, one costly
+/// input would have every cheap result of it replicated.
+const FEW_READERS: u32 = 16;
+
+/// So many nodes of the job's, and then of the fleet's, are looked at for one on another machine.
+const CANDIDATES: usize = 32;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Replication {
+    /// The time that tasks have run, less what replicas have used of it.
+    unspent_us: u64,
+}
+
+/// A task that has just returned.
+pub(crate) struct Replay {
+    /// The longest replay time of its inputs.
+    pub inputs_us: u32,
+    pub own_us: u32,
+}
+
+impl Replay {
+    /// Each input is given as its replay time and how many tasks read it.
+    pub fn new(inputs: impl Iterator<Item = (u32, u32)>, own_us: u32) -> Self {
+        let unshared = inputs.filter(|&(_, readers)| readers <= FEW_READERS);
+        Self { inputs_us: unshared.map(|(replay_us, _)| replay_us).max().unwrap_or(0), own_us }
+    }
+
+    pub fn total_us(&self) -> u32 {
+        self.inputs_us.saturating_add(self.own_us)
+    }
+}
+
+/// A task's stored outputs. The loss of any would run it again, so all are replicated or none.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Outputs {
+    pub count: u64,
+    pub bytes: u64,
+    /// Whether a pending task reads any of them.
+    pub are_awaited: bool,
+}
+
+impl Outputs {
+    fn copy_us(self) -> u64 {
+        self.count * COPY_US + self.bytes / COPY_BYTES_PER_US
+    }
+}
+
+impl Replication {
+    pub fn on_ran(&mut self, ran_us: u32) {
+        self.unspent_us += u64::from(ran_us);
+    }
+
+    /// The last task of a chain does not count. Otherwise every result of a wide map would be replicated, though those
+    /// are rebuilt side by side, in the time of one task.
+    pub fn is_due(&self, replay: &Replay, outputs: Outputs) -> bool {
+        let replay_us = if outputs.are_awaited { replay.total_us() } else { replay.inputs_us };
+        outputs.count > 0
+            && u64::from(replay_us) >= NEGLIGIBLE_REPLAY_US + WORK_PER_COPY_COST * outputs.copy_us()
+            && self.unspent_us >= WORK_PER_BUDGET * outputs.copy_us()
+    }
+
+    /// Call it only for outputs that are due.
+    pub fn on_replicating(&mut self, outputs: Outputs) {
+        self.unspent_us -= WORK_PER_BUDGET * outputs.copy_us();
+    }
+}
+
+/// Where the replicas of a node's values go: to the next node on another machine, in the job's scope if that has one.
+/// It is the same each time, so a job needs one more connection for each node that it uses.
+pub(crate) fn replica_node(
+    source: NodeId,
+    template: &Template,
+    scheduler: &Scheduler,
+    machine_of: impl Fn(NodeId) -> Option<IpAddr>,
+) -> Option<NodeId> {
+    let (scope, fleet) = scheduler.rings_from(source, template);
+    let candidates = scope.take(CANDIDATES).chain(fleet.take(CANDIDATES));
+    first_apart(source, candidates.filter(|&node| scheduler.is_well(node)), machine_of)
+}
+
+/// The first candidate on another machine than the source's, or else the first other node.
+fn first_apart(
+    source: NodeId,
+    candidates: impl Iterator<Item = NodeId>,
+    machine_of: impl Fn(NodeId) -> Option<IpAddr>,
+) -> Option<NodeId> {
+    let (machine, mut others) = (machine_of(source), candidates.filter(|&node| node != source).peekable());
+    let first = others.peek().copied();
+    others.find(|&node| machine_of(node) != machine).or(first)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SMALL: Outputs = Outputs { count: 1, bytes: 8 << 10, are_awaited: true };
+
+    #[test]
+    fn a_replica_goes_to_another_machine_if_there_is_one() {
+        let machine_of = |NodeId(node)| Some(IpAddr::from([10, 0, 0, node as u8 / 10]));
+        let choose =
+            |candidates: &[u64]| first_apart(NodeId(11), candidates.iter().copied().map(NodeId), machine_of);
+        assert_eq!(choose(&[11, 12, 21, 31]), Some(NodeId(21)));
+        assert_eq!(choose(&[11, 12, 13]), Some(NodeId(12)));
+        assert_eq!(choose(&[11]), None);
+    }
+
+    #[test]
+    fn cheap_tasks_with_a_costly_history_keep_within_the_budget() {
+        let (mut replication, mut replicas) = (Replication::default(), 0);
+        for _ in 0..10_000 {
+            replication.on_ran(1000);
+            if replication.is_due(&Replay { inputs_us: 60_000_000, own_us: 1000 }, SMALL) {
+                replication.on_replicating(SMALL);
+                replicas += 1;
+            }
+        }
+        assert_eq!(replicas, 10_000 * 1000 / 50 / SMALL.copy_us());
+    }
+}
