@@ -110,7 +110,7 @@ impl Node {
             Message::Claim(copies) => services.store.on_claimed(copies, &mut services.cx),
             Message::Park(copies) => services.store.park_unused(copies, &mut services.cx),
             Message::Replicate(location) => services.store.replicate(&location, &mut services.cx),
-            Message::Archive(copy) => services.store.archive(copy, &mut services.cx),
+            Message::Archive(copy) => services.store.archive(copy, &services.cx),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
             Message::Crawling(crawl) => {
                 if let Some(owner) = self.owners.get_mut(crawl.copy.result.owner) {

@@ -73,13 +73,6 @@ impl Node {
                     services.store.on_inherited(copy, job, extent, &mut services.cx);
                 }
             }
-            Taker::Replica(copy) => {
-                // A copy that arrives is reported anyway.
-                if extent.is_err() {
-                    services.store.report(copy, &mut services.cx);
-                }
-                services.store.unpin_if_acquired(extent);
-            }
             Taker::StandIn { task, attempt } => {
                 if let Some(owner) = self.owners.get_mut(task.owner) {
                     owner.on_input_fetched(task.seq, attempt, extent.is_ok(), services);

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use super::lineage::Lineage;
 use super::packs::Packs;
-use super::replicas::Replicas;
 use super::results::Results;
 use super::stand_ins::StandIns;
 use super::tasks::Tasks;
@@ -12,6 +11,7 @@ use super::timers::Timers;
 use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
+use crate::policy::Replication;
 use crate::{JobId, OwnerId, Seq, TaskSeq};
 
 #[derive(Clone, Debug)]
@@ -21,7 +21,7 @@ pub(super) struct Books {
     pub waiters: Waiters,
     pub lineage: Lineage,
     pub packs: Packs,
-    pub replicas: Replicas,
+    pub replication: Replication,
     pub stand_ins: StandIns,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
@@ -53,7 +53,7 @@ impl Books {
             results: Results::new(owner, job),
             lineage: Lineage::new(recipe_budget_bytes),
             packs: Packs::default(),
-            replicas: Replicas::default(),
+            replication: Replication::default(),
             stand_ins: StandIns::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),

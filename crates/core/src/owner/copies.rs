@@ -21,7 +21,7 @@ pub(super) fn is_listed(books: &Books, copy: CopyId, node: NodeId) -> bool {
 pub(super) fn on_copied(books: &mut Books, node: NodeId, copy: CopyId, cx: &mut Context) {
     cx.note(copy.result, Happening::CopiedTo(node));
     books.results.add_copy(copy, node, cx);
-    replicas::on_reported(books, node, copy);
+    replicas::on_copied(books, copy.result.seq);
     books.waiters.wake(copy.result.seq);
 }
 
@@ -56,7 +56,6 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
         books.waiters.wake(copy.result.seq);
         repair(books, copy.result.seq, services);
     }
-    replicas::on_reported(books, node, copy);
 }
 
 pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Services) {

@@ -17,8 +17,8 @@ pub(super) struct Entry {
     pub task_holds: u32,
     /// The recipes, containers and silent drivers that may want the value again one day.
     pub retains: u32,
-    /// How many of those are shielded tasks', which no rebuild would run.
-    pub shielded_retains: u32,
+    /// How many of those are tasks that are not shielded, and so may yet run.
+    pub unshielded_readers: u32,
     /// Which of its task's results it is, for as long as it depends on that task.
     pub output: Option<u32>,
     /// Whether anybody may have seen the value, after which it must never change.
@@ -53,7 +53,7 @@ pub(super) struct Stored {
     pub is_irreplaceable: bool,
     /// It has been rebuilt for a slow reader. If that gave no second copy, nor would another try.
     pub is_hedged: bool,
-    /// Its first two copies outlast its holds, until it is superseded.
+    /// Another node has been asked for a second copy. Its copies outlast its holds, until it is superseded.
     pub is_replicated: bool,
 }
 
@@ -115,7 +115,7 @@ impl Entry {
             holds: 1,
             task_holds: 0,
             retains: 0,
-            shielded_retains: 0,
+            unshielded_readers: 0,
             output,
             is_seen: false,
             inner: None,
@@ -134,9 +134,14 @@ impl Entry {
         self.stored().is_some_and(|stored| stored.is_replicated)
     }
 
+    /// Whether it is replicated, and the second copy has arrived.
+    pub fn has_replica(&self) -> bool {
+        self.stored().is_some_and(|stored| stored.is_replicated && stored.copies.len() > 1)
+    }
+
     /// Whether neither a reader nor a rebuild would want it, unless a replica were lost.
     pub fn is_superseded(&self) -> bool {
-        self.holds == 0 && self.retains == self.shielded_retains
+        self.holds == 0 && self.unshielded_readers == 0
     }
 
     /// Whether it can be read now, even if as an error.

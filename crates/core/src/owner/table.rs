@@ -357,7 +357,7 @@ impl Owner {
     pub fn on_reborn(&mut self, now: Time) {
         self.lapsed_below = self.next_seq;
         let Books { results, tasks, .. } = &mut self.books;
-        results.archive_again(now);
+        results.archive_again();
         let handles = tasks.prolonged().filter_map(|seq| tasks.get(seq)).flat_map(|task| task.handles());
         let given = handles.filter(|&&handle| results.own(handle).is_some()).map(|handle| handle.seq);
         for seq in self.holders.lingering().chain(given).collect::<Vec<_>>() {
@@ -434,7 +434,6 @@ impl Owner {
         books.tasks.tick(&mut books.results, services);
         books.results.park(services);
         lineage::expire(books, services.cx.now);
-        replicas::expire(books, services.cx.now);
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
         retries::tick(books, services);

@@ -233,6 +233,7 @@ impl Tasks {
                 results.retain(handle.seq);
             }
         }
+        results.unshield(&handles);
         let (dependents, handles) = (template.returns, handles.into());
         self.all.insert(
             call.seq.first_output(),
@@ -265,6 +266,7 @@ impl Tasks {
             if let Some(&stand_in) = stand_ins.get(&handles[index]) {
                 results.hold_for_task(stand_in);
                 results.retain(stand_in);
+                results.unshield(&[results.owner.result(stand_in)]);
                 handles.push(handles[index]);
                 handles[index] = results.owner.result(stand_in);
             }
@@ -285,9 +287,9 @@ impl Tasks {
         task.inputs = inputs.len() as u32;
         let before = std::mem::replace(&mut task.handles, [inputs, carried].concat().into());
         task.handles.iter().for_each(|handle| results.retain(handle.seq));
-        if task.is_shielded() {
-            results.shield(&task.handles);
-            results.unshield(&before);
+        if !task.is_shielded() {
+            results.unshield(&task.handles);
+            results.shield(&before);
         }
         if task.is_covering() {
             task.held().iter().for_each(|handle| results.hold_for_task(handle.seq));
@@ -415,8 +417,7 @@ impl Tasks {
     /// Shields a task if none of its outputs would have it run again. It stays so until it does run.
     pub fn shield_if_safe(&mut self, seq: TaskSeq, results: &mut Results) {
         let task = self.task(seq);
-        let is_safe =
-            |entry: &Entry| entry.output.is_none() || entry.is_replicated() || entry.is_superseded();
+        let is_safe = |entry: &Entry| entry.output.is_none() || entry.has_replica() || entry.is_superseded();
         while !task.is_shielded() && results.get(seq.output(task.safe_outputs as usize)).is_none_or(is_safe) {
             task.safe_outputs += 1;
             if task.is_shielded() {
@@ -441,12 +442,15 @@ impl Tasks {
         if task.covers > 0 || task.dependents > 0 {
             return;
         }
-        task.unshield(results);
         self.bytes -= task.bytes();
-        for handle in self.all.remove(seq.first_output()).expect("it was just found").handles {
+        let task = self.all.remove(seq.first_output()).expect("it was just found");
+        for &handle in &task.handles {
             if results.own(handle).is_some() {
                 results.unretain(handle.seq);
             }
+        }
+        if !task.is_shielded() {
+            results.shield(&task.handles);
         }
     }
 
@@ -475,8 +479,8 @@ impl Tasks {
 
     pub fn validate(&self, results: &Results) {
         assert_eq!(self.all.iter().filter(|(_, task)| task.is_covering()).count(), self.covering);
-        results.validate_shielded(
-            self.iter().filter(|(_, task)| task.is_shielded()).flat_map(|(_, task)| task.handles()),
+        results.validate_readers(
+            self.iter().filter(|(_, task)| !task.is_shielded()).flat_map(|(_, task)| task.handles()),
         );
         for (seq, task) in self.iter() {
             let dependents = task.outputs(seq).filter(|&output| results.task_of(output) == Some(seq)).count();

@@ -1,42 +1,64 @@
 //! The copies of replicated values that nothing holds any more. They only shorten a rebuild, so they cost others nothing.
 //!
-//! An *archived* copy leaves shared memory at once: for the disk if that is keeping up, and otherwise for good. Together
-//! they take no more of the disk than the size of the store, and they are dropped when anything else needs it.
+//! An *archived* copy is the first to be dropped when shared memory is short. Most are freed within seconds. The rest then
+//! leave shared memory: for the disk if that is keeping up, and otherwise for good. Together they take no more of the disk
+//! than the size of the store, and they are dropped when anything else needs it.
+
+use std::collections::VecDeque;
 
 use super::copies::Kind;
 use super::shelf::{SPILL_WINDOW_BYTES, Shelf};
-use crate::CopyId;
 use crate::context::Context;
+use crate::timing::PARK_AFTER;
+use crate::{CopyId, Extent, Time};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Archive {
-    /// At least what is archived. Copies that have been freed since they were last counted are included.
-    bytes: u64,
+    /// The latest to be archived, each with when it must leave shared memory.
+    recent: VecDeque<(Time, CopyId)>,
+    /// At least the size of the others. It includes those that have been freed since they were last counted.
+    disk_bytes: u64,
 }
 
 impl Archive {
-    pub fn add(&mut self, id: CopyId, limit_bytes: u64, shelf: &mut Shelf, cx: &mut Context) {
+    pub fn add(&mut self, id: CopyId, shelf: &mut Shelf, now: Time) {
         let copy = shelf.copies.get(id).filter(|copy| matches!(copy.kind, Kind::Primary | Kind::Cached));
         // The owner may have come to keep the value since it asked for this.
-        let Some(extent) = copy.filter(|copy| !copy.is_kept).map(|copy| copy.extent) else { return };
-        let is_disk_busy = shelf.is_disk_full(cx.now) || shelf.spilling_bytes >= SPILL_WINDOW_BYTES;
-        if extent.len > limit_bytes / 2 || (is_disk_busy && !extent.is_on_disk()) {
-            return shelf.drop_and_report(id, cx);
+        if copy.is_some_and(|copy| !copy.is_kept) {
+            shelf.copies.set_kind(id, Kind::Archived);
+            self.recent.push_back((now + PARK_AFTER, id));
         }
-        if self.bytes + extent.len > limit_bytes {
-            self.bytes = archived(shelf).map(|(_, bytes)| bytes).sum();
+    }
+
+    pub fn tick(&mut self, limit_bytes: u64, shelf: &mut Shelf, cx: &mut Context) {
+        while let Some(&(due, id)) = self.recent.front()
+            && due <= cx.now
+        {
+            self.recent.pop_front();
+            let Some(extent) = extent_of(id, shelf) else { continue };
+            let is_disk_busy = shelf.is_disk_full(cx.now) || shelf.spilling_bytes >= SPILL_WINDOW_BYTES;
+            if extent.len > limit_bytes / 2 || (is_disk_busy && !extent.is_on_disk()) {
+                shelf.drop_and_report(id, cx);
+            } else {
+                self.make_room(extent.len, limit_bytes, shelf, cx);
+                shelf.spill(id, false, cx);
+            }
+        }
+    }
+
+    fn make_room(&mut self, bytes: u64, limit_bytes: u64, shelf: &mut Shelf, cx: &mut Context) {
+        if self.disk_bytes + bytes > limit_bytes {
+            self.disk_bytes = archived(shelf).map(|(_, extent)| extent.len).sum();
             // Half of the limit is then free either way, so this count is rare.
-            if self.bytes > limit_bytes / 2 {
+            if self.disk_bytes > limit_bytes / 2 {
                 self.drop_all(shelf, cx);
             }
         }
-        self.bytes += extent.len;
-        shelf.copies.set_kind(id, Kind::Archived);
-        shelf.spill(id, false, cx);
+        self.disk_bytes += bytes;
     }
 
     pub fn drop_all(&mut self, shelf: &mut Shelf, cx: &mut Context) {
-        if std::mem::take(&mut self.bytes) > 0 {
+        if std::mem::take(&mut self.disk_bytes) > 0 {
             for (id, _) in archived(shelf).collect::<Vec<_>>() {
                 shelf.drop_and_report(id, cx);
             }
@@ -44,10 +66,11 @@ impl Archive {
     }
 }
 
-/// Each archived copy, with its size.
-fn archived(shelf: &Shelf) -> impl Iterator<Item = (CopyId, u64)> {
-    shelf.copies.of_owners(|_| true).filter_map(|id| {
-        let copy = shelf.copies.get(id).filter(|copy| copy.kind == Kind::Archived)?;
-        Some((id, copy.extent.len))
-    })
+/// `None` unless the copy is archived.
+fn extent_of(id: CopyId, shelf: &Shelf) -> Option<Extent> {
+    shelf.copies.get(id).filter(|copy| copy.kind == Kind::Archived).map(|copy| copy.extent)
+}
+
+fn archived(shelf: &Shelf) -> impl Iterator<Item = (CopyId, Extent)> {
+    shelf.copies.of_owners(|_| true).filter_map(|id| Some((id, extent_of(id, shelf)?)))
 }

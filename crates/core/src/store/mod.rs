@@ -73,8 +73,6 @@ pub(crate) enum Taker {
         copy: CopyId,
         job: JobId,
     },
-    /// This node, which was asked for a second copy and must answer.
-    Replica(CopyId),
     /// A local owner, whose task has an output that waits for this input.
     StandIn {
         task: TaskId,
@@ -94,7 +92,6 @@ impl Taker {
             Self::Read(_) | Self::Input { .. } => Access::View,
             Self::Owner { .. }
             | Self::Heir { .. }
-            | Self::Replica(_)
             | Self::StandIn { .. }
             | Self::Unpacker(_)
             | Self::Nobody => Access::Keep,
@@ -226,25 +223,13 @@ impl Store {
 
     /// A replica is only a precaution, so it is a cached copy, and is fetched only if a quarter of the store stays free.
     pub fn replicate(&mut self, location: &Location, cx: &mut Context) {
-        let has_room = self.shelf.extents.memory_bytes() + location.size <= self.room.budget / 4 * 3;
-        if has_room && !self.has(location.copy) {
-            self.arrivals.want(location, Taker::Replica(location.copy), &mut self.shelf, &mut self.room, cx);
-            self.admit(cx);
-        } else {
-            self.report(location.copy, cx);
+        if self.shelf.extents.memory_bytes() + location.size <= self.room.budget / 4 * 3 {
+            self.prefetch(location, cx);
         }
     }
 
-    /// Tells the owner whether the copy is here.
-    pub fn report(&self, copy: CopyId, cx: &mut Context) {
-        cx.send(
-            copy.result.owner.node,
-            if self.has(copy) { Message::Copied(copy) } else { Message::Dropped(copy) },
-        );
-    }
-
-    pub fn archive(&mut self, copy: CopyId, cx: &mut Context) {
-        self.archive.add(copy, self.room.budget, &mut self.shelf, cx);
+    pub fn archive(&mut self, copy: CopyId, cx: &Context) {
+        self.archive.add(copy, &mut self.shelf, cx.now);
     }
 
     // Using them
@@ -477,6 +462,7 @@ impl Store {
             self.archive.drop_all(&mut self.shelf, cx);
             self.orphans.drop_all(&mut self.shelf);
         }
+        self.archive.tick(self.room.budget, &mut self.shelf, cx);
         self.orphans.tick(&mut self.shelf, cx);
         self.arrivals.tick(&self.shelf, cx);
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);

@@ -1,6 +1,6 @@
 //! Admission to shared memory, first come, first served.
 //!
-//! When room is short, restored and cached copies are dropped, then the applicant is held back for a moment in case
+//! When room is short, restored, archived and cached copies are dropped, then the applicant is held back for a moment in case
 //! owners free something, then copies are spilled. If all that remains is in use, the applicant gets an
 //! extent on disk. So it never waits for another task, and only a full disk turns it away. A restore is
 //! refused instead, since its copy is on disk already.
@@ -116,13 +116,16 @@ impl Room {
         self.line.len()
     }
 
-    /// Drops restored and cached copies until `size` fits, and returns whether it does.
+    /// Drops restored, archived and cached copies until `size` fits, and returns whether it does.
     fn evict_for(&self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
         while shelf.extents.memory_bytes() + padded(size) > self.budget {
             if shelf.restored.evict_one(&mut shelf.extents, cx.now) {
                 continue;
             }
-            let Some(victim) = shelf.copies.next_victim(Kind::Cached, &shelf.extents) else { return false };
+            let mut victims = [Kind::Archived, Kind::Cached].into_iter();
+            let Some(victim) = victims.find_map(|kind| shelf.copies.next_victim(kind, &shelf.extents)) else {
+                return false;
+            };
             shelf.drop_and_report(victim, cx);
         }
         true

@@ -86,9 +86,9 @@ pub enum Message {
     Claim(Vec<CopyId>),
     /// Move these to disk: only silent nodes hold them.
     Park(Vec<CopyId>),
-    /// Fetch this second copy, if there is plenty of room. Answered by `Copied` or `Dropped`.
+    /// Fetch this second copy, if there is plenty of room. `Copied` follows if it arrives.
     Replicate(Location),
-    /// Only a rebuild would read this copy. Move it to disk, or drop it.
+    /// Only a rebuild would read this copy. Move it to disk soon, and drop it if its room is wanted.
     Archive(CopyId),
     /// To a source: what it sent failed the checksum.
     Doubt(CopyId),

@@ -33,7 +33,7 @@ pub(super) struct Results {
     superseded: Vec<Seq>,
     /// Other owners' handles inside values that are held again, which this node has yet to count.
     revived: Vec<ResultId>,
-    /// Kept and replicated values that nothing holds, and when to move them to disk.
+    /// Kept values that nothing holds, and when to move them to disk.
     parking: Timers<Seq>,
     retained: Retained,
     /// Spreads readers over the copies of a popular result.
@@ -148,8 +148,6 @@ impl Results {
         entry.retains -= 1;
         if entry.retains == 0 && entry.holds == 0 {
             self.loose.push(seq);
-        } else {
-            self.note_if_superseded(seq);
         }
     }
 
@@ -179,7 +177,7 @@ impl Results {
         let me = self.owner.node;
         let stored = self.entry(seq).stored();
         if task.is_some() {
-            self.free_unless_replicated(seq, &mut services.cx);
+            self.free_or_archive(seq, &mut services.cx);
         } else if let Some(size) = stored.filter(|stored| stored.copies.contains(&me)).map(|it| it.size) {
             self.retained.insert(seq, size);
             self.free_copies(seq, |node| node != me, &mut services.cx);
@@ -188,14 +186,12 @@ impl Results {
         Some(Swept { seq, task: None, is_gone: false })
     }
 
-    /// Moves to disk the kept and replicated values that have gone unheld for long enough.
+    /// Moves to disk the kept values that have gone unheld for long enough.
     pub fn park(&mut self, services: &mut Services) {
         while let Some(seq) = self.parking.pop_due(services.cx.now) {
             let unheld = self.get(seq).filter(|entry| entry.holds == 0).and_then(Entry::stored);
             let Some(copy) = unheld.map(|stored| self.copy(seq, stored.checksum)) else { continue };
-            if self.task_of(seq).is_some() {
-                self.archive(copy, &mut services.cx);
-            } else if !services.store.park(copy, &mut services.cx) {
+            if !services.store.park(copy, &mut services.cx) {
                 self.parking.push(services.cx.now + PARK_AFTER, seq);
             }
         }

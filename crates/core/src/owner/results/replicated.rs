@@ -1,76 +1,77 @@
 //! Replicated values that nothing holds, and the counts that say when they are superseded (`owner/replicas.rs`).
 //!
-//! Each such value has a timer running, or its copies have been told to leave shared memory.
+//! Every copy that such a value has is archived, so its store moves it out of shared memory.
 
 use super::Results;
 use crate::context::Context;
-use crate::owner::entry::Entry;
-use crate::timing::PARK_AFTER;
-use crate::{CopyId, Map, Message, NodeId, ResultId, Seq, Time};
+use crate::owner::entry::Stored;
+use crate::{Map, Message, ResultId, Seq};
+
+/// The original is archived too. In a stencil, the death of one node has its neighbours' history read, and it may have
+/// had their replicas. And a reader on the original's own machine may have fetched the value before its replica did.
+const COPIES_ARCHIVED: usize = 3;
 
 impl Results {
-    /// A task with these handles has been shielded.
-    pub fn shield(&mut self, handles: &[ResultId]) {
-        for &handle in handles {
-            if self.own(handle).is_some() {
-                self.entry(handle.seq).shielded_retains += 1;
-                self.note_if_superseded(handle.seq);
-            }
-        }
-    }
-
+    /// A task with these handles is new, or is to run again.
     pub fn unshield(&mut self, handles: &[ResultId]) {
-        for &handle in handles {
-            if self.own(handle).is_some() {
-                self.entry(handle.seq).shielded_retains -= 1;
+        let owner = self.owner;
+        for handle in handles.iter().filter(|handle| handle.owner == owner) {
+            if let Some(entry) = self.get_mut(handle.seq) {
+                entry.unshielded_readers += 1;
             }
         }
     }
 
-    /// It may have been held again since.
+    /// A task with these handles has been shielded or forgotten.
+    pub fn shield(&mut self, handles: &[ResultId]) {
+        let owner = self.owner;
+        for handle in handles.iter().filter(|handle| handle.owner == owner) {
+            let Some(entry) = self.get_mut(handle.seq) else { continue };
+            entry.unshielded_readers -= 1;
+            if entry.is_superseded() && entry.retains > 0 {
+                self.superseded.push(handle.seq);
+            }
+        }
+    }
+
+    /// It may have been held again since, or have gone.
     pub fn next_superseded(&mut self) -> Option<Seq> {
         self.superseded.pop()
     }
 
-    pub(super) fn note_if_superseded(&mut self, seq: Seq) {
+    /// For a result that has a recipe, and that nothing holds.
+    pub(super) fn free_or_archive(&mut self, seq: Seq, cx: &mut Context) {
         if self.entry(seq).is_superseded() {
-            self.superseded.push(seq);
+            return self.superseded.push(seq);
         }
-    }
-
-    /// For a result that has a recipe, and that nothing holds. The original stays as well as the replica: in a stencil
-    /// the death of one node has its neighbours' history read too, and it may have had their replicas.
-    pub(super) fn free_unless_replicated(&mut self, seq: Seq, cx: &mut Context) {
-        self.note_if_superseded(seq);
-        let Some(stored) = self.entry(seq).stored().filter(|stored| stored.is_replicated) else {
+        let Some(Stored { checksum, size, copies, .. }) =
+            self.entry(seq).stored().filter(|it| it.is_replicated).cloned()
+        else {
             return self.free_copies(seq, |_| true, cx);
         };
-        let staying: [Option<NodeId>; 2] = [0, 1].map(|index| stored.copies.get(index).copied());
-        self.free_copies(seq, |node| !staying.contains(&Some(node)), cx);
-        self.parking.push(cx.now + PARK_AFTER, seq);
-    }
-
-    pub(super) fn archive(&self, copy: CopyId, cx: &mut Context) {
-        for &node in
-            self.get(copy.result.seq).and_then(Entry::stored).iter().flat_map(|stored| &stored.copies)
-        {
-            cx.send(node, Message::Archive(copy));
+        let archived = &copies[..copies.len().min(COPIES_ARCHIVED)];
+        self.free_copies(seq, |node| !archived.contains(&node), cx);
+        for &node in archived {
+            cx.send_unhurried(node, Message::Archive(self.copy(seq, checksum)), size);
         }
     }
 
     /// The owner has outlived a verdict, so what it told the stores may have been lost.
-    pub fn archive_again(&mut self, now: Time) {
-        for (seq, _) in self.entries.iter().filter(|(_, entry)| entry.holds == 0 && entry.is_replicated()) {
-            self.parking.push(now + PARK_AFTER, seq);
-        }
+    pub fn archive_again(&mut self) {
+        let unheld = self.entries.iter().filter(|(_, entry)| entry.holds == 0 && entry.is_replicated());
+        self.loose.extend(unheld.map(|(seq, _)| seq));
     }
 
-    /// It is given the handles of all the shielded tasks.
-    pub fn validate_shielded<'a>(&self, handles: impl Iterator<Item = &'a ResultId>) {
+    /// It is given the handles of all the tasks that are not shielded.
+    pub fn validate_readers<'a>(&self, handles: impl Iterator<Item = &'a ResultId>) {
         let mut counts = Map::<Seq, u32>::default();
         handles.filter(|&&it| self.own(it).is_some()).for_each(|it| *counts.entry(it.seq).or_default() += 1);
         for (seq, entry) in self.entries.iter() {
-            assert_eq!(entry.shielded_retains, counts.get(&seq).copied().unwrap_or(0), "{seq:?}: {entry:?}");
+            assert_eq!(
+                entry.unshielded_readers,
+                counts.get(&seq).copied().unwrap_or(0),
+                "{seq:?}: {entry:?}"
+            );
             let is_due_to_go = || self.loose.contains(&seq) || self.superseded.contains(&seq);
             let has_leaked = entry.output.is_some() && entry.is_superseded() && entry.stored().is_some();
             assert!(!has_leaked || is_due_to_go(), "{seq:?} is superseded, and still has copies: {entry:?}");

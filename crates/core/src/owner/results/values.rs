@@ -69,7 +69,10 @@ impl Results {
     pub fn location(&mut self, seq: Seq, cx: &mut Context) -> Option<Location> {
         self.rotation = self.rotation.wrapping_add(1);
         let stored = self.get(seq)?.stored()?;
-        let (last, first) = stored.copies.split_at(self.rotation % stored.copies.len());
+        // A replica's node has shown nothing of its speed, so it is not read in place of the original.
+        let is_popular = stored.copies.len() > 2 || !stored.is_replicated;
+        let (last, first) =
+            stored.copies.split_at(if is_popular { self.rotation % stored.copies.len() } else { 0 });
         let alive = first.iter().chain(last).copied().filter(|&node| !cx.suspicion.is_suspect(node));
         let sources: SmallVec<_> = alive.take(SOURCES).collect();
         // If the reader finds a source silent, this node must come to suspect it too.
