@@ -12,7 +12,7 @@ use super::{packs, starting};
 use crate::context::Services;
 use crate::timing::{HICCUP, PING_AFTER};
 use crate::vocabulary::prorate;
-use crate::{Crawl, Message, NodeId, Output, Set, TaskSeq};
+use crate::{Crawl, Message, NodeId, Output, Seq, Set, TaskSeq};
 
 /// A value that would take more tasks than this to make again is waited for.
 const TASKS_LIMIT: usize = 256;
@@ -21,6 +21,8 @@ const TASKS_LIMIT: usize = 256;
 struct Cost {
     total: Duration,
     longest: Duration,
+    /// The archived values that they would make again, rather than read from a shunned node.
+    bypassed: Vec<Seq>,
 }
 
 pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, services: &mut Services) {
@@ -104,17 +106,17 @@ fn hedge_neighbours(books: &mut Books, crawl: Crawl, size: u64, services: &mut S
 /// Returns whether the value is being made again.
 fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) -> bool {
     let seq = crawl.copy.result.seq;
-    let Some(task) = books.results.task_of(seq) else { return false };
+    // A replica may still be on its way when the last hold has gone.
+    let Some(task) = books.results.task_of(seq).filter(|_| books.results.is_held(seq)) else { return false };
     if books.tasks.phase(task).is_some() {
         return true;
     }
-    let is_worth_it = cost(books, task, services)
-        .is_some_and(|cost| cost.longest <= crawl.wait && cost.total / cpus as u32 <= crawl.own_wait);
-    if is_worth_it {
-        books.results.entry(seq).stored_mut().expect("it is on the source").is_hedged = true;
-        starting::rebuild(books, task, services);
-    }
-    is_worth_it
+    let is_worth_it = |cost: &Cost| cost.longest <= crawl.wait && cost.total / cpus as u32 <= crawl.own_wait;
+    let Some(Cost { bypassed, .. }) = cost(books, task, services).filter(is_worth_it) else { return false };
+    bypassed.into_iter().for_each(|seq| books.results.free_copies(seq, |_| true, &mut services.cx));
+    books.results.entry(seq).stored_mut().expect("it is on the source").is_hedged = true;
+    starting::rebuild(books, task, services);
+    true
 }
 
 /// What it would take to run the task, with the ancestors that it would need and that are not running already.
@@ -131,7 +133,7 @@ fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
     };
     // Each with the time of the tasks that come after it, one upon another.
     let (mut needed, mut seen) = (vec![(task, Duration::ZERO)], Set::default());
-    let (mut total, mut longest) = (Duration::ZERO, Duration::ZERO);
+    let (mut total, mut longest, mut bypassed) = (Duration::ZERO, Duration::ZERO, Vec::new());
     while let Some((seq, after)) = needed.pop() {
         let task = books.tasks.get(seq).expect("a result depends on it");
         if task.run.is_some() || !seen.insert(seq) {
@@ -141,10 +143,12 @@ fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
         (total, longest) = (total + time, longest.max(after + time));
         for &input in task.inputs() {
             // Nobody knows what the recipes in a pack would cost.
-            if !is_at_hand(books.results.own(input).filter(|_| !packs::is_pack(input.seq))?) {
+            let entry = books.results.own(input).filter(|_| !packs::is_pack(input.seq))?;
+            if !is_at_hand(entry) {
                 needed.push((books.results.task_of(input.seq)?, after + time));
+                bypassed.extend((entry.holds == 0 && entry.is_replicated()).then_some(input.seq));
             }
         }
     }
-    Some(Cost { total, longest })
+    Some(Cost { total, longest, bypassed })
 }

@@ -39,23 +39,43 @@ fn a_replica_waits_on_disk_for_as_long_as_a_rebuild_could_want_it() {
 }
 
 #[test]
-fn each_replica_frees_the_one_before_it() {
-    let mut script = read_at(0.0, chain(5.0, LARGE)).at(150.0, crash(1, Plain));
-    script.0.nodes.iter_mut().for_each(|node| node.disk_bytes = 3 * LARGE);
-    script.check(|report| {
-        saw(report, "disk: full", ..1);
-        saw(report, "task: run again", 1..=2);
-    });
-}
-
-#[test]
-fn replicas_that_outlast_their_holds_do_not_pile_up_on_disk() {
+fn each_replica_frees_the_one_before_it_from_the_disk() {
     let mut script = read_at(0.0, chain(4.0, 150 * LARGE)).at(150.0, crash(1, Plain));
     script.0.nodes.iter_mut().for_each(|node| node.disk_bytes = 3 * 150 * LARGE);
     script.check(|report| {
         saw(report, "disk: spilled", 20..);
         saw(report, "disk: full", ..1);
         saw(report, "task: run again", 1..=3);
+    });
+}
+
+/// Chains of two steps on the first node. The driver holds their small ends, so each one's first state is archived.
+fn finished_chains(count: usize) -> Vec<Step> {
+    let link = |size, inputs: &[usize]| submit(task_on(1, [sleep(0.5)], value(size, &[])), inputs, &[]);
+    let chain = |first| [link(LARGE, &[]), link(2048, &[first]), release(first), finish(first + 1)];
+    (0..count).flat_map(|index| chain(2 * index)).chain([sleep(10.0)]).collect()
+}
+
+#[test]
+fn replicas_take_no_more_of_the_disk_than_the_size_of_the_store() {
+    let mut script = Script::new(2, finished_chains(60));
+    script.0.nodes.iter_mut().for_each(|node| (node.store_bytes, node.disk_bytes) = (10 * LARGE, 11 * LARGE));
+    script.check(|report| {
+        saw(report, "disk: spilled", 100..);
+        saw(report, "disk: full", ..1);
+    });
+}
+
+#[test]
+fn replicas_give_up_the_disk_to_values_that_are_held() {
+    const CHAINS: usize = 8;
+    let held = (0..24).flat_map(|index| [submit(leaf(1), &[], &[]), finish(2 * CHAINS + index)]);
+    let reads = (0..24).flat_map(|index| [get(2 * CHAINS + index), Step::DropViews]);
+    let mut script = Script::new(2, [finished_chains(CHAINS), held.chain(reads).collect()].concat());
+    (script.0.nodes[1].store_bytes, script.0.nodes[1].disk_bytes) = (18 * LARGE, 9 * LARGE);
+    script.check(|report| {
+        saw(report, "disk: full", 1..);
+        saw(report, "error", ..1);
     });
 }
 
