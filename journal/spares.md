@@ -25,3 +25,5 @@ task's speed whether a test of rebuilding rebuilds anything.
 **What might change that.** A spare is a download of its own, with a thread's wake-up at each end, and we did not
 measure whether it really costs the 150 µs that we assumed. Spares sent in batches would cost less. So would making
 them only after a job has lost its first node.
+
+Second copies came back for another purpose, which is to bound the replay of costly chains: see [replicas](replicas.md).

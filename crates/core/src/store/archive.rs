@@ -36,7 +36,8 @@ impl Archive {
         {
             self.recent.pop_front();
             let Some(extent) = extent_of(id, shelf) else { continue };
-            let is_disk_busy = shelf.is_disk_full(cx.now) || shelf.spilling_bytes >= SPILL_WINDOW_BYTES;
+            let is_disk_busy =
+                shelf.is_disk_full(cx.now) || shelf.spilling_bytes >= SPILL_WINDOW_BYTES.min(limit_bytes / 2);
             if extent.len > limit_bytes / 2 || (is_disk_busy && !extent.is_on_disk()) {
                 shelf.drop_and_report(id, cx);
             } else {
@@ -48,20 +49,23 @@ impl Archive {
 
     fn make_room(&mut self, bytes: u64, limit_bytes: u64, shelf: &mut Shelf, cx: &mut Context) {
         if self.disk_bytes + bytes > limit_bytes {
-            self.disk_bytes = archived(shelf).map(|(_, extent)| extent.len).sum();
+            self.disk_bytes =
+                shelf.spilling_bytes + on_disk(shelf).map(|(_, extent)| extent.len).sum::<u64>();
             // Half of the limit is then free either way, so this count is rare.
             if self.disk_bytes > limit_bytes / 2 {
-                self.drop_all(shelf, cx);
+                self.clear_disk(shelf, cx);
             }
         }
         self.disk_bytes += bytes;
     }
 
-    pub fn drop_all(&mut self, shelf: &mut Shelf, cx: &mut Context) {
-        if std::mem::take(&mut self.disk_bytes) > 0 {
-            for (id, _) in archived(shelf).collect::<Vec<_>>() {
+    pub fn clear_disk(&mut self, shelf: &mut Shelf, cx: &mut Context) {
+        if self.disk_bytes > 0 {
+            for (id, _) in on_disk(shelf).collect::<Vec<_>>() {
                 shelf.drop_and_report(id, cx);
             }
+            // Those that are on their way there stay.
+            self.disk_bytes = self.disk_bytes.min(shelf.spilling_bytes);
         }
     }
 }
@@ -71,6 +75,7 @@ fn extent_of(id: CopyId, shelf: &Shelf) -> Option<Extent> {
     shelf.copies.get(id).filter(|copy| copy.kind == Kind::Archived).map(|copy| copy.extent)
 }
 
-fn archived(shelf: &Shelf) -> impl Iterator<Item = (CopyId, Extent)> {
-    shelf.copies.of_owners(|_| true).filter_map(|id| Some((id, extent_of(id, shelf)?)))
+fn on_disk(shelf: &Shelf) -> impl Iterator<Item = (CopyId, Extent)> {
+    let archived = shelf.copies.of_owners(|_| true).filter_map(|id| Some((id, extent_of(id, shelf)?)));
+    archived.filter(|(_, extent)| extent.is_on_disk())
 }

@@ -459,7 +459,7 @@ impl Store {
 
     pub fn tick(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.shelf.is_disk_wanted) {
-            self.archive.drop_all(&mut self.shelf, cx);
+            self.archive.clear_disk(&mut self.shelf, cx);
             self.orphans.drop_all(&mut self.shelf);
         }
         self.archive.tick(self.room.budget, &mut self.shelf, cx);

@@ -56,9 +56,14 @@ fn finished_chains(count: usize) -> Vec<Step> {
     (0..count).flat_map(|index| chain(2 * index)).chain([sleep(10.0)]).collect()
 }
 
+/// A disk's limit ends with the last fault, so this has a harmless one after its steps.
+fn with_lasting_disk_limits(steps: Vec<Step>) -> Script {
+    Script::new(2, steps).at(200.0, Fault::Reconnect(2))
+}
+
 #[test]
 fn replicas_take_no_more_of_the_disk_than_the_size_of_the_store() {
-    let mut script = Script::new(2, finished_chains(60));
+    let mut script = with_lasting_disk_limits(finished_chains(60));
     script.0.nodes.iter_mut().for_each(|node| (node.store_bytes, node.disk_bytes) = (10 * LARGE, 11 * LARGE));
     script.check(|report| {
         saw(report, "disk: spilled", 100..);
@@ -71,7 +76,8 @@ fn replicas_give_up_the_disk_to_values_that_are_held() {
     const CHAINS: usize = 8;
     let held = (0..24).flat_map(|index| [submit(leaf(1), &[], &[]), finish(2 * CHAINS + index)]);
     let reads = (0..24).flat_map(|index| [get(2 * CHAINS + index), Step::DropViews]);
-    let mut script = Script::new(2, [finished_chains(CHAINS), held.chain(reads).collect()].concat());
+    let mut script =
+        with_lasting_disk_limits([finished_chains(CHAINS), held.chain(reads).collect()].concat());
     (script.0.nodes[1].store_bytes, script.0.nodes[1].disk_bytes) = (18 * LARGE, 9 * LARGE);
     script.check(|report| {
         saw(report, "disk: full", 1..);
