@@ -1,4 +1,4 @@
-"""Chains of costly steps, whose states get a second copy so that a node's death does not replay them from the start."""
+"""Chains of costly steps, whose states get a second copy so that a rebuild need not begin at the start."""
 
 import time
 
