@@ -190,8 +190,9 @@ impl Backups {
         let mut stopped = Vec::new();
         for watched in self.watched.values_mut() {
             let Backup::Started { at, sent } = watched.backup else { continue };
-            // If the straggler's node has failed, the backup is the only attempt that is running.
-            if fleet.seat(watched.node).is_some_and(|seat| seat.is_suspect) {
+            // If the straggler's node has failed, the backup is the only attempt that is running. One that is draining
+            // has no seat, so its failure would not show.
+            if fleet.seat(watched.node).is_none_or(|seat| seat.is_suspect) {
                 continue;
             }
             // The backup may need a new worker.
