@@ -147,3 +147,8 @@ These are open. Other seeds of those ranges, and 91001777, 91001785 and 91003992
 Three more were seen and not fixed, though their seeds now pass. In 200102018 a task with no retries waited for a departed node, which
 can take 5 minutes, since every live one was on probation. In 200045430 a job had no allocation for 28 s on a cluster of two CPUs.
 In 200277292 a rebuild that had found a store full failed with a platform error for which the oracle saw no cause.
+
+## A backup beside a draining node
+
+In seed 6814 a straggler's node began to drain, and then crashed in silence. A draining node has no seat, so it could not be seen to be a
+suspect, and the backup was stopped as an overrun although no other attempt was running. Such a backup now runs on.
