@@ -133,26 +133,30 @@ fn the_history_behind_a_replica_is_packed_too() {
     });
 }
 
-/// Each node has a strip, and each step reads the strips on both sides. So the rebuild needs old strips of every node,
-/// and the dead one had some of their replicas.
+/// Each node has a strip, and each step reads it and the edges of the strips on both sides. So the rebuild needs old
+/// strips of every node, and the dead one had some of their replicas.
 #[test]
 fn a_stencil_replays_only_its_last_few_steps() {
     const STRIPS: usize = 4;
-    let place = |row: usize, strip: usize| row * STRIPS + strip % STRIPS;
+    const ROW: usize = 2 * STRIPS;
+    let strip_at = |row: usize, strip: usize| row * ROW + 2 * (strip % STRIPS);
+    let edge_at = |row, strip| strip_at(row, strip) + 1;
     let mut steps = Vec::new();
     for row in 0..LINKS {
-        let above =
-            |strip| (strip..strip + 3).filter_map(|it| Some(place(row.checked_sub(1)?, it + STRIPS - 1)));
+        let above = row.checked_sub(1);
         for strip in 0..STRIPS {
-            let task = task_on(strip + 1, [sleep(0.1)], value(LARGE, &[]));
-            steps.push(submit(task, &above(strip).collect::<Vec<_>>(), &[]));
+            let mut task = task_on(strip + 1, [sleep(0.1)], value(LARGE, &[]));
+            task.outputs.push(value(2048, &[]));
+            let inputs =
+                |row| vec![strip_at(row, strip), edge_at(row, strip + 1), edge_at(row, strip + STRIPS - 1)];
+            steps.push(submit(task, &above.map(inputs).unwrap_or_default(), &[]));
         }
-        steps.extend((0..STRIPS).filter_map(|strip| Some(release(place(row.checked_sub(1)?, strip)))));
+        steps.extend(above.into_iter().flat_map(|row| row * ROW..(row + 1) * ROW).map(release));
     }
     steps.push(sleep(60.0));
-    steps.extend((0..STRIPS).map(|strip| get(place(LINKS - 1, strip))));
+    steps.extend((0..STRIPS).map(|strip| get(strip_at(LINKS - 1, strip))));
     Script::new(STRIPS, steps).at(50.0, crash(1, Plain)).check(|report| {
-        saw(report, "task: run again", ..=4 * STRIPS as u64);
-        saw(report, "disk: spilled", 2..=6 * STRIPS as u64);
+        saw(report, "task: run again", 1..=5 * STRIPS as u64);
+        saw(report, "disk: spilled", 2..=10 * STRIPS as u64);
     });
 }

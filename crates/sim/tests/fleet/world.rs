@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    ConnectionId, DownloadError, Effect, Event, Exit, Extent, FromHead, Head, HeadConfig, HeadEffect,
+    ConnectionId, DiskOp, DownloadError, Effect, Event, Exit, Extent, FromHead, Head, HeadConfig, HeadEffect,
     HeadEvent, Incarnation, Input, Member, Message, Moment, Node, NodeConfig, NodeId, Origin, OwnerId, Peer,
     ProcessId, Profile, Reply, Request, Resources, RosterUpdate, Time, ToHead, TransferId, timing,
 };
@@ -19,6 +19,7 @@ use crate::costs::{Costs, Network};
 use crate::transfers::Transfers;
 use crate::worker::{Program, Worker};
 
+const STORE_BYTES: u64 = 64 << 30;
 const DELAY: Duration = Duration::from_micros(250);
 
 enum Step {
@@ -122,7 +123,7 @@ impl<P: Program> World<P> {
             has_driver,
             platform: Default::default(),
             resources,
-            store_bytes: 64 << 30,
+            store_bytes: STORE_BYTES,
         };
         let config = NodeConfig {
             id,
@@ -326,7 +327,14 @@ impl<P: Program> World<P> {
                 let claimed = self.worker(node, process).revoke(turn);
                 self.after(Duration::ZERO, Step::Node(node, Event::Revoked { process, claimed }));
             }
+            // Only an archived replica may go to disk.
+            Effect::Disk(DiskOp::Spill { .. }) => {
+                let (core, _) = self.cores[node.0 as usize].as_ref().expect("it was polled");
+                assert!(core.usage().store_bytes < STORE_BYTES / 2, "{node:?} spills for lack of room");
+                self.after(DELAY, Step::Node(node, Event::DiskDone(Ok(()))));
+            }
             Effect::Reply(..)
+            | Effect::Disk(DiskOp::Trim(_))
             | Effect::Joined(_)
             | Effect::Forget(_)
             | Effect::Write(..)
