@@ -44,6 +44,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [spares](spares.md) | Second copies of costly results cost as much as they saved, and were taken out. |
 | [replicas](replicas.md) | Copy a state in the middle of a chain when replaying it would cost far more, and free the copies behind it. |
 | [scheduling](scheduling.md) | Owners push. Nodes pulling was built too, and tied. |
+| [locality](locality.md) | A task waits for the node that has its data, and idle nodes steal tasks that share theirs. |
 | [other-shapes](other-shapes.md) | Fourteen other programs, against Ray. |
 | [filling-the-store](filling-the-store.md) | The cheapest way to write to pages that another process made warm. |
 | [spreading](spreading.md) | A large value flows down a pipelined tree. |

@@ -49,6 +49,16 @@ It sent 193, 514 and 1,028 MiB more.
 
 Placement varies by more than that from run to run. Real steps overrun their plan, so there are somewhat more replicas.
 
+The fleet simulator is exact. With 10 ms steps, for each node:
+
+| Night | Connections before | After | MiB moved before | After |
+|---|---|---|---|---|
+| 60 jobs on 96 nodes | 42.7 | 42.6 | 225.9 | 226.3 |
+| The same, arriving one by one | 48.8 | 49.7 | 311.1 | 321.9 |
+| 48 jobs on 8 nodes | 19.4 | 24.9 | 430.5 | 429.4 |
+
+In the last, a job with one node must put its replicas on a node outside its allocation, and its driver connects to that too.
+
 ## What failed
 
 The first version (commit 85651e8) held a value while its replica was on its way, and left the original as an ordinary
@@ -76,4 +86,5 @@ copy until it moved to disk. The simulator's existing cases and seeds found thes
 - An input that more than 16 tasks read adds nothing to their replay time. So rounds of broadcast and gather that are each shorter
   than 0.3 s are still replayed from the start.
 - The cost of a copy is a constant, 200 µs and 1 ns a byte, and is not measured on the network in use. Each busy core may send 5 MB a second.
+- A finished chain whose end is held leaves two copies of one earlier state on disk, if it ran for long enough to have a replica.
 - None of this was measured on real machines.

@@ -11,7 +11,7 @@ use super::timers::Timers;
 use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
-use crate::policy::Replication;
+use crate::policy::{ChainLengths, Replication};
 use crate::{JobId, OwnerId, Seq, TaskSeq};
 
 #[derive(Clone, Debug)]
@@ -19,6 +19,7 @@ pub(super) struct Books {
     pub results: Results,
     pub tasks: Tasks,
     pub waiters: Waiters,
+    pub chain_lengths: ChainLengths,
     pub lineage: Lineage,
     pub packs: Packs,
     pub replication: Replication,
@@ -57,6 +58,7 @@ impl Books {
             stand_ins: StandIns::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),
+            chain_lengths: ChainLengths::default(),
             stirred: VecDeque::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),
