@@ -23,9 +23,9 @@ from pathlib import Path
 
 import bench
 from cluster import isolate
-from programs import arrays, drivers, frames, locality, nested, probes
+from programs import arrays, chains, drivers, frames, locality, nested, probes
 
-MODULES = (arrays, nested, drivers, frames, probes, locality)
+MODULES = (arrays, nested, drivers, frames, probes, locality, chains)
 BENCHMARKS = {case.__name__: case for module in MODULES for case in module.CASES}
 FAULTS = ("none", "kill", "pause")
 TIMED_OUT = 124  # the exit code of timeout(1)

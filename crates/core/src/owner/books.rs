@@ -11,7 +11,7 @@ use super::timers::Timers;
 use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
-use crate::policy::ChainLengths;
+use crate::policy::{ChainLengths, Replication};
 use crate::{JobId, OwnerId, Seq, TaskSeq};
 
 #[derive(Clone, Debug)]
@@ -22,6 +22,7 @@ pub(super) struct Books {
     pub chain_lengths: ChainLengths,
     pub lineage: Lineage,
     pub packs: Packs,
+    pub replication: Replication,
     pub stand_ins: StandIns,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
@@ -53,6 +54,7 @@ impl Books {
             results: Results::new(owner, job),
             lineage: Lineage::new(recipe_budget_bytes),
             packs: Packs::default(),
+            replication: Replication::default(),
             stand_ins: StandIns::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::critical::Urgency;
+use super::entry::Entry;
 use super::packs::is_pack;
 use super::results::Results;
 use super::retries::Setbacks;
@@ -58,6 +59,8 @@ pub(super) struct Task {
     covers: u32,
     /// The results that depend on it.
     dependents: u32,
+    /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
+    safe_outputs: u32,
     pub depth: u16,
     /// The kind of platform that made its results' values.
     pub made_on: Option<PlatformId>,
@@ -145,6 +148,17 @@ impl Task {
         if self.is_packed() { self.inputs() } else { &self.handles }
     }
 
+    fn is_shielded(&self) -> bool {
+        self.safe_outputs == self.template.returns
+    }
+
+    fn unshield(&mut self, results: &mut Results) {
+        if self.is_shielded() {
+            results.unshield(&self.handles);
+        }
+        self.safe_outputs = 0;
+    }
+
     pub fn is_packed(&self) -> bool {
         self.inputs().first().is_some_and(|input| is_pack(input.seq))
     }
@@ -223,6 +237,7 @@ impl Tasks {
                 results.retain(handle.seq);
             }
         }
+        results.unshield(&handles);
         let (dependents, handles) = (template.returns, handles.into());
         self.all.insert(
             call.seq.first_output(),
@@ -234,6 +249,7 @@ impl Tasks {
                 inputs,
                 covers: 0,
                 dependents,
+                safe_outputs: 0,
                 depth,
                 made_on: None,
                 head_start,
@@ -248,11 +264,13 @@ impl Tasks {
     /// holding the borrowed ones for as long as it covers an attempt.
     pub fn substitute(&mut self, seq: TaskSeq, stand_ins: &Map<ResultId, Seq>, results: &mut Results) {
         let task = self.task(seq);
+        task.unshield(results);
         let mut handles = std::mem::take(&mut task.handles).into_vec();
         for index in 0..task.inputs as usize {
             if let Some(&stand_in) = stand_ins.get(&handles[index]) {
                 results.hold_for_task(stand_in);
                 results.retain(stand_in);
+                results.unshield(&[results.owner.result(stand_in)]);
                 handles.push(handles[index]);
                 handles[index] = results.owner.result(stand_in);
             }
@@ -273,6 +291,10 @@ impl Tasks {
         task.inputs = inputs.len() as u32;
         let before = std::mem::replace(&mut task.handles, [inputs, carried].concat().into());
         task.handles.iter().for_each(|handle| results.retain(handle.seq));
+        if !task.is_shielded() {
+            results.unshield(&task.handles);
+            results.shield(&before);
+        }
         if task.is_covering() {
             task.held().iter().for_each(|handle| results.hold_for_task(handle.seq));
             before[..held_before].iter().for_each(|handle| results.release_for_task(handle.seq));
@@ -329,6 +351,7 @@ impl Tasks {
             borrowed: Map::default(),
             raised: None,
         };
+        self.task(seq).unshield(results);
         assert!(self.task(seq).run.replace(Box::new(run)).is_none(), "task {seq:?} has two runs");
         self.cover(seq, results, services);
     }
@@ -391,7 +414,22 @@ impl Tasks {
     /// One of its results is gone, or is now kept.
     pub fn lose_dependent(&mut self, seq: TaskSeq, results: &mut Results) {
         self.task(seq).dependents -= 1;
+        if self.task(seq).dependents > 0 {
+            self.shield_if_safe(seq, results);
+        }
         self.forget_if_unneeded(seq, results);
+    }
+
+    /// Shields a task if none of its outputs would have it run again. It stays so until it does run.
+    pub fn shield_if_safe(&mut self, seq: TaskSeq, results: &mut Results) {
+        let task = self.task(seq);
+        let is_safe = |entry: &Entry| entry.output.is_none() || entry.has_replica() || entry.is_superseded();
+        while !task.is_shielded() && results.get(seq.output(task.safe_outputs as usize)).is_none_or(is_safe) {
+            task.safe_outputs += 1;
+            if task.is_shielded() {
+                results.shield(&task.handles);
+            }
+        }
     }
 
     fn head_start(&self, call: &Call, results: &Results) -> u32 {
@@ -411,10 +449,14 @@ impl Tasks {
             return;
         }
         self.bytes -= task.bytes();
-        for handle in self.all.remove(seq.first_output()).expect("it was just found").handles {
+        let task = self.all.remove(seq.first_output()).expect("it was just found");
+        for &handle in &task.handles {
             if results.own(handle).is_some() {
                 results.unretain(handle.seq);
             }
+        }
+        if !task.is_shielded() {
+            results.shield(&task.handles);
         }
     }
 
@@ -443,6 +485,9 @@ impl Tasks {
 
     pub fn validate(&self, results: &Results) {
         assert_eq!(self.all.iter().filter(|(_, task)| task.is_covering()).count(), self.covering);
+        results.validate_readers(
+            self.iter().filter(|(_, task)| !task.is_shielded()).flat_map(|(_, task)| task.handles()),
+        );
         for (seq, task) in self.iter() {
             let dependents = task.outputs(seq).filter(|&output| results.task_of(output) == Some(seq)).count();
             assert_eq!(dependents, task.dependents as usize, "{:?}: {task:?}", results.owner.task(seq));

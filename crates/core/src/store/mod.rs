@@ -14,8 +14,10 @@
 //! | `meters` | which sources are slow |
 //! | `handover` | emptying a node that is draining |
 //! | `orphans` | what is kept for a driver that has been declared dead |
+//! | `archive` | what is kept only to shorten a rebuild |
 //! | `audit` | the backstop against leaks |
 
+mod archive;
 mod arrivals;
 mod audit;
 mod copies;
@@ -31,6 +33,7 @@ mod shelf;
 mod sources;
 mod space;
 
+use archive::Archive;
 use arrivals::Arrivals;
 use audit::Audit;
 use copies::Kind;
@@ -120,6 +123,7 @@ pub(crate) struct Store {
     arrivals: Arrivals,
     handover: Handover,
     orphans: Orphans,
+    archive: Archive,
     audit: Audit,
     uploads: Map<TransferId, Extent>,
     forwards: Vec<Forward>,
@@ -134,6 +138,7 @@ impl Store {
             arrivals: Arrivals::default(),
             handover: Handover::default(),
             orphans: Orphans::default(),
+            archive: Archive::default(),
             audit: Audit::default(),
             uploads: Map::default(),
             forwards: Vec::new(),
@@ -212,6 +217,19 @@ impl Store {
 
     pub fn park_owners(&mut self, is_wanted: impl FnMut(OwnerId) -> bool, cx: &mut Context) {
         self.park_unused(self.shelf.copies.of_owners(is_wanted).collect(), cx);
+    }
+
+    // Replicas
+
+    /// A replica is only a precaution, so it is a cached copy, and is fetched only if a quarter of the store stays free.
+    pub fn replicate(&mut self, location: &Location, cx: &mut Context) {
+        if self.shelf.extents.memory_bytes() + location.size <= self.room.budget / 4 * 3 {
+            self.prefetch(location, cx);
+        }
+    }
+
+    pub fn archive(&mut self, copy: CopyId, cx: &Context) {
+        self.archive.add(copy, &mut self.shelf, cx.now);
     }
 
     // Using them
@@ -440,6 +458,11 @@ impl Store {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.shelf.is_disk_wanted) {
+            self.archive.clear_disk(&mut self.shelf, cx);
+            self.orphans.drop_all(&mut self.shelf);
+        }
+        self.archive.tick(self.room.budget, &mut self.shelf, cx);
         self.orphans.tick(&mut self.shelf, cx);
         self.arrivals.tick(&self.shelf, cx);
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);

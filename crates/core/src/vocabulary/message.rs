@@ -86,6 +86,10 @@ pub enum Message {
     Claim(Vec<CopyId>),
     /// Move these to disk: only silent nodes hold them.
     Park(Vec<CopyId>),
+    /// Fetch this second copy, if there is plenty of room. `Copied` follows if it arrives.
+    Replicate(Location),
+    /// Only a rebuild would read this copy. Move it to disk soon, and drop it if its room is wanted.
+    Archive(CopyId),
     /// To a source: what it sent failed the checksum.
     Doubt(CopyId),
     /// To an owner, again and again while it lasts. It may be answered by `Divert`.

@@ -1,9 +1,10 @@
 //! An owner's table of results: what holds each, and what goes when nothing does.
 //!
 //! A value and its recipe have separate lives. The value goes with its last hold, unless it cannot be
-//! rebuilt, and the entry goes when nothing retains it either.
+//! rebuilt or is replicated, and the entry goes when nothing retains it either.
 
 mod containers;
+mod replicated;
 mod retained;
 mod values;
 
@@ -28,6 +29,8 @@ pub(super) struct Results {
     copies: CopyIndex,
     /// Those that may have lost their last hold, or their last retainer.
     loose: Vec<Seq>,
+    /// Those that may have been superseded.
+    superseded: Vec<Seq>,
     /// Other owners' handles inside values that are held again, which this node has yet to count.
     revived: Vec<ResultId>,
     /// Kept values that nothing holds, and when to move them to disk.
@@ -55,6 +58,7 @@ impl Results {
             unheld: 0,
             copies: CopyIndex::default(),
             loose: Vec::new(),
+            superseded: Vec::new(),
             revived: Vec::new(),
             parking: Timers::default(),
             retained: Retained::default(),
@@ -148,7 +152,7 @@ impl Results {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.loose.is_empty() && self.revived.is_empty()
+        self.loose.is_empty() && self.superseded.is_empty() && self.revived.is_empty()
     }
 
     /// Lets go of what the next unheld result no longer needs. `None` once there are no more.
@@ -173,7 +177,7 @@ impl Results {
         let me = self.owner.node;
         let stored = self.entry(seq).stored();
         if task.is_some() {
-            self.free_copies(seq, |_| true, &mut services.cx);
+            self.free_or_archive(seq, &mut services.cx);
         } else if let Some(size) = stored.filter(|stored| stored.copies.contains(&me)).map(|it| it.size) {
             self.retained.insert(seq, size);
             self.free_copies(seq, |node| node != me, &mut services.cx);
