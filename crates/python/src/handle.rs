@@ -56,6 +56,9 @@ impl ObjectRef {
 impl Drop for ObjectRef {
     fn drop(&mut self) {
         if let Ok(lease) = &self.lease {
+            if let Some(cache) = lease.channel().read_cache() {
+                cache.remove(self.id);
+            }
             lease.channel().post(Request::Release(vec![self.id]));
         }
     }

@@ -19,6 +19,7 @@ mod insight;
 mod notices;
 mod offers;
 mod output;
+mod read_cache;
 mod reads;
 mod resources;
 mod roster;

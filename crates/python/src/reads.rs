@@ -1,4 +1,4 @@
-//! `get` and `wait`. However many distinct handles they are given, each is one request.
+//! `get` and `wait`. However many distinct handles they are given, each is at most one request.
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,7 @@ use tenure_core::{Cause, Cover, Failure, Got, Reply, Request, RequestId, ResultI
 use crate::errors::{self, GetTimeoutError};
 use crate::handle::{self, Mention, ObjectRef};
 use crate::holds::{self, Claim};
+use crate::read_cache;
 use crate::session::Session;
 use crate::value::{self, Source};
 
@@ -50,6 +51,12 @@ fn get_at_once<'py>(
     loop {
         let results =
             handles.iter().map(|handle| readable(py, handle.get())).collect::<PyResult<Vec<_>>>()?;
+        if let Some(blobs) = session.channel.read_cache().and_then(|cache| cache.get(&results)) {
+            return blobs
+                .into_iter()
+                .map(|blob| value::decode(py, Source::inline(blob), Vec::new()))
+                .collect();
+        }
         let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
         let reply = session.channel.ask(py, remaining, |request| Request::Get { request, results })?;
         if let Some(values) = values(py, session, handles, reply, deadline)? {
@@ -85,10 +92,27 @@ pub fn values<'py>(
     let Reply::Got { got, .. } = reply else { unreachable!("{reply:?} answers a Get") };
     match got {
         Got::Values(views) => {
-            session.sources(py, views)?.map(|sources| decode_all(py, session, handles, sources)).transpose()
+            let Some(sources) = session.sources(py, views)? else { return Ok(None) };
+            cache_own(session, handles, &sources);
+            decode_all(py, session, handles, sources).map(Some)
         }
         Got::Failed(failure) => error_of(py, session, handles, &failure, deadline)?.map(Err).transpose(),
         Got::Expired => Err(timed_out(session, handles)),
+    }
+}
+
+/// Leaves out a value with handles inside. Each read of one sends holds to the node, and only waiting for its answer
+/// keeps a loop of such reads from sending them faster than the node takes them.
+fn cache_own(session: &Session, handles: &[Bound<'_, ObjectRef>], sources: &[Source]) {
+    let Some(cache) = session.channel.read_cache() else { return };
+    for (result, source) in handles.iter().map(|handle| handle.get().id).zip(sources) {
+        if result.owner == session.owner
+            && source.bytes().len() <= read_cache::LARGEST_BYTES
+            && value::mentions_in(source).is_ok_and(|mentions| mentions.is_empty())
+            && let Some(blob) = source.to_blob()
+        {
+            cache.insert(result, blob);
+        }
     }
 }
 

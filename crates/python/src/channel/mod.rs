@@ -22,6 +22,7 @@ pub use self::mailbox::{Closed, Mailbox, StreamId, Topic};
 use self::socket::Socket;
 use crate::errors::TenureError;
 use crate::fork::Generation;
+use crate::read_cache::ReadCache;
 
 /// The longest that a waiting thread goes without looking for Ctrl-C.
 pub const SIGNAL_CHECK: Duration = Duration::from_millis(100);
@@ -33,6 +34,7 @@ pub struct Channel {
     next_request: AtomicU64,
     leases: AtomicUsize,
     heirs: Heirs,
+    read_cache: ReadCache,
 }
 
 enum Transport {
@@ -52,12 +54,18 @@ impl Channel {
     }
 
     fn new(transport: Transport, mailbox: Arc<Mailbox>) -> Arc<Self> {
-        let (next_request, leases, heirs) = Default::default();
-        Arc::new(Self { transport, mailbox, generation: Generation::current(), next_request, leases, heirs })
+        let (next_request, leases, heirs, read_cache) = Default::default();
+        let generation = Generation::current();
+        Arc::new(Self { transport, mailbox, generation, next_request, leases, heirs, read_cache })
     }
 
     pub fn mailbox(&self) -> &Mailbox {
         &self.mailbox
+    }
+
+    /// `None` in a forked child, where a thread that did not come along may hold its lock.
+    pub fn read_cache(&self) -> Option<&ReadCache> {
+        self.generation.is_current().then_some(&self.read_cache)
     }
 
     pub fn is_open(&self) -> bool {

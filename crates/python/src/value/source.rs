@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use pyo3::ffi;
 use pyo3::prelude::*;
+use tenure_codec::Parts;
 use tenure_core::{ALIGNMENT_BYTES, Blob, Extent};
 use tenure_store::{Arena, Loaded, UserView};
 
@@ -51,6 +52,19 @@ impl Source {
             Bytes::Pinned { view, .. } => view,
             Bytes::Loaded(loaded) => loaded.bytes(),
         }
+    }
+
+    /// Bytes that decode to the same value, and pin nothing. `None` if the value has views of the store.
+    pub fn to_blob(&self) -> Option<Blob> {
+        if let Bytes::Inline(blob) = &self.0 {
+            return Some(blob.clone());
+        }
+        let has_views = match Parts::read(self.bytes()).ok()? {
+            Parts::Plain(_) | Parts::Bytes(_) => false,
+            Parts::Array { .. } => true,
+            Parts::Pickle { buffers, .. } => !buffers.is_empty(),
+        };
+        (!has_views).then(|| self.bytes().into())
     }
 
     /// Makes it fit for buffers to share.
