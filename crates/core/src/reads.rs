@@ -82,7 +82,7 @@ impl Reads {
         &mut self,
         id: ReadId,
         mode: Mode,
-        results: Vec<ResultId>,
+        results: &[ResultId],
         enough: usize,
         mut known: impl FnMut(ResultId, Need, &mut Services) -> Option<Answer>,
         services: &mut Services,

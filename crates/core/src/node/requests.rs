@@ -66,10 +66,11 @@ impl Node {
             }
             Request::Unreadable(copy) => services.store.doubt(copy, &mut services.cx),
             Request::Get { request, results } => {
-                self.on_read(ReadId { process, request }, Mode::Get, results.len(), results);
+                self.on_read(ReadId { process, request }, Mode::Get, results.len(), &results);
+                self.owners.of(process).expect("it is alive").read_ahead(&results, &mut self.services);
             }
             Request::Wait { request, results, enough, fetch } => {
-                self.on_read(ReadId { process, request }, Mode::Wait { fetch }, enough as usize, results);
+                self.on_read(ReadId { process, request }, Mode::Wait { fetch }, enough as usize, &results);
             }
             Request::Expire(request) => {
                 if services.store.withdraw(process, request) {
@@ -169,7 +170,7 @@ impl Node {
         cx.reply(process, Reply::Held { request, refused });
     }
 
-    fn on_read(&mut self, id: ReadId, mode: Mode, enough: usize, results: Vec<ResultId>) {
+    fn on_read(&mut self, id: ReadId, mode: Mode, enough: usize, results: &[ResultId]) {
         let known = |result: ResultId, need, services: &mut Services| match self.owners.get_mut(result.owner)
         {
             Some(owner) => owner.answer(result.seq, need, &mut services.cx),

@@ -11,6 +11,7 @@
 //! | `entry`, `results` | its results: holds, values and copies |
 //! | `copies` | what is done when a copy appears, must move, or is lost |
 //! | `hedging` | what is done when a copy is slow to read |
+//! | `read_ahead` | which copies to download before its process asks for them |
 //! | `holders` | the nodes that are listed for them |
 //! | `parking` | what moves to disk when holders fall silent and no verdict comes |
 //! | `tasks` | its pending tasks and recipes, and what they hold |
@@ -41,6 +42,7 @@ mod lineage;
 mod packs;
 mod parking;
 mod poison;
+mod read_ahead;
 mod results;
 mod retries;
 mod securing;

@@ -80,6 +80,13 @@ impl<T> SeqMap<T> {
         pages.flat_map(|number| keys(*number, self.pages[number].present)).find(|&seq| seq >= from)
     }
 
+    /// The entries from this key on, in order.
+    pub fn iter_from(&self, from: Seq) -> impl Iterator<Item = (Seq, &T)> {
+        let pages = self.page_numbers.range(page_of(from)..).map(|number| (*number, &self.pages[number]));
+        let entries = pages.flat_map(|(number, page)| keys(number, page.present).zip(&page.values));
+        entries.skip_while(move |&(seq, _)| seq < from)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Seq, &T)> {
         self.pages.iter().flat_map(|(&number, page)| keys(number, page.present).zip(&page.values))
     }

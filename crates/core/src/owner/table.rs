@@ -10,6 +10,7 @@ use super::creator::Creator;
 use super::entry::{Entry, Stage, Stored, Value};
 use super::estates::Estate;
 use super::holders::{Departure, Holders};
+use super::read_ahead::ReadAhead;
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
@@ -32,6 +33,7 @@ pub(crate) struct Owner {
     books: Books,
     creator: Creator,
     holders: Holders,
+    read_ahead: ReadAhead,
     /// No result has a number this high.
     next_seq: Seq,
     /// Results below this were made before the owner was last declared dead.
@@ -44,6 +46,7 @@ impl Owner {
             books: Books::new(id, job, recipe_budget_bytes),
             creator: Creator::new(id.process),
             holders: Holders::default(),
+            read_ahead: ReadAhead::default(),
             next_seq: Seq(0),
             lapsed_below: Seq(0),
         }
@@ -115,6 +118,11 @@ impl Owner {
     pub fn release(&mut self, seq: Seq) {
         self.books.results.release(seq);
         self.creator.remove_handle(seq);
+    }
+
+    /// Starts to download what the process is likely to ask for after these.
+    pub fn read_ahead(&mut self, wanted: &[ResultId], services: &mut Services) {
+        self.read_ahead.on_get(wanted, &mut self.books.results, services);
     }
 
     /// The worker is being killed, and the table carries on as if it had dropped all its handles.

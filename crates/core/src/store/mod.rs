@@ -340,6 +340,15 @@ impl Store {
         }
     }
 
+    /// Starts to download a copy that may be wanted soon, if there is room for it now. Returns whether there is.
+    pub fn prefetch_without_spilling(&mut self, location: &Location, cx: &mut Context) -> bool {
+        let has_room = self.room.clear_for(location.size, &mut self.shelf, cx);
+        if has_room {
+            self.prefetch(location, cx);
+        }
+        has_room
+    }
+
     fn prefetch(&mut self, location: &Location, cx: &mut Context) {
         if let Some(extent) = self.acquire(location, Taker::Nobody, cx) {
             self.unpin(extent);
@@ -487,6 +496,10 @@ impl Store {
 
     pub fn has(&self, copy: CopyId) -> bool {
         self.shelf.copies.get(copy).is_some()
+    }
+
+    pub fn has_or_awaits(&self, copy: CopyId) -> bool {
+        self.has(copy) || self.arrivals.hops(copy).is_some()
     }
 
     /// Whether a wait that began then may be some other node's fault.

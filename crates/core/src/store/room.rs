@@ -108,6 +108,11 @@ impl Room {
         Ok(shelf.extents.allocate_memory(size))
     }
 
+    /// Makes room by dropping restored and cached copies only, unless others are waiting. Returns whether it has.
+    pub fn clear_for(&self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
+        self.line.is_empty() && self.evict_for(size, shelf, cx)
+    }
+
     pub fn is_overdrawn(&self, shelf: &Shelf) -> bool {
         shelf.extents.memory_bytes() > self.budget
     }

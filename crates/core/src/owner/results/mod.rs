@@ -200,6 +200,11 @@ impl Results {
         self.entries.next_from(seq)
     }
 
+    /// The results from this number on, in order.
+    pub fn iter_from(&self, seq: Seq) -> impl Iterator<Item = (Seq, &Entry)> {
+        self.entries.iter_from(seq)
+    }
+
     pub fn unheld(&self) -> usize {
         self.unheld
     }
