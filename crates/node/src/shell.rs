@@ -16,7 +16,7 @@ use tenure_core::{
     Effect, Event, Inquiry, Node, NodeConfig, NodeId, ProcessId, Reply, Report, Time, Warning,
 };
 use tenure_link::{ArrearsGauge, Heads, Inquirer, Network, NetworkOptions, Notice};
-use tenure_store::Arena;
+use tenure_store::{Arena, Committer};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
@@ -59,6 +59,7 @@ pub struct Shell {
     network: Network,
     workers: Workers,
     disk: Disk,
+    committer: Committer,
     logs: LogKeeper,
     alarm: Alarm,
     lulls: LullWatch,
@@ -120,6 +121,7 @@ impl Shell {
             ),
             born: Instant::now(),
             disk: Disk::new(tether.arena.clone())?,
+            committer: Committer::new(tether.arena.clone()),
             logs: LogKeeper::start(folder.path())?,
             tether,
             network,
@@ -166,7 +168,7 @@ impl Shell {
         self.core.leave(now);
         self.turn(&mut driver);
         self.network.close().await;
-        drop((self.workers, self.disk));
+        drop((self.workers, self.disk, self.committer));
         // A driver's views keep the whole store mapped, for as long as any of them lives.
         if let Err(error) = self.tether.arena.trim_all_but(self.core.drivers_views()) {
             tracing::warn!(%error, "cannot give the store back to the system");
@@ -309,7 +311,9 @@ impl Shell {
                 let read = self.tether.arena.read(extent, 0, &mut bytes);
                 self.events.push(Event::Read(copy, extent, read.ok().map(|()| bytes.into())));
             }
+            Effect::Commit(extent) => self.committer.start(extent),
             Effect::Trim(extent) => {
+                self.committer.cancel(extent);
                 if let Err(error) = self.tether.arena.trim(extent) {
                     tracing::warn!(%error, "cannot give shared memory back to the system");
                 }

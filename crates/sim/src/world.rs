@@ -330,6 +330,7 @@ impl<'plan> World<'plan> {
 
             Effect::Write(extent, blob) => machine.store.fill(extent, Bytes::Value(oracle.written(blob)?))?,
             Effect::Read(copy, extent) => machine.read(copy, extent, env, oracle)?,
+            Effect::Commit(_) => {}
             Effect::Trim(extent) => machine.store.trim(extent)?,
             Effect::Disk(op) => machine.start_disk(op, env)?,
 

@@ -89,6 +89,10 @@ impl Arena {
         self.0.writable_memory.copy_in(extent.offset, bytes)
     }
 
+    pub(crate) fn commit_block(&self, offset: u64) {
+        self.0.writable_memory.commit_block(offset);
+    }
+
     /// Gives an unused extent's pages or blocks back to the system.
     pub fn trim(&self, extent: Extent) -> io::Result<()> {
         let (file, offset) = self.locate(extent);

@@ -5,6 +5,7 @@
 //! **no byte has a reader until its one writer is done with it, or is reused while its extent is pinned.**
 
 mod arena;
+mod committer;
 mod descriptors;
 mod disk;
 mod filler;
@@ -15,6 +16,7 @@ mod turnstile;
 mod views;
 
 pub use arena::Arena;
+pub use committer::Committer;
 pub use descriptors::{ForkGuard, reserve_standard_streams};
 pub use disk::{Loaded, classify};
 pub use filler::Filler;

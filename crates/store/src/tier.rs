@@ -5,12 +5,13 @@
 
 use std::fs::File;
 use std::io;
-use std::{ptr, slice};
+use std::sync::Mutex;
+use std::{array, ptr, slice};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::retry_on_intr;
 use rustix::mm::ProtFlags;
-use tenure_core::BLOCK_BYTES;
+use tenure_core::{BLOCK_BYTES, Extent};
 
 use crate::mapping::Mapping;
 
@@ -46,28 +47,42 @@ pub(crate) fn punch_hole(file: &File, offset: u64, len: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// The store's first block is left to small pages, so that a store that holds little takes little.
+pub(crate) fn blocks_starting_in(Extent { offset, len }: Extent) -> impl Iterator<Item = u64> {
+    (offset.max(1).next_multiple_of(BLOCK_BYTES)..offset + len).step_by(BLOCK_BYTES as usize)
+}
+
 /// A second, writable mapping of a tier whose file is as long as the mapping.
 #[derive(Debug)]
-pub(crate) struct Writable(Mapping);
+pub(crate) struct Writable {
+    mapping: Mapping,
+    /// A thread waits for another that is committing the same block. If both tried, it might get no huge page.
+    committing: [Mutex<()>; 64],
+}
 
 impl Writable {
     pub(crate) fn map(tier: &Tier) -> io::Result<Self> {
-        Mapping::new(&tier.file, tier.mapping.len(), ProtFlags::READ | ProtFlags::WRITE).map(Self)
+        let mapping = Mapping::new(&tier.file, tier.mapping.len(), ProtFlags::READ | ProtFlags::WRITE)?;
+        Ok(Self { mapping, committing: array::from_fn(|_| Mutex::default()) })
+    }
+
+    pub(crate) fn commit_block(&self, offset: u64) {
+        let _alone = self.committing[(offset / BLOCK_BYTES) as usize % self.committing.len()].lock();
+        self.mapping.commit_block(offset);
     }
 
     /// Returns the copy. See journal/filling-the-store.md.
     pub(crate) fn copy_in(&self, offset: u64, bytes: &[u8]) -> &[u8] {
-        let (start, end) = (self.0.at(offset, bytes.len()), offset + bytes.len() as u64);
-        // The first block is left to small pages, so that a store that holds little takes little.
-        for block in (offset.max(1).next_multiple_of(BLOCK_BYTES)..end).step_by(BLOCK_BYTES as usize) {
-            self.0.commit_block(block);
+        let (start, end) = (self.mapping.at(offset, bytes.len()), offset + bytes.len() as u64);
+        for block in blocks_starting_in(Extent { offset, len: bytes.len() as u64 }) {
+            self.commit_block(block);
         }
         // A write fault maps one small page, but a read fault maps all its warm neighbours too, and writable.
         // Where they are mapped already, as they mostly are, the read is free.
         let mut probe = offset;
         while probe < end {
             // SAFETY: the byte is within the range that is about to be written.
-            unsafe { self.0.at(probe, 1).read_volatile() };
+            unsafe { self.mapping.at(probe, 1).read_volatile() };
             probe = (probe + 1).next_multiple_of(FAULT_AROUND_BYTES);
         }
         // SAFETY: the range is within the writable mapping. The core gives an unsealed extent to one writer

@@ -149,6 +149,11 @@ impl Store {
         self.admit(cx);
     }
 
+    /// Has pages made ready for this new extent, and for those that are likely to follow it.
+    pub fn commit_ahead(&mut self, extent: Extent, cx: &mut Context) {
+        self.shelf.extents.commit_ahead(extent, self.room.budget, cx);
+    }
+
     /// Returns whether the request was still in line.
     pub fn withdraw(&mut self, process: ProcessId, request: RequestId) -> bool {
         self.room.withdraw(|purpose| purpose == Purpose::Create(process, request))

@@ -15,6 +15,9 @@ const PAGE_BYTES: u64 = 4096;
 const TRIM_STEP_BYTES: u64 = 64 << 20;
 const TRIM_STEP_RANGES: usize = 1024;
 
+/// A growing store commits this much ahead of need at most, and no more than a quarter of what is in use.
+const WARM_AHEAD_BYTES: u64 = 64 << 20;
+
 #[derive(Clone, Debug)]
 pub(super) struct Space {
     warm: Ranges,
@@ -52,6 +55,25 @@ impl Space {
         self.used_bytes += padded;
         self.unneeded_bytes = self.unneeded_bytes.min(self.warm.bytes);
         Some(Extent { offset, len })
+    }
+
+    /// If the pages beyond this new extent are cold, returns some for the caller to commit, within `budget`. They
+    /// count as warm from now on, so the next extents are put there, or else they are trimmed.
+    pub fn warm_after(&mut self, extent: Extent, budget: u64) -> Option<Extent> {
+        let end = extent.offset + padded(extent.len);
+        let offset = end + self.warm.by_offset.get(&end).unwrap_or(&0);
+        let cold_len = *self.cold.by_offset.get(&offset)?;
+        let wanted = WARM_AHEAD_BYTES.min(self.used_bytes / 4).saturating_sub(offset - end);
+        let most = wanted.min(cold_len).min(budget.saturating_sub(self.used_bytes + self.warm.bytes));
+        let last = (offset + most) / BLOCK_BYTES * BLOCK_BYTES;
+        // Another extent like this one would pass over a range that is too short for it.
+        if last <= offset || last - end < extent.len {
+            return None;
+        }
+        let ahead = Extent { offset, len: last - offset };
+        self.cold.take_front(offset, cold_len, ahead.len);
+        self.warm.add(ahead);
+        Some(ahead)
     }
 
     pub fn free(&mut self, extent: Extent) {
@@ -126,11 +148,16 @@ impl Ranges {
     /// Best fit.
     fn take(&mut self, len: u64) -> Option<u64> {
         let &(found, offset) = self.by_len.range((len, 0)..).next()?;
+        self.take_front(offset, found, len);
+        Some(offset)
+    }
+
+    /// Takes the first `len` bytes of the range that has `found` bytes at `offset`.
+    fn take_front(&mut self, offset: u64, found: u64, len: u64) {
         self.remove(offset, found);
         if found > len {
             self.insert(offset + len, found - len);
         }
-        Some(offset)
     }
 
     /// The end of the largest range, since allocation starts from the other.
@@ -187,6 +214,24 @@ mod tests {
             space.trim(u64::MAX, start + 2 * SECOND),
             [Extent { offset: PAGE_BYTES, len: 4 * PAGE_BYTES }]
         );
+    }
+
+    #[test]
+    fn a_growing_store_commits_ahead_within_its_budget_and_gives_back_what_goes_unused() {
+        let (mut space, budget) = (space(), 70 * BLOCK_BYTES);
+        let mut committed_to = 0;
+        for blocks in 1..=64 {
+            let extent = space.allocate(BLOCK_BYTES).unwrap();
+            assert!(blocks <= 4 || extent.offset < committed_to, "block {blocks} was cold");
+            if let Some(ahead) = space.warm_after(extent, budget) {
+                committed_to = ahead.offset + ahead.len;
+            }
+            assert!(committed_to <= space.used_bytes() * 5 / 4);
+        }
+        assert_eq!(committed_to, budget);
+        space.trim(budget, Time::default() + SECOND);
+        let unused = Extent { offset: 64 * BLOCK_BYTES, len: 6 * BLOCK_BYTES };
+        assert_eq!(space.trim(budget, Time::default() + 2 * SECOND), [unused]);
     }
 
     #[test]

@@ -146,6 +146,9 @@ pub enum Effect {
     Write(Extent, Blob),
     /// Copy out a small extent of either tier. The core checks the bytes.
     Read(CopyId, Extent),
+    /// These pages of shared memory will be written soon, so commit them in the background. It changes no byte, and
+    /// a `Trim` cancels it.
+    Commit(Extent),
     /// Give these pages of shared memory back to the system, before starting the next effect.
     Trim(Extent),
     Disk(DiskOp),

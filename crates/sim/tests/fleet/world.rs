@@ -330,6 +330,7 @@ impl<P: Program> World<P> {
             | Effect::Joined(_)
             | Effect::Forget(_)
             | Effect::Write(..)
+            | Effect::Commit(_)
             | Effect::Trim(_) => {}
             effect => panic!("nothing here should lead to {effect:?}"),
         }
