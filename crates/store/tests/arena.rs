@@ -5,8 +5,8 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use tempfile::TempDir;
-use tenure_core::{DISK_BASE, DiskError, DiskOp, Extent};
-use tenure_store::{Arena, checksum, classify};
+use tenure_core::{BLOCK_BYTES, DISK_BASE, DiskError, DiskOp, Extent};
+use tenure_store::{Arena, Committer, checksum, classify};
 
 const LEN: u64 = 1_000_003;
 const IN_MEMORY: Extent = Extent { offset: 4160, len: LEN };
@@ -77,6 +77,37 @@ fn damage_reaches_neither_a_loaded_value_nor_a_new_reader() {
         let restore = arena.perform(DiskOp::Restore { from: ON_DISK, to: IN_MEMORY, checksum });
         assert_eq!(classify(&restore.unwrap_err()), DiskError::Mismatch);
     }
+}
+
+#[test]
+fn committing_blocks_changes_nothing_that_is_being_written_to_them() {
+    let (arena, _, _dir) = store();
+    let (mut committer, value) = (Committer::new(arena.clone()), value());
+    let extents = || (0..64).map(|index| Extent { offset: index * LEN, len: LEN });
+    committer.start(Extent { offset: 0, len: 64 * LEN });
+    extents().for_each(|extent| arena.write(extent, &value).unwrap());
+    drop(committer);
+    assert!(extents().all(|extent| arena.view(extent) == value));
+}
+
+#[test]
+fn no_block_is_committed_after_it_has_been_cancelled_and_trimmed() {
+    let (arena, _, _dir) = store();
+    let memory = File::from(arena.descriptors()[0].try_clone_to_owned().unwrap());
+    let mut committer = Committer::new(arena.clone());
+    let (cancelled, last) =
+        (Extent { offset: 0, len: 64 * BLOCK_BYTES }, Extent { offset: 64 * BLOCK_BYTES, len: BLOCK_BYTES });
+    let has_pages = |from: u64| rustix::fs::seek(&memory, rustix::fs::SeekFrom::Data(from)).is_ok();
+    committer.start(cancelled);
+    while !has_pages(0) {}
+    committer.cancel(cancelled);
+    arena.trim(cancelled).unwrap();
+    // Blocks are taken in order, so once this one is committed no other is queued.
+    committer.start(last);
+    while !has_pages(last.offset) {}
+    drop(committer);
+    arena.trim(last).unwrap();
+    assert!(!has_pages(0));
 }
 
 #[test]

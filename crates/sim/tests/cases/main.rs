@@ -20,6 +20,7 @@ mod packs;
 mod platforms;
 mod poison;
 mod quiet;
+mod read_ahead;
 mod script;
 mod seeds;
 mod sick;
