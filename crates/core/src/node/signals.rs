@@ -98,9 +98,8 @@ impl Node {
         if self.owners.of_running(process).is_none() {
             return services.store.unpin_if_acquired(extent);
         }
-        // Workers write side by side, but a driver's values go through one thread, and the whole job waits for it.
-        if let (ProcessId::DRIVER, Ok(extent)) = (process, &extent) {
-            services.store.commit_ahead(*extent, &mut services.cx);
+        if let Ok(extent) = extent {
+            services.store.prepare_pages(process, extent, &mut services.cx);
         }
         services.processes.account(process).drafts.extend(&extent);
         services.cx.reply(process, Reply::Created { request, extent: Some(extent) });

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::space::Space;
 use crate::context::Context;
-use crate::{BLOCK_BYTES, DISK_BASE, DISK_BYTES, DiskOp, Effect, Extent, Map};
+use crate::{DISK_BASE, DISK_BYTES, DiskOp, Effect, Extent, Map};
 
 const KEEP_MEMORY_WARM: Duration = Duration::from_secs(4);
 const KEEP_DISK_WARM: Duration = Duration::from_millis(400);
@@ -42,13 +42,9 @@ impl Extents {
         Some(extent)
     }
 
-    pub fn commit_ahead(&mut self, extent: Extent, budget: u64, cx: &mut Context) {
-        if extent.is_on_disk() {
-            return;
-        }
-        // The writer itself starts on the first block at once.
-        let own = (extent.len > BLOCK_BYTES).then_some(extent);
-        cx.effects.extend(own.into_iter().chain(self.memory.warm_after(extent, budget)).map(Effect::Commit));
+    /// See [`Space::warm_after`].
+    pub fn warm_after(&mut self, in_memory: Extent, budget: u64) -> Option<Extent> {
+        self.memory.warm_after(in_memory, budget)
     }
 
     pub fn pin(&mut self, extent: Extent) {

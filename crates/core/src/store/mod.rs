@@ -47,10 +47,13 @@ use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::vocabulary::check_size;
 use crate::{
-    AttemptId, Blob, CopyId, DiskError, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId,
-    OwnerId, ProcessId, RequestId, ResultId, Round, Shelved, Sizes, StoreFull, TaskId, TaskSeq, Time,
-    TransferId, Upstream, Usage, View, Wanted,
+    AttemptId, BLOCK_BYTES, Blob, CopyId, DiskError, DownloadError, Effect, Extent, JobId, Location, Map,
+    Message, NodeId, OwnerId, ProcessId, RequestId, ResultId, Round, Shelved, Sizes, StoreFull, TaskId,
+    TaskSeq, Time, TransferId, Upstream, Usage, View, Wanted,
 };
+
+/// The writer of a smaller value would be through most of its blocks before other threads could help.
+const HELPED_ABOVE_BYTES: u64 = 8 * BLOCK_BYTES;
 
 /// Who wants a copy pinned on this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,9 +152,18 @@ impl Store {
         self.admit(cx);
     }
 
-    /// Has pages made ready for this new extent, and for those that are likely to follow it.
-    pub fn commit_ahead(&mut self, extent: Extent, cx: &mut Context) {
-        self.shelf.extents.commit_ahead(extent, self.room.budget, cx);
+    /// Has pages committed in the background for a process that is about to fill this extent.
+    pub fn prepare_pages(&mut self, writer: ProcessId, extent: Extent, cx: &mut Context) {
+        if extent.is_on_disk() {
+            return;
+        }
+        if extent.len > HELPED_ABOVE_BYTES {
+            cx.effects.push(Effect::Commit(extent));
+        }
+        // Workers write side by side, but a driver's values go through one thread, and its whole job waits.
+        if writer == ProcessId::DRIVER {
+            cx.effects.extend(self.shelf.extents.warm_after(extent, self.room.budget).map(Effect::Commit));
+        }
     }
 
     /// Returns whether the request was still in line.
