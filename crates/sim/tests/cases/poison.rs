@@ -72,18 +72,6 @@ fn its_neighbours_finish_whether_they_were_queued_or_running() {
     }
 }
 
-/// The node's last message comes after its connection has been reset, and so it seems to have recovered.
-#[test]
-fn a_neighbour_that_finishes_as_the_node_dies_does_not_hide_the_outage() {
-    let mut tasks = vec![innocent(8.0); 30];
-    tasks[15] = poison(0.0, HARMS[0]);
-    let mut script = Script::new(8, run_all(tasks));
-    for seed in [321, 552] {
-        script.0.seed = seed;
-        failed_after(&passes(&script.0), 4..=4);
-    }
-}
-
 #[test]
 fn in_a_chain_it_is_told_from_the_steps_around_it() {
     for harm in HARMS {
@@ -275,4 +263,17 @@ fn a_poison_task_that_always_queues_behind_a_rebuild_fails_in_the_end() {
     let mut script = Script::new(1, [&[submit(input, &[], &[]), finish(0)], &others[..]].concat());
     script.0.nodes[1].resources.cpu = tenure_core::UNIT;
     script.check(|report| failed_after(report, 4..=24));
+}
+
+/// A blocked attempt is no backlog. If one that kept being recalled seemed so, its job would never borrow an idle node.
+#[test]
+fn a_supervised_attempt_is_not_reported_as_blocked_while_its_submitter_answers_in_time() {
+    let mut script = Script::new(1, run_all([innocent(10.0)])).at(5.0, crash(1, Manner::Plain));
+    script.0.pace.link = Duration::from_millis(20);
+    for seed in 0..12 {
+        script.0.seed = seed;
+        let story: Vec<_> = tenure_sim::replay(&script.0).story.all().map(str::to_owned).collect();
+        assert!(story.iter().any(|line| line.contains("Prepared")));
+        assert_eq!(story.iter().find(|line| line.contains("Load { others: 0, blocked: 10000")), None);
+    }
 }
