@@ -724,7 +724,7 @@ impl Scheduler {
     fn uncount(&mut self, node: NodeId, Lane { template, demand, ran_us, .. }: &Lane, now: Time) {
         self.fleet.remove_lane(node, &template.needs);
         if let Some(LaneDemand { pool, wants }) = demand {
-            self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, *ran_us);
+            self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, &template.needs, *ran_us, now);
         }
         let cpu = self.cpu_by_job.get_mut(&template.job.id).expect("its lane was counted");
         *cpu -= template.needs.weight();
@@ -738,8 +738,9 @@ impl Scheduler {
         let is_waiting = || {
             matches!(self.prospect_of(template, task.constraints()), Prospect::Suspect | Prospect::Absentee)
         };
-        // A task with no retries would fail for good on an excluded node.
+        // A task with no retries would fail for good on an excluded node. A rebuild has retries of its own.
         let is_at_risk = template.max_retries == Some(0)
+            && !ticket.rank.rebuild
             && self.fleet.with_findings().any(|seat| seat.health.doubts(Reason::FailsTasks(template.job.id)));
         if (self.absentees.is_pausing() || is_at_risk) && is_waiting() {
             return None;
