@@ -45,6 +45,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [scheduling](scheduling.md) | Owners push. Nodes pulling was built too, and tied. |
 | [other-shapes](other-shapes.md) | Fourteen other programs, against Ray. |
 | [filling-the-store](filling-the-store.md) | The cheapest way to write to pages that another process made warm. |
+| [driver-reads](driver-reads.md) | Cache a process's own small results, read ahead of reads in order, and commit pages before a writer needs them. |
 | [spreading](spreading.md) | A large value flows down a pipelined tree. |
 | [backup-attempts](backup-attempts.md) | A task that runs far longer than others of its function races a second attempt, within a budget. |
 | [draining-and-slow-nodes](draining-and-slow-nodes.md) | Owners find new homes for a leaving node's copies, run a slow node's work again, and rebuild what is slow to fetch. |
