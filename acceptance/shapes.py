@@ -23,9 +23,9 @@ from pathlib import Path
 
 import bench
 from cluster import isolate
-from programs import arrays, drivers, frames, nested, probes, transfers
+from programs import arrays, drivers, frames, locality, nested, probes, transfers
 
-MODULES = (arrays, nested, drivers, frames, probes, transfers)
+MODULES = (arrays, nested, drivers, frames, probes, locality, transfers)
 BENCHMARKS = {case.__name__: case for module in MODULES for case in module.CASES}
 FAULTLESS = (probes.growth, *transfers.CASES)
 FAULTS = ("none", "kill", "pause")

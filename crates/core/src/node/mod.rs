@@ -352,7 +352,7 @@ impl Node {
         }
         self.owners.work(WORK_BUDGET, &mut self.services);
         self.route_signals();
-        self.place_tasks();
+        let placing = self.place_tasks();
         let report = self.services.placement.report_demand(&self.membership, &mut self.services.cx);
         let recall = self.services.placement.rebalance(&mut self.services.cx);
         let expiry = self.reads.poll(&mut self.services);
@@ -370,23 +370,30 @@ impl Node {
         }
         // A tick that can wait comes with the next heartbeat, and so needs no waking of its own.
         let tick = self.ticked + if self.needs_ticks() { TICK } else { HEARTBEAT + TICK };
-        [report, recall, expiry, dispatch, self.membership.next_beat()]
+        [placing, report, recall, expiry, dispatch, self.membership.next_beat()]
             .into_iter()
             .flatten()
             .fold(tick, Time::min)
     }
 
-    fn place_tasks(&mut self) {
+    /// Says when to be called again, if that is soon.
+    fn place_tasks(&mut self) -> Option<Time> {
         let links = |ticket: &Ticket| {
             self.owners.of(ticket.owner).map_or(0, |owner| owner.links_behind(ticket.task.0))
         };
         self.services.placement.policy.put_long_chains_first(links);
         let mut round = self.services.placement.policy.begin_round(self.services.cx.now);
-        while let Some((ticket, choice)) = self.services.placement.policy.next(&mut round) {
+        while let Some((ticket, choice)) = self
+            .services
+            .placement
+            .policy
+            .next(&mut round, &|result, node| self.owners.has_copy_on(result, node))
+        {
             if let Some(owner) = self.owners.of(ticket.owner) {
                 owner.place(ticket, choice, &mut self.services);
             }
         }
+        self.services.placement.policy.end_round(round)
     }
 
     /// `poll` calls this when it is due. It is public so that a checker can tick without moving the clock.

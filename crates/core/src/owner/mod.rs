@@ -37,6 +37,7 @@ mod estates;
 mod exceptions;
 mod failing;
 mod hedging;
+mod hints;
 mod holders;
 mod lineage;
 mod packs;
@@ -94,6 +95,11 @@ impl Owners {
     /// `None` if it is dead, or is not on this node.
     pub fn get(&self, id: OwnerId) -> Option<&Owner> {
         self.living.get(&id.process).filter(|_| id.node == self.node)
+    }
+
+    /// Whether an owner here lists a copy of the result on that node.
+    pub fn has_copy_on(&self, result: ResultId, node: NodeId) -> bool {
+        self.get(result.owner).is_some_and(|owner| owner.has_copy_on(result.seq, node))
     }
 
     pub fn get_mut(&mut self, id: OwnerId) -> Option<&mut Owner> {

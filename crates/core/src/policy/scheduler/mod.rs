@@ -3,10 +3,15 @@
 //! Tasks are pushed straight to runners, within a window on each that is just deep enough to hide a round
 //! trip. When a CPU is free somewhere and nothing is left to send there, queued work is recalled.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+mod rounds;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+
+pub(crate) use rounds::Choice;
+use rounds::WINDOW_US;
+use smallvec::SmallVec;
 
 use super::absentees::Absentees;
 use super::backups::{Backup, BackupPlan, Watched};
@@ -16,8 +21,9 @@ use super::demand::wants_of;
 use super::failures::{Evidence, Failures};
 use super::fleet::Fleet;
 use super::health::Reason;
+use super::locality::Locality;
 use super::platforms::Platforms;
-use super::ready::{QueueId, Ready, ReadyQueue, ReadyTask, Ticket};
+use super::ready::{Ready, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::seat::{Request, Seat};
 use super::stragglers::Stragglers;
@@ -26,18 +32,8 @@ use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
     AllocationUpdate, AttemptId, ClaimId, DemandReport, Exclusion, JobId, Load, Map, NodeId, NodePool,
-    Outcome, ProcessId, Profile, Resources, Symptom, Template, Time, UNIT,
+    Outcome, ProcessId, Profile, Resources, Symptom, Template, Time,
 };
-
-/// A window holds about this much work for each CPU, beyond what is running.
-const WINDOW_US: u64 = 4_000;
-const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
-
-/// A task leaves its job's scope to run beside an input of this size.
-const WORTH_LEAVING_FOR_BYTES: u64 = 4 << 20;
-
-/// A queue is running out when it has no more than this many tasks for each CPU.
-const LAST_ROUNDS: usize = 16;
 
 /// So many of the lanes on a node stand for all of them, since a window can be thousands deep.
 const LANES_SAMPLED: usize = 16;
@@ -50,6 +46,7 @@ const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub(crate) struct Scheduler {
     ready: Ready,
+    locality: Locality,
     fleet: Fleet,
     claims: Claims,
     /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
@@ -61,16 +58,6 @@ pub(crate) struct Scheduler {
     recalls: Recalls,
     next_review: Time,
     next_roll_call: Time,
-}
-
-/// The queues that may still have a task to place in this round. The job that has least outstanding for its weight
-/// goes first, and within a job the most urgent task.
-pub(crate) struct Round(BinaryHeap<(Reverse<u64>, Ticket, QueueId)>);
-
-/// A node with room for a task, and the constraints under which it was chosen.
-pub(crate) struct Choice {
-    pub node: NodeId,
-    pub constraints: Option<Arc<Constraints>>,
 }
 
 /// The best of the nodes that fit a task, and are not known to fail its job's tasks.
@@ -87,6 +74,7 @@ impl Scheduler {
     pub fn new(me: NodeId) -> Self {
         Self {
             ready: Ready::default(),
+            locality: Locality::default(),
             fleet: Fleet::new(me),
             claims: Claims::default(),
             cpu_by_job: Map::default(),
@@ -98,100 +86,6 @@ impl Scheduler {
             next_review: Time::default(),
             next_roll_call: Time::default(),
         }
-    }
-
-    // Choosing
-
-    pub fn enqueue(
-        &mut self,
-        ticket: Ticket,
-        template: &Arc<Template>,
-        constraints: Option<Arc<Constraints>>,
-    ) {
-        self.ready.push(ReadyTask { ticket, template: template.clone(), constraints });
-    }
-
-    /// `links` counts the tasks that wait in a chain behind one.
-    pub fn put_long_chains_first(&mut self, links: impl FnMut(&Ticket) -> usize) {
-        self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.allocated_cpus(), links);
-    }
-
-    pub fn begin_round(&mut self, now: Time) -> Round {
-        let (mut open, mut closed) = (BinaryHeap::new(), Vec::new());
-        for (id, queue) in self.ready.queues() {
-            if self.best(queue).is_some() {
-                open.push(self.turn_of(id, queue));
-            } else if !self.fleet.can_run(&queue.first().template.needs, |_| true) {
-                closed.push(id);
-            }
-        }
-        for id in closed {
-            self.ready.park(id, now, |needs| self.fleet.can_run(needs, |_| true));
-            open.extend(self.ready.get(id).map(|queue| self.turn_of(id, queue)));
-        }
-        Round(open)
-    }
-
-    /// The next task and a node with room for it, if there are both.
-    pub fn next(&mut self, Round(open): &mut Round) -> Option<(Ticket, Choice)> {
-        loop {
-            let (.., id) = open.pop()?;
-            let Some(node) = self.ready.get(id).and_then(|queue| self.best(queue)) else { continue };
-            let task = self.ready.pop(id)?;
-            open.extend(self.ready.get(id).map(|queue| self.turn_of(id, queue)));
-            return Some((task.ticket, Choice { node, constraints: task.constraints }));
-        }
-    }
-
-    /// Improves on the node from [`Self::next`], given the size of the task's largest input and the nodes that have it.
-    /// A task that `takes_turns` goes to another node each time, if that has a free CPU.
-    pub fn choose(
-        &mut self,
-        best: NodeId,
-        template: &Template,
-        constraints: &Constraints,
-        (bytes, near): (u64, &[NodeId]),
-        takes_turns: bool,
-    ) -> NodeId {
-        if !takes_turns && near.is_empty() && template.needs.named.is_empty() {
-            return best;
-        }
-        let claim = self.claim_of(template);
-        let request = Request {
-            constraints,
-            store_bytes: constraints.store_bytes,
-            backlog_16ths: self.backlog_16ths(template),
-            ..unqueued(template, &claim, &self.failures)
-        };
-        if takes_turns {
-            return self.fleet.take_turn(best, request);
-        }
-        let may_use = |node| bytes >= WORTH_LEAVING_FOR_BYTES || self.fleet.is_in_scope(node, request);
-        let node =
-            near.iter().copied().find(|&node| may_use(node) && self.fleet.is_as_good(node, best, request));
-        let node = node.unwrap_or(best);
-        if !template.needs.named.is_empty() {
-            self.fleet.note_turn(node);
-        }
-        node
-    }
-
-    /// Whether a task may go to a node whose window is full, for the sake of the bytes. That costs nothing
-    /// while plenty of other work is waiting, since no CPU elsewhere will go short.
-    pub fn can_overfill(&self, node: NodeId, template: &Template) -> bool {
-        let waiting = self.ready.get(QueueId::of(template, Constraints::NONE)).map_or(0, ReadyQueue::len);
-        let claim = self.claim_of(template);
-        let request = self.request(template, &claim);
-        let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
-        !template.spread && waiting > 2 * self.fleet.allocated_cpus() && self.fleet.takes(node, doubled)
-    }
-
-    /// Whether no node could meet the task's constraints better than this one.
-    pub fn is_ideal(&self, node: NodeId, template: &Template, constraints: &Constraints) -> bool {
-        let claim = self.claim_of(template);
-        let request =
-            Request { constraints, store_bytes: constraints.store_bytes, ..self.request(template, &claim) };
-        self.fleet.seat(node).is_some_and(|seat| seat.fits(request) && seat.suits(request))
     }
 
     // Attempts
@@ -208,7 +102,7 @@ impl Scheduler {
             self.claims.demand(&template.job, pool, now).on_lane_started(*wants);
         }
         *self.cpu_by_job.entry(template.job.id).or_default() += template.needs.weight();
-        self.fleet.add_lane(node, &template.needs);
+        self.fleet.add_lane(node, &template.needs, now);
         demand
     }
 
@@ -282,6 +176,7 @@ impl Scheduler {
     }
 
     pub fn on_owner_gone(&mut self, owner: ProcessId) {
+        self.locality.queues.drop_stale(|ticket| ticket.owner != owner);
         self.ready.retain(|ticket| ticket.owner != owner);
     }
 
@@ -409,7 +304,9 @@ impl Scheduler {
             placeable.map(|(_, queue)| queue.first().template.needs.cpu.saturating_mul(queue.len() as u64));
         let seats = outstanding.keys().filter_map(|&node| self.fleet.seat(node));
         let there = seats.filter(|seat| seat.is_usable()).map(Seat::excess);
-        let waiting = here.chain(there).fold(0, u64::saturating_add);
+        let classes = self.locality.queues.classes().map(|(_, class)| class);
+        let for_one_node = classes.map(|it| it.any_task().template.needs.cpu.saturating_mul(it.len() as u64));
+        let waiting = here.chain(for_one_node).chain(there).fold(0, u64::saturating_add);
         // With nothing else waiting, the allocator finds a CPU for whatever is queued next.
         waiting == 0 || self.fleet.free_cpu(waiting.saturating_add(1)) > waiting
     }
@@ -599,11 +496,9 @@ impl Scheduler {
         report: impl FnMut(DemandReport),
         now: Time,
     ) -> bool {
-        for (_, queue) in self.ready.queues() {
-            let template = &queue.first().template;
-            if let Some(LaneDemand { pool, wants }) = self.demand_of(template, queue.len()) {
-                self.claims.demand(&template.job, &pool, now).count_ready(wants);
-            }
+        let waiting = self.waiting().filter_map(|(it, count)| Some((it.clone(), self.demand_of(it, count)?)));
+        for (template, LaneDemand { pool, wants }) in waiting.collect::<SmallVec<[_; 4]>>() {
+            self.claims.demand(&template.job, &pool, now).count_ready(wants);
         }
         let is_review_due = now >= self.next_review;
         if is_review_due {
@@ -646,7 +541,7 @@ impl Scheduler {
 
     /// For each claim that has tasks waiting, here or on a runner, needs that are no more than those of any of them.
     fn backlogs(&self, outstanding: &Outstanding) -> BTreeMap<ClaimId, Resources> {
-        let here = self.ready.queues().map(|(_, queue)| &queue.first().template);
+        let here = self.waiting().map(|(template, _)| template);
         let there = self.lanes_on_overloaded(outstanding).map(|lane| &lane.template);
         let mut backlogs = BTreeMap::<ClaimId, Resources>::new();
         for Template { job, needs, .. } in here.chain(there).map(Arc::as_ref) {
@@ -677,7 +572,13 @@ impl Scheduler {
     }
 
     /// Returns the tasks whose drivers should be warned that no node fits them. `is_waiting` tells a ticket from a stale one.
-    pub fn review_ready(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, now: Time) -> Vec<Arc<Template>> {
+    pub fn review_ready(
+        &mut self,
+        mut is_waiting: impl FnMut(&Ticket) -> bool,
+        now: Time,
+    ) -> Vec<Arc<Template>> {
+        self.locality.queues.drop_stale(&mut is_waiting);
+        self.stop_hopeless_waits(now);
         self.ready.drop_stale(is_waiting);
         self.ready.take_warnings(now)
     }
@@ -696,13 +597,7 @@ impl Scheduler {
     }
 
     pub fn ready_tasks(&self) -> usize {
-        self.ready.len()
-    }
-
-    fn turn_of(&self, id: QueueId, queue: &ReadyQueue) -> (Reverse<u64>, Ticket, QueueId) {
-        let ReadyTask { ticket, template, .. } = queue.first();
-        let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
-        (Reverse(cpu.saturating_mul(UNIT) / template.job.weight.max(1)), *ticket, id)
+        self.ready.len() + self.locality.queues.classes().map(|(_, class)| class.len()).sum::<usize>()
     }
 
     fn claim_of(&self, template: &Template) -> ClaimId {
@@ -721,7 +616,8 @@ impl Scheduler {
         Some(LaneDemand { pool, wants })
     }
 
-    fn uncount(&mut self, node: NodeId, Lane { template, demand, ran_us, .. }: &Lane, now: Time) {
+    fn uncount(&mut self, node: NodeId, Lane { template, demand, footprint, ran_us, .. }: &Lane, now: Time) {
+        footprint.iter().for_each(|footprint| self.locality.queues.expected.remove(footprint, node));
         self.fleet.remove_lane(node, &template.needs);
         if let Some(LaneDemand { pool, wants }) = demand {
             self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, &template.needs, *ran_us, now);
@@ -731,44 +627,6 @@ impl Scheduler {
         if *cpu == 0 {
             self.cpu_by_job.remove(&template.job.id);
         }
-    }
-
-    fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
-        let task @ ReadyTask { ticket, template, .. } = queue.first();
-        let is_waiting = || {
-            matches!(self.prospect_of(template, task.constraints()), Prospect::Suspect | Prospect::Absentee)
-        };
-        // A task with no retries would fail for good on an excluded node. A rebuild has retries of its own.
-        let is_at_risk = template.max_retries == Some(0)
-            && !ticket.rank.rebuild
-            && self.fleet.with_findings().any(|seat| seat.health.doubts(Reason::FailsTasks(template.job.id)));
-        if (self.absentees.is_pausing() || is_at_risk) && is_waiting() {
-            return None;
-        }
-        if self.awaits_platform(template, task.constraints()) {
-            return None;
-        }
-        // If the larger stores have gone for good, the task must run again to fail with the right error.
-        let constraints @ &Constraints { store_bytes, .. } = task.constraints();
-        let has_store = store_bytes > 0 && self.has_store_for(template, store_bytes);
-        let best = self.fleet.best(Request {
-            constraints,
-            store_bytes: if has_store { store_bytes } else { 0 },
-            inherits_resources: ticket.rank.inherits_resources,
-            ..self.request(template, &self.claim_of(template))
-        });
-        // A task that is to be isolated has probably just brought down the other nodes, which may be restarting.
-        best.filter(|node| !(constraints.prefers_idle_node && constraints.ancestors.contains(node)))
-    }
-
-    fn request<'a>(&'a self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {
-        Request { backlog_16ths: self.backlog_16ths(template), ..unqueued(template, claim, &self.failures) }
-    }
-
-    fn backlog_16ths(&self, template: &Template) -> u64 {
-        let lane_us = self.stragglers.times.lane_us(template.function);
-        let backlog = lane_us.map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
-        backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end())
     }
 }
 
@@ -784,37 +642,4 @@ fn unqueued<'a>(template: &'a Template, claim: &'a ClaimId, failures: &'a Failur
 fn claim_of(template: &Template, fleet: &Fleet) -> ClaimId {
     let pool = fleet.pools().classify(&template.needs).map_or(NodePool::Cpu, |(pool, _)| pool);
     ClaimId { job: template.job.id, pool }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixtures::{at_ms, profile, template};
-    use crate::{Rank, Seq, TaskSeq};
-
-    #[test]
-    fn the_queue_with_the_most_urgent_task_comes_first() {
-        for needs_by_depth in [[1, 8], [8, 1]] {
-            let mut scheduler = Scheduler::new(NodeId(1));
-            scheduler.on_joined(NodeId(2), &profile(64), false);
-            let claim = scheduler.claim_of(&template(1, UNIT, Resources::cpus(1)));
-            scheduler.fleet.borrow(&claim, NodeId(2));
-            for (depth, cpus) in (0..).zip(needs_by_depth) {
-                let seq = Seq(depth.into());
-                let ticket = Ticket {
-                    rank: Rank { depth, ..Rank::default() },
-                    length: 0,
-                    seniority: Reverse(seq),
-                    task: Reverse(TaskSeq::of_first_output(seq)),
-                    owner: ProcessId::DRIVER,
-                    is_measured: false,
-                    is_backup: false,
-                };
-                scheduler.enqueue(ticket, &template(1, UNIT, Resources::cpus(cpus)), None);
-            }
-            let mut round = scheduler.begin_round(at_ms(0));
-            let order = std::iter::from_fn(|| scheduler.next(&mut round));
-            assert_eq!(order.map(|(ticket, _)| ticket.rank.depth).collect::<Vec<_>>(), [1, 0]);
-        }
-    }
 }
