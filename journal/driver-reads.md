@@ -3,7 +3,7 @@
 **The problem.** A driver is one thread that the whole job waits for. Each `get` was a round trip to its node, each download
 began only when it was asked for, and each `put` stopped for new pages. `acceptance/shapes.py` has three cases for this:
 `reread`, `readback` and `states`. All times here are from a 32-core virtual machine that others were using, at a load of 12
-to 35, and from a build without link-time optimisation. They are indications.
+to 39, and from a build without link-time optimisation. They are indications.
 
 ## Reading a small result again
 
@@ -65,7 +65,8 @@ and are given back if nothing uses them. Putting 2,000 MiB into a new store took
 | After, at half scale | 1.13 to 1.19 | 0.2 to 0.3 | 0 |
 | After, at full scale | 1.13 to 1.15 | 0.5 to 0.9 | 0 |
 
-Four earlier runs of nearly the same code, at a higher load, gave 1.12 to 1.39 at half scale. Nothing holds tasks back for a
+Those were at a load of about 16. At 31 to 39, with every core busy, four alternating runs at half scale gave 3.5 to 4.8 before and
+1.24 to 1.37 after. Four others at that load gave 1.5 to 2.1 after, with `put`s of up to 1.9 s, and three of them spilled. Nothing holds tasks back for a
 driver that reads more slowly than they write, so such a job still spills.
 
 ## Chains of 200 MiB arrays: still short
