@@ -98,6 +98,9 @@ impl Node {
         if self.owners.of_running(process).is_none() {
             return services.store.unpin_if_acquired(extent);
         }
+        if let Ok(extent) = extent {
+            services.store.prepare_pages(process, extent, &mut services.cx);
+        }
         services.processes.account(process).drafts.extend(&extent);
         services.cx.reply(process, Reply::Created { request, extent: Some(extent) });
     }

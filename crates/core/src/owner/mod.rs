@@ -12,6 +12,7 @@
 //! | `copies` | what is done when a copy appears, must move, or is lost |
 //! | `hedging` | what is done when a copy is slow to read |
 //! | `replicas` | second copies, which bound how far back a rebuild goes |
+//! | `read_ahead` | which copies to download before its process asks for them |
 //! | `holders` | the nodes that are listed for them |
 //! | `parking` | what moves to disk when holders fall silent and no verdict comes |
 //! | `tasks` | its pending tasks and recipes, and what they hold |
@@ -44,6 +45,7 @@ mod lineage;
 mod packs;
 mod parking;
 mod poison;
+mod read_ahead;
 mod replicas;
 mod results;
 mod retries;

@@ -42,6 +42,11 @@ impl Extents {
         Some(extent)
     }
 
+    /// See [`Space::warm_after`].
+    pub fn warm_after(&mut self, in_memory: Extent, budget: u64) -> Option<Extent> {
+        self.memory.warm_after(in_memory, budget)
+    }
+
     pub fn pin(&mut self, extent: Extent) {
         *self.pins.get_mut(&extent.offset).expect("only an allocated extent is pinned") += 1;
     }

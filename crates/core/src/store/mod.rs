@@ -50,10 +50,13 @@ use crate::reads::Item;
 use crate::runner::SlotId;
 use crate::vocabulary::check_size;
 use crate::{
-    AttemptId, Blob, CopyId, DiskError, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId,
-    OwnerId, ProcessId, RequestId, ResultId, Round, Shelved, Sizes, StoreFull, TaskId, TaskSeq, Time,
-    TransferId, Upstream, Usage, View, Wanted,
+    AttemptId, BLOCK_BYTES, Blob, CopyId, DiskError, DownloadError, Effect, Extent, JobId, Location, Map,
+    Message, NodeId, OwnerId, ProcessId, RequestId, ResultId, Round, Shelved, Sizes, StoreFull, TaskId,
+    TaskSeq, Time, TransferId, Upstream, Usage, View, Wanted,
 };
+
+/// The writer of a smaller value would be through most of its blocks before other threads could help.
+const HELPED_ABOVE_BYTES: u64 = 8 * BLOCK_BYTES;
 
 /// Who wants a copy pinned on this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,6 +155,20 @@ impl Store {
     pub fn create(&mut self, process: ProcessId, request: RequestId, size: u64, cx: &mut Context) {
         self.room.apply(Applicant { size, purpose: Purpose::Create(process, request), since: cx.now });
         self.admit(cx);
+    }
+
+    /// Has pages committed in the background for a process that is about to fill this extent.
+    pub fn prepare_pages(&mut self, writer: ProcessId, extent: Extent, cx: &mut Context) {
+        if extent.is_on_disk() {
+            return;
+        }
+        if extent.len > HELPED_ABOVE_BYTES {
+            cx.effects.push(Effect::Commit(extent));
+        }
+        // Workers write side by side, but a driver's values go through one thread, and its whole job waits.
+        if writer == ProcessId::DRIVER {
+            cx.effects.extend(self.shelf.extents.warm_after(extent, self.room.budget).map(Effect::Commit));
+        }
     }
 
     /// Returns whether the request was still in line.
@@ -358,6 +375,15 @@ impl Store {
         }
     }
 
+    /// Starts to download a copy that may be wanted soon, if there is room for it now. Returns whether there is.
+    pub fn prefetch_without_spilling(&mut self, location: &Location, cx: &mut Context) -> bool {
+        let has_room = self.room.clear_for(location.size, &mut self.shelf, cx);
+        if has_room {
+            self.prefetch(location, cx);
+        }
+        has_room
+    }
+
     fn prefetch(&mut self, location: &Location, cx: &mut Context) {
         if let Some(extent) = self.acquire(location, Taker::Nobody, cx) {
             self.unpin(extent);
@@ -510,6 +536,10 @@ impl Store {
 
     pub fn has(&self, copy: CopyId) -> bool {
         self.shelf.copies.get(copy).is_some()
+    }
+
+    pub fn has_or_awaits(&self, copy: CopyId) -> bool {
+        self.has(copy) || self.arrivals.hops(copy).is_some()
     }
 
     /// Whether a wait that began then may be some other node's fault.

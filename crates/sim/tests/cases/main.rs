@@ -21,6 +21,7 @@ mod packs;
 mod platforms;
 mod poison;
 mod quiet;
+mod read_ahead;
 mod replicas;
 mod script;
 mod seeds;
