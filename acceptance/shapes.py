@@ -23,9 +23,11 @@ from pathlib import Path
 
 import bench
 from cluster import isolate
-from programs import arrays, drivers, frames, nested, probes
+from programs import arrays, drivers, frames, libraries, nested, probes
 
-BENCHMARKS = {case.__name__: case for module in (arrays, nested, drivers, frames, probes) for case in module.CASES}
+MODULES = (arrays, nested, drivers, frames, probes, libraries)
+BENCHMARKS = {case.__name__: case for module in MODULES for case in module.CASES}
+FAULTLESS = {case.__name__ for case in (probes.growth, *libraries.CASES)}
 FAULTS = ("none", "kill", "pause")
 TIMED_OUT = 124  # the exit code of timeout(1)
 
@@ -103,7 +105,7 @@ def main() -> int:
         run_here(options)
         return 0
     names = options.names or BENCHMARKS
-    cases = [(name, fault) for name in names for fault in faults if name != "growth" or fault == "none"]
+    cases = [(name, fault) for name in names for fault in faults if name not in FAULTLESS or fault == "none"]
     return not all([compare(name, fault, options) for name, fault in cases])
 
 
