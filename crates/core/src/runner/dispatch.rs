@@ -14,7 +14,7 @@ use super::slots::Slots;
 use super::worker::State;
 use super::worker_limit::WorkerLimit;
 use crate::context::Services;
-use crate::{ProcessId, Rank, Resources, Time, UNIT};
+use crate::{JobId, ProcessId, Rank, Resources, Time, UNIT};
 
 /// A worker is sent unrelated tasks until it has about this much to do...
 const BACKLOG: Duration = Duration::from_micros(1_000);
@@ -112,11 +112,11 @@ impl Dispatch {
     fn start_next(&mut self, slots: &mut Slots, pool: &mut Pool, services: &mut Services) -> bool {
         let (now, roster) = (services.cx.now, &services.cx.roster);
         let is_full = !pool.has_cpu(1);
-        let is_cold = |job| slots.queue.jobs() >= pool.crowd() && !pool.has_idle(job);
+        let next_worker = |job| pool.next_worker(job, slots.queue.jobs());
         // The workers of a dead driver would be shown its death, and it may be coming back.
         let heads = slots
             .queue
-            .heads(now, is_cold, |job, needs| (needs.cpu == 0 || !is_full) && !roster.is_dead(job.driver()));
+            .heads(now, next_worker, |job, needs| (needs.cpu == 0 || !is_full) && !roster.is_dead(job.driver()));
         let heads =
             if slots.isolation.is_on() { admitted_to_isolation(slots, pool, services) } else { heads };
         let mut has_reserved = false;
@@ -193,6 +193,10 @@ fn is_only_briefly_free(rank: Rank, needs: &Resources, slots: &Slots, pool: &Poo
     !pool.has_cpu(needs.cpu + lenders.map(|slot| slot.template.needs.cpu).sum::<u64>())
 }
 
+fn must_yield(job: JobId, slots: &Slots, pool: &Pool, now: Time) -> bool {
+    slots.queue.must_yield(job, now, |other| pool.next_worker(other, slots.queue.jobs()))
+}
+
 /// What a busy worker should be sent now, if anything.
 fn next_in_line(
     process: ProcessId,
@@ -205,7 +209,7 @@ fn next_in_line(
     if worker.line.len() >= LINE_LIMIT
         || !worker.doubts.is_empty()
         || slots.isolation.is_on()
-        || slots.queue.must_yield(job, services.cx.now)
+        || must_yield(job, slots, pool, services.cx.now)
     {
         return None;
     }
@@ -234,7 +238,7 @@ fn take_back_from_long_tasks(slots: &Slots, pool: &mut Pool, services: &mut Serv
     let at_stake = pool.running.iter().filter_map(|&process| {
         let worker = pool.get(process).filter(|worker| worker.has_turns_to_spare() && !worker.is_revoking)?;
         let has_unrelated = worker.line.iter().skip(1).any(|turn| turn.previous.is_empty());
-        let is_in_the_way = has_unrelated || slots.queue.must_yield(worker.job.id, services.cx.now);
+        let is_in_the_way = has_unrelated || must_yield(worker.job.id, slots, pool, services.cx.now);
         (is_in_the_way && worker.state == State::Busy).then_some((worker.since + LONG, process))
     });
     let (overdue, later): (Vec<_>, Vec<_>) = at_stake.partition(|(due, _)| *due <= services.cx.now);

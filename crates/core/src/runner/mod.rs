@@ -12,6 +12,7 @@
 //! | `queue`, `dispatch`, `reservation` | whose turn it is |
 //! | `pool`, `worker`, `worker_limit` | the processes, what they have been given, and how many there may be |
 //! | `lives`, `running` | what becomes of a worker, and what its running task does |
+//! | `imports` | what a new worker costs |
 //! | `long_runs` | what submitters are told of attempts that take long |
 //! | `demand` | what submitters are told of the load |
 //! | `service` | whether more are taken |
@@ -22,6 +23,7 @@ mod dispatch;
 mod doubts;
 mod frozen;
 mod halting;
+mod imports;
 mod isolation;
 mod lives;
 mod long_runs;
@@ -231,7 +233,9 @@ impl Runner {
         self.slots.report_unanswered(services.cx.now);
         self.slots.demand.refresh();
         self.slots.recent.age();
-        self.pool.surplus(now)
+        let is_waiting = |job| self.slots.queue.head_of(job).is_some();
+        let keeps_all_jobs = self.pool.has_room_for(self.slots.queue.jobs());
+        self.pool.surplus(now, |job| keeps_all_jobs && is_waiting(job))
     }
 
     // Looking

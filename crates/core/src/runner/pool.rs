@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::SlotId;
-use super::queue::Queue;
+use super::queue::{NextWorker, Queue};
 use super::worker::{State, Worker};
 use crate::context::Context;
 use crate::{Effect, JobId, Map, ProcessId, Rank, Resources, Template, Time, UNIT};
@@ -93,7 +93,7 @@ impl Pool {
 
     /// What each job's tasks hold, of those that have been running for long enough to be planned around.
     pub fn held_by_long_tasks(&self, now: Time) -> Vec<(JobId, Resources)> {
-        let is_long = |worker: &Worker| worker.grant.is_some() && now - worker.since >= LONG_TASK;
+        let is_long = |worker: &Worker| worker.grant.is_some() && worker.own_time(now) >= LONG_TASK;
         let jobs: BTreeSet<_> =
             self.iter().filter(|worker| is_long(worker)).map(|worker| worker.job.id).collect();
         jobs.into_iter()
@@ -120,6 +120,11 @@ impl Pool {
         (16 + 4 * self.offer.cpu / UNIT) as usize
     }
 
+    /// Whether each of so many jobs can have a worker kept for it.
+    pub fn has_room_for(&self, jobs: usize) -> bool {
+        jobs < self.crowd()
+    }
+
     pub fn spawn(&mut self, first: SlotId, template: &Template, cx: &mut Context) -> ProcessId {
         self.last_id.0 += 1;
         self.workers.insert(self.last_id, Worker::new(self.last_id, template.job.clone(), first, cx.now));
@@ -127,8 +132,19 @@ impl Pool {
         self.last_id
     }
 
-    pub fn has_idle(&self, job: JobId) -> bool {
+    fn has_idle(&self, job: JobId) -> bool {
         self.idle.get(&job).is_some_and(|idle| !idle.is_empty())
+    }
+
+    /// Which worker the job's next task would get, on a node that so many jobs share.
+    pub fn next_worker(&self, job: JobId, jobs: usize) -> NextWorker {
+        if self.has_idle(job) {
+            NextWorker::Idle
+        } else if self.has_room_for(jobs) {
+            NextWorker::New
+        } else {
+            NextWorker::NewForOneTurn
+        }
     }
 
     pub fn take_idle(&mut self, job: JobId, now: Time) -> Option<ProcessId> {
@@ -203,12 +219,14 @@ impl Pool {
         worker
     }
 
-    /// The idle workers that could go, the longest idle first. A crowded node does not wait.
-    pub fn surplus(&self, now: Time) -> Vec<ProcessId> {
+    /// The idle workers that could go, the longest idle first. A crowded node does not wait. A job that `is_waiting` for
+    /// its turn keeps its last worker, or it would spend that turn on starting another.
+    pub fn surplus(&self, now: Time, is_waiting: impl Fn(JobId) -> bool) -> Vec<ProcessId> {
         let excess = self.workers.len().saturating_sub(self.offer.cpu.div_ceil(UNIT) as usize);
         let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
         let long = |state| self.iter().filter(move |it| it.state == state && now - it.since >= patience);
-        let mut stale: Vec<_> = long(State::Idle).map(|worker| (worker.since, worker.id)).collect();
+        let is_kept = |it: &Worker| is_waiting(it.job.id) && self.idle[&it.job.id].last() == Some(&it.id);
+        let mut stale: Vec<_> = long(State::Idle).filter(|it| !is_kept(it)).map(|it| (it.since, it.id)).collect();
         stale.sort_unstable();
         let unused = stale.partition_point(|(since, _)| now - *since >= UNUSED_AFTER);
         let idle = stale.into_iter().take(excess.max(unused)).map(|(_, id)| id);
@@ -232,8 +250,9 @@ mod tests {
             pool.set_state(process, State::Idle, at_ms(0));
             process
         });
-        assert_eq!(pool.surplus(at_ms(9_000)), []);
-        assert_eq!(pool.surplus(at_ms(299_000)), [spare]);
-        assert_eq!(pool.surplus(at_ms(300_000)), [spare, last]);
+        assert_eq!(pool.surplus(at_ms(9_000), |_| false), []);
+        assert_eq!(pool.surplus(at_ms(299_000), |_| false), [spare]);
+        assert_eq!(pool.surplus(at_ms(300_000), |_| false), [spare, last]);
+        assert_eq!(pool.surplus(at_ms(300_000), |_| true), [spare]);
     }
 }

@@ -3,6 +3,9 @@
 //! Jobs share the node by weighted CPU time: the one that has had least goes next. The weights come from the head,
 //! which knows what each job has on other nodes. Within a job, the highest rank goes first, and then the lane that
 //! came first.
+//!
+//! A job that would need a new worker lets the others get ahead first, in proportion to what its workers' imports have
+//! cost here. So a job pays for a worker only once it has lost more than that for lack of one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,6 +20,9 @@ const ADVANCE_US: u64 = 5_000;
 /// With more jobs than a node keeps workers for, each runs about this long for every process that it starts.
 const QUANTUM_US: u64 = 200_000;
 
+/// A new worker is worth starting for this many times its cost in CPU time.
+const TURN_PER_START: u32 = 4;
+
 /// How much more CPU time a job of average weight may have had than another, before it must give up a CPU.
 const ALLOWED_LEAD_US: u64 = 200_000;
 
@@ -29,6 +35,15 @@ pub(super) struct Place {
     pub rank: Reverse<Rank>,
     pub arrival: u64,
     pub slot: SlotId,
+}
+
+/// The worker that a job's next task would get.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum NextWorker {
+    Idle,
+    New,
+    /// The node has more jobs than it keeps workers for, so the job would lose it when its turn ends.
+    NewForOneTurn,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -54,11 +69,28 @@ struct Share {
     since: Time,
     /// It had nothing here when its attempt came, and has yet to be served.
     has_just_arrived: bool,
+    /// The longest that one of its tasks has spent importing here.
+    start_cost: Duration,
 }
 
 impl Share {
     fn had_by(&self, then: Time) -> u128 {
         self.had + (then - self.since).as_micros() * u128::from(self.running_cpu * UNIT / self.weight)
+    }
+
+    /// The least that it should have of a new worker.
+    fn turn(&self) -> u128 {
+        (TURN_PER_START * self.start_cost).as_micros() * u128::from(UNIT)
+    }
+
+    /// How far it lets the other jobs get ahead.
+    fn handicap(&self, worker: NextWorker) -> u128 {
+        match worker {
+            NextWorker::New if self.running_cpu > 0 => self.turn(),
+            // Its first worker cannot be avoided, so waiting would save nothing.
+            NextWorker::New | NextWorker::Idle => 0,
+            NextWorker::NewForOneTurn => u128::from(QUANTUM_US * UNIT) + self.turn(),
+        }
     }
 
     fn heads(&self) -> impl Iterator<Item = (&Resources, Place)> {
@@ -73,7 +105,7 @@ impl Queue {
         if share.len == 0 {
             share.has_just_arrived = share.running_cpu == 0;
             // A job saves nothing up while it has all that it asks for, beyond the rest of its turn.
-            let credit = if share.running_cpu > 0 { u128::from(QUANTUM_US * UNIT) } else { 0 };
+            let credit = if share.running_cpu > 0 { share.handicap(NextWorker::NewForOneTurn) } else { 0 };
             share.had = share.had.max(floor.saturating_sub(credit));
         }
         let index = share.lines.iter().position(|(needs, _)| *needs == template.needs).unwrap_or_else(|| {
@@ -95,17 +127,16 @@ impl Queue {
     }
 
     /// The first of each job's lines that `is_eligible`, in the order in which they should be served.
-    /// A job that `is_cold` would need a new process, so it lets the others get a little ahead.
     pub fn heads(
         &self,
         now: Time,
-        is_cold: impl Fn(JobId) -> bool,
+        next_worker: impl Fn(JobId) -> NextWorker,
         mut is_eligible: impl FnMut(JobId, &Resources) -> bool,
     ) -> Vec<Place> {
         let mut heads = Vec::new();
         for (&job, share) in self.jobs.iter().filter(|(_, share)| share.len > 0) {
             let had = share.had_by(now + Duration::from_micros(ADVANCE_US))
-                + if is_cold(job) { u128::from(QUANTUM_US * UNIT) } else { 0 };
+                + share.handicap(next_worker(job));
             heads.extend(
                 share.heads().filter(|(needs, _)| is_eligible(job, needs)).map(|(_, place)| (had, place)),
             );
@@ -132,16 +163,18 @@ impl Queue {
     /// Changing a CPU's job wakes another worker, which a busy kernel often puts behind a running one while the freed CPU
     /// idles. So a job may get a little ahead of the one that would go next, unless that has only just arrived. And only
     /// the job that is furthest ahead yields at once, since one CPU is usually enough.
-    pub fn must_yield(&self, job: JobId, now: Time) -> bool {
+    pub fn must_yield(&self, job: JobId, now: Time, next_worker: impl Fn(JobId) -> NextWorker) -> bool {
         let Some(own) = self.jobs.get(&job).filter(|own| own.len < self.len) else { return false };
         let (had, lead) = (own.had_by(now), u128::from(ALLOWED_LEAD_US * UNIT));
-        let others = || self.jobs.iter().filter(|(id, _)| **id != job).map(|(_, other)| other);
-        let is_furthest_ahead = others().all(|other| other.running_cpu == 0 || other.had_by(now) <= had);
+        let others = || self.jobs.iter().filter(|(id, _)| **id != job);
+        let is_furthest_ahead = others().all(|(_, other)| other.running_cpu == 0 || other.had_by(now) <= had);
         let grace = if is_furthest_ahead { 0 } else { lead };
-        let next = others().filter(|other| other.len > 0).min_by_key(|other| other.had_by(now));
-        next.is_some_and(|next| {
-            had >= next.had_by(now) + grace + if next.has_just_arrived { 0 } else { lead }
-        })
+        let due = |(&id, other): (&JobId, &Share)| {
+            let turn = if other.handicap(next_worker(id)) > 0 { other.turn() } else { 0 };
+            (other.had_by(now) + turn, other.has_just_arrived)
+        };
+        let next = others().filter(|(_, other)| other.len > 0).map(due).min_by_key(|(due, _)| *due);
+        next.is_some_and(|(due, has_just_arrived)| had >= due + grace + if has_just_arrived { 0 } else { lead })
     }
 
     /// Every attempt with its needs and when it joined, each line from its back.
@@ -177,6 +210,12 @@ impl Queue {
         }
     }
 
+    pub fn note_start_cost(&mut self, job: JobId, cost: Duration) {
+        if let Some(share) = self.jobs.get_mut(&job) {
+            share.start_cost = share.start_cost.max(cost);
+        }
+    }
+
     pub fn stop_charging(&mut self, job: &Job, cpu: u64, now: Time) {
         self.share(job, now).running_cpu -= cpu;
     }
@@ -203,6 +242,7 @@ impl Queue {
             had: 0,
             since: now,
             has_just_arrived: false,
+            start_cost: Duration::ZERO,
         };
         let share = self.jobs.entry(job.id).or_insert_with(new);
         (share.had, share.since) = (share.had_by(now), now);
@@ -238,7 +278,7 @@ mod tests {
             queue.push(place(job, 0, 0), job, at_ms(100 * turns.start));
         }
         for turn in turns {
-            let next = queue.heads(at_ms(100 * turn), |_| false, |_, _| true)[0];
+            let next = queue.heads(at_ms(100 * turn), |_| NextWorker::Idle, |_, _| true)[0];
             let index = jobs.iter().position(|job| job.job.id.driver() == next.slot.submitter).unwrap();
             queue.start_charging(&jobs[index].job, UNIT, at_ms(100 * turn));
             queue.stop_charging(&jobs[index].job, UNIT, at_ms(100 * (turn + 1)));
@@ -255,11 +295,11 @@ mod tests {
         let (mut queue, busy, other) = (Queue::default(), job(1, 1), job(2, 1));
         queue.start_charging(&busy.job, UNIT, at_ms(0));
         queue.push(place(&other, 0, 0), &other, at_ms(10));
-        assert!(queue.must_yield(busy.job.id, at_ms(10)));
+        assert!(queue.must_yield(busy.job.id, at_ms(10), |_| NextWorker::Idle));
         queue.start_charging(&other.job, UNIT, at_ms(10));
         queue.stop_charging(&other.job, UNIT, at_ms(20));
-        assert!(!queue.must_yield(busy.job.id, at_ms(100)));
-        assert!(queue.must_yield(busy.job.id, at_ms(300)));
+        assert!(!queue.must_yield(busy.job.id, at_ms(100), |_| NextWorker::Idle));
+        assert!(queue.must_yield(busy.job.id, at_ms(300), |_| NextWorker::Idle));
     }
 
     #[test]
@@ -306,7 +346,7 @@ mod tests {
             queue.push(place, &job, at_ms(0));
         }
         for place in in_order {
-            assert_eq!(queue.heads(at_ms(0), |_| false, |_, _| true), [place]);
+            assert_eq!(queue.heads(at_ms(0), |_| NextWorker::Idle, |_, _| true), [place]);
             queue.remove(place, &job);
         }
     }
@@ -316,6 +356,6 @@ mod tests {
         let (mut queue, large, small) = (Queue::default(), template(1, UNIT, Resources::cpus(8)), job(1, 1));
         queue.push(place(&large, 1, 0), &large, at_ms(0));
         queue.push(place(&small, 2, 0), &small, at_ms(0));
-        assert_eq!(queue.heads(at_ms(0), |_| false, |_, needs| needs.cpu == UNIT), [place(&small, 2, 0)]);
+        assert_eq!(queue.heads(at_ms(0), |_| NextWorker::Idle, |_, needs| needs.cpu == UNIT), [place(&small, 2, 0)]);
     }
 }

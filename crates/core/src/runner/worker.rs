@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::imports::ImportClock;
 use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::timing::HICCUP;
@@ -27,6 +28,8 @@ pub(super) struct Worker {
     pub state: State,
     /// When it entered that state, or began its running task.
     pub since: Time,
+    /// Of its running task.
+    pub imports: ImportClock,
     pub line: VecDeque<Turn>,
     /// The resources that it has, which every task in its line needs alike.
     pub grant: Option<Arc<Template>>,
@@ -107,6 +110,7 @@ impl Worker {
             job,
             state: State::Starting(first),
             since: now,
+            imports: ImportClock::default(),
             line: VecDeque::new(),
             grant: None,
             reads: BTreeSet::new(),
@@ -145,6 +149,14 @@ impl Worker {
     /// blocked, with the tasks that it submitted. So the count starts only once as much time has passed again.
     pub fn running_since(&self) -> Time {
         self.since + 2 * (self.resumed - self.since)
+    }
+
+    /// How long its running task has taken, apart from the worker's start and imports.
+    pub fn own_time(&self, now: Time) -> Duration {
+        match self.state {
+            State::Starting(_) => Duration::ZERO,
+            _ => (now - self.since).saturating_sub(self.imports.elapsed(now)),
+        }
     }
 
     pub fn is_new(&self) -> bool {
@@ -220,7 +232,7 @@ impl Worker {
         let ran_us =
             (services.cx.now - std::mem::replace(&mut self.since, services.cx.now)).as_micros() as u64;
         self.pace_us = (3 * self.pace_us + ran_us.min(10 * FIRST_PACE_US)) / 4;
-        (self.kill_at, self.deadline) = (None, None);
+        (self.kill_at, self.deadline, self.imports) = (None, None, ImportClock::default());
         self.on_heard();
         (done.slot, ran_us.clamp(1, u32::MAX.into()) as u32)
     }

@@ -5,6 +5,7 @@ mod birth;
 mod descriptors;
 mod folder_watch;
 mod function;
+mod imports;
 mod lifeline;
 mod performer;
 mod process;
@@ -62,6 +63,7 @@ impl Worker {
         let mut performer = Performer::new(self.client.get(), files);
         let mut functions = Functions::default();
         let mut collect_at = None;
+        imports::report(py, channel.clone())?;
         loop {
             let timeout = collect_at.map(|_| COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {

@@ -1,0 +1,33 @@
+//! How long a worker's running task has spent importing modules.
+//!
+//! That time is the cost of a new worker, and not of the task: the next task on this worker will not pay it. If it
+//! counted as a long task, the head would move jobs to other nodes, where they would import again, and so on for ever.
+
+use std::time::Duration;
+
+use super::Runner;
+use crate::{ProcessId, Time};
+
+/// Beyond this, the task is probably doing its work inside an import, and the time counts as its own.
+const LONGEST_IMPORT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ImportClock {
+    finished: Duration,
+    running_since: Option<Time>,
+}
+
+impl ImportClock {
+    pub fn elapsed(&self, now: Time) -> Duration {
+        LONGEST_IMPORT.min(self.finished + self.running_since.map_or(Duration::ZERO, |since| now - since))
+    }
+}
+
+impl Runner {
+    pub fn on_importing(&mut self, process: ProcessId, is_importing: bool, now: Time) {
+        let Some(worker) = self.pool.get_mut(process).filter(|it| it.running().is_some()) else { return };
+        let finished = worker.imports.elapsed(now);
+        worker.imports = ImportClock { finished, running_since: is_importing.then_some(now) };
+        self.slots.queue.note_start_cost(worker.job.id, finished);
+    }
+}
