@@ -1,6 +1,7 @@
 """The process that a node forks its workers from, run as `python -m tenure._fork_server`.
 
-It imports what workers usually need, once, and starts no thread, so that it is always safe to fork.
+It imports what workers usually need, once, and starts no thread, so that it is always safe to fork. What
+`--preload` adds to that is checked by `_preload`.
 """
 
 import contextlib
@@ -10,7 +11,7 @@ import os
 import signal
 import sys
 
-from tenure import _native, _worker
+from tenure import _native, _preload, _worker
 from tenure._code import parcels
 
 
@@ -18,18 +19,19 @@ def main() -> None:
     # Ctrl-C is for the driver or the node, which then stops its workers in order.
     signal.signal(signal.SIGINT, lambda number, frame: None)
     if descriptors := [int(argument) for argument in sys.argv[1:]]:  # This is a worker that has restarted.
-        _worker.run(_native.Newborn.inherit(descriptors))
+        _worker.run(_native.Newborn.inherit(descriptors), [])
     # A node runs a task on each core, so a pool of threads in each would only get in the way.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
+    modules = os.environ.pop(_preload.VARIABLE, "")
+    preloaded = _preload.Preloaded(modules.split(",")) if modules else None
     newborn = _native.fork_workers(_fork)
     if newborn is not None:
-        _worker.restart_if_needed(newborn)
-        _worker.run(newborn)
+        _worker.run(newborn, _worker.restart_if_needed(newborn, preloaded))
 
 
 def _fork() -> int:
     _warm_up()
-    return os.fork()
+    return _preload.fork()
 
 
 @functools.cache

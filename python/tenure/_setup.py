@@ -77,8 +77,8 @@ class Setup(NamedTuple):
 
         return {**os.environ, **{name: expand(value) for name, value in self.env_vars.items()}}
 
-    def apply(self, client: Client) -> FolderWatch:
-        """Prepares a worker, and returns the watch on the files that it is sent."""
+    def apply(self, client: Client, preloaded: list[str]) -> FolderWatch:
+        """Prepares a worker that has these modules of the job's, and returns the watch on its files."""
         imports.stop_recording()
         parcels.load_unpacker()
         differences = packages.Differences(client, self.packages_checksum)
@@ -96,6 +96,8 @@ class Setup(NamedTuple):
         # Before the driver's paths are added, since a subprocess does not have those.
         for name, identity in self.editable_modules.items():
             importer.prefer_drivers(name, identity)
+        for name in preloaded:
+            importer.adopt(name)
         fetched = [entry for entry in sys.path if guard.is_sent(entry)]
         paths = [
             os.path.abspath(path)

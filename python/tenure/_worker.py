@@ -16,21 +16,32 @@ from typing import NoReturn
 
 from tenure import _companions, _digests, _output, _session  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._native import Newborn, Worker
+from tenure._preload import Preloaded
 from tenure._setup import Setup
 
 _IMPORT_POLL_S = 0.01
 
 
-def restart_if_needed(newborn: Newborn) -> None:
-    """The fork server has loaded NumPy, which can neither read a job's variables again nor be replaced."""
+def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None) -> list[str]:
+    """What the fork server has loaded, NumPy at least, can neither read a job's variables nor be replaced.
+
+    If the worker need not restart, this returns the job's own modules that are loaded already.
+    """
     setup = Setup.decode(newborn.setup)
-    if setup.env_vars or "numpy" in setup.replaced_modules:
-        signal.signal(signal.SIGINT, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
-        descriptors = map(str, newborn.bequeath())
-        os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
+    if not setup.env_vars and "numpy" not in setup.replaced_modules:
+        if preloaded is None:
+            return []
+        if (own_modules := preloaded.match(setup, newborn.want)) is not None:
+            preloaded.reseed()
+            return own_modules
+    if preloaded is not None:
+        preloaded.restore_environment()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
+    descriptors = map(str, newborn.bequeath())
+    os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
 
 
-def run(newborn: Newborn) -> NoReturn:
+def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
     code = 1
     # A dying worker cannot forward its output. Its first stderr is a file that the node forwards afterwards.
     crash_log = os.fdopen(os.dup(2), "w", buffering=1)
@@ -38,7 +49,7 @@ def run(newborn: Newborn) -> NoReturn:
     try:
         setup = Setup.decode(newborn.setup)
         worker = newborn.start()
-        files = setup.apply(worker.client)
+        files = setup.apply(worker.client, own_modules)
         _prepare(worker, setup)
         worker.serve(_has_user_threads, files)
         code = 0

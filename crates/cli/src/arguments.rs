@@ -105,6 +105,15 @@ pub(crate) struct Up {
     /// The head's port [default: any free one]
     #[arg(long)]
     pub(crate) port: Option<u16>,
+    #[command(flatten)]
+    pub(crate) preload: Preload,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Preload {
+    /// Modules to import once on each node instead of in each worker, with commas between
+    #[arg(long = "preload", value_name = "MODULES", value_delimiter = ',', value_parser = module)]
+    pub(crate) modules: Vec<String>,
 }
 
 #[derive(Debug, Args)]
@@ -169,6 +178,8 @@ pub(crate) struct Node {
     /// Other resources to offer, as in '{"licence": 2}'
     #[arg(long, value_name = "JSON", value_parser = resources)]
     pub(crate) resources: Option<BTreeMap<String, f64>>,
+    #[command(flatten)]
+    pub(crate) preload: Preload,
     /// How long to drain after SIGTERM. A second signal, or Ctrl-C, stops the node at once
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     pub(crate) drain_timeout: Duration,
@@ -215,6 +226,15 @@ fn host(text: &str) -> Result<IpAddr, String> {
 
 fn cpus(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|&cpus: &f64| cpus >= 0.0 && cpus.is_finite()).ok_or("give a number, 0 or more")
+}
+
+fn module(text: &str) -> Result<String, &'static str> {
+    let is_name = |part: &str| !part.is_empty() && part.chars().all(|it| it.is_alphanumeric() || it == '_');
+    let name = text.trim();
+    name.split('.')
+        .all(is_name)
+        .then(|| name.to_owned())
+        .ok_or("give names as in an import, such as scipy.stats")
 }
 
 fn seconds(text: &str) -> Result<Duration, &'static str> {

@@ -1,7 +1,8 @@
 //! `tenure head` and `tenure node`: each stays in the foreground until it is told to stop, or fails.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ pub(crate) fn node(
     interpreter: PathBuf,
     platform: Platform,
 ) -> Result<()> {
+    check_modules(&interpreter, &arguments.preload.modules)?;
     let mut signals = prepare(&credentials)?;
     let node = tenure_node::start(NodeOptions {
         host: arguments.host,
@@ -56,6 +58,7 @@ pub(crate) fn node(
         cpus: arguments.cpus,
         resources: arguments.resources.unwrap_or_default(),
         store_bytes: arguments.store_memory,
+        preload: arguments.preload.modules,
         platform,
         ..NodeOptions::new(arguments.address, credentials, interpreter)
     })?;
@@ -81,6 +84,16 @@ pub(crate) fn node(
         Stopped::Asked => Ok(()),
         failure => Err(failure.into()),
     }
+}
+
+/// Only that they exist. Importing them is left to the fork server, so that the node joins at once.
+fn check_modules(interpreter: &Path, modules: &[String]) -> Result<()> {
+    if !modules.is_empty() {
+        let check = Command::new(interpreter).args(["-P", "-m", "tenure._preload"]).args(modules).output()?;
+        let why = String::from_utf8_lossy(&check.stderr);
+        ensure!(check.status.success(), "{}; install it there, or take it out of --preload", why.trim());
+    }
+    Ok(())
 }
 
 fn drain(node: &RunningNode, timeout: Duration) {

@@ -21,6 +21,8 @@ pub struct NodeOptions {
     pub credentials: Credentials,
     /// The Python that runs the workers.
     pub interpreter: PathBuf,
+    /// The modules to import once, before workers are forked.
+    pub preload: Vec<String>,
     /// That of the workers.
     pub platform: Platform,
     /// By default loopback if the head is on loopback, and otherwise the interface that reaches it.
@@ -52,6 +54,7 @@ impl NodeOptions {
             heads,
             credentials,
             interpreter,
+            preload: Vec::new(),
             platform: Platform::default(),
             host: None,
             port: 0,

@@ -100,6 +100,7 @@ impl Shell {
         }
         let launch = Launch {
             interpreter: options.interpreter.clone(),
+            preload: options.preload.clone(),
             pass: Pass { heads: options.heads.clone(), secret: options.credentials.secret().clone() },
             code_folder: folder.code_path(),
         };

@@ -6,6 +6,7 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | Key | Answer |
 |---|---|
 | `names` | The top-level modules that may be local |
+| `runtime_env_names` | Those that may come from `runtime_env` instead |
 | `module/NAME` | Its parcel and its location in the driver, or `null` if it is not local after all |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
 | `packages` | The versions of the driver's installed packages |
@@ -55,6 +56,8 @@ class Sender:
         for archive in reversed(env.archives()):
             self._offer(archive)
         client.offer("names", b"[]")
+        from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
+        client.offer("runtime_env_names", json.dumps(sorted(from_env)).encode())
         client.offer("packages", installed.encode())
         self._thread = threading.Thread(target=self._serve, name="tenure-code", daemon=True)
         self._thread.start()

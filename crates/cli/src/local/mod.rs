@@ -98,11 +98,12 @@ impl Launch<'_> {
         let nodes = u64::from(options.nodes);
         let cores = thread::available_parallelism()?.get() as u64;
         let store_bytes = tenure_node::default_store_bytes()?;
-        let flags = [
+        let mut flags = vec![
             format!("--address={address}"),
             format!("--cpus={}", options.cpus.unwrap_or((cores / nodes).max(1) as f64)),
             format!("--store-memory={}", options.store_memory.unwrap_or(store_bytes / nodes)),
         ];
+        flags.extend(options.preload.modules.iter().map(|module| format!("--preload={module}")));
         for number in 0..nodes {
             self.start(Role::Node, format!("node{number}"), &flags)?;
         }

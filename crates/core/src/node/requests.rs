@@ -81,7 +81,9 @@ impl Node {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
             }
             Request::Began => self.runner.on_began(process, services.cx.now),
-            Request::Importing(is_importing) => self.runner.on_importing(process, is_importing, services.cx.now),
+            Request::Importing(is_importing) => {
+                self.runner.on_importing(process, is_importing, services.cx.now)
+            }
             Request::Done(ending) => {
                 if owner.take_used_other_platforms() {
                     self.runner.on_other_platforms(process);

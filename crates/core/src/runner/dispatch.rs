@@ -114,9 +114,9 @@ impl Dispatch {
         let is_full = !pool.has_cpu(1);
         let next_worker = |job| pool.next_worker(job, slots.queue.jobs());
         // The workers of a dead driver would be shown its death, and it may be coming back.
-        let heads = slots
-            .queue
-            .heads(now, next_worker, |job, needs| (needs.cpu == 0 || !is_full) && !roster.is_dead(job.driver()));
+        let heads = slots.queue.heads(now, next_worker, |job, needs| {
+            (needs.cpu == 0 || !is_full) && !roster.is_dead(job.driver())
+        });
         let heads =
             if slots.isolation.is_on() { admitted_to_isolation(slots, pool, services) } else { heads };
         let mut has_reserved = false;

@@ -226,7 +226,8 @@ impl Pool {
         let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
         let long = |state| self.iter().filter(move |it| it.state == state && now - it.since >= patience);
         let is_kept = |it: &Worker| is_waiting(it.job.id) && self.idle[&it.job.id].last() == Some(&it.id);
-        let mut stale: Vec<_> = long(State::Idle).filter(|it| !is_kept(it)).map(|it| (it.since, it.id)).collect();
+        let mut stale: Vec<_> =
+            long(State::Idle).filter(|it| !is_kept(it)).map(|it| (it.since, it.id)).collect();
         stale.sort_unstable();
         let unused = stale.partition_point(|(since, _)| now - *since >= UNUSED_AFTER);
         let idle = stale.into_iter().take(excess.max(unused)).map(|(_, id)| id);

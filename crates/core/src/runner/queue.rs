@@ -135,8 +135,8 @@ impl Queue {
     ) -> Vec<Place> {
         let mut heads = Vec::new();
         for (&job, share) in self.jobs.iter().filter(|(_, share)| share.len > 0) {
-            let had = share.had_by(now + Duration::from_micros(ADVANCE_US))
-                + share.handicap(next_worker(job));
+            let had =
+                share.had_by(now + Duration::from_micros(ADVANCE_US)) + share.handicap(next_worker(job));
             heads.extend(
                 share.heads().filter(|(needs, _)| is_eligible(job, needs)).map(|(_, place)| (had, place)),
             );
@@ -174,7 +174,9 @@ impl Queue {
             (other.had_by(now) + turn, other.has_just_arrived)
         };
         let next = others().filter(|(_, other)| other.len > 0).map(due).min_by_key(|(due, _)| *due);
-        next.is_some_and(|(due, has_just_arrived)| had >= due + grace + if has_just_arrived { 0 } else { lead })
+        next.is_some_and(|(due, has_just_arrived)| {
+            had >= due + grace + if has_just_arrived { 0 } else { lead }
+        })
     }
 
     /// Every attempt with its needs and when it joined, each line from its back.
@@ -356,6 +358,9 @@ mod tests {
         let (mut queue, large, small) = (Queue::default(), template(1, UNIT, Resources::cpus(8)), job(1, 1));
         queue.push(place(&large, 1, 0), &large, at_ms(0));
         queue.push(place(&small, 2, 0), &small, at_ms(0));
-        assert_eq!(queue.heads(at_ms(0), |_| NextWorker::Idle, |_, needs| needs.cpu == UNIT), [place(&small, 2, 0)]);
+        assert_eq!(
+            queue.heads(at_ms(0), |_| NextWorker::Idle, |_, needs| needs.cpu == UNIT),
+            [place(&small, 2, 0)]
+        );
     }
 }

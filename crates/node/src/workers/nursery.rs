@@ -50,6 +50,8 @@ pub enum News {
 /// How to start a fork server.
 pub struct Launch {
     pub interpreter: PathBuf,
+    /// The modules that it imports for all its workers.
+    pub preload: Vec<String>,
     pub pass: Pass,
     /// Where workers keep the code that they fetch from their drivers.
     pub code_folder: PathBuf,
@@ -157,6 +159,7 @@ impl ForkServer {
             // For the commands that tasks run.
             .env("TENURE_ADDRESS", launch.pass.heads.to_string())
             .env("TENURE_CODE_FOLDER", &launch.code_folder)
+            .env("TENURE_PRELOAD", launch.preload.join(","))
             // A rebuild on another node must walk its sets in the same order.
             .env("PYTHONHASHSEED", "0")
             .stdin(theirs)

@@ -1,6 +1,6 @@
 //! A worker between its fork and its first order, when it can still start afresh in a new interpreter.
 //!
-//! It has read its `Welcome` and not a byte more, so all that it has of its node is a few descriptors.
+//! It reads only whole replies, and acts on none, so all that it has of its node is those and a few descriptors.
 #![allow(unsafe_code)]
 
 use std::fs::File;
@@ -9,9 +9,10 @@ use std::os::fd::{AsFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
 
 use pyo3::prelude::*;
+use pyo3::types::PyBytes;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
-use tenure_core::{Job, OwnerId, Reply};
+use tenure_core::{Job, OwnerId, Reply, Request, RequestId};
 use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
 use tenure_store::{Arena, ForkGuard, Turnstile};
 
@@ -36,12 +37,14 @@ pub struct Newborn {
     kit: Option<WorkerKit>,
     owner: OwnerId,
     job: Arc<Job>,
+    /// What came after the `Welcome`, while it waited for an answer.
+    early: Vec<Reply>,
 }
 
 impl Newborn {
     fn new(kit: WorkerKit, welcome: Reply) -> Self {
         let Reply::Welcome { owner, job } = welcome else { unreachable!("a worker is welcomed first") };
-        Self { kit: Some(kit), owner, job }
+        Self { kit: Some(kit), owner, job, early: Vec::new() }
     }
 }
 
@@ -52,14 +55,30 @@ impl Newborn {
         &self.job.setup
     }
 
+    /// Asks the job's driver for a blob, as a client does.
+    fn want<'py>(&mut self, py: Python<'py>, key: String) -> PyResult<Bound<'py, PyBytes>> {
+        let channel = &self.kit.as_ref().expect("it has not started").channel;
+        let mut outbox = Outbox::default();
+        outbox.push(&Request::Want { request: RequestId(0), key }).map_err(io::Error::other)?;
+        outbox.flush(channel)?;
+        loop {
+            match wire::read_one(channel).unwrap_or_else(|_| process::exit_now(1)) {
+                Reply::Supplied { blob, .. } => return Ok(PyBytes::new(py, &blob)),
+                other => self.early.push(other),
+            }
+        }
+    }
+
     /// Descriptors that outlast an `exec`, for `inherit`.
     fn bequeath(&self) -> io::Result<Vec<RawFd>> {
         let kit = self.kit.as_ref().expect("it has not started");
         let mut welcome = File::from(memfd_create("tenure-welcome", MemfdFlags::CLOEXEC)?);
         let mut outbox = Outbox::default();
-        outbox
-            .push(&Reply::Welcome { owner: self.owner, job: self.job.clone() })
-            .map_err(io::Error::other)?;
+        for reply in
+            [&Reply::Welcome { owner: self.owner, job: self.job.clone() }].into_iter().chain(&self.early)
+        {
+            outbox.push(reply).map_err(io::Error::other)?;
+        }
         outbox.flush(&welcome)?;
         welcome.rewind()?;
         let [memory, spill] = kit.arena.descriptors();
@@ -76,14 +95,21 @@ impl Newborn {
         let [welcome, channel, turnstile, memory, spill, pass] = descriptors;
         let arena = Arena::from_descriptors([memory, spill])?;
         let kit = WorkerKit { channel: channel.into(), arena, turnstile, pass };
-        Ok(Self::new(kit, wire::read_one(File::from(welcome))?))
+        let mut replies = File::from(welcome);
+        let mut newborn = Self::new(kit, wire::read_one(&replies)?);
+        while replies.stream_position()? < replies.metadata()?.len() {
+            newborn.early.push(wire::read_one(&replies)?);
+        }
+        Ok(newborn)
     }
 
     fn start(&mut self, py: Python<'_>) -> PyResult<Worker> {
         let WorkerKit { channel, arena, turnstile, pass } = self.kit.take().expect("it starts once");
         ForkGuard::for_new_socket().close_on_fork(&channel);
         process::keep_freed_memory();
-        let session = Session::new(Channel::over_socket(channel), self.owner, self.job.clone(), arena);
+        let channel = Channel::over_socket(channel);
+        channel.mailbox().file(self.early.drain(..));
+        let session = Session::new(channel, self.owner, self.job.clone(), arena);
         Ok(Worker {
             client: Py::new(py, Client::for_worker(session, Pass::read(pass)?))?,
             turnstile: Turnstile::open(turnstile)?,

@@ -44,7 +44,8 @@ impl ImportReporter {
     fn __call__(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
         let py = args.py();
         // `importlib.import_module` comes here for loaded modules too.
-        let is_new = || args.get_item(0).and_then(|name| self.loaded.bind(py).contains(name)).is_ok_and(|it| !it);
+        let is_new =
+            || args.get_item(0).and_then(|name| self.loaded.bind(py).contains(name)).is_ok_and(|it| !it);
         if thread::current().id() != self.thread || self.is_importing.load(Ordering::Relaxed) || !is_new() {
             return self.original.call(py, args, kwargs);
         }

@@ -1,0 +1,216 @@
+"""`tenure node --preload`: modules that the fork server imports once, for all its workers.
+
+**A task gets a preloaded module only if importing it afresh would load the same code.** Otherwise its worker
+restarts in a new interpreter. A module is not preloaded at all if its import leaves something behind that
+forked processes cannot share.
+
+Run as a program, this checks that the modules exist, so that a node with a misspelt one does not start.
+"""
+
+import contextlib
+import gc
+import importlib
+import importlib.util
+import json
+import os
+import random
+import sys
+import traceback
+import warnings
+from collections.abc import Callable, Iterator
+from importlib.machinery import PathFinder
+from typing import Any, NamedTuple, NoReturn
+
+from tenure._code import folders, local, packages
+from tenure._code.parcels import Archive, Parcel
+from tenure._setup import Setup
+
+VARIABLE = "TENURE_PRELOAD"
+"""The node names the modules to its fork server in this, with commas between."""
+
+# PyArrow starts one as it is imported. It only returns free memory to the system, and jemalloc handles forks.
+_HARMLESS_THREADS = {"jemalloc_bg_thd"}
+_STATELESS_FILES = {"/dev/null", "/dev/random", "/dev/urandom"}
+
+
+class _LocalModule(NamedTuple):
+    """One that is not installed, and so may be the very module that a driver sends."""
+
+    digest: str
+    stamps: dict[str, tuple[int, int] | None]
+    locations: list[str]
+
+    @classmethod
+    def read(cls, name: str, locations: list[str]) -> "_LocalModule":
+        files = local.files_of(name, locations)
+        return cls(Archive.of_files(files).parcel.digest, _stamps(files), locations)
+
+
+class Preloaded:
+    def __init__(self, modules: list[str]) -> None:
+        """Imports them. If one cannot be preloaded, the fork server starts again without it."""
+        self._environment = dict(os.environ)
+        self._packages = packages.Inventory.of_this_process().checksum()
+        before = _top_level_modules()
+        with _noting_unseeded_generators() as self._unseeded:
+            for name in modules:
+                if (problem := _import_for_forking(name)) is not None:
+                    print(f"tenure: warning: {name} is not preloaded, because {problem}", file=sys.stderr)
+                    self._start_again([other for other in modules if other != name])
+        _flush()
+        loaded = {name: local.spec_of(name) for name in _top_level_modules() - before}
+        specs = {name: spec for name, spec in loaded.items() if spec is not None and spec.name == name}
+        found = {name: local.locations(spec) for name, spec in specs.items()}
+        self._local = {name: _LocalModule.read(name, paths) for name, paths in found.items() if paths}
+        self._origins = {name: spec and spec.origin for name, spec in loaded.items()}
+
+    def match(self, setup: Setup, want: Callable[[str], bytes]) -> list[str] | None:
+        """`None` if the job's worker must restart. Otherwise, the modules that its driver sends unchanged.
+
+        `want` asks the driver, with the keys of `_code.sender`.
+        """
+        if setup.replaced_modules or not self._is_current():
+            return None
+        if not self._origins.keys().isdisjoint(json.loads(want("runtime_env_names"))):
+            return None
+        candidates = sorted(self._origins.keys() & json.loads(want("names")))
+        answers = {name: json.loads(want(f"module/{name}")) for name in candidates}
+        sent = {name: Parcel(*answer[0]).digest for name, answer in answers.items() if answer is not None}
+        here = {name: module.digest for name, module in self._local.items()}
+        is_same = sent.items() <= here.items() and self._hidden_by_shared_folders(setup) <= sent.keys()
+        return list(sent) if is_same else None
+
+    def reseed(self) -> None:
+        """Otherwise every worker would draw the same numbers from a generator that a module made."""
+        for generator in self._unseeded:
+            # Unlike a new state, initialising one of NumPy's also renews what `spawn` derives from.
+            (generator.seed if isinstance(generator, random.Random) else generator.__init__)()
+
+    def restore_environment(self) -> None:
+        """A module may have set variables as it was imported."""
+        os.environ.clear()
+        os.environ.update(self._environment)
+
+    def _is_current(self) -> bool:
+        return self._packages == packages.Inventory.of_this_process().checksum() and all(
+            module.stamps == _stamps(local.files_of(name, module.locations))
+            for name, module in self._local.items()
+        )
+
+    def _hidden_by_shared_folders(self, setup: Setup) -> set[str]:
+        """A worker imports from a folder of the driver's that it can see, even what is never sent."""
+        shared = [path for path, identity in setup.import_paths if folders.is_same(path, identity)]
+        specs = (PathFinder.find_spec(name, shared) for name in self._origins)
+        return {
+            spec.name for spec in specs if spec and spec.loader and spec.origin != self._origins[spec.name]
+        }
+
+    def _start_again(self, modules: list[str]) -> NoReturn:
+        _flush()
+        os.execve(sys.executable, sys.orig_argv, self._environment | {VARIABLE: ",".join(modules)})
+
+
+def fork() -> int:
+    """Python 3.12 warns of any other thread, but those that remain here are known to be harmless."""
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+        return os.fork()
+
+
+def _import_for_forking(name: str) -> str | None:
+    """Returns what is wrong, if workers must not be forked from this process any longer."""
+    before = _shared_state()
+    try:
+        importlib.import_module(name)
+    except BaseException:
+        return f"importing it failed:\n{traceback.format_exc()}"
+    # OpenBLAS ends its threads at a fork, and starts them again when it needs them.
+    if (child := fork()) == 0:
+        os._exit(0)
+    os.waitpid(child, 0)
+    if left := sorted(_shared_state() - before):
+        return f"forked workers could not share what importing it leaves: {', '.join(left)}."
+    return None
+
+
+def _shared_state() -> set[str]:
+    """What a fork would lose, or would share between processes that each expect their own."""
+    found = set()
+    for thread in os.listdir("/proc/self/task"):
+        if (name := _read(f"/proc/self/task/{thread}/comm").strip()) and name not in _HARMLESS_THREADS:
+            found.add(f"thread {thread} ({name})")
+        found.update(f"process {child}" for child in _read(f"/proc/self/task/{thread}/children").split())
+    for descriptor in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):  # The listing's own descriptor is closed by now.
+            if (path := os.readlink(f"/proc/self/fd/{descriptor}")) not in _STATELESS_FILES:
+                found.add(f"open file {descriptor} ({path})")
+    mappings = (line.split() for line in _read("/proc/self/maps").splitlines())
+    return found | {f"shared memory at {span}" for span, access, *_ in mappings if access == "rw-s"}
+
+
+@contextlib.contextmanager
+def _noting_unseeded_generators() -> Iterator[list[Any]]:
+    """Fills a list with the random generators that get no seed, and so would differ in each import."""
+    unseeded: list[Any] = []
+    seeded_last_by_system: dict[int, random.Random | None] = {}
+    entropies: set[int] = set()
+    numpy: Any = None
+    with contextlib.suppress(Exception):  # If it is broken, the module that imports it will say so.
+        numpy = importlib.import_module("numpy.random.bit_generator")
+    seed = random.Random.seed
+    randbits: Any = getattr(numpy, "randbits", None)
+
+    def note_seed(self: random.Random, a: Any = None, version: int = 2) -> None:
+        seed(self, a, version)
+        seeded_last_by_system[id(self)] = self if a is None else None
+
+    def note_entropy(bits: int) -> int:
+        entropy: int = randbits(bits)
+        entropies.add(entropy)
+        return entropy
+
+    with _replacing(random.Random, "seed", note_seed), _replacing(numpy, "randbits", note_entropy):
+        yield unseeded
+    unseeded += filter(None, seeded_last_by_system.values())
+    for each in gc.get_objects() if entropies else ():
+        sequence = each._seed_seq if issubclass(type(each), numpy.BitGenerator) else each
+        entropy = sequence.entropy if type(sequence) is numpy.SeedSequence else None
+        if isinstance(entropy, int) and entropy in entropies:
+            unseeded.append(each)
+
+
+@contextlib.contextmanager
+def _replacing(owner: object, name: str, replacement: object) -> Iterator[None]:
+    if (original := getattr(owner, name, None)) is not None:
+        setattr(owner, name, replacement)
+    yield
+    if original is not None:
+        setattr(owner, name, original)
+
+
+def _top_level_modules() -> set[str]:
+    return {name.partition(".")[0] for name in sys.modules}
+
+
+def _stamps(files: dict[str, str]) -> dict[str, tuple[int, int] | None]:
+    stamps: dict[str, tuple[int, int] | None] = dict.fromkeys(files)
+    for name, path in files.items():
+        with contextlib.suppress(OSError):
+            status = os.stat(path)
+            stamps[name] = status.st_size, status.st_ctime_ns
+    return stamps
+
+
+def _read(path: str) -> str:
+    with contextlib.suppress(OSError), open(path, errors="replace") as file:
+        return file.read()
+    return ""
+
+
+def _flush() -> None:
+    sys.stdout.flush()
+    sys.stderr.flush()
+
+
+if __name__ == "__main__":
+    if missing := [name for name in sys.argv[1:] if not importlib.util.find_spec(name.partition(".")[0])]:
+        sys.exit(f"{sys.executable} has no module named {', '.join(missing)}")

@@ -1,0 +1,286 @@
+"""Libraries that are slow to import: `--preload`, and how few workers a job starts without it."""
+
+import importlib
+import os
+import sys
+import textwrap
+import traceback
+import warnings
+
+import pytest
+
+import tenure
+from support.processes import command
+from support.tasks import get
+
+# Its first lines note each import on a node.
+COUNTED = """
+import os
+if "ACCEPTANCE_NODE" in os.environ:
+    with open({tally!r}, "a") as tally:
+        tally.write(".")
+IMPORTED_BY = os.getpid()
+"""
+
+
+def preloading(modules: str, folder: object = "") -> list[str]:
+    """The prefix of a node's command."""
+    path = f"PYTHONPATH={folder}:{os.environ['PYTHONPATH']}".replace("=:", "=")
+    return ["env", path, "sh", "-c", f'exec "$@" --preload={modules}', "sh"]
+
+
+class Library:
+    """Modules that only nodes have."""
+
+    def __init__(self, cluster, root):
+        self.cluster, self.folder, self.tally = cluster, root / "site-packages", root / "tally"
+
+    def write(self, source: str = "", path: str = "library.py") -> None:
+        (self.folder / path).parent.mkdir(parents=True, exist_ok=True)
+        (self.folder / path).write_text(COUNTED.format(tally=str(self.tally)) + textwrap.dedent(source))
+
+    def add_node(self, modules: str = "library", cpus: int = 2):
+        node = self.cluster.add_node(cpus=cpus, prefix=preloading(modules, self.folder))
+        self.cluster.wait_for_nodes()
+        return node
+
+    def imports(self) -> int:
+        return self.tally.stat().st_size
+
+
+@pytest.fixture
+def library(cluster, tmp_path):
+    return Library(cluster, tmp_path)
+
+
+@tenure.remote
+def evaluate(expression: str, module: str = "library"):
+    loaded = importlib.import_module(module)
+    return eval(expression, {"os": os, "sys": sys, **vars(loaded)})
+
+
+def in_new_job(cluster, expression: str, module: str = "library", **runtime_env):
+    """Each job has workers of its own."""
+    tenure.init(address=cluster.address, runtime_env=runtime_env)
+    try:
+        return get(evaluate.options(max_retries=0).remote(expression, module))
+    finally:
+        tenure.shutdown()
+
+
+IS_PRELOADED = "IMPORTED_BY != os.getpid()"
+
+
+def test_a_preloaded_module_is_imported_once_for_all_jobs(cluster, library):
+    library.write()
+    library.add_node()
+    assert [in_new_job(cluster, IS_PRELOADED) for _ in range(3)] == [True] * 3
+    assert library.imports() == 1
+
+
+def test_up_passes_preload_to_its_nodes():
+    up = command("up", "--nodes=2", "--cpus=1", "--store-memory=64MiB", "--preload=sched,xml.dom")
+    try:
+        tenure.init(address=up.stdout.strip())
+        assert get(tenure.remote(lambda: {"sched", "xml.dom"} <= sys.modules.keys()).remote())
+    finally:
+        tenure.shutdown()
+        command("down")
+
+
+def test_a_node_does_not_start_with_a_module_that_it_lacks():
+    refused = command("node", "--address=127.0.0.1:1", "--preload=json,pandaz")
+    assert refused.returncode != 0
+    assert "no module named pandaz" in refused.stderr
+
+
+@pytest.mark.parametrize(
+    ("source", "reason"),
+    [
+        (
+            "import threading, time; threading.Thread(target=time.sleep, args=[600], daemon=True).start()",
+            "thread",
+        ),
+        ("FILE = open(__file__)", "open file"),
+        ("import mmap; COUNTER = mmap.mmap(-1, 8)", "shared memory"),
+        ("import subprocess; CHILD = subprocess.Popen(['sleep', '60'])", "process"),
+        ("import tenure; assert tenure.is_initialized()", "AssertionError"),
+    ],
+)
+def test_a_module_that_cannot_be_shared_is_left_to_each_worker(cluster, library, source, reason):
+    library.write(source)
+    library.write(path="before.py")
+    library.write(path="after.py")
+    node = library.add_node("before,library,after")
+    assert [in_new_job(cluster, IS_PRELOADED, name) for name in ("before", "library", "after")] == [
+        True,
+        False,
+        True,
+    ]
+    assert "library is not preloaded" in node.log.read_text()
+    assert reason in node.log.read_text()
+
+
+def test_generators_are_as_random_or_as_fixed_as_without_preloading(cluster, library):
+    library.write("""
+        import random
+        import numpy as np
+        unseeded = [random.Random(), np.random.default_rng(), np.random.RandomState(), random, np.random]
+        seeded = [random.Random(1), np.random.default_rng(1 << 127), np.random.RandomState(1)]
+        parents = [np.random.default_rng(), np.random.SeedSequence()]
+
+        def draw():
+            children = [np.random.default_rng(parent.spawn(1)[0]) for parent in parents]
+            return [[each.random() for each in kind] for kind in (unseeded + children, seeded)]
+    """)
+    library.add_node()
+    (unseeded, seeded), (unseeded_again, seeded_again) = (in_new_job(cluster, "draw()") for _ in range(2))
+    assert library.imports() == 1
+    assert [one == other for one, other in zip(unseeded, unseeded_again)] == [False] * 7
+    assert seeded == seeded_again
+
+
+def test_a_jobs_variables_are_seen_by_a_module_that_the_node_preloads(cluster, library):
+    library.write(
+        "MODE = os.environ.setdefault('MODE', 'default'); os.environ['N'] = os.getenv('N', '') + '.'"
+    )
+    library.add_node()
+    assert in_new_job(cluster, "MODE, os.environ['N']", env_vars={"MODE": "own"}) == ("own", ".")
+    assert in_new_job(cluster, "MODE") == "default"
+
+
+@pytest.mark.parametrize("way", ["local", "py_modules", "working_dir", "within working_dir"])
+@pytest.mark.parametrize("shadowed", ["library", "rates"])
+def test_a_jobs_own_module_wins_over_a_preloaded_one(cluster, library, tmp_path, monkeypatch, way, shadowed):
+    library.write("from rates import RATE")
+    library.write("RATE = 'node'", "rates.py")
+    library.add_node()
+    (folder := tmp_path / "project" / "src").mkdir(parents=True)
+    (folder / f"{shadowed}.py").write_text("RATE = 'job'")
+    runtime_env = {
+        "py_modules": {"py_modules": [folder / f"{shadowed}.py"]},
+        "working_dir": {"working_dir": folder},
+        "within working_dir": {"working_dir": folder.parent},
+    }.get(way, {})
+    assert in_new_job(cluster, "RATE") == "node"
+    if way in ("local", "within working_dir"):
+        monkeypatch.syspath_prepend(folder)
+    assert in_new_job(cluster, "RATE", **runtime_env) == "job"
+
+
+def test_a_module_that_is_sent_is_kept_if_it_is_the_preloaded_one_exactly(
+    cluster, library, tmp_path, monkeypatch
+):
+    for library.folder in (tmp_path / "driver", tmp_path / "node"):
+        library.write(path="library/__init__.py")
+        library.write("RATE = 1", "library/late.py")
+    library.add_node()
+    monkeypatch.syspath_prepend(tmp_path / "driver")
+    tenure.init(address=cluster.address)
+    assert get(evaluate.remote(IS_PRELOADED))
+    library.write("RATE = 2", "library/late.py")
+    assert get(evaluate.remote("RATE", "library.late")) == 1
+
+
+def test_a_module_that_differs_from_the_preloaded_one_in_any_file_is_not_kept(
+    cluster, library, tmp_path, monkeypatch
+):
+    for library.folder in (tmp_path / "driver", tmp_path / "node"):
+        library.write("RATE = open(f'{__path__[0]}/rate').readlines()[-1]", "library/__init__.py")
+        library.write(library.folder.name, "library/rate")
+    library.add_node()
+    monkeypatch.syspath_prepend(tmp_path / "driver")
+    assert in_new_job(cluster, "RATE") == "driver"
+
+
+@pytest.mark.parametrize("folder", ["site-packages", "checkout"])
+def test_a_new_worker_gets_the_version_that_the_node_has_now(cluster, library, tmp_path, folder):
+    library.folder = tmp_path / folder
+    library.write("VERSION = 1")
+    library.add_node()
+    assert in_new_job(cluster, "VERSION") == 1
+    library.write("VERSION = 20")
+    if folder == "site-packages":
+        (library.folder / "library-20.dist-info").mkdir()
+    assert in_new_job(cluster, "VERSION") == 20
+
+
+def test_the_driver_is_warned_of_another_version_of_a_preloaded_package(
+    cluster, library, tmp_path, monkeypatch
+):
+    library.write()
+    (library.folder / "library-1.dist-info").mkdir()
+    (tmp_path / "driver" / "site-packages" / "library-2.dist-info").mkdir(parents=True)
+    monkeypatch.syspath_prepend(tmp_path / "driver" / "site-packages")
+    library.add_node()
+    with pytest.warns(UserWarning, match=r"library 1 \(2 here\)"):
+        assert in_new_job(cluster, IS_PRELOADED)
+
+
+def test_real_libraries_work_in_workers_that_were_forked_after_them(cluster):
+    def compute():
+        loaded = {name for name in ("pandas", "polars", "pyarrow", "sklearn") if name in sys.modules}
+        import numpy as np
+        import pandas as pd
+        import polars as pl
+        import pyarrow as pa
+        from sklearn.cluster import KMeans
+
+        columns = {"key": np.arange(200_000) % 2, "value": np.ones(200_000)}
+        sums = [
+            pd.DataFrame(columns).groupby("key").sum()["value"].tolist(),
+            pl.DataFrame(columns).group_by("key").sum()["value"].to_list(),
+            pa.table(columns).group_by("key").aggregate([("value", "sum")])["value_sum"].to_pylist(),
+        ]
+        centres = KMeans(2, n_init=1).fit(columns["key"].reshape(-1, 1)).cluster_centers_.round()
+        return loaded, sums, sorted(centres.flat), (np.ones((500, 500)) @ np.ones((500, 500)))[0, 0]
+
+    threads = ["env", "OMP_NUM_THREADS=2", "OPENBLAS_NUM_THREADS=2"]
+    cluster.start(prefix=threads + preloading("pandas,polars,pyarrow.compute,sklearn.cluster"))
+    # Polars starts a thread as it is imported.
+    expected = {"pandas", "pyarrow", "sklearn"}, [[100_000] * 2] * 3, [0, 1], 500
+    assert get(tenure.remote(compute).remote()) == expected
+
+
+def test_timing_imports_changes_neither_warnings_nor_tracebacks(cluster, library):
+    def load():
+        with warnings.catch_warnings(record=True, action="always") as caught:
+            try:
+                import library  # noqa: F401
+            except KeyError as error:
+                return caught[0].filename, [each.name for each in traceback.extract_tb(error.__traceback__)]
+
+    library.write("import warnings; warnings.warn('old', stacklevel=2); raise KeyError")
+    library.add_node("json")
+    cluster.connect()
+    assert get(tenure.remote(load).remote()) == (__file__, ["load", "<module>"])
+
+
+DRIVER = """
+import os, time, tenure
+
+@tenure.remote
+def work():
+    import library
+    time.sleep(0.1)
+
+tenure.init()
+open(f"{folder}/{{os.getpid()}}", "w").close()
+while len(os.listdir("{folder}")) < {jobs}:
+    time.sleep(0.001)
+tenure.get([work.remote() for _ in range(40)])
+print("finished")
+"""
+
+
+def test_jobs_that_share_nodes_do_not_import_over_and_over(cluster, library, script, tmp_path):
+    jobs, nodes, cpus = 12, 3, 4
+    library.write("import time; time.sleep(2)")
+    for _ in range(nodes):
+        library.add_node("json", cpus)
+    (tmp_path / "ready").mkdir()
+    source = DRIVER.format(folder=tmp_path / "ready", jobs=jobs)
+    for driver in [script(source, TENURE_ADDRESS=cluster.address) for _ in range(jobs)]:
+        driver.wait_for_output("finished")
+    print(library.imports())
+    assert library.imports() <= 5 * jobs
