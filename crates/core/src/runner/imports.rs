@@ -18,6 +18,10 @@ pub(super) struct ImportClock {
 }
 
 impl ImportClock {
+    pub fn set_running(&mut self, is_running: bool, now: Time) {
+        *self = Self { finished: self.elapsed(now), running_since: is_running.then_some(now) };
+    }
+
     pub fn elapsed(&self, now: Time) -> Duration {
         LONGEST_IMPORT.min(self.finished + self.running_since.map_or(Duration::ZERO, |since| now - since))
     }
@@ -26,8 +30,7 @@ impl ImportClock {
 impl Runner {
     pub fn on_importing(&mut self, process: ProcessId, is_importing: bool, now: Time) {
         let Some(worker) = self.pool.get_mut(process).filter(|it| it.running().is_some()) else { return };
-        let finished = worker.imports.elapsed(now);
-        worker.imports = ImportClock { finished, running_since: is_importing.then_some(now) };
-        self.slots.queue.note_start_cost(worker.job.id, finished);
+        worker.imports.set_running(is_importing, now);
+        self.slots.queue.note_start_cost(worker.job.id, worker.imports.elapsed(now));
     }
 }

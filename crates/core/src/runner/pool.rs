@@ -242,6 +242,21 @@ mod tests {
     use crate::{AttemptId, Incarnation, NodeId};
 
     #[test]
+    fn neither_a_workers_start_nor_its_imports_make_a_task_long() {
+        let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, at_ms(0));
+        let (mut pool, template) = (Pool::new(Resources::cpus(1)), template(1, UNIT, Resources::cpus(1)));
+        let process = pool.spawn(SlotId { submitter: NodeId(1), attempt: AttemptId(1) }, &template, &mut cx);
+        pool.grant(process, &template, &mut Queue::default(), at_ms(0));
+        let is_long = |pool: &Pool, ms| !pool.held_by_long_tasks(at_ms(ms)).is_empty();
+        assert!(!is_long(&pool, 2_000));
+        pool.set_state(process, State::Busy, at_ms(2_000));
+        pool.worker(process).imports.set_running(true, at_ms(2_000));
+        assert_eq!([5_000, 60_000].map(|ms| is_long(&pool, ms)), [false, true]);
+        pool.worker(process).imports.set_running(false, at_ms(5_000));
+        assert_eq!([5_500, 6_000].map(|ms| is_long(&pool, ms)), [false, true]);
+    }
+
+    #[test]
     fn spare_workers_go_soon_and_the_last_only_after_long() {
         let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, at_ms(0));
         let mut pool = Pool::new(Resources::cpus(1));

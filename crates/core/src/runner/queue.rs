@@ -305,6 +305,34 @@ mod tests {
     }
 
     #[test]
+    fn a_job_gets_another_worker_only_once_it_is_behind_by_more_than_that_costs() {
+        let (mut queue, slow, other) = (Queue::default(), job(1, 1), job(2, 1));
+        for (job, cpus) in [(&slow, 1), (&other, 2)] {
+            queue.start_charging(&job.job, cpus * UNIT, at_ms(0));
+            queue.push(place(job, 0, 0), job, at_ms(0));
+        }
+        let first = |queue: &Queue, ms, worker| queue.heads(at_ms(ms), |_| worker, |_, _| true)[0];
+        assert_eq!(first(&queue, 1_000, NextWorker::New), place(&slow, 0, 0));
+        queue.note_start_cost(slow.job.id, Duration::from_secs(2));
+        assert_eq!(first(&queue, 1_000, NextWorker::Idle), place(&slow, 0, 0));
+        for (ms, is_due) in [(7_000, false), (9_000, true)] {
+            assert_eq!(first(&queue, ms, NextWorker::New) == place(&slow, 0, 0), is_due);
+            assert_eq!(queue.must_yield(other.job.id, at_ms(ms), |_| NextWorker::New), is_due);
+        }
+    }
+
+    #[test]
+    fn a_job_that_runs_nothing_waits_for_its_start_to_pay_only_if_it_cannot_keep_its_worker() {
+        let (mut queue, slow, other) = (Queue::default(), job(1, 1), job(2, 1));
+        queue.start_charging(&other.job, UNIT, at_ms(0));
+        [&slow, &other].into_iter().for_each(|job| queue.push(place(job, 0, 0), job, at_ms(0)));
+        queue.note_start_cost(slow.job.id, Duration::from_secs(2));
+        let first = |worker| queue.heads(at_ms(1_000), |_| worker, |_, _| true)[0];
+        assert_eq!(first(NextWorker::New), place(&slow, 0, 0));
+        assert_eq!(first(NextWorker::NewForOneTurn), place(&other, 0, 0));
+    }
+
+    #[test]
     fn jobs_share_by_weight() {
         assert_eq!(serve(&mut Queue::default(), [&job(1, 1), &job(2, 4)], 0..100), [20, 80]);
     }
