@@ -33,11 +33,6 @@ impl Runner {
             services.cx.signal(Signal::Kill(process, Doom::Stopped));
         }
         let worker = self.pool.worker(process);
-        if worker.is_new()
-            && let Some(cost) = self.slots.queue.start_cost(worker.job.id)
-        {
-            cost.settle();
-        }
         let (began, is_in_doubt) = (worker.since, !worker.doubts.is_empty());
         let (id, took_us) = worker.finish(ending.followable(), services);
         let children = std::mem::take(&mut worker.children);

@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::SlotId;
-use super::imports::StartCost;
 use crate::{Job, JobId, Rank, Resources, Template, Time, UNIT};
 
 /// A running task is charged this much in advance, so that several free CPUs go to several jobs.
@@ -70,7 +69,8 @@ struct Share {
     since: Time,
     /// It had nothing here when its attempt came, and has yet to be served.
     has_just_arrived: bool,
-    start_cost: StartCost,
+    /// The longest that one of its tasks has spent importing here.
+    start_cost: Duration,
 }
 
 impl Share {
@@ -80,7 +80,7 @@ impl Share {
 
     /// The least that it should have of a new worker.
     fn turn(&self) -> u128 {
-        (TURN_PER_START * self.start_cost.estimate()).as_micros() * u128::from(UNIT)
+        (TURN_PER_START * self.start_cost).as_micros() * u128::from(UNIT)
     }
 
     /// How far it lets the other jobs get ahead.
@@ -105,7 +105,7 @@ impl Queue {
         if share.len == 0 {
             share.has_just_arrived = share.running_cpu == 0;
             // A job saves nothing up while it has all that it asks for, beyond the rest of its turn.
-            let credit = if share.running_cpu > 0 { u128::from(QUANTUM_US * UNIT) + share.turn() } else { 0 };
+            let credit = if share.running_cpu > 0 { share.handicap(NextWorker::NewForOneTurn) } else { 0 };
             share.had = share.had.max(floor.saturating_sub(credit));
         }
         let index = share.lines.iter().position(|(needs, _)| *needs == template.needs).unwrap_or_else(|| {
@@ -212,8 +212,10 @@ impl Queue {
         }
     }
 
-    pub fn start_cost(&mut self, job: JobId) -> Option<&mut StartCost> {
-        Some(&mut self.jobs.get_mut(&job)?.start_cost)
+    pub fn note_start_cost(&mut self, job: JobId, cost: Duration) {
+        if let Some(share) = self.jobs.get_mut(&job) {
+            share.start_cost = share.start_cost.max(cost);
+        }
     }
 
     pub fn stop_charging(&mut self, job: &Job, cpu: u64, now: Time) {
@@ -242,7 +244,7 @@ impl Queue {
             had: 0,
             since: now,
             has_just_arrived: false,
-            start_cost: StartCost::default(),
+            start_cost: Duration::ZERO,
         };
         let share = self.jobs.entry(job.id).or_insert_with(new);
         (share.had, share.since) = (share.had_by(now), now);
@@ -311,9 +313,7 @@ mod tests {
         }
         let first = |queue: &Queue, ms, worker| queue.heads(at_ms(ms), |_| worker, |_, _| true)[0];
         assert_eq!(first(&queue, 1_000, NextWorker::New), place(&slow, 0, 0));
-        queue.start_cost(slow.job.id).unwrap().note(Duration::ZERO, true);
-        assert_eq!(first(&queue, 1_000, NextWorker::New), place(&other, 0, 0));
-        queue.start_cost(slow.job.id).unwrap().note(Duration::from_secs(2), false);
+        queue.note_start_cost(slow.job.id, Duration::from_secs(2));
         assert_eq!(first(&queue, 1_000, NextWorker::Idle), place(&slow, 0, 0));
         for (ms, is_due) in [(7_000, false), (9_000, true)] {
             assert_eq!(first(&queue, ms, NextWorker::New) == place(&slow, 0, 0), is_due);
@@ -326,7 +326,7 @@ mod tests {
         let (mut queue, slow, other) = (Queue::default(), job(1, 1), job(2, 1));
         queue.start_charging(&other.job, UNIT, at_ms(0));
         [&slow, &other].into_iter().for_each(|job| queue.push(place(job, 0, 0), job, at_ms(0)));
-        queue.start_cost(slow.job.id).unwrap().note(Duration::from_secs(2), false);
+        queue.note_start_cost(slow.job.id, Duration::from_secs(2));
         let first = |worker| queue.heads(at_ms(1_000), |_| worker, |_, _| true)[0];
         assert_eq!(first(NextWorker::New), place(&slow, 0, 0));
         assert_eq!(first(NextWorker::NewForOneTurn), place(&other, 0, 0));

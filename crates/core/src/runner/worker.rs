@@ -252,7 +252,7 @@ impl Worker {
             services.processes.unpin(self.id, extent, &mut services.store);
         }
         if self.line.is_empty() && !unclaimed.is_empty() {
-            (self.deadline, self.imports) = (None, ImportClock::default());
+            self.deadline = None;
             self.unclaimed_for = self.unclaimed_for.map(|before| before + (services.cx.now - self.since));
         }
         unclaimed.into_iter().map(|turn| turn.slot).collect()

@@ -84,8 +84,7 @@ pub enum Request {
     CollectUnread(RequestId),
     /// The worker has loaded the function of a task that has a time limit, and is about to call it.
     Began,
-    /// The running task has begun, or has finished, importing a module and all that it imports. A new worker says so of
-    /// all that it does before it calls its first function.
+    /// The running task has begun, or has finished, importing a module and all that it imports.
     Importing(bool),
 }
 

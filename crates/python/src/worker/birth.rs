@@ -6,7 +6,6 @@
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::fd::{AsFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
-use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
@@ -29,15 +28,7 @@ pub fn fork_workers(fork: &Bound<'_, PyAny>) -> io::Result<Option<Newborn>> {
     let Some(kit) = wire::serve_forks(fork, lifeline::tie)? else { return Ok(None) };
     // The channel ends first if the node has no use for this worker after all.
     let welcome = wire::read_one(&kit.channel).unwrap_or_else(|_| process::exit_now(1));
-    send(&kit.channel, &Request::Importing(true));
     Ok(Some(Newborn::new(kit, welcome)))
-}
-
-fn send(channel: &UnixStream, request: &Request) {
-    let mut outbox = Outbox::default();
-    if outbox.push(request).is_err() || outbox.flush(channel).is_err() {
-        process::exit_now(1);
-    }
 }
 
 #[pyclass(module = "tenure._native")]
@@ -65,12 +56,14 @@ impl Newborn {
     }
 
     /// Asks the job's driver for a blob, as a client does.
-    fn want<'py>(&mut self, py: Python<'py>, key: String) -> Bound<'py, PyBytes> {
+    fn want<'py>(&mut self, py: Python<'py>, key: String) -> PyResult<Bound<'py, PyBytes>> {
         let channel = &self.kit.as_ref().expect("it has not started").channel;
-        send(channel, &Request::Want { request: RequestId(0), key });
+        let mut outbox = Outbox::default();
+        outbox.push(&Request::Want { request: RequestId(0), key }).map_err(io::Error::other)?;
+        outbox.flush(channel)?;
         loop {
             match wire::read_one(channel).unwrap_or_else(|_| process::exit_now(1)) {
-                Reply::Supplied { blob, .. } => return PyBytes::new(py, &blob),
+                Reply::Supplied { blob, .. } => return Ok(PyBytes::new(py, &blob)),
                 other => self.early.push(other),
             }
         }

@@ -15,8 +15,22 @@ use crate::channel::Channel;
 
 const WRAPPED: &str = "_find_and_load";
 
+/// Does nothing on a Python that has no such function, where imports then count as tasks' own time.
+pub fn report(py: Python<'_>, channel: Arc<Channel>) -> PyResult<()> {
+    let importlib = py.import("_frozen_importlib")?;
+    let Some(original) = importlib.getattr_opt(WRAPPED)? else { return Ok(()) };
+    let reporter = ImportReporter {
+        original: original.unbind(),
+        loaded: py.import("sys")?.getattr("modules")?.unbind(),
+        channel,
+        thread: thread::current().id(),
+        is_importing: false.into(),
+    };
+    importlib.setattr(WRAPPED, reporter)
+}
+
 #[pyclass(frozen, module = "tenure._native")]
-pub struct ImportReporter {
+struct ImportReporter {
     original: Py<PyAny>,
     loaded: Py<PyAny>,
     channel: Arc<Channel>,
@@ -43,25 +57,8 @@ impl ImportReporter {
 }
 
 impl ImportReporter {
-    /// The worker has been importing since its birth, as far as the node knows. On a Python that has no function to
-    /// wrap, later imports count as tasks' own time.
-    pub fn install(py: Python<'_>, channel: Arc<Channel>) -> PyResult<Py<Self>> {
-        let importlib = py.import("_frozen_importlib")?;
-        let reporter = Self {
-            original: importlib.getattr_opt(WRAPPED)?.map_or_else(|| py.None(), Bound::unbind),
-            loaded: py.import("sys")?.getattr("modules")?.unbind(),
-            channel,
-            thread: thread::current().id(),
-            is_importing: true.into(),
-        };
-        let reporter = Py::new(py, reporter)?;
-        importlib.setattr(WRAPPED, &reporter)?;
-        Ok(reporter)
-    }
-
-    pub fn set_importing(&self, is_importing: bool) {
-        if self.is_importing.swap(is_importing, Ordering::Relaxed) != is_importing {
-            self.channel.post(Request::Importing(is_importing));
-        }
+    fn set_importing(&self, is_importing: bool) {
+        self.is_importing.store(is_importing, Ordering::Relaxed);
+        self.channel.post(Request::Importing(is_importing));
     }
 }

@@ -22,7 +22,6 @@ pub use self::activity::Activity;
 pub use self::birth::{Newborn, fork_workers};
 pub use self::folder_watch::FolderWatch;
 use self::function::Functions;
-use self::imports::ImportReporter;
 use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
@@ -61,10 +60,10 @@ impl Worker {
     ) -> PyResult<()> {
         let session = &self.client.get().session;
         let (channel, mut numbered) = (&session.channel, session.number(0));
-        let imports = ImportReporter::install(py, channel.clone())?;
-        let mut performer = Performer::new(self.client.get(), files, imports.get());
+        let mut performer = Performer::new(self.client.get(), files);
         let mut functions = Functions::default();
         let mut collect_at = None;
+        imports::report(py, channel.clone())?;
         loop {
             let timeout = collect_at.map(|_| COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {

@@ -13,7 +13,6 @@ use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Request, St
 
 use super::FolderWatch;
 use super::function::{Function, LargeFunctions};
-use super::imports::ImportReporter;
 use crate::arguments::{self, Decoded};
 use crate::channel::{Channel, Topic};
 use crate::client::Client;
@@ -25,7 +24,6 @@ use crate::value::{Encoded, Source};
 pub struct Performer<'a> {
     client: &'a Client,
     files: &'a FolderWatch,
-    imports: &'a ImportReporter,
     previous: Option<Previous>,
     large_functions: LargeFunctions,
 }
@@ -42,8 +40,8 @@ type Litter<'py> = SmallVec<[Bound<'py, PyAny>; 4]>;
 type Outputs = Result<SmallVec<[Unsent; 1]>, StoreFull>;
 
 impl<'a> Performer<'a> {
-    pub fn new(client: &'a Client, files: &'a FolderWatch, imports: &'a ImportReporter) -> Self {
-        Self { client, files, imports, previous: None, large_functions: LargeFunctions::default() }
+    pub fn new(client: &'a Client, files: &'a FolderWatch) -> Self {
+        Self { client, files, previous: None, large_functions: LargeFunctions::default() }
     }
 
     /// Leaves the channel corked. An error ends the worker: the task called exit, or its files cannot be repaired.
@@ -60,7 +58,6 @@ impl<'a> Performer<'a> {
         let loaded = inputs.and_then(|mut inputs| {
             Ok((function.load(py, session, &mut inputs, &mut self.large_functions)?, inputs))
         });
-        self.imports.set_importing(false);
         if function.template.timeout.is_some() && session.channel.is_open() {
             py.detach(|| session.channel.send(Request::Began));
         }
