@@ -233,7 +233,9 @@ impl Runner {
         self.slots.report_unanswered(services.cx.now);
         self.slots.demand.refresh();
         self.slots.recent.age();
-        self.pool.surplus(&self.slots.queue, now)
+        let is_waiting = |job| self.slots.queue.head_of(job).is_some();
+        let keeps_all_jobs = self.pool.has_room_for(self.slots.queue.jobs());
+        self.pool.surplus(now, |job| keeps_all_jobs && is_waiting(job))
     }
 
     // Looking

@@ -219,34 +219,24 @@ impl Pool {
         worker
     }
 
-    /// The idle workers that could go, the longest idle first. A crowded node does not wait.
-    pub fn surplus(&self, queue: &Queue, now: Time) -> Vec<ProcessId> {
+    /// The idle workers that could go, the longest idle first. A crowded node does not wait. A job that `is_waiting` for
+    /// its turn keeps its last worker, or it would spend that turn on starting another.
+    pub fn surplus(&self, now: Time, is_waiting: impl Fn(JobId) -> bool) -> Vec<ProcessId> {
         let excess = self.workers.len().saturating_sub(self.offer.cpu.div_ceil(UNIT) as usize);
         let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
-        let is_stale = |worker: &&Worker| {
-            let (job, has_waited) = (worker.job.id, now - worker.since >= patience);
-            if self.idle[&job].last() == Some(&worker.id) {
-                // A job that is waiting for its turn would otherwise spend it on starting another.
-                has_waited && !(queue.head_of(job).is_some() && self.has_room_for(queue.jobs()))
-            } else {
-                has_waited || queue.has_moved_away(job)
-            }
-        };
-        let in_state = |state| self.iter().filter(move |it| it.state == state);
-        let mut stale: Vec<_> = in_state(State::Idle).filter(is_stale).map(|it| (it.since, it.id)).collect();
+        let long = |state| self.iter().filter(move |it| it.state == state && now - it.since >= patience);
+        let is_kept = |it: &Worker| is_waiting(it.job.id) && self.idle[&it.job.id].last() == Some(&it.id);
+        let mut stale: Vec<_> =
+            long(State::Idle).filter(|it| !is_kept(it)).map(|it| (it.since, it.id)).collect();
         stale.sort_unstable();
         let unused = stale.partition_point(|(since, _)| now - *since >= UNUSED_AFTER);
         let idle = stale.into_iter().take(excess.max(unused)).map(|(_, id)| id);
-        idle.chain(in_state(State::Suspended).filter(|it| now - it.since >= patience).map(|it| it.id))
-            .collect()
+        idle.chain(long(State::Suspended).map(|worker| worker.id)).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cmp::Reverse;
-
-    use super::super::queue::Place;
     use super::*;
     use crate::fixtures::{at_ms, template};
     use crate::{AttemptId, Incarnation, NodeId};
@@ -276,17 +266,9 @@ mod tests {
             pool.set_state(process, State::Idle, at_ms(0));
             process
         });
-        let mut queue = Queue::default();
-        assert_eq!(pool.surplus(&queue, at_ms(9_000)), []);
-        assert_eq!(pool.surplus(&queue, at_ms(299_000)), [spare]);
-        assert_eq!(pool.surplus(&queue, at_ms(300_000)), [spare, last]);
-
-        queue.set_weights(&[2, 3].map(|driver| (JobId::of_driver(NodeId(driver)), UNIT)), at_ms(0));
-        assert_eq!(pool.surplus(&queue, at_ms(3_000)), [spare], "its job has moved to other nodes");
-
-        let slot = SlotId { submitter: NodeId(1), attempt: AttemptId(3) };
-        let place = Place { rank: Reverse(Rank::default()), arrival: 0, slot };
-        queue.push(place, &template(1, UNIT, Resources::cpus(1)), at_ms(0));
-        assert_eq!(pool.surplus(&queue, at_ms(300_000)), [spare], "its job is waiting for its turn");
+        assert_eq!(pool.surplus(at_ms(9_000), |_| false), []);
+        assert_eq!(pool.surplus(at_ms(299_000), |_| false), [spare]);
+        assert_eq!(pool.surplus(at_ms(300_000), |_| false), [spare, last]);
+        assert_eq!(pool.surplus(at_ms(300_000), |_| true), [spare]);
     }
 }

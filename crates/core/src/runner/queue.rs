@@ -150,11 +150,6 @@ impl Queue {
         self.jobs.get(&job)?.heads().min_by_key(|(_, place)| *place)
     }
 
-    /// Whether the head has divided this node between other jobs, and this one has since had nothing here.
-    pub fn has_moved_away(&self, job: JobId) -> bool {
-        !self.weights.is_empty() && !self.weights.contains_key(&job) && !self.jobs.contains_key(&job)
-    }
-
     pub fn jobs(&self) -> usize {
         self.jobs.len()
     }
