@@ -7,11 +7,13 @@ import textwrap
 import traceback
 import warnings
 
+import psutil
 import pytest
 
 import tenure
 from support.processes import command
 from support.tasks import get
+from support.trace import eventually
 
 # Its first lines note each import on a node.
 COUNTED = """
@@ -26,7 +28,7 @@ IMPORTED_BY = os.getpid()
 def preloading(modules: str, folder: object = "") -> list[str]:
     """The prefix of a node's command."""
     path = f"PYTHONPATH={folder}:{os.environ['PYTHONPATH']}".replace("=:", "=")
-    return ["env", path, "sh", "-c", f'exec "$@" --preload={modules}', "sh"]
+    return ["env", path, *(["sh", "-c", f'exec "$@" --preload={modules}', "sh"] if modules else [])]
 
 
 class Library:
@@ -251,36 +253,43 @@ def test_timing_imports_changes_neither_warnings_nor_tracebacks(cluster, library
                 return caught[0].filename, [each.name for each in traceback.extract_tb(error.__traceback__)]
 
     library.write("import warnings; warnings.warn('old', stacklevel=2); raise KeyError")
-    library.add_node("json")
+    library.add_node("")
     cluster.connect()
     assert get(tenure.remote(load).remote()) == (__file__, ["load", "<module>"])
 
 
-DRIVER = """
-import os, time, tenure
+def test_a_fork_server_that_is_still_importing_dies_with_its_node(library):
+    library.write("import time; time.sleep(600)")
+    node = library.add_node()
+    eventually(library.tally.exists, "the import to begin")
+    _, fork_server = node.processes()
+    node.process.kill()
 
-@tenure.remote
-def work():
-    import library
-    time.sleep(0.1)
+    def is_dead() -> bool:
+        try:
+            return fork_server.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
 
-tenure.init()
-open(f"{folder}/{{os.getpid()}}", "w").close()
-while len(os.listdir("{folder}")) < {jobs}:
-    time.sleep(0.001)
-tenure.get([work.remote() for _ in range(40)])
-print("finished")
+    eventually(is_dead, "the fork server to die")
+
+
+NEIGHBOUR = """
+import time, tenure
+
+nap = tenure.remote(lambda: time.sleep(0.005))
+tenure.get([nap.remote() for _ in range(200)])
+backlog = [nap.remote() for _ in range(100_000)]
+print("busy", flush=True)
+tenure.get(backlog)
 """
 
 
-def test_jobs_that_share_nodes_do_not_import_over_and_over(cluster, library, script, tmp_path):
-    jobs, nodes, cpus = 12, 3, 4
-    library.write("import time; time.sleep(2)")
-    for _ in range(nodes):
-        library.add_node("json", cpus)
-    (tmp_path / "ready").mkdir()
-    source = DRIVER.format(folder=tmp_path / "ready", jobs=jobs)
-    for driver in [script(source, TENURE_ADDRESS=cluster.address) for _ in range(jobs)]:
-        driver.wait_for_output("finished")
-    print(library.imports())
-    assert library.imports() <= 5 * jobs
+def test_a_short_job_on_a_busy_node_does_not_pay_for_a_slow_import_twice(cluster, library, script):
+    library.write("import time; time.sleep(3)")
+    library.add_node("", cpus=2)
+    script(NEIGHBOUR, TENURE_ADDRESS=cluster.address).wait_for_output("busy")
+    tenure.init(address=cluster.address, weight=10)
+    task = evaluate.remote("'time.sleep(0.05)'")
+    get([evaluate.remote(task) for _ in range(10)])
+    assert library.imports() == 1

@@ -23,6 +23,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from tenure._code import folders, local, packages
 from tenure._code.parcels import Archive, Parcel
+from tenure._native import die_with_node
 from tenure._setup import Setup
 
 VARIABLE = "TENURE_PRELOAD"
@@ -49,6 +50,7 @@ class _LocalModule(NamedTuple):
 class Preloaded:
     def __init__(self, modules: list[str]) -> None:
         """Imports them. If one cannot be preloaded, the fork server starts again without it."""
+        die_with_node()
         self._environment = dict(os.environ)
         self._packages = packages.Inventory.of_this_process().checksum()
         before = _top_level_modules()

@@ -56,6 +56,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(value::handle_at, module)?)?;
     module.add_function(wrap_pyfunction!(value::hash_pieces, module)?)?;
     module.add_function(wrap_pyfunction!(value::unpickle, module)?)?;
+    module.add_function(wrap_pyfunction!(worker::die_with_node, module)?)?;
     module.add_function(wrap_pyfunction!(worker::fork_workers, module)?)?;
     module.add_function(wrap_pyfunction!(run_command, module)?)
 }

@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use tenure_core::{Job, OwnerId, Reply, Request, RequestId};
 use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
 use tenure_store::{Arena, ForkGuard, Turnstile};
@@ -20,6 +21,12 @@ use super::{Worker, lifeline, process};
 use crate::channel::Channel;
 use crate::client::Client;
 use crate::session::Session;
+
+/// For a fork server with work to do before [`fork_workers`], which watches the node itself.
+#[pyfunction]
+pub fn die_with_node() -> io::Result<()> {
+    Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+}
 
 /// Serves the node as its fork server. Returns in each child, and with `None` once the node is gone.
 #[pyfunction]

@@ -19,7 +19,7 @@ use tenure_core::{Reply, Request};
 use tenure_store::Turnstile;
 
 pub use self::activity::Activity;
-pub use self::birth::{Newborn, fork_workers};
+pub use self::birth::{Newborn, die_with_node, fork_workers};
 pub use self::folder_watch::FolderWatch;
 use self::function::Functions;
 use self::performer::Performer;
