@@ -7,7 +7,7 @@
 
 Each run is a fresh process and a fresh cluster, and prints one line of JSON. A run that crashes, hangs or gives
 a wrong answer has "failure" instead of "figures". The exit code is 1 if that happened to the first runtime.
-`groupby` needs pandas and pyarrow.
+`groupby` needs pandas and pyarrow. The benchmarks of slow imports take minutes, and run only if they are named.
 """
 
 from __future__ import annotations
@@ -104,7 +104,7 @@ def main() -> int:
     if options.only:
         run_here(options)
         return 0
-    names = options.names or BENCHMARKS
+    names = options.names or [name for name, case in BENCHMARKS.items() if case not in libraries.CASES]
     cases = [(name, fault) for name in names for fault in faults if name not in FAULTLESS or fault == "none"]
     return not all([compare(name, fault, options) for name, fault in cases])
 

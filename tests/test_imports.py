@@ -138,7 +138,7 @@ def test_generators_are_as_random_or_as_fixed_as_without_preloading(cluster, lib
     library.add_node()
     (unseeded, seeded), (unseeded_again, seeded_again) = (in_new_job(cluster, "draw()") for _ in range(2))
     assert library.imports() == 1
-    assert [one == other for one, other in zip(unseeded, unseeded_again)] == [False] * 7
+    assert [one == other for one, other in zip(unseeded, unseeded_again, strict=True)] == [False] * 7
     assert seeded == seeded_again
 
 
