@@ -7,7 +7,7 @@ Each figure is one run. Memory is the proportional set size of all that the node
 | | Seconds | Imports | Peak memory |
 |---|---|---|---|
 | Before | unfinished after 200 | | |
-| Imports timed | 71.6, 71.5 | 162, 160 | 4.5, 4.2 GiB; 3.1 GiB from about 12 s on |
+| Imports timed | 71.6, 71.5 | 162, 160 | 4.5, 4.2 GiB; 3.1 to 3.5 GiB from about 12 s on |
 | The same, with a library that the drivers send | 71.6 | 160 | 3.9 GiB |
 | `--preload` | 61.5, 62.3 | 8 | 1.0 GiB |
 | A twentieth of the work (limit 5 s): before | 27.1 | 353 | 8.9 GiB |

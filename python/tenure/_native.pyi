@@ -16,6 +16,7 @@ __all__ = [
     "Worker",
     "__version__",
     "checksum",
+    "die_with_node",
     "digest",
     "digest_array",
     "digest_pickle",
