@@ -23,9 +23,9 @@ from pathlib import Path
 
 import bench
 from cluster import isolate
-from programs import arrays, drivers, frames, libraries, nested, probes
+from programs import arrays, drivers, frames, libraries, locality, nested, probes
 
-MODULES = (arrays, nested, drivers, frames, probes, libraries)
+MODULES = (arrays, nested, drivers, frames, probes, locality, libraries)
 BENCHMARKS = {case.__name__: case for module in MODULES for case in module.CASES}
 FAULTLESS = {case.__name__ for case in (probes.growth, *libraries.CASES)}
 FAULTS = ("none", "kill", "pause")

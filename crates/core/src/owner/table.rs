@@ -81,7 +81,7 @@ impl Owner {
             verifying::inherit(books, seq, &ancestry, services);
             books.tasks.run(seq).ancestry = Some(ancestry);
         }
-        starting::advance(books, seq, services);
+        starting::begin(books, seq, services);
         self.next_seq = self.next_seq.max(seq.output(returns as usize));
     }
 
@@ -453,6 +453,14 @@ impl Owner {
 
     pub fn lists_copy(&self, copy: CopyId, node: NodeId) -> bool {
         copies::is_listed(&self.books, copy, node)
+    }
+
+    pub fn has_copy_on(&self, seq: Seq, node: NodeId) -> bool {
+        self.books
+            .results
+            .get(seq)
+            .and_then(Entry::stored)
+            .is_some_and(|stored| stored.copies.contains(&node))
     }
 
     pub fn is_inherited(&self) -> bool {
