@@ -7,7 +7,7 @@
 
 Each run is a fresh process and a fresh cluster, and prints one line of JSON. A run that crashes, hangs or gives
 a wrong answer has "failure" instead of "figures". The exit code is 1 if that happened to the first runtime.
-`groupby` needs pandas and pyarrow.
+`groupby` needs pandas and pyarrow. The benchmarks of slow imports take minutes, and run only if they are named.
 """
 
 from __future__ import annotations
@@ -23,11 +23,11 @@ from pathlib import Path
 
 import bench
 from cluster import isolate
-from programs import arrays, chains, drivers, frames, locality, nested, probes, transfers
+from programs import arrays, chains, drivers, frames, libraries, locality, nested, probes, transfers
 
-MODULES = (arrays, nested, drivers, frames, probes, locality, chains, transfers)
+MODULES = (arrays, nested, drivers, frames, probes, locality, chains, transfers, libraries)
 BENCHMARKS = {case.__name__: case for module in MODULES for case in module.CASES}
-FAULTLESS = (probes.growth, *transfers.CASES)
+FAULTLESS = {case.__name__ for case in (probes.growth, *transfers.CASES, *libraries.CASES, *locality.CASES)}
 FAULTS = ("none", "kill", "pause")
 TIMED_OUT = 124  # the exit code of timeout(1)
 
@@ -104,8 +104,8 @@ def main() -> int:
     if options.only:
         run_here(options)
         return 0
-    names = options.names or BENCHMARKS
-    cases = [(name, fault) for name in names for fault in faults if fault == "none" or BENCHMARKS[name] not in FAULTLESS]
+    names = options.names or [name for name, case in BENCHMARKS.items() if case not in libraries.CASES]
+    cases = [(name, fault) for name in names for fault in faults if name not in FAULTLESS or fault == "none"]
     return not all([compare(name, fault, options) for name, fault in cases])
 
 
