@@ -606,3 +606,43 @@ No judge was loosened for the last five rows, so they can recur.
 The new tool was changed twice after it had failed a run, and nobody else has checked either change. It took a restarted node's old
 and new ids for one member, and so reported verdicts that were never given (seeds 5 and 715). It now follows each id. And it counted
 a `tenure status` that the end of the run had killed (seed 716), and now waits for the last one.
+
+### The repeat after the last fixes
+
+It was made on d219302, which adds replicas, read-ahead, the cache of small reads, the committer, timed imports and `--preload`, by
+somebody who had written none of the code. `audit_all.py --seed 800` ran once, with the judges unchanged. **Ten of its twelve runs
+passed, and no value was wrong.** No theme uses `--preload`, or checks that a replica was made.
+
+| Seed | What happened | Outcome |
+|---|---|---|
+| 811 | A driver was muted for 13.5 s. Six finished tasks ran again as that ended, though no node had a fault. | **Open, and the system's fault**: it breaks the promise about 15 s. See below. |
+| 805 | A stalled task took 61 s. Its backup began after 13 s, and was stalled too. | The judge is wrong: that is a listed limit. |
+| 805 | With the head cut off and five nodes restarted, a job finished nothing for 15 s. Two other jobs nearly stopped for 8 s, beside two live nodes. | **Open**, as for seeds 715 and 745. |
+
+A script repeats seed 811's fault. It mutes a driver for 4 to 6 s as it begins to read eight finished results, while the ends of other
+tasks still reach it. Over six cuts, 43 of 48 tasks ran again if the reads were in order, and 7 of 48 if they were reversed. So
+read-ahead multiplies a fault that does not need it. A cut both ways, with no task running, repeated none of 288. By reading, a
+driver that still hears does not count as cut off, so its stalled downloads are hedged. Three of seed 746's repeats were probably this too.
+
+These were tried by hand, from the documents.
+
+| Trial | Outcome |
+|---|---|
+| Six chains of 60 steps of 200 ms, with a node killed (states of 256 KiB) or paused (2 MiB) after 9 s | Right, and two steps ran again in each. Stores and spill files were empty 30 s after the handles were dropped. |
+| 150 reads in order, with one node killed and one paused. Changing a small value, and reading it again. Dropping results that were read ahead | Right, and the stores emptied. |
+| Preloading a module that is missing, exits by `SystemExit`, starts a thread or makes a generator | As documented. |
+| Preloading a module whose import kills the process | **Open.** The node starts, every task fails with `WorkerStartError`, and the log names no module. The page on operating says that a module whose import fails is left out. |
+
+Changes to checks were read too. Nothing below has been mended.
+
+| Change | Verdict |
+|---|---|
+| 312eb40: each id is followed apart | The old check was wrong. The new one is **looser than it need be**: if the `status` that first shows a new id began before the restart was noted as over, any later verdict on that id is excused. A forged verdict 58 s later passes, and the old judge catches it. Waiting for the last `status` is as strict. |
+| Fleet: a spill is accepted while the store is under half full | The old check was wrong, as replicas now go to disk. The new one is **looser**: it does not ask that the copy is archived, so any needless spill passes below 32 GiB. Ignoring `Commit` is sound. |
+| A race counts until the owner hears of an attempt's end | Allowed. A retry that begins after that is still not excused. The time is kept for the task, so any attempt's end counts for every earlier run. |
+| `NodeFailedToStartWorkers` counts from when the submitter hears | The old check was wrong, as the core counts so. The new one is **too wide**: its clock is not kept by job, so one job's failure renews the excuse for any other that ever failed to start there. |
+| Pauses are a cause for `TaskAwaitsCalm` | Allowed: they make a fleet overloaded, and the submitter must have found it so. But a pause of any length counts, and one node's cut from everybody counts as every node being late. |
+| `DriverIsolated` leaves out owners that are drivers | Stricter. It still covers a driver that has CPUs, as the core does, though the guarantees say only "a worker". |
+| 7dbb623: the stencil case has a new workload, and its bounds went from 16 and 24 to 20 and 40 | **The old case passes, and should be kept too.** The new one has twice the outputs, and measures 16 and 32. |
+| cc6f040: twelve jobs may import at most 60 times | **Removed with no reason given, and it passes** (one run). Its successor has one importing job. |
+| The rest since f4617fd | Tests were added, or interfaces followed. One planted bug moved with its code, and was not planted again here. |
