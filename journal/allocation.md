@@ -122,5 +122,8 @@ On one machine of 32 cores, alternating with 0.1. Medians, with the range.
 A share above 1 shows how noisy that machine is. Before the handling of sick nodes was added, `neighbour` had the same p99, `crowd`
 had the same rate with a third fewer workers, and `shares` was as fair, with CPUs busy for 0.977 of the time against 0.994.
 
+After locality, replicas and the cache of small reads were added, a noisier set of runs gave `tasks` 207 (188 to 247) against 284
+(215 to 345), `latency` 324 µs against 285, and `nightly` 0.89 against 0.88. The cache has since stopped taking long lists.
+
 A burst of empty tasks is slower, and we have found no single cause. The driver's node thread is the limit. Choosing a node and
 counting demand take about a ninth of its time, and checking that each message is valid a little more than before.

@@ -84,3 +84,8 @@ with no runtime. Copying its result into the store adds 19 ms, and hashing it 10
 Only allocating the array in the store removes the copy, and that was not built. Every large temporary would take room in the
 store. And such an array is shared memory: a child that the task forks would share it instead of copying it, and an array that
 the task keeps would have to be moved out from under its other threads.
+
+## On a quiet machine
+
+Three runs of `readback` on another machine, which ran nothing else, gave 1.34, 1.35 and 1.67 times the limit. So the target of 1.25 is
+not reliably met. The puts took 1.3 to 1.9 s there.

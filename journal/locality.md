@@ -30,6 +30,9 @@ job's data.
 | `windows` | 1.59 | 1.08 | 3.6 | 0.16 | 0.33 | 0 |
 | `latecomer` | 1.99 | 1.05 | | | | |
 
+On a machine that ran nothing else, three runs of the final code gave 1.04 to 1.06 for `portfolios`, 1.22 to 1.24 for `windows`, and
+1.07 for `latecomer`.
+
 On 32 real machines of 4 cores, whose network is slow, one run each:
 
 | Times the limit | `portfolios` | `blockwise` | `skewed` | `windows` |

@@ -89,3 +89,5 @@ incarnation. Saving them would make every runner keep each outcome until it is a
   of 0.6 s it now waits as long again, and none ran twice.
 - **A cut-off driver waited 19 s for any owner**, which promise 4 does not allow. Only the handles that workers own need that. A read
   of another driver's handle gives up after 8 s again.
+- **A driver that can hear but not send** took its stalled downloads for slow sources, and had the values made again: 12 of 24 once
+  reads went ahead. A source must now have answered a ping, which left 4 of 24. Those remain, and no test pins this yet.

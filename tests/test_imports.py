@@ -293,3 +293,32 @@ def test_a_short_job_on_a_busy_node_does_not_pay_for_a_slow_import_twice(cluster
     task = evaluate.remote("'time.sleep(0.05)'")
     get([evaluate.remote(task) for _ in range(10)])
     assert library.imports() == 1
+
+
+DRIVER = """
+import os, time, tenure
+
+@tenure.remote
+def work():
+    import library
+    time.sleep(0.1)
+
+tenure.init()
+open(f"{folder}/{{os.getpid()}}", "w").close()
+while len(os.listdir("{folder}")) < {jobs}:
+    time.sleep(0.001)
+tenure.get([work.remote() for _ in range(40)])
+print("finished")
+"""
+
+
+def test_jobs_that_share_nodes_do_not_import_over_and_over(cluster, library, script, tmp_path):
+    jobs, nodes, cpus = 12, 3, 4
+    library.write("import time; time.sleep(2)")
+    for _ in range(nodes):
+        library.add_node("", cpus)
+    (tmp_path / "ready").mkdir()
+    source = DRIVER.format(folder=tmp_path / "ready", jobs=jobs)
+    for driver in [script(source, TENURE_ADDRESS=cluster.address) for _ in range(jobs)]:
+        driver.wait_for_output("finished")
+    assert library.imports() <= 5 * jobs

@@ -20,6 +20,9 @@ pub type Handles<'py> = Vec<Bound<'py, ObjectRef>>;
 /// and sends a copy of a small value for each repeat, so a longer list of that kind is asked for in parts.
 const MOST_WITH_REPEATS: usize = 32 << 10;
 
+/// A longer list is seldom read twice, and its one request costs less than caching its values would.
+const MOST_CACHED_AT_ONCE: usize = 1024;
+
 pub fn get<'py>(
     session: &Session,
     refs: &Bound<'py, PyAny>,
@@ -104,7 +107,9 @@ pub fn values<'py>(
 /// Leaves out a value with handles inside. Each read of one sends holds to the node, and only waiting for its answer
 /// keeps a loop of such reads from sending them faster than the node takes them.
 fn cache_own(session: &Session, handles: &[Bound<'_, ObjectRef>], sources: &[Source]) {
-    let Some(cache) = session.channel.read_cache() else { return };
+    let Some(cache) = session.channel.read_cache().filter(|_| handles.len() <= MOST_CACHED_AT_ONCE) else {
+        return;
+    };
     for (result, source) in handles.iter().map(|handle| handle.get().id).zip(sources) {
         if result.owner == session.owner
             && source.bytes().len() <= read_cache::LARGEST_BYTES

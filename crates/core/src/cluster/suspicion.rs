@@ -199,6 +199,11 @@ impl Suspicion {
             .map(|(&node, _)| node)
     }
 
+    /// How long the node has left a ping unanswered. Unlike its silence, that also grows while only this node is muted.
+    pub fn unproven(&self, node: NodeId, now: Time) -> Duration {
+        self.watches.get(&node).map_or(Duration::ZERO, |watch| now - watch.unproven_since)
+    }
+
     /// Those to ask the head about.
     pub fn unreachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
         let unproven = self.watches.iter().filter(move |(_, it)| now - it.unproven_since >= ASK_HEAD_AFTER);

@@ -39,7 +39,9 @@ pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, servi
     };
     let idle_cpus = placement.policy.idle_cpus_besides(source, TASKS_LIMIT);
     // While every CPU is busy a wait costs nothing. And a node that has stopped is for suspicion to deal with.
-    let is_answering = cx.suspicion.silence(source, cx.now) < 2 * PING_AFTER;
+    // If this node is the reader, its own requests may not be getting out, though it still hears the source.
+    let is_answering = cx.suspicion.silence(source, cx.now) < 2 * PING_AFTER
+        && (reader != cx.me.node || cx.suspicion.unproven(source, cx.now) < 2 * PING_AFTER);
     let is_laggard = (idle_cpus > 0 && is_answering) || placement.policy.is_shunned(source);
     if is_laggard {
         placement.policy.shun(source, cx.now);

@@ -160,3 +160,27 @@ fn a_stencil_replays_only_its_last_few_steps() {
         saw(report, "disk: spilled", 2..=10 * STRIPS as u64);
     });
 }
+
+/// Each node has a strip, and each step reads the strips on both sides. So the rebuild needs old strips of every node,
+/// and the dead one had some of their replicas.
+#[test]
+fn a_stencil_replays_only_its_last_few_steps_when_whole_strips_are_read() {
+    const STRIPS: usize = 4;
+    let place = |row: usize, strip: usize| row * STRIPS + strip % STRIPS;
+    let mut steps = Vec::new();
+    for row in 0..LINKS {
+        let above =
+            |strip| (strip..strip + 3).filter_map(|it| Some(place(row.checked_sub(1)?, it + STRIPS - 1)));
+        for strip in 0..STRIPS {
+            let task = task_on(strip + 1, [sleep(0.1)], value(LARGE, &[]));
+            steps.push(submit(task, &above(strip).collect::<Vec<_>>(), &[]));
+        }
+        steps.extend((0..STRIPS).filter_map(|strip| Some(release(place(row.checked_sub(1)?, strip)))));
+    }
+    steps.push(sleep(60.0));
+    steps.extend((0..STRIPS).map(|strip| get(place(LINKS - 1, strip))));
+    Script::new(STRIPS, steps).at(50.0, crash(1, Plain)).check(|report| {
+        saw(report, "task: run again", ..=4 * STRIPS as u64);
+        saw(report, "disk: spilled", 2..=6 * STRIPS as u64);
+    });
+}
