@@ -123,7 +123,8 @@ A share above 1 shows how noisy that machine is. Before the handling of sick nod
 had the same rate with a third fewer workers, and `shares` was as fair, with CPUs busy for 0.977 of the time against 0.994.
 
 After locality, replicas and the cache of small reads were added, a noisier set of runs gave `tasks` 207 (188 to 247) against 284
-(215 to 345), `latency` 324 µs against 285, and `nightly` 0.89 against 0.88. The cache has since stopped taking long lists.
+(215 to 345), `latency` 324 µs against 285, and `nightly` 0.89 against 0.88. The cache then stopped taking long lists, which gave
+236 (223 to 274) against 255 (208 to 302), and 306 µs against 292.
 
 A burst of empty tasks is slower, and we have found no single cause. The driver's node thread is the limit. Choosing a node and
 counting demand take about a ninth of its time, and checking that each message is valid a little more than before.

@@ -646,3 +646,18 @@ Changes to checks were read too. Nothing below has been mended.
 | 7dbb623: the stencil case has a new workload, and its bounds went from 16 and 24 to 20 and 40 | **The old case passes, and should be kept too.** The new one has twice the outputs, and measures 16 and 32. |
 | cc6f040: twelve jobs may import at most 60 times | **Removed with no reason given, and it passes** (one run). Its successor has one importing job. |
 | The rest since f4617fd | Tests were added, or interfaces followed. One planted bug moved with its code, and was not planted again here. |
+
+### After the last fix
+
+Somebody else ran `audit_all.py` once more, on ae42358, with seeds 8846119 to 8846130. Eight runs of 12 passed, and no value was wrong.
+The two tests above have been restored. The causes below are inferred from the records, and **all are open**.
+
+| Seed, theme | What failed |
+|---|---|
+| 8846120, crowd | A cut-off driver got `OwnerLostError` 20 s after its own worker had died (`DriverIsolated`). |
+| 8846124, everything | With the head cut off, 61 tasks spent all four tries on a sick node while another was healthy, and raised `WorkerCrashedError`. A job also finished nothing for 27 s. |
+| 8846125, blocks | Six finished tasks ran again: four as a driver was muted, and two for a reader on a throttled link. |
+| 8846130, stalls | Six finished tasks ran again: two after a mute of 15 s, and four after mutes of 21.5 s. |
+
+Of 20,000 new simulator seeds from 400,000,000, three fail: 400003071 (a task waits 5 s), 400017028 (`NodeCrashedError` for an innocent
+task) and 400018103 (promise 4 takes 15 s). So does 6102, which stops `plant.py simulator` unless it is given `--seeds 4000`.
