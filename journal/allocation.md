@@ -102,9 +102,10 @@ fleet sustained more tasks a second than the lower one allows.
 **What is short, and why.**
 
 - With 300 jobs on 50 nodes, tasks have about 92% of the CPU in mid-run. The kernel has 3 to 4%, and 3% is idle between jobs' turns.
-- On 2,000 nodes, the loss is in the last 20 s, when the largest job has the fleet to itself. One thread of its driver then serves
-  2,000 connections, and is fully busy at 25,000 to 30,000 tasks a second. Most of its time is in the kernel. Its last phase, in
-  which no task follows another, runs at 5,000 a second. With 4 ms tasks it fell so far behind that it rebuilt 3,900 results.
+- On 2,000 nodes, the loss is in the last 20 s, when the largest job has the fleet to itself. It then runs at 14,000 to 30,000 tasks
+  a second, and at 5,000 in its last phase, when its driver uses a whole core and its machine spends more time in the kernel than
+  out of it. So we take the limit to be the driver's one thread with 2,000 connections, but we did not profile it there. With 4 ms
+  tasks, 3,900 results were rebuilt at that stage with no fault, probably because the driver fell behind.
   Next we would move a driver's sockets to threads of their own, or stop allocating nodes to a job whose driver is saturated.
 
 ## What it costs elsewhere
@@ -127,4 +128,4 @@ After locality, replicas and the cache of small reads were added, a noisier set 
 236 (223 to 274) against 255 (208 to 302), and 306 µs against 292.
 
 A burst of empty tasks is slower, and we have found no single cause. The driver's node thread is the limit. Choosing a node and
-counting demand take about a ninth of its time, and checking that each message is valid a little more than before.
+counting demand take about a ninth of its time, in a profile on a loaded machine.

@@ -64,6 +64,7 @@ Somebody who had read only the guide found four cases that had become worse:
 
 - With two large inputs, tasks are divided by one of them, not into tiles. On 32 nodes of one CPU, `pairs` moves 16 times its
   data, and the least is 5.
+- The limits on patience, the delay before a theft and the sizes that are worth a wait were reasoned, and not swept.
 - Transfers are assumed to run at 500 MB/s, and are not measured.
 - A follower goes with its chain, wherever its other inputs are.
 - Windows over a history that one chain makes move 2.5 times its size, since each theft takes only the few that are ready.
