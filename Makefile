@@ -18,7 +18,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 
 # Fault tests measure promised time limits, so nothing may run beside them.
 .NOTPARALLEL:
-.PHONY: help install demo test lint test-rust test-sim test-python test-acceptance \
+.PHONY: help install demo test lint test-rust test-sim test-python test-bugs test-acceptance \
 	test-saturation test-slurm test-chaos test-audit test-sim-long model-check fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
@@ -29,7 +29,7 @@ install: $(VENV)/.tenure ## Build the wheel, and install it in the virtual envir
 demo: install ## Run a value-at-risk job on a local cluster, and kill a node under it
 	$(BIN)/python examples/value_at_risk.py
 
-test: lint test-rust test-sim test-python test-acceptance ## Everything that CI runs
+test: lint test-rust test-sim test-python test-bugs test-acceptance ## Everything that CI runs
 
 lint: install $(VENV)/.tools ## Formatters, linters and type checks
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
@@ -50,7 +50,11 @@ test-sim: ## The core in the simulator, for SEEDS seeds
 	cargo run --locked --release --package tenure-sim -- run --seeds $(SEEDS)
 
 test-python: install $(VENV)/.tools ## The contract, against real processes
-	$(BIN)/pytest --numprocesses=$$(nproc) --maxprocesses=16
+	$(BIN)/pytest --ignore=tests/bugs --numprocesses=$$(nproc) --maxprocesses=16
+
+test-bugs: install $(VENV)/.tools ## The reproduced bugs, fixed and open. They are heavy, so few run at once (needs root)
+	$(BIN)/pytest tests/bugs -m "not alone" --numprocesses=$(JOBS)
+	$(BIN)/pytest tests/bugs -m alone
 
 test-acceptance: install $(VENV)/.tools ## The 34 fault scenarios, and one short chaos run (needs root)
 	$(BIN)/python acceptance/history_selftest.py

@@ -1,0 +1,557 @@
+"""Killing, pausing, cutting off or restarting a node may cost time, but never a right answer.
+
+Each test plays a scene in a sandbox, where the scene's own process is a driver. The scene comes just before
+its test."""
+
+import contextlib
+import json
+import os
+import pickle
+import re
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+from cluster import MIB, program, wait_until
+from harness import puppet, require
+from harness.calls import in_background, submit
+from harness.sandbox import scratch
+from harness.stage import Stage
+
+import tenure
+
+
+def expect(handle, value, seconds=60):
+    """It must read right in the end. An error that passes within 12 s is forgiven."""
+    first_error = None
+    while True:
+        try:
+            found = tenure.get(handle, timeout=seconds)
+            return require(found == value, f"expected {value!r:.40}, got {found!r:.40}")
+        except tenure.exceptions.TenureError as error:
+            first_error = first_error or time.monotonic()
+            passing = time.monotonic() - first_error < 12 and not isinstance(error, TimeoutError)
+            require(passing, f"after runs on {runs()[-12:]}: {type(error).__name__}: {str(error)[:300]}")
+            time.sleep(0.5)
+
+
+def finish(*handles):
+    """Waits for them, and takes no copy."""
+    ready, _ = tenure.wait(list(handles), num_returns=len(handles), timeout=60, fetch_local=False)
+    require(len(ready) == len(handles), "the tasks did not finish")
+
+
+def flag(name):
+    return scratch() / name
+
+
+def note_run():
+    with open(flag("runs"), "a") as file:
+        print(node := os.environ["ACCEPTANCE_NODE"], file=file)
+    return node
+
+
+def runs():
+    return flag("runs").read_text().split() if flag("runs").exists() else []
+
+
+def price(seed, size=8, seconds=0):
+    """Crashes on a sick node, as on a processor that lacks an instruction."""
+    if flag(f"sick-{note_run()}").exists():
+        os.kill(os.getpid(), signal.SIGILL)
+    time.sleep(seconds)
+    return bytes([seed]) * size
+
+
+def until_told(size=8):
+    """A long task that does its node no harm."""
+    note_run()
+    while not flag("end").exists():
+        time.sleep(0.05)
+    return bytes(size)
+
+
+def nap(seconds):
+    flag("busy").touch()
+    time.sleep(seconds)
+
+
+def occupy(node, seconds):
+    """Keeps the node's one CPU busy."""
+    submit(nap, seconds, **node.pin)
+    wait_until(flag("busy").exists, 30, "the node to be busy")
+
+
+def begin_outage(stage, node, how):
+    """Returns the function that ends it."""
+    if how == "cut off":
+        return stage.unplug(node)
+    if how == "stopped with Ctrl-C":
+        node.process.send_signal(signal.SIGINT)
+        node.process.wait()
+    else:
+        {"paused": node.pause, "restarted": node.kill}[how]()
+    return node.resume if how == "paused" else node.start
+
+
+def with_mount(arguments):
+    return ["unshare", "--mount", "sh", "-c", f'mount {arguments} && exec "$@"', "sh"]
+
+
+# Sick nodes
+
+
+def healthy_node_is_away(how, seconds):
+    stage = Stage(0, networked=how == "cut off")
+    sick, healthy = stage.add_nodes(2, cpus=1)
+    flag(f"sick-{sick.name}").touch()
+    end_outage = begin_outage(stage, healthy, how) if seconds else lambda: None
+    handle = submit(price, 1)
+    time.sleep(seconds)
+    end_outage()
+    expect(handle, b"\1" * 8)
+
+
+@pytest.mark.parametrize(("how", "seconds"), [("restarted", 3), ("paused", 5.5), ("cut off", 10)])
+@pytest.mark.xfail(reason="L3")
+def test_a_task_keeps_a_try_for_the_healthy_node_while_that_is_away(sandboxed, how, seconds):
+    """All four tries go to the sick node, and the task fails for good with WorkerCrashedError."""
+    sandboxed(healthy_node_is_away, how, seconds)
+
+
+def maker_restarts(is_other_sick):
+    stage = Stage(0)
+    maker = stage.add_node(1)
+    finish(block := submit(price, 1, MIB))
+    other = stage.add_node(1)
+    if is_other_sick:
+        flag(f"sick-{other.name}").touch()
+    maker.kill()
+    dependent = submit(len, block)
+    time.sleep(5)
+    maker.start()
+    expect(dependent, MIB)
+
+
+@pytest.mark.xfail(reason="L3")
+def test_a_rebuild_keeps_a_try_for_the_healthy_node_while_that_restarts(sandboxed):
+    """The rebuild spends its nine tries on the sick node, and the task that needs the value fails for
+    good."""
+    sandboxed(maker_restarts, True)
+
+
+def sickness_moves(pause_s):
+    stage = Stage(0)
+    first, second = stage.add_nodes(2)
+    flag(f"sick-{first.name}").touch()
+
+    def is_excluded():
+        tenure.get([submit(price, 1, 8, 0.05) for _ in range(40)], timeout=60)
+        status = subprocess.check_output(
+            [program("tenure"), "status", "--json", "--address", stage.cluster.address]
+        )
+        return any(node["excluded"] for node in json.loads(status)["nodes"])
+
+    wait_until(is_excluded, 60, "the first node to be excluded")
+    flag(f"sick-{first.name}").unlink()
+    time.sleep(pause_s)
+    flag(f"sick-{second.name}").touch()
+    for handle in [submit(price, 1) for _ in range(4)]:
+        expect(handle, b"\1" * 8)
+
+
+@pytest.mark.xfail(reason="L3")
+def test_a_task_keeps_a_try_for_a_node_that_has_recovered_but_is_still_excluded(sandboxed):
+    """A node that is sick now ranks above one that was sick lately, so it gets all four tries of every
+    task."""
+    sandboxed(sickness_moves, 0)
+
+
+def two_sick_nodes(busy_s):
+    stage = Stage(0)
+    *sick, healthy = stage.add_nodes(3, cpus=1)
+    for node in sick:
+        flag(f"sick-{node.name}").touch()
+    occupy(healthy, busy_s)
+    expect(submit(price, 1), b"\1" * 8)
+
+
+@pytest.mark.xfail(reason="L3")
+def test_a_task_keeps_a_try_for_a_busy_healthy_node_beside_two_sick_ones(sandboxed):
+    """After 10 s the task has failed for good, and has never been tried on the healthy node."""
+    sandboxed(two_sick_nodes, 20)
+
+
+# Platforms
+
+
+def rounded():
+    """The same on every node of one kind of platform, as `numpy.exp` is."""
+    note_run()
+    return os.environ.get("MKL_CBWR", "usual").encode().ljust(MIB)
+
+
+def parent_of_rounded():
+    return tenure.get(submit(rounded, resources={"solver": 1}))
+
+
+def first_word(block):
+    return block.split()[0].decode()
+
+
+def platform_is_away(is_nested, seconds, other="COMPATIBLE"):
+    stage = Stage(0)
+    maker = stage.add_node(1, resources={"solver": 1})
+    block = submit(parent_of_rounded if is_nested else rounded)
+    expect(submit(first_word, block), "usual")
+    stage.add_node(1, resources={"solver": 1}, prefix=["env", f"MKL_CBWR={other}"] if other else [])
+    if is_nested:
+        stage.add_node(1)
+    maker.kill()
+    dependent = submit(first_word, block)
+    time.sleep(seconds)
+    maker.start()
+    stage.cluster.wait_for_nodes()
+    expect(dependent, "usual")
+
+
+@pytest.mark.xfail(reason="L4")
+def test_a_reboot_of_the_only_node_of_a_platform_fails_no_task_for_good(sandboxed):
+    """After 15 s the rebuild fails. The value reads right once the node is back, but its dependents never
+    do."""
+    sandboxed(platform_is_away, False, 20)
+
+
+@pytest.mark.xfail(reason="L9")
+def test_a_rebuild_waits_for_the_platform_that_its_child_ran_on(sandboxed):
+    """The child runs at once on another platform, though its own is back in 2 s. The deterministic parent is
+    then called nondeterministic, and its dependents fail for good."""
+    sandboxed(platform_is_away, True, 2)
+
+
+# Innocent tasks
+
+
+def nodes_fail_under_a_task(stage, handle, how, times=4):
+    """Two seconds into each attempt, its node goes away until the head has missed it."""
+    nodes = {node.name: node for node in stage.cluster.nodes}
+    for count in range(times):
+        wait_until(lambda n=count: len(runs()) > n or tenure.wait([handle], timeout=0)[0], 70, "an attempt")
+        node = nodes[runs()[-1]]
+        time.sleep(2)
+        end_outage = begin_outage(stage, node, how)
+        wait_until(lambda: stage.live_nodes() < len(nodes), 30, "the verdict")
+        end_outage()
+        wait_until(lambda: stage.live_nodes() == len(nodes), 30, "the node to be back")
+    flag("end").touch()
+
+
+def only_node_that_fits_fails(how, is_rebuild, bystanders=5):
+    stage = Stage(0)
+    node = stage.add_node(1, resources={"gpu": 1})
+    stage.add_nodes(bystanders, cpus=1)
+    block = submit(until_told, MIB, resources={"gpu": 1})
+    if is_rebuild:
+        flag("end").touch()
+        finish(block)
+        node.kill()
+        flag("end").unlink()
+        flag("runs").unlink()
+        node.start()
+    handle = submit(len, block)
+    nodes_fail_under_a_task(stage, handle, how)
+    expect(handle, MIB, 80)
+
+
+@pytest.mark.parametrize(
+    ("how", "is_rebuild"), [("restarted", False), ("paused", False), ("restarted", True)]
+)
+@pytest.mark.xfail(reason="L8")
+def test_a_task_outlasts_four_outages_of_the_only_node_that_fits_it(sandboxed, how, is_rebuild):
+    """It fails with NodeCrashedError, because idle nodes that could never run it count as evidence against
+    it. Without those nodes it finishes."""
+    sandboxed(only_node_that_fits_fails, how, is_rebuild, seconds=400)
+
+
+def nodes_are_taken_away(how, times=4):
+    stage = Stage(0, networked=how == "cut off")
+    stage.add_nodes(6, cpus=1)
+    handle = submit(until_told)
+    nodes_fail_under_a_task(stage, handle, how, times)
+    expect(handle, bytes(8), 80)
+
+
+@pytest.mark.parametrize("how", ["cut off", "stopped with Ctrl-C"])
+@pytest.mark.xfail(reason="L8")
+def test_a_task_is_not_blamed_for_nodes_that_neither_crashed_nor_froze(sandboxed, how):
+    """It fails with NodeCrashedError, though each of its nodes ran on throughout or said goodbye."""
+    sandboxed(nodes_are_taken_away, how, seconds=400)
+
+
+def machine_shuts_down(number):
+    stage = Stage(0)
+    node = stage.add_node(1)
+    handle = submit(until_told, max_retries=0)
+    wait_until(runs, 30, "the task to begin")
+    stage.add_node(1)
+    for process in node.processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+    time.sleep(3)
+    flag("end").touch()
+    expect(handle, bytes(8))
+
+
+@pytest.mark.xfail(reason="L11")
+def test_sigterm_to_every_process_of_a_node_uses_up_no_retry(sandboxed):
+    """That is what a shutdown or a batch system sends. The node drains, and blames its workers' deaths on
+    their tasks, so one with no retries fails with WorkerCrashedError. After SIGKILL it would run again."""
+    sandboxed(machine_shuts_down, signal.SIGTERM)
+
+
+# Owners that are alive, or that the runtime itself has killed
+
+
+def lend():
+    puppet.held["lent"] = tenure.put(bytes(MIB))
+    return pickle.dumps(puppet.held["lent"])
+
+
+def lender_pauses(use, seconds):
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    name = lender.call(lend)
+    borrowed = pickle.loads(name) if use == "argument" else None
+    lender.machine.pause()
+    handle = in_background(submit, len, borrowed) if borrowed else in_background(pickle.loads, name)
+    time.sleep(seconds)
+    lender.machine.resume()
+    time.sleep(3)
+    expect(pickle.loads(name), bytes(MIB))
+    expect(handle.result(30), MIB if borrowed else bytes(MIB))
+
+
+@pytest.mark.xfail(reason="L6")
+def test_a_name_that_is_loaded_while_its_driver_is_paused_reads_right_afterwards(sandboxed):
+    """The handle raises OwnerLostError for ever, though its owner is alive and has held the value
+    throughout."""
+    sandboxed(lender_pauses, "name", 9)
+
+
+@pytest.mark.xfail(reason="L4")
+def test_a_task_whose_input_belongs_to_a_paused_driver_runs_once_that_is_back(sandboxed):
+    """The input reads right again after the pause, but the task never runs and raises OwnerLostError for
+    ever."""
+    sandboxed(lender_pauses, "argument", 9)
+
+
+def split():
+    return [tenure.put(bytes(MIB)), submit(bytes, MIB)]
+
+
+def total_length(*parts):
+    return sum(map(len, parts))
+
+
+def start_job():
+    finish(*(parts := tenure.get(submit(split))))
+    puppet.held["total"] = submit(total_length, *parts, submit(until_told, 0, max_retries=-1))
+
+
+def finish_job():
+    flag("end").touch()
+    require(
+        tenure.get(puppet.held["total"], timeout=60) == 2 * MIB, "wrong value"
+    )  # It is told of no loss at all.
+
+
+def driver_stalls(seconds, wipes_head=False):
+    stage = Stage(0)
+    stage.add_nodes(2)
+    driver = stage.add_driver()
+    driver.call(start_job)
+    driver.machine.pause()
+    if wipes_head:
+        stage.cluster.head.kill()
+        shutil.rmtree(stage.cluster.head.folder)
+        stage.cluster.head.start()
+    time.sleep(seconds)
+    driver.machine.resume()
+    driver.call(finish_job)
+
+
+@pytest.mark.xfail(reason="L5")
+def test_a_driver_that_stalls_for_22_seconds_still_reads_its_own_handles(sandboxed):
+    """The runtime kills the job's healthy workers with all that they own. So the driver's own pending task,
+    whose inputs an earlier task returned, fails for good with OwnerLostError."""
+    sandboxed(driver_stalls, 22)
+
+
+@pytest.mark.xfail(reason="L5")
+def test_a_driver_keeps_its_grace_period_when_the_head_comes_back_with_an_empty_disk(sandboxed):
+    """The new head takes it for a node, and declares it dead after 6 s. So a stall of 12 s does the same
+    harm."""
+    sandboxed(driver_stalls, 12, True)
+
+
+def neighbour_takes_memory(seconds):
+    stage, plenty = Stage(0), Path("/proc/meminfo").read_text()
+    scarce = re.sub(r"(?<=MemAvailable:) *\d+", lambda match: "20000".rjust(len(match[0])), plenty)
+    flag("meminfo").write_text(plenty)
+    stage.add_node(1, prefix=with_mount(f"--bind {flag('meminfo')} /proc/meminfo"))
+    finish(*(parts := tenure.get(submit(split))))
+    with open(flag("meminfo"), "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), (scarce if seconds else plenty).encode(), 0)
+        time.sleep(seconds)
+        os.pwrite(file.fileno(), plenty.encode(), 0)
+    expect(submit(total_length, *parts), 2 * MIB)
+
+
+@pytest.mark.xfail(reason="L5")
+def test_the_results_of_a_worker_outlast_its_node_killing_it_for_memory(sandboxed):
+    """Another program takes the machine's memory for 2 s. The node kills an idle worker and drops its
+    results, which it would have kept had it killed the worker for any other task's sake."""
+    sandboxed(neighbour_takes_memory, 2)
+
+
+# A driver that hears, but is not heard
+
+
+def end_after_cue(seconds):
+    flag(f"waiting-{os.environ['ACCEPTANCE_NODE']}").touch()
+    wait_until(flag("cue").exists, 60, "the cue")
+    time.sleep(seconds)
+
+
+def make_results(pins):
+    puppet.held["results"] = [submit(price, seed, MIB, resources={"data": 1}) for seed in range(8)]
+    finish(*puppet.held["results"])
+    for number, pin in enumerate(pins, 1):
+        submit(end_after_cue, 0.3 * number, **pin)
+    wait_until(lambda: len(list(scratch().glob("waiting-*"))) == len(pins), 30, "the other tasks")
+
+
+def start_reading():
+    puppet.held["reading"] = in_background(tenure.get, puppet.held["results"])
+
+
+def finish_reading():
+    require(puppet.held["reading"].result(60) == [bytes([seed]) * MIB for seed in range(8)], "wrong values")
+
+
+def driver_is_muted(seconds, after_s, is_deaf_too=False):
+    stage = Stage(0, networked=True)
+    stage.add_node(2, resources={"data": 2})
+    others = stage.add_nodes(16, cpus=1)
+    host = stage.network.add_host()
+    driver = puppet.Driver("driver", host.prefix)
+    driver.call(puppet.connect, stage.cluster.address, host.address)
+    driver.call(make_results, [node.pin for node in others])
+    time.sleep(after_s)
+    host.nft("table ip mute { chain out { type filter hook output priority 0; oif eth0 drop; }; }")
+    hear_again = stage.network.unplug(host) if is_deaf_too else lambda: None
+    flag("cue").touch()
+    driver.call(start_reading)
+    time.sleep(seconds)
+    host.nft("delete table ip mute")
+    hear_again()
+    driver.call(finish_reading)
+    time.sleep(3)
+    require(len(runs()) == 8, f"8 finished tasks ran {len(runs())} times")
+
+
+@pytest.mark.parametrize("seconds", [6, 22])
+@pytest.mark.xfail(reason="P2")
+def test_a_driver_that_can_hear_but_not_send_computes_no_finished_result_again(sandboxed, seconds):
+    """The ends of other tasks still reach it, so it suspects the node that it is reading from, and rebuilds
+    all."""
+    # A cut that catches every link in mid-ping silences them all. So each round falls elsewhere between two pings.
+    for after_s in (1.58, 1.67, 1.75):
+        sandboxed(driver_is_muted, seconds, after_s)
+
+
+# Nodes that cannot store a value, or start a worker
+
+
+def add_full_node(stage, disk):
+    folder = stage.cluster.folder / f"n{len(stage.cluster.nodes)}"
+    node = stage.add_node(
+        1, store_bytes=32 * MIB, prefix=with_mount(f"-t tmpfs -o size={disk} tmpfs {folder}")
+    )
+    puppet.held["filling"] = [submit(bytes, 7 * MIB, **node.pin) for _ in range(4)]
+    finish(*puppet.held["filling"])
+
+
+def one_disk_is_full(disk):
+    stage = Stage(0)
+    add_full_node(stage, disk)
+    occupy(stage.add_node(1), 25)
+    expect(submit(len, submit(price, 1, 8 * MIB)), 8 * MIB)
+
+
+@pytest.mark.xfail(reason="L3")
+def test_a_task_keeps_a_try_for_a_busy_node_beside_one_whose_disk_is_full(sandboxed):
+    """The full node is the only idle one, so it gets all four tries, and the task fails with
+    ObjectStoreFullError."""
+    sandboxed(one_disk_is_full, "1m")
+
+
+def share_large_value():
+    note_run()
+    return len(tenure.get(tenure.put(bytes(48 * MIB))))
+
+
+def one_store_is_small(store_bytes):
+    stage = Stage(0)
+    stage.add_node(1, store_bytes=store_bytes)
+    occupy(stage.add_node(1), 5)
+    expect(submit(share_large_value), 48 * MIB)
+
+
+@pytest.mark.xfail(reason="L13")
+def test_a_task_whose_put_is_too_large_for_one_store_runs_on_a_larger_one(sandboxed):
+    """It fails at its first try with ObjectStoreFullError. A task that returns the same value is moved
+    instead."""
+    sandboxed(one_store_is_small, 32 * MIB)
+
+
+def preloaded_module_runs(code):
+    stage = Stage(0)
+    flag("fragile.py").write_text(code)
+    path = f"PYTHONPATH={scratch()}:{os.environ['PYTHONPATH']}"
+    node = stage.cluster.add_node(1, prefix=["env", path, "sh", "-c", 'exec "$@" --preload=fragile', "sh"])
+    wait_until(lambda: node.process.poll() is not None or stage.live_nodes(), 30, "the node")
+    if node.process.poll() is None:
+        expect(submit(abs, -1), 1)
+    require("fragile" in node.log.read_text(), "the node's log does not name the module")
+
+
+@pytest.mark.xfail(reason="H18")
+def test_a_preloaded_module_whose_import_crashes_is_left_out_or_refused_by_name(sandboxed):
+    """The node joins, every task on it fails with WorkerStartError, and its log names no module."""
+    sandboxed(preloaded_module_runs, "import os; os.abort()")
+
+
+def workers_cannot_start(seconds):
+    stage = Stage(0)
+    dying = f"os.path.exists({str(flag('broken'))!r}) and os._exit(1)"
+    flag("sitecustomize.py").write_text(f"import os; os.register_at_fork(after_in_child=lambda: {dying})")
+    stage.cluster.add_node(1, prefix=["env", f"PYTHONPATH={scratch()}:{os.environ['PYTHONPATH']}"])
+    stage.cluster.wait_for_nodes()
+    if seconds:
+        flag("broken").touch()
+    handle = submit(abs, -1, max_retries=-1)
+    time.sleep(seconds)
+    flag("broken").unlink(missing_ok=True)
+    expect(handle, 1)
+
+
+@pytest.mark.xfail(reason="L13")
+def test_a_task_outlasts_three_seconds_in_which_no_worker_can_start(sandboxed):
+    """Its twelve starts are spent in under a second, and it fails for good with WorkerStartError."""
+    sandboxed(workers_cannot_start, 3)
