@@ -263,17 +263,17 @@ def test_a_missing_package_is_named_with_its_node(cluster, project):
 def test_a_package_takes_its_code_along_but_not_its_ignored_or_bulky_files(cluster, project):
     [node] = cluster.start()
     project.write(
-        {"small/__init__.py": "", "small/_version.py": "", "small/key.pem": "", "small/table.csv": ""}
+        {"small/__init__.py": "", "small/_version.py": "", "small/key.pem": "key", "small/table.csv": ""}
     )
     project.write({".git/HEAD": "", ".gitignore": "*.pem\n_version.py"})
-    project.write({"large/__init__.py": "", "large/history.csv": "0" * 17 * MIB})
+    project.write({"large/__init__.py": "", "large/history.csv": "0" * 65 * MIB})
     get([attribute("small", "__name__"), attribute("large", "__name__")])
-    files = {f"{package.name}/{file.name}" for package in slots(node) for file in package.glob("*.*")}
+    found = (file for package in slots(node) for file in package.glob("*.*") if file.is_file())
+    files = {f"{file.parent.name}/{file.name}" for file in found}
     assert {name for name in files if name.startswith(("small", "large"))} == {
         "small/__init__.py",
         "small/_version.py",
         "small/table.csv",
-        "large/__init__.py",
     }
 
 

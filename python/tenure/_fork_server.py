@@ -26,7 +26,7 @@ def main() -> None:
     preloaded = _preload.Preloaded(modules.split(",")) if modules else None
     newborn = _native.fork_workers(_fork)
     if newborn is not None:
-        _worker.run(newborn, _worker.restart_if_needed(newborn, preloaded))
+        _worker.run(newborn, _worker.restart_if_needed(newborn, preloaded, _warm_up()))
 
 
 def _fork() -> int:
@@ -35,13 +35,15 @@ def _fork() -> int:
 
 
 @functools.cache
-def _warm_up() -> None:
+def _warm_up() -> _preload.LoadedFiles:
     """NumPy is a quarter of an idle node's memory, so it waits until a worker is first ordered."""
     with contextlib.suppress(Exception):  # If it is broken, the task that imports it will say so.
         import numpy  # noqa: F401
     parcels.load_unpacker()
+    loaded = _preload.LoadedFiles()
     # The collector writes to each object that it visits, which would copy these pages into every worker.
     gc.freeze()
+    return loaded
 
 
 if __name__ == "__main__":

@@ -21,8 +21,9 @@ from collections.abc import Callable, Iterator
 from importlib.machinery import PathFinder
 from typing import Any, NamedTuple, NoReturn
 
-from tenure._code import folders, local, packages
-from tenure._code.parcels import Archive, Parcel
+from tenure._code import cache, folders, local, packages
+from tenure._code.parcels import Archive
+from tenure._code.sources import Source
 from tenure._native import die_with_node
 from tenure._setup import Setup
 
@@ -31,6 +32,8 @@ VARIABLE = "TENURE_PRELOAD"
 
 # PyArrow starts one as it is imported. It only returns free memory to the system, and jemalloc handles forks.
 _HARMLESS_THREADS = {"jemalloc_bg_thd"}
+# A worker keeps the runtime of its node, and the interpreter's own library.
+_NEVER_RELOADED = sys.stdlib_module_names | {"__main__", "tenure"}
 _STATELESS_FILES = {"/dev/null", "/dev/random", "/dev/urandom"}
 
 
@@ -44,7 +47,8 @@ class _LocalModule(NamedTuple):
     @classmethod
     def read(cls, name: str, locations: list[str]) -> "_LocalModule":
         files = local.files_of(name, locations)
-        return cls(Archive.of_files(files).parcel.digest, _stamps(files), locations)
+        archive = Archive.of_files(files, local.withheld_from(name, locations))
+        return cls(archive.parcel.digest, _stamps(files), locations)
 
 
 class Preloaded:
@@ -52,7 +56,7 @@ class Preloaded:
         """Imports them. If one cannot be preloaded, the fork server starts again without it."""
         die_with_node()
         self._environment = dict(os.environ)
-        self._packages = packages.Inventory.of_this_process().checksum()
+        self._packages = _installed()
         before = _top_level_modules()
         with _noting_unseeded_generators() as self._unseeded:
             for name in modules:
@@ -64,6 +68,7 @@ class Preloaded:
         specs = {name: spec for name, spec in loaded.items() if spec is not None and spec.name == name}
         found = {name: local.locations(spec) for name, spec in specs.items()}
         self._local = {name: _LocalModule.read(name, paths) for name, paths in found.items() if paths}
+        self._files = LoadedFiles()
         self._origins = {name: spec and spec.origin for name, spec in loaded.items()}
 
     def match(self, setup: Setup, want: Callable[[str], bytes]) -> list[str] | None:
@@ -71,13 +76,13 @@ class Preloaded:
 
         `want` asks the driver, with the keys of `_code.sender`.
         """
-        if setup.replaced_modules or not self._is_current():
+        if setup.replaced_modules or self._files.have_changed() or not self._is_current():
             return None
         if not self._origins.keys().isdisjoint(json.loads(want("runtime_env_names"))):
             return None
         candidates = sorted(self._origins.keys() & json.loads(want("names")))
-        answers = {name: json.loads(want(f"module/{name}")) for name in candidates}
-        sent = {name: Parcel(*answer[0]).digest for name, answer in answers.items() if answer is not None}
+        sources = {name: Source.decode(want(f"module/{name}")) for name in candidates}
+        sent = {name: it.parcel and it.parcel.digest for name, it in sources.items() if it is not None}
         here = {name: module.digest for name, module in self._local.items()}
         is_same = sent.items() <= here.items() and self._hidden_by_shared_folders(setup) <= sent.keys()
         return list(sent) if is_same else None
@@ -94,7 +99,7 @@ class Preloaded:
         os.environ.update(self._environment)
 
     def _is_current(self) -> bool:
-        return self._packages == packages.Inventory.of_this_process().checksum() and all(
+        return self._packages == _installed() and all(
             module.stamps == _stamps(local.files_of(name, module.locations))
             for name, module in self._local.items()
         )
@@ -112,6 +117,25 @@ class Preloaded:
         os.execve(sys.executable, sys.orig_argv, self._environment | {VARIABLE: ",".join(modules)})
 
 
+class LoadedFiles:
+    """The files of the modules that this process has imported. An installer may replace them at any time."""
+
+    def __init__(self) -> None:
+        names = [name for name in list(sys.modules) if name.partition(".")[0] not in _NEVER_RELOADED]
+        specs = filter(None, map(local.spec_of, names))
+        self._files = {spec.name: spec.origin for spec in specs if spec.has_location and spec.origin}
+        self._stamps = _stamps(self._files)
+
+    def have_changed(self) -> bool:
+        return _stamps(self._files) != self._stamps
+
+
+def _installed() -> dict[str, tuple[int, int] | None]:
+    """Changes when a package is installed, also if its version stays the same."""
+    found = packages.Inventory.of_this_process().distributions.values()
+    return _stamps({each.metadata: os.path.join(each.metadata, "RECORD") for each in found})
+
+
 def fork() -> int:
     """Python 3.12 warns of any other thread, but those that remain here are known to be harmless."""
     with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
@@ -121,10 +145,19 @@ def fork() -> int:
 def _import_for_forking(name: str) -> str | None:
     """Returns what is wrong, if workers must not be forked from this process any longer."""
     before = _shared_state()
+    # If the import kills this process, the node starts another, which finds this file.
+    marker = os.path.join(folder := os.environ["TENURE_CODE_FOLDER"], f"preloading.{name}")
+    if os.path.exists(marker):
+        return "the process died while it was importing it."
+    with contextlib.suppress(OSError):
+        cache.make_private(folder)
+        open(marker, "w").close()
     try:
         importlib.import_module(name)
     except BaseException:
         return f"importing it failed:\n{traceback.format_exc()}"
+    finally:
+        cache.remove(marker)
     # OpenBLAS ends its threads at a fork, and starts them again when it needs them.
     if (child := fork()) == 0:
         os._exit(0)

@@ -3,7 +3,6 @@
 It travels with every function, so it names parcels rather than carrying them.
 """
 
-import contextlib
 import json
 import os
 import re
@@ -27,8 +26,7 @@ class Setup(NamedTuple):
     py_modules: list[Parcel]
     job_key: str
     """Names the job's own copy of its working directory on a node."""
-    folder: tuple[str, int] | None
-    """The driver's current directory, and its owner."""
+    folder: folders.Current | None
     import_paths: list[tuple[str, str | None]]
     """Each with its `folders.identity`. Those that are relative are within the working directory."""
     replaced_modules: list[str]
@@ -43,16 +41,13 @@ class Setup(NamedTuple):
 
     @classmethod
     def of_this_process(cls, env: RuntimeEnv, installed: packages.Inventory, log_to_driver: bool) -> "Setup":
-        folder = None
-        with contextlib.suppress(OSError):
-            folder = os.getcwd(), os.stat(".").st_uid
         # A worker has its own interpreter, whose libraries must not be hidden by this one's.
         paths = local.import_paths()
         return cls(
             working_dir=None if env.working_dir is None else env.working_dir.parcel,
             py_modules=[archive.parcel for archive in env.py_modules],
             job_key=os.urandom(8).hex(),
-            folder=folder,
+            folder=folders.current(),
             import_paths=[(env.within_working_dir(path) or path, folders.identity(path)) for path in paths],
             replaced_modules=_replaced_modules(env),
             editable_modules=_editable_modules(env),
@@ -87,10 +82,8 @@ class Setup(NamedTuple):
         sent = [importer.add_py_module(parcel) for parcel in self.py_modules]
         if self.working_dir is not None:
             sent.insert(0, guard.enter_working_dir(self.working_dir, self.job_key))
-        elif self.folder is not None:
-            with contextlib.suppress(OSError):
-                if os.stat(self.folder[0]).st_uid == self.folder[1]:  # Anybody might have made it here.
-                    os.chdir(self.folder[0])
+        else:
+            folders.enter(self.folder)
         if sent:
             add_to_python_path(sent)
         # Before the driver's paths are added, since a subprocess does not have those.
@@ -105,11 +98,25 @@ class Setup(NamedTuple):
             if not os.path.isabs(path) or folders.is_same(path, identity)
         ]
         sys.path[:] = dict.fromkeys([*fetched, *sent, *paths, *sys.path])
-        if self.replaced_modules:
-            for name in [name for name in sys.modules if name.partition(".")[0] in self.replaced_modules]:
-                del sys.modules[name]
+        _forget({*self.replaced_modules, *_stale_startup_modules(importer, preloaded)})
         sys.meta_path.insert(0, importer)
         return guard.watch
+
+
+def _stale_startup_modules(importer: Importer, adopted: list[str]) -> set[str]:
+    """What the node's `sitecustomize` or `.pth` files have imported, if the job has its own of any of it."""
+    loaded = {name.partition(".")[0] for name in sys.modules} - _PRELOADED - local.NEVER_SENT - set(adopted)
+    if not (replaced := importer.drivers_among(loaded)):
+        return set()
+    # The others may have imported those. They are loaded again too, unless native code rules that out.
+    specs = filter(None, map(local.spec_of, list(sys.modules)))
+    native = {spec.name.partition(".")[0] for spec in specs if (spec.origin or "").endswith(".so")}
+    return replaced | loaded - native
+
+
+def _forget(top_level: set[str]) -> None:
+    for name in [name for name in sys.modules if name.partition(".")[0] in top_level]:
+        del sys.modules[name]
 
 
 def _editable_modules(env: RuntimeEnv) -> dict[str, str | None]:

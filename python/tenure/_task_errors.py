@@ -8,6 +8,7 @@ and the failure has an abridged one, for readers that cannot get that value.
 
 import contextlib
 import copyreg
+import errno
 import io
 import os
 import pickle
@@ -28,8 +29,8 @@ from tenure.exceptions import TaskError
 _HEADLINE_LENGTH = 300
 _FILE_NOT_SENT = (
     "That path is in the node's copy of the job's code, and the driver did not send such a file. Only files "
-    "inside a package travel with it, unless git ignores them or they are too large. Send it with "
-    "runtime_env['working_dir'], or give its content to the task."
+    "inside a package travel with it, unless git ignores them. Send it with runtime_env['working_dir'], "
+    "or give its content to the task."
 )
 
 # An owner keeps each failure in its private memory, which no store's budget limits.
@@ -71,7 +72,7 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
     text, trace = _format(error), _TRACEBACK.__get__(error)
     if isinstance(error, ModuleNotFoundError) and not isinstance(error, TaskError):
         text += f"\n{_missing_module(error)}"
-    if isinstance(error, FileNotFoundError) and not isinstance(error, TaskError) and _is_in_sent_code(error):
+    if isinstance(error, OSError) and not isinstance(error, TaskError) and _is_about_unsent_file(error):
         text += f"\n{_FILE_NOT_SENT}"
     frames = _innermost_frames(trace)
     # Its frames may be in a cycle with it, which would keep the task's arguments held.
@@ -162,7 +163,10 @@ def _format(error: BaseException) -> str:
         return f"Traceback (most recent call last):\n{frames}{type(error).__name__}: {_summary(error)}\n"
 
 
-def _is_in_sent_code(error: FileNotFoundError) -> bool:
+def _is_about_unsent_file(error: OSError) -> bool:
+    # The second is what opening the placeholder of a withheld file gives.
+    if vars(OSError)["errno"].__get__(error) not in (errno.ENOENT, errno.ENXIO):
+        return False
     folder, path = os.environ.get("TENURE_CODE_FOLDER"), vars(OSError)["filename"].__get__(error)
     return folder is not None and isinstance(path, str) and path.startswith(folder)
 

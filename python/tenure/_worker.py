@@ -16,19 +16,19 @@ from typing import NoReturn
 
 from tenure import _companions, _digests, _output, _session  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._native import Newborn, Worker
-from tenure._preload import Preloaded
+from tenure._preload import LoadedFiles, Preloaded
 from tenure._setup import Setup
 
 _IMPORT_POLL_S = 0.01
 
 
-def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None) -> list[str]:
+def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> list[str]:
     """What the fork server has loaded, NumPy at least, can neither read a job's variables nor be replaced.
 
     If the worker need not restart, this returns the job's own modules that are loaded already.
     """
     setup = Setup.decode(newborn.setup)
-    if not setup.env_vars and "numpy" not in setup.replaced_modules:
+    if not setup.env_vars and "numpy" not in setup.replaced_modules and not loaded.have_changed():
         if preloaded is None:
             return []
         if (own_modules := preloaded.match(setup, newborn.want)) is not None:

@@ -253,7 +253,6 @@ def test_what_a_task_prints_is_shown(site, how):
 # Folders
 
 
-@pytest.mark.xfail(reason="P9")
 def test_an_empty_folder_of_the_working_dir_is_in_its_copy(site):
     """Empty folders are left out, so a task cannot write to the job's `out/`."""
     add_node(site, 1)
@@ -303,7 +302,6 @@ def test_init_raises_cluster_connection_error_if_there_is_no_route_to_the_head(s
     assert driver.read() == "ClusterConnectionError"
 
 
-@pytest.mark.xfail(reason="P9")
 def test_timeline_takes_json_as_every_command_does(site):
     """observing.md says that each command takes `--json`, and `timeline` refuses it."""
     result = site.tenure("timeline", "--json")

@@ -40,7 +40,6 @@ def live_nodes(address):
 # A node's folder, and draining
 
 
-@pytest.mark.xfail(reason="H11")
 def test_a_node_restarts_after_a_task_has_left_a_read_only_folder_in_its_working_dir(site):
     """The node cannot delete the folder as it clears its `--dir`, so every later start ends with "Permission
     denied"."""
@@ -67,7 +66,6 @@ def test_a_node_restarts_after_a_task_has_left_a_read_only_folder_in_its_working
     assert live_nodes(site.cluster.address) == 1
 
 
-@pytest.mark.xfail(reason="H11")
 def test_files_that_ended_jobs_left_in_their_working_dirs_do_not_fill_a_nodes_disk(site):
     """Each job's copy of its `working_dir` outlasts it, and what its tasks wrote there does not count toward
     the limit of 2 GiB. So it stays until the node stops, or some 2,000 more jobs have run."""

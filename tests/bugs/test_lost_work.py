@@ -531,7 +531,6 @@ def preloaded_module_runs(code):
     require("fragile" in node.log.read_text(), "the node's log does not name the module")
 
 
-@pytest.mark.xfail(reason="H18")
 def test_a_preloaded_module_whose_import_crashes_is_left_out_or_refused_by_name(sandboxed):
     """The node joins, every task on it fails with WorkerStartError, and its log names no module."""
     sandboxed(preloaded_module_runs, "import os; os.abort()")

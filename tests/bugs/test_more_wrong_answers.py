@@ -244,7 +244,6 @@ def test_remote_function_of_a_module_shares_that_modules_globals(site):
     assert driver.read() == [80, 50], driver.output()
 
 
-@pytest.mark.xfail(reason="W12")
 def test_small_files_of_a_package_do_not_silently_vanish_beside_a_large_one(site):
     """At d808c23, once a package's data passes 16 MiB, none of it is sent and nothing is said. A task that
     lists the scenarios finds none, and reports no loss. With `importlib.resources` that happens on one
@@ -265,7 +264,6 @@ def test_small_files_of_a_package_do_not_silently_vanish_beside_a_large_one(site
     assert driver.read() in (40, "error"), driver.output()
 
 
-@pytest.mark.xfail(reason="W11")
 def test_module_that_the_node_imports_at_startup_does_not_replace_the_drivers(site):
     """At d808c23 a module that `sitecustomize` or a `.pth` file has imported stays loaded. Tasks run the
     node's old copy with no warning, though the guide says that the driver's version wins."""

@@ -191,7 +191,6 @@ def test_futures_finish_and_the_driver_exits_after_ctrl_c(site, call):
     assert site.watch(driver.has_ended, 20), "the driver does not exit"
 
 
-@pytest.mark.xfail(reason="W11")
 def test_ctrl_c_in_the_first_call_does_not_make_tasks_run_the_nodes_copy_of_a_module(site):
     """At d808c23 a Ctrl-C while the driver packs its modules leaves them unannounced for the rest of the
     session. Tasks then silently import the old copy that is installed on the node."""

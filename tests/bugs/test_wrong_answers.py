@@ -288,7 +288,6 @@ def test_polars_sum_is_rebuilt_where_machines_have_different_numbers_of_cores(si
 OLD, NEW = (f"def version(): return '{name}'\n" for name in ("old", "new"))
 
 
-@pytest.mark.xfail(reason="W11")
 def test_reload_is_reported_after_an_earlier_warning_has_been_heeded(site):
     """At d808c23 the first warning ("Reload it") is the last for that package. The user reloads, and later
     edits and reloads again, and tasks go on running the old code with no word of it."""
@@ -311,7 +310,6 @@ def test_reload_is_reported_after_an_earlier_warning_has_been_heeded(site):
     assert version in ("new", "error") or warnings, driver.output()
 
 
-@pytest.mark.xfail(reason="W11")
 def test_preloaded_package_that_was_reinstalled_is_not_run_in_its_old_form(site):
     """At d808c23 only a new version number counts as a change. After `pip install --force-reinstall`, or an
     install from a git branch, new jobs run the old code for as long as the node has any worker."""
@@ -342,7 +340,6 @@ def test_preloaded_package_that_was_reinstalled_is_not_run_in_its_old_form(site)
 
 
 @pytest.mark.parametrize("why", ["has no __init__.py", "is ignored by git", "is written after init"])
-@pytest.mark.xfail(reason="W11")
 def test_module_in_the_working_dir_is_not_silently_replaced_by_the_nodes(site, why):
     """At d808c23 the driver runs its own package and tasks run the older one that the node has installed,
     with no warning. Without `working_dir`, the driver's is sent and wins."""
@@ -365,7 +362,6 @@ def test_module_in_the_working_dir_is_not_silently_replaced_by_the_nodes(site, w
     assert driver.read() in ("new", "error"), driver.output()
 
 
-@pytest.mark.xfail(reason="W11")
 def test_subprocess_of_a_task_does_not_import_the_nodes_old_checkout(site):
     """At d808c23 a task starts in the node's folder at the driver's path, though that is another checkout.
     Its `python -m` and `python -c` look there first, so they run the old code while the task itself runs the

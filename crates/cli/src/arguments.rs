@@ -79,7 +79,7 @@ pub(crate) enum Look {
         #[command(flatten)]
         job: OfJob,
         #[command(flatten)]
-        target: Target,
+        asking: Asking,
     },
     /// Print the dashboard's address, which has in it the key that lets a browser look
     Dashboard {

@@ -28,7 +28,7 @@ pub(crate) fn run(look: Look, credentials: Credentials) -> Result<()> {
             let (mut survey, job) = survey_of(target, job, credentials)?;
             show(&survey.logs(&LogQuery { job, task }, lines), json)
         }
-        Look::Timeline { target, job } => {
+        Look::Timeline { asking: Asking { target, .. }, job } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;
             show_json(&survey.timeline(job))
         }

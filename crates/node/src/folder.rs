@@ -4,7 +4,7 @@
 //! folder that can be locked is stale, and whoever starts next removes it.
 
 use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
@@ -86,11 +86,37 @@ impl Folder {
     }
 
     fn clear(&self) -> io::Result<()> {
-        let removals = [fs::remove_file(self.spill_path()), fs::remove_dir_all(self.code_path())];
-        removals.into_iter().try_for_each(|removal| match removal {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removal => removal,
-        })
+        // Workers trust nothing that they find there, so what is left is no reason to stay down.
+        if let Err(error) = remove_folder(&self.code_path()) {
+            tracing::warn!(%error, path = %self.code_path().display(), "cannot remove the files of earlier jobs");
+        }
+        unless_missing(fs::remove_file(self.spill_path()))
+    }
+}
+
+/// Removes a folder if it is there, also one in which a task has left read-only folders.
+pub fn remove_folder(path: &Path) -> io::Result<()> {
+    unless_missing(fs::remove_dir_all(path)).or_else(|_| {
+        make_writable(path);
+        unless_missing(fs::remove_dir_all(path))
+    })
+}
+
+fn make_writable(root: &Path) {
+    let mut paths = vec![root.to_owned()];
+    while let Some(path) = paths.pop() {
+        if fs::symlink_metadata(&path).is_ok_and(|found| found.is_dir()) {
+            // If this fails, so does the removal, which reports it.
+            let _ = fs::set_permissions(&path, fs::Permissions::from_mode(0o700));
+            paths.extend(fs::read_dir(&path).into_iter().flatten().flatten().map(|entry| entry.path()));
+        }
+    }
+}
+
+fn unless_missing(removal: io::Result<()>) -> io::Result<()> {
+    match removal {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removal => removal,
     }
 }
 
@@ -98,7 +124,7 @@ impl Drop for Folder {
     fn drop(&mut self) {
         // What cannot be removed now is removed at the next start.
         let _ = match self.origin {
-            Origin::Default => fs::remove_dir_all(&self.path),
+            Origin::Default => remove_folder(&self.path),
             Origin::Given => self.clear(),
         };
     }
@@ -141,7 +167,7 @@ fn remove_stale(root: &Path) -> io::Result<()> {
             && let Ok(lock) = File::open(&path)
             && try_lock(&lock).is_ok()
             && is_still_at(&lock, &path)
-            && let Err(error) = fs::remove_dir_all(&path)
+            && let Err(error) = remove_folder(&path)
         {
             tracing::warn!(%error, path = %path.display(), "cannot remove a dead node's folder");
         }

@@ -29,7 +29,7 @@ mod workers;
 
 pub use driver::{Backlog, Driver, Requests};
 pub use error::{StartError, Stopped};
-pub use folder::private_root;
+pub use folder::{private_root, remove_folder};
 pub use logs::{decode_log, encode_record};
 pub use options::{NodeOptions, default_store_bytes};
 pub use running::{RunningNode, start};

@@ -36,6 +36,8 @@ fn hash_file(path: &Path) -> io::Result<u128> {
 }
 
 /// The files under `root` that neither a `.gitignore` nor `excludes`, in the same syntax, leaves out.
+///
+/// A folder that is left with nothing in it is listed too, with a slash at its end.
 #[pyfunction]
 pub fn list_files(py: Python<'_>, root: PathBuf, excludes: Vec<String>) -> PyResult<Vec<OsString>> {
     py.detach(|| list(&root, &excludes)).map_err(|error| PyValueError::new_err(error.to_string()))
@@ -56,13 +58,30 @@ fn list(root: &Path, excludes: &[String]) -> Result<Vec<OsString>, ignore::Error
         .require_git(is_in_repository)
         .follow_links(true)
         .filter_entry(move |entry| {
-            let is_folder = entry.file_type().is_some_and(|kind| kind.is_dir());
+            let is_folder = is_folder(entry);
             !(excluded.matched(entry.path(), is_folder).is_ignore() || is_folder && is_of_this_machine(entry))
         })
         .build();
     // A broken link, a loop or a closed folder has nothing that could travel.
-    let files = walk.flatten().filter(|entry| entry.file_type().is_some_and(|kind| kind.is_file()));
-    Ok(files.map(|entry| entry.into_path().into()).collect())
+    let entries = walk.flatten().filter(|entry| entry.depth() > 0);
+    let mut kept = entries.filter(|entry| is_file(entry) || is_folder(entry)).peekable();
+    let mut paths = Vec::new();
+    while let Some(entry) = kept.next() {
+        if is_file(&entry) {
+            paths.push(entry.into_path().into());
+        } else if kept.peek().is_none_or(|next| next.depth() <= entry.depth()) {
+            paths.push(entry.path().join("").into());
+        }
+    }
+    Ok(paths)
+}
+
+fn is_file(entry: &DirEntry) -> bool {
+    entry.file_type().is_some_and(|kind| kind.is_file())
+}
+
+fn is_folder(entry: &DirEntry) -> bool {
+    entry.file_type().is_some_and(|kind| kind.is_dir())
 }
 
 fn is_of_this_machine(folder: &DirEntry) -> bool {

@@ -3,6 +3,7 @@
 | Module | Runs in | Subject |
 |---|---|---|
 | `parcels` | both | Files, packed and named by their content |
+| `sources` | both | Where a worker gets one module, or why it cannot |
 | `folders` | both | Whether a path on a node is the very folder that the driver has there |
 | `packages` | both | Installed packages, and the warning that a node has other versions |
 | `local` | the driver | Which modules are the user's own, and which files they have |

@@ -10,6 +10,45 @@ import os
 _NETWORK_FILE_SYSTEMS = {"beegfs", "ceph", "cifs", "gpfs", "lustre", "nfs", "nfs4", "smb3", "wekafs"}
 
 
+Current = tuple[str, int, str | None]
+"""A driver's current directory: its path, its owner and its `identity`."""
+
+
+def current() -> Current | None:
+    with contextlib.suppress(OSError):
+        return os.getcwd(), os.stat(".").st_uid, identity(".")
+    return None
+
+
+def enter(drivers: Current | None) -> None:
+    """Moves to the driver's directory if this machine has it, but never into another checkout.
+
+    A task's subprocesses look for modules and scripts in the current directory first.
+    """
+    if drivers is not None:
+        path, owner, drivers_identity = drivers
+        with contextlib.suppress(OSError):
+            # Anybody might have made it here.
+            if os.stat(path).st_uid == owner and (is_same(path, drivers_identity) or not _has_code(path)):
+                os.chdir(path)
+                return
+    if _has_code("."):
+        os.chdir("/")
+
+
+def _has_code(folder: str) -> bool:
+    """Whether it has modules, or packages. It looks no deeper."""
+    names = _names_in(folder)
+    packages = (os.path.join(folder, name) for name in names if name.isidentifier())
+    return any(name.endswith(".py") for each in (names, *map(_names_in, packages)) for name in each)
+
+
+def _names_in(folder: str) -> list[str]:
+    with contextlib.suppress(OSError):
+        return os.listdir(folder)
+    return []
+
+
 def identity(path: str) -> str | None:
     """Equal for two processes that see the same folder at this path. `None` if there is none."""
     with contextlib.suppress(OSError):

@@ -1,5 +1,7 @@
 """The worker's side: the driver's local modules come from their parcels, whatever else this machine has.
 
+One that has no parcel comes from the driver's own files, or its import fails. It never comes from the node.
+
 Python holds its global import lock while it calls `find_spec`, so nothing here may import a new module.
 """
 
@@ -15,7 +17,8 @@ from tenure._code import folders, local
 from tenure._code.guard import Guard
 from tenure._code.packages import Differences
 from tenure._code.parcels import Parcel
-from tenure._native import Client
+from tenure._code.sources import LOADED_PREFIX, Source
+from tenure._native import Client, file_checksum
 
 
 class _Place(NamedTuple):
@@ -32,6 +35,7 @@ class Importer:
         self._names: frozenset[str] = frozenset()
         self._names_asked_in: str | None = None
         self._places: dict[str, _Place] = {}
+        self._unsent: dict[str, Source] = {}
         self._py_module_names: set[str] = set()
 
     def add_py_module(self, parcel: Parcel) -> str:
@@ -45,6 +49,18 @@ class Importer:
         folder = local.folder_of_importable(name)
         if folder is not None and not folders.is_same(folder, drivers_identity):
             self._fetch(name)
+
+    def drivers_among(self, names: set[str]) -> set[str]:
+        """Those of these loaded modules of which the driver has its own. It can add none later."""
+        if not names:
+            return set()
+        self._client.want(LOADED_PREFIX + json.dumps(sorted(names)))
+        listed = json.loads(self._client.want("names"))
+        for name in sorted(names.intersection(listed) - self._places.keys()):
+            self._fetch(name)
+        sent = [entry for entry in sys.path if self._guard.is_sent(entry)]
+        specs = (PathFinder.find_spec(name, sent) for name in names)
+        return names & {*self._places, *self._unsent} | {spec.name for spec in specs if spec and spec.loader}
 
     def adopt(self, name: str) -> None:
         """The node has preloaded an exact copy of this module. The rest of it must come from the parcel."""
@@ -66,13 +82,36 @@ class Importer:
                 return None
             if self._may_be_local(top):
                 self._fetch(top)
-            if top not in self._places:
+            if top not in self._places and top not in self._unsent:
                 self._differences.note_import(top)
+        if top in self._unsent:
+            return self._find_unsent(name, list(sys.path if path is None else path), target)
         if top not in self._places and top not in self._py_module_names:
             return None
         spec = self._find_in_parcels(name, list(sys.path if path is None else path), target)
         if spec is not None and (place := self._places.get(top)) is not None:
             _point_at_original(spec, place)
+        return spec
+
+    def _find_unsent(self, name: str, path: list[str], target: ModuleType | None) -> ModuleSpec | None:
+        source = self._unsent[top := name.partition(".")[0]]
+        if (spec := self._find_in_parcels(name, path, target)) is not None:  # `runtime_env` has it.
+            return spec
+        stem = name.replace(".", "/")
+        checksum = source.checksums.get(f"{stem}/__init__.py", source.checksums.get(f"{stem}.py"))
+        if (name == top or checksum is not None) and not source.is_shared():
+            raise ModuleNotFoundError(f"The driver's module {name} was not sent: {source.why_not_sent}")
+        if name == top:
+            # A zip file is on the path itself. Anything else is found in the folder above it.
+            zipped = [entry for entry in path if f"{entry}/".startswith(f"{source.location}/")]
+            is_zipped = os.path.isfile(source.location) and zipped
+            path = zipped if is_zipped else [os.path.dirname(source.location)]
+        spec = PathFinder.find_spec(name, path, target)
+        if spec is not None and checksum is not None and file_checksum(spec.origin or "") != checksum:
+            raise ImportError(
+                f"The module {name} has been edited since this job began to use it. Tasks import it from the "
+                f"driver's folder, because {source.why_not_sent}"
+            )
         return spec
 
     def _find_in_parcels(self, name: str, path: list[str], target: ModuleType | None) -> ModuleSpec | None:
@@ -99,12 +138,13 @@ class Importer:
         return name in self._names
 
     def _fetch(self, name: str) -> None:
-        if (answer := json.loads(self._client.want(f"module/{name}"))) is None:
+        if (source := Source.decode(self._client.want(f"module/{name}"))) is None:
             return
-        fields, original, identity = answer
-        here = self._import_path_of(Parcel(*fields))
-        is_shared = folders.is_same(os.path.dirname(original), identity)
-        self._places[name] = _Place(here, original if is_shared else None)
+        if source.parcel is None:
+            self._unsent[name] = source
+            return
+        here = self._import_path_of(source.parcel)
+        self._places[name] = _Place(here, source.location if source.is_shared() else None)
         # Namespace packages look there for their parts, and so do the children of `multiprocessing`.
         sys.path.insert(0, here)
         add_to_python_path([here])

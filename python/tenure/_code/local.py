@@ -12,10 +12,9 @@ from typing import Any
 
 from tenure import _native
 from tenure._code import packages
-from tenure._code.parcels import exceeds
 
 CODE_SUFFIXES = (".py", ".so")
-_DATA_LIMIT_BYTES = 16 << 20
+NEVER_SENT = frozenset({"__main__", "__mp_main__", "sitecustomize", "tenure", "usercustomize"})
 
 
 @functools.lru_cache(maxsize=1024)
@@ -152,18 +151,38 @@ def editable_parts(namespace: str) -> dict[str, str]:
 def files_of(name: str, paths: list[str]) -> dict[str, str]:
     """What travels of the module at these locations, by its name in the parcel.
 
-    All code does, since generated code is often ignored by git. Other files do unless they are ignored, or
-    are so large that they must be a data set.
+    All code does, since generated code is often ignored by git. Other files do unless they are ignored.
     """
-    if os.path.isfile(paths[0]):
+    data: dict[str, str] = {}
+    for folder in filter(os.path.isdir, reversed(paths)):
+        data |= named(_native.list_files(folder, []), folder, name)
+    return data | code_of(name, paths)
+
+
+def code_of(name: str, paths: list[str]) -> dict[str, str]:
+    """Those of `files_of` that are code."""
+    if paths and os.path.isfile(paths[0]):
         return {name + os.path.splitext(paths[0])[1]: paths[0]}
     code: dict[str, str] = {}
-    data: dict[str, str] = {}
     for folder in reversed(paths):
         code |= named(_code_under(folder), folder, name)
-        data |= named(_native.list_files(folder, []), folder, name)
-    data = {member: path for member, path in data.items() if member not in code}
-    return code if not code or exceeds(data, _DATA_LIMIT_BYTES) else code | data
+    return code
+
+
+def withheld_from(name: str, paths: list[str]) -> set[str]:
+    """The data files of a package that git ignores. Hidden files are taken to be those of tools."""
+    found: set[str] = set()
+    for folder in paths:
+        for parent, folders, names in os.walk(folder):
+            folders[:] = [each for each in folders if _may_have_data(os.path.join(parent, each))]
+            visible = (each for each in names if not each.startswith(".") and not each.endswith(".pyc"))
+            found.update(named((os.path.join(parent, each) for each in visible), folder, name))
+    return found - files_of(name, paths).keys()
+
+
+def _may_have_data(folder: str) -> bool:
+    is_for_tools = os.path.basename(folder).startswith((".", "__pycache__"))
+    return not is_for_tools and not os.path.exists(os.path.join(folder, "pyvenv.cfg"))
 
 
 def named(paths: Iterable[str], folder: str, name: str) -> dict[str, str]:

@@ -9,7 +9,7 @@ import io
 import json
 import os
 import re
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Collection, Container, Iterator, Mapping
 from typing import NamedTuple
 
 from tenure._native import Client, checksum
@@ -19,6 +19,12 @@ _PIECE_BYTES = 256 << 10
 
 Manifest = dict[str, tuple[str, bool]]
 """For each file: its checksum, and whether it is executable. A name that ends in a slash is a folder."""
+
+WITHHELD = "withheld"
+"""In place of a checksum: the driver has this file, and git ignores it, so only its name is sent."""
+
+# The member of an archive that lists those.
+_WITHHELD_LIST = ".tenure-withheld"
 
 
 class Parcel(NamedTuple):
@@ -49,7 +55,7 @@ class Archive:
         )
 
     @classmethod
-    def of_files(cls, files: Mapping[str, str]) -> "Archive":
+    def of_files(cls, files: Mapping[str, str], withheld: Collection[str] = ()) -> "Archive":
         """Packs each path under its name. Only names, contents and the right to execute count."""
         import zipfile
 
@@ -58,14 +64,22 @@ class Archive:
             for name, path in sorted(files.items()):
                 member = zipfile.ZipInfo(name)
                 member.external_attr = (0o755 if os.stat(path).st_mode & 0o100 else 0o644) << 16
-                with open(path, "rb") as file:
-                    archive.writestr(member, file.read(), zipfile.ZIP_DEFLATED, compresslevel=1)
+                archive.writestr(member, _content(path), zipfile.ZIP_DEFLATED, compresslevel=1)
+            if withheld:
+                archive.writestr(zipfile.ZipInfo(_WITHHELD_LIST), json.dumps(sorted(withheld)))
         return cls(data.getvalue(), files)
 
     def offer(self, client: Client) -> None:
         for index in range(self.parcel.pieces):
             piece = self._data[index * _PIECE_BYTES : (index + 1) * _PIECE_BYTES]
             client.offer(f"piece/{self.parcel.digest}/{index}", piece)
+
+
+def _content(path: str) -> bytes:
+    if path.endswith("/"):
+        return b""
+    with open(path, "rb") as file:
+        return file.read()
 
 
 def load_unpacker() -> None:
@@ -89,8 +103,8 @@ def describe(data: bytes) -> tuple[Manifest, int]:
     """An archive's manifest, and the total size of its files."""
     manifest, size = {}, 0
     for name, content, is_executable in members(data):
-        manifest[name] = checksum(content), is_executable
-        size += len(content)
+        manifest[name] = WITHHELD if content is None else checksum(content), is_executable
+        size += len(content or b"")
     return manifest, size
 
 
@@ -98,8 +112,8 @@ def encode(manifest: Manifest) -> bytes:
     return json.dumps(manifest).encode()
 
 
-def members(data: bytes, only: Container[str] | None = None) -> Iterator[tuple[str, bytes, bool]]:
-    """The name and content of each member, and whether it is executable."""
+def members(data: bytes, only: Container[str] | None = None) -> Iterator[tuple[str, bytes | None, bool]]:
+    """The name of each member, its content unless that is withheld, and whether it is executable."""
     import zipfile
 
     archive = zipfile.ZipFile(io.BytesIO(data))
@@ -109,7 +123,10 @@ def members(data: bytes, only: Container[str] | None = None) -> Iterator[tuple[s
         name += "/" * member.is_dir()
         if is_wheel:  # An installer moves these to the top.
             name = re.sub(r"^[^/]+\.data/(purelib|platlib)/", "", name)
-        if name.strip("/") and (only is None or name in only):
+        if name == _WITHHELD_LIST:
+            withheld = json.loads(archive.read(member))
+            yield from ((each, None, False) for each in withheld if only is None or each in only)
+        elif name.strip("/") and (only is None or name in only):
             yield name, archive.read(member), bool(member.external_attr >> 16 & 0o100)
 
 

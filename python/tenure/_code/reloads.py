@@ -10,7 +10,7 @@ import operator
 import os
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from importlib.machinery import ModuleSpec
 from typing import Any, NamedTuple
 
@@ -42,8 +42,8 @@ class Reloads:
         """The sent modules, as they were in `sys.modules` when they were last compared."""
         self._top_level: dict[str, object] = {}
         """A few of those, which are looked at for every value that is pickled."""
-        self._mentioned: set[str] = set()
-        """Top-level names. One warning is enough for a package."""
+        self._mentioned: dict[str, tuple[str, str]] = {}
+        """For each module that differs: its checksum in the driver, and what was said of it."""
         self._data: dict[str, tuple[str, object]] = {}
         """For each file of package data: its module, and its status when it was last found as it was sent."""
         self._data_due = 0.0
@@ -59,10 +59,10 @@ class Reloads:
                 self._shell.events.unregister("pre_run_cell", self._before_cell)
         suspects.clear()
 
-    def note_sent(self, archive: Archive) -> None:
+    def note_sent(self, checksums: Mapping[str, str], sources: Mapping[str, str]) -> None:
         """Tasks take a module from the last archive that has it."""
-        for member, checksum in archive.checksums.items():
-            if (path := archive.sources.get(member)) is not None:
+        for member, checksum in checksums.items():
+            if (path := sources.get(member)) is not None:
                 self._files[path] = checksum
             if member.endswith(".py"):
                 name = member.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
@@ -90,24 +90,29 @@ class Reloads:
     def warnings(self) -> Iterator[str]:
         compared = self._compared
         suspects.update(name for name, module in compared.items() if sys.modules.get(name) is not module)
+        by_package: dict[str, str] = {}  # One warning at a time is enough for each.
         while suspects:
             if (spec := local.spec_of(name := suspects.pop())) is not None:
                 if spec.origin in self._files:
                     self._modules.setdefault(name, _Sent(self._files[spec.origin], spec.origin))
-                yield from self.compare(name, spec)
+                for warning in self.compare(name, spec):
+                    by_package.setdefault(name.partition(".")[0], warning)
             if name in self._modules:
                 compared[name] = sys.modules.get(name)
         # It is replaced rather than changed, since other threads read it without the sender's lock.
         self._top_level = {name: module for name, module in compared.items() if "." not in name}
+        yield from by_package.values()
         if self._data and (start := time.monotonic()) >= self._data_due:
             yield from self._compare_data()
             self._data_due = start + _DATA_REST_FACTOR * (time.monotonic() - start)
 
     def compare(self, name: str, spec: ModuleSpec) -> Iterator[str]:
         """A warning, if the driver has or would get other code under this name than its tasks."""
-        sent, top = self._modules.get(name), name.partition(".")[0]
-        if sent is None or top in self._mentioned or (checksum := file_checksum(spec.origin or "")) is None:
+        if (sent := self._modules.get(name)) is None or (
+            checksum := file_checksum(spec.origin or "")
+        ) is None:
             return
+        mentioned = self._mentioned.pop(name, None)
         if checksum == sent.checksum:
             if name not in sys.modules or _AUTORELOAD in sys.modules:
                 return
@@ -125,16 +130,18 @@ class Reloads:
                 "which differs. A job has one module of each name: the first that was sent, and runtime_env "
                 "comes first. Give the two different names, or use a job for each."
             )
-        self._mentioned.add(top)
-        yield f"The module {name} {what}"
+        self._mentioned[name] = checksum, what
+        if mentioned != (checksum, what):
+            yield f"The module {name} {what}"
 
     def _compare_data(self) -> Iterator[str]:
+        mentioned = set()
         for path, (module, status) in list(self._data.items()):
-            if path not in self._data or (now := _status(path)) in (status, None):
+            if (now := _status(path)) in (status, None):
                 continue
             self._data[path] = module, now
-            if file_checksum(path) not in (self._files[path], None):
-                self._data = {other: entry for other, entry in self._data.items() if entry[0] != module}
+            if module not in mentioned and file_checksum(path) not in (self._files[path], None):
+                mentioned.add(module)
                 yield (
                     f"{path} has changed since it was sent with the module {module}. Tasks read its first "
                     f"version, except through __file__ on a node that shares that folder. {_RESTART}"

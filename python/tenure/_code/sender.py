@@ -7,9 +7,10 @@ frozen when a task first imports it. These are the keys that workers ask for:
 |---|---|
 | `names` | The top-level modules that may be local |
 | `runtime_env_names` | Those that may come from `runtime_env` instead |
-| `module/NAME` | Its parcel and its location in the driver, or `null` if it is not local after all |
+| `module/NAME` | A `Source`, or `null` if it is not local after all |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
 | `packages` | The versions of the driver's installed packages |
+| `report/loaded/...` | Nothing. The key says which modules a worker began with. |
 | `report/...` | Nothing. The key says which versions differ on a node. |
 """
 
@@ -23,13 +24,17 @@ import warnings
 from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
-from tenure._code import folders, local, packages, reloads
+from tenure._code import local, packages, reloads
 from tenure._code.parcels import Archive, exceeds
-from tenure._native import Client
+from tenure._code.sources import LOADED_PREFIX, Source
+from tenure._native import Client, file_checksum
 from tenure._runtime_env import RuntimeEnv
 
 _MODULE_LIMIT_BYTES = 64 << 20
-_NEVER_SENT = frozenset({"__main__", "__mp_main__", "sitecustomize", "tenure", "usercustomize"})
+_NOT_IN_WORKING_DIR = (
+    "it is in runtime_env['working_dir'], which was packed without it. Either .gitignore or "
+    "runtime_env['excludes'] leaves it out, or it was written after tenure.init()."
+)
 # How long a driver that is leaving waits for a warning that has arrived to be shown.
 _STOP_TIMEOUT_S = 1
 
@@ -43,13 +48,15 @@ class Sender:
     def __init__(self, client: Client, env: RuntimeEnv, installed: packages.Inventory) -> None:
         self._client = client
         # These names, and the modules in these folders, are left to `runtime_env`.
-        self._names_sent = env.module_names() | _NEVER_SENT
+        self._names_sent = env.module_names() | local.NEVER_SENT
         self._folders_sent = {path for path in local.import_paths() if env.within_working_dir(path)}
         self._lock = threading.RLock()
         self._module_count = 0
         self._seen: set[str] = set()
         self._listed: list[tuple[str, int]] = []
         self._names: set[str] = set()
+        self._names_offered: set[str] = set()
+        self._loaded_by_workers: set[str] = set()
         self._frozen: set[str] = set()
         self._reloads = reloads.Reloads()
         self._mismatches = packages.Mismatches(installed)
@@ -78,22 +85,36 @@ class Sender:
         if not self._client.is_open:  # In a forked child the lock may be taken for good.
             return
         with self._lock:
-            known = len(self._names)
+            # Each step notes its work only once that is done, so that the next call repeats one that
+            # Ctrl-C has cut short.
             self._list_folders()
             if (count := len(sys.modules)) != self._module_count:
                 self._freeze_imported()
-            if len(self._names) != known:
+            if len(self._names) != len(self._names_offered):
+                self._check_not_too_late(self._names - self._names_offered)
                 self._client.offer("names", json.dumps(sorted(self._names)).encode())
+                self._names_offered = set(self._names)
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
             for warning in self._reloads.warnings():
                 _warn(warning)
+
+    def _check_not_too_late(self, new_names: set[str]) -> None:
+        """A worker gives up a module of its node's for the driver's only as it starts."""
+        for name in sorted(new_names & self._loaded_by_workers):
+            self._serve_module(f"module/{name}")
+            if name in self._frozen:
+                raise RuntimeError(
+                    f"This job's workers have loaded their node's module {name}, and this driver has since "
+                    "got its own. Call tenure.shutdown() and tenure.init(), or add its folder to sys.path "
+                    "before the first task."
+                )
 
     def _is_sent(self, name: str) -> bool:
         return name in self._frozen or name in self._names_sent
 
     def _offer(self, archive: Archive) -> None:
         archive.offer(self._client)
-        self._reloads.note_sent(archive)
+        self._reloads.note_sent(archive.checksums, archive.sources)
 
     def _list_folders(self) -> None:
         entries = []
@@ -101,10 +122,10 @@ class Sender:
             with contextlib.suppress(OSError):
                 entries.append((entry, os.stat(entry).st_mtime_ns))
         for entry, _ in set(entries).difference(self._listed):
+            candidates = local.candidates_in(entry)
+            self._names |= candidates - self._names_sent
             if entry not in self._folders_sent:
-                candidates = local.candidates_in(entry)
-                self._names |= candidates - self._names_sent
-                self._warn_if_hidden(candidates & self._names_sent - _NEVER_SENT)
+                self._warn_if_hidden(candidates & self._names_sent - local.NEVER_SENT)
         self._listed = entries
 
     def _warn_if_hidden(self, names: set[str]) -> None:
@@ -116,53 +137,83 @@ class Sender:
 
     def _freeze_imported(self) -> None:
         new = sys.modules.copy().keys() - self._seen
-        self._seen |= new
         specs = {name: spec for name in new if (spec := local.spec_of(name)) is not None}
         for name, spec in specs.items():
             if "." not in name and spec.name == name:
                 self._freeze(name, spec)
         reloads.suspects.update(specs)
+        self._seen |= new
 
     def _freeze(self, name: str, spec: ModuleSpec) -> None:
-        if self._is_sent(name):
-            return
+        if not self._is_sent(name) and (source := self._source_of(name, spec)) is not None:
+            self._client.offer(f"module/{name}", source.encode())
+            self._names.add(name)
+            self._frozen.add(name)
+
+    def _source_of(self, name: str, spec: ModuleSpec) -> Source | None:
+        """`None` if the module is not local. Only then may a worker import the node's own."""
+        if isinstance(spec.loader, zipimporter):
+            return self._pack_zipped(spec.loader)
+        everywhere = local.locations(spec)
+        paths = [path for path in everywhere if os.path.dirname(path) not in self._folders_sent]
+        parts = {name: paths} if paths else {}
+        if spec.origin is None:
+            parts = {part: [folder] for part, folder in local.editable_parts(name).items()} | parts
+        # A folder of data may just happen to have the name of a package that only nodes have.
+        has_code = any(local.code_of(name, each) for each in (everywhere, *parts.values()))
+        if not has_code and name not in sys.modules:
+            return None
+        if parts:
+            return self._pack(name, parts, paths[0] if paths else "")
+        if everywhere:  # It is left to the working directory, whose copy may lack some or all of it.
+            return Source.unsent("", _NOT_IN_WORKING_DIR, dict.fromkeys(local.code_of(name, everywhere), ""))
+        return None
+
+    def _pack(self, name: str, parts: dict[str, list[str]], location: str) -> Source:
+        files: dict[str, str] = {}
+        withheld: set[str] = set()
         try:
-            if (packed := self._pack(name, spec)) is None:
-                return
+            for part, paths in parts.items():
+                files |= local.files_of(part, paths)
+            _check_size(files)
+            for part, paths in parts.items():
+                withheld |= local.withheld_from(part, paths)
+            archive = Archive.of_files(files, withheld - files.keys())
         except (OSError, ValueError) as error:
-            remedy = "Install it on each node, or name it in runtime_env['py_modules']."
-            _warn(f"tenure cannot send the module {name}: {error}. {remedy}")
-            return
-        archive, location = packed
+            return self._refuse(location, files, error)
         self._offer(archive)
         self._reloads.watch_data(name, archive)
-        answer = [archive.parcel, location, folders.identity(os.path.dirname(location))]
-        self._client.offer(f"module/{name}", json.dumps(answer).encode())
-        self._frozen.add(name)
-        self._names.add(name)
+        return Source.sent(location, archive.parcel)
 
-    def _pack(self, name: str, spec: ModuleSpec) -> tuple[Archive, str] | None:
-        """A module's archive and its location here, unless it is not to be sent."""
-        if isinstance(loader := spec.loader, zipimporter):
-            path = os.path.abspath(loader.archive)
-            if loader.prefix or not local.is_local(path) or path in self._folders_sent:
-                return None
-            _check_size({name: path})
-            with open(path, "rb") as file:
-                return Archive(file.read()), path
-        paths = [path for path in local.locations(spec) if os.path.dirname(path) not in self._folders_sent]
-        files = local.files_of(name, paths) if paths else {}
-        for part, folder in local.editable_parts(name).items() if spec.origin is None else ():
-            files = local.files_of(part, [folder]) | files
-        if not files:
+    def _pack_zipped(self, loader: zipimporter) -> Source | None:
+        path = os.path.abspath(loader.archive)
+        if not local.is_local(path) or path in self._folders_sent:
             return None
-        _check_size(files)
-        return Archive.of_files(files), paths[0] if paths else ""
+        try:
+            if loader.prefix:
+                raise ValueError("it is in a folder inside a zip file")
+            _check_size({"": path})
+            with open(path, "rb") as file:
+                archive = Archive(file.read())
+        except (OSError, ValueError) as error:
+            return self._refuse(path, {}, error)
+        self._offer(archive)
+        return Source.sent(path, archive.parcel)
+
+    def _refuse(self, location: str, files: dict[str, str], error: Exception) -> Source:
+        """Nodes that see the driver's folder can import it from there, for as long as it is not edited."""
+        code = {member: path for member, path in files.items() if member.endswith(local.CODE_SUFFIXES)}
+        checksums = {member: file_checksum(path) or "" for member, path in code.items()}
+        self._reloads.note_sent(checksums, code)
+        why = f"{error}. Leave its data out with .gitignore, or name it in runtime_env['py_modules']."
+        return Source.unsent(location, why, checksums)
 
     def _serve(self) -> None:
         while (key := self._client.next_wanted()) is not None:
             if not key.startswith(packages.REPORT_PREFIX):
                 self._serve_module(key)
+            elif key.startswith(LOADED_PREFIX):
+                self._loaded_by_workers.update(json.loads(key.removeprefix(LOADED_PREFIX)))
             elif (warning := self._mismatches.warning_for(key, self._is_sent)) is not None:
                 _warn(warning)
 
@@ -182,7 +233,10 @@ class Sender:
 
 def _check_size(files: dict[str, str]) -> None:
     if exceeds(files, _MODULE_LIMIT_BYTES):
-        raise ValueError(f"it is larger than {_MODULE_LIMIT_BYTES >> 20} MiB")
+        largest = max(files.values(), key=os.path.getsize)
+        raise ValueError(
+            f"it takes more than {_MODULE_LIMIT_BYTES >> 20} MiB, and its largest file is {largest}"
+        )
 
 
 def _warn(text: str) -> None:

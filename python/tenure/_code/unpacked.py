@@ -8,6 +8,7 @@ import contextlib
 import errno
 import json
 import os
+import stat
 import threading
 
 from tenure._code import cache, local, parcels
@@ -92,7 +93,16 @@ class Unpacked:
                 continue
             if os.path.isdir(self._path(name)):
                 cache.remove(self._path(name))
-            self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644)
+            if content is None:
+                self._make_placeholder(name)
+            else:
+                self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644)
+
+    def _make_placeholder(self, name: str) -> None:
+        """With nothing there, a task would conclude that there is no such file. A socket cannot be opened."""
+        cache.remove(path := self._path(name))
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        os.mknod(path, stat.S_IFSOCK | 0o644)
 
     def _damaged(self) -> set[str]:
         damaged = {name for name in self.manifest if not self._is_right(name)}
@@ -106,6 +116,8 @@ class Unpacked:
             return False
         if name.endswith("/"):
             return True
+        if self.manifest[name][0] == parcels.WITHHELD:
+            return stat.S_ISSOCK(status.st_mode)
         stamp = status.st_ino, status.st_size, status.st_ctime_ns
         if (before := self._verified.get(name)) == stamp:
             return True

@@ -56,10 +56,7 @@ impl Record {
     }
 
     pub(super) fn remove(&self) -> io::Result<()> {
-        match fs::remove_dir_all(&self.folder) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome,
-        }
+        tenure_node::remove_folder(&self.folder)
     }
 
     pub(super) fn set_address(&self, address: SocketAddr) -> io::Result<()> {

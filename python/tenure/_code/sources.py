@@ -1,0 +1,44 @@
+"""What a driver says of one of its local modules, when a worker is about to import it."""
+
+import json
+import os
+from typing import NamedTuple
+
+from tenure._code import folders, packages
+from tenure._code.parcels import Parcel
+
+LOADED_PREFIX = packages.REPORT_PREFIX + "loaded/"
+"""With this a worker reports the top-level modules that it had loaded before it learned of its job."""
+
+
+class Source(NamedTuple):
+    location: str
+    """The driver's file or folder, if it has just one."""
+    identity: str | None
+    """The `folders.identity` of the folder above that."""
+    parcel: Parcel | None
+    why_not_sent: str
+    checksums: dict[str, str]
+    """If there is no parcel: of the driver's code files, by the names that they would have in one."""
+
+    @classmethod
+    def sent(cls, location: str, parcel: Parcel) -> "Source":
+        return cls(location, folders.identity(os.path.dirname(location)), parcel, "", {})
+
+    @classmethod
+    def unsent(cls, location: str, why: str, checksums: dict[str, str]) -> "Source":
+        return cls(location, folders.identity(os.path.dirname(location)), None, why, checksums)
+
+    @classmethod
+    def decode(cls, answer: bytes) -> "Source | None":
+        if (fields := json.loads(answer)) is None:
+            return None
+        location, identity, parcel, why_not_sent, checksums = fields
+        return cls(location, identity, parcel and Parcel(*parcel), why_not_sent, checksums)
+
+    def encode(self) -> bytes:
+        return json.dumps(self).encode()
+
+    def is_shared(self) -> bool:
+        """Whether this process sees the driver's very own files."""
+        return folders.is_same(os.path.dirname(self.location), self.identity)

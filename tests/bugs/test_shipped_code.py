@@ -1,0 +1,147 @@
+"""A task runs the driver's code with the driver's data files, or fails with an error that names the module."""
+
+import os
+
+import pytest
+
+OLD, NEW = "def version(): return 'old'\n", "def version(): return 'new'\n"
+RISK = """
+    import importlib.resources
+    def total_loss(keep=lambda file: True):
+        files = (importlib.resources.files("risk") / "scenarios").glob("*.csv")
+        return sum(int(file.read_text()) for file in files if keep(file))
+    """
+
+
+def write_risk(site, history_mib=0):
+    site.write("home/job/risk/__init__.py", RISK)
+    site.write("home/job/risk/scenarios/crash.csv", "40")
+    os.truncate(site.write("home/job/risk/history.bin"), history_mib << 20)
+
+
+def test_package_with_much_data_is_sent_whole(site):
+    write_risk(site, history_mib=40)
+    site.add_nodes()
+    assert site.start("import risk; report(run(risk.total_loss))").read() == 40
+
+
+@pytest.mark.parametrize("imported", ["import risk", ""])
+def test_package_that_is_too_large_to_send_is_not_replaced_by_the_nodes(site, imported):
+    write_risk(site, history_mib=65)
+    site.write("node/site-packages/risk/__init__.py", "def total_loss(): return 0")
+    site.add_nodes()
+    driver = site.start(f"{imported}\nreport(run(lambda: __import__('risk').total_loss()))")
+    assert driver.read() == "error"
+    assert "module risk was not sent" in driver.finish() and "history.bin" in driver.output()
+
+
+def test_package_that_is_too_large_to_send_is_read_in_place_until_it_is_edited(site):
+    write_risk(site, history_mib=65)
+    site.write("home/job/risk/model.py", OLD)
+    site.cluster.add_node()  # It sees the driver's files.
+    driver = site.start(f"""
+        import risk.model
+        report(run(risk.total_loss))
+        with open("risk/model.py", "w") as file: file.write({NEW!r})
+        report(run(risk.model.version))
+        """)
+    assert [driver.read(), driver.read()] == [40, "error"], driver.output()
+    assert "risk.model has been edited" in driver.finish()
+
+
+@pytest.mark.parametrize("ignored", ["*.csv", "scenarios/"])
+def test_data_that_git_ignores_does_not_silently_vanish(site, ignored):
+    write_risk(site)
+    site.write("home/job/risk/.gitignore", ignored)
+    site.add_nodes()
+    driver = site.start("import risk; report(run(risk.total_loss))")
+    assert driver.read() == "error"
+    assert "risk/scenarios/crash.csv" in driver.finish() and "git ignores" in driver.output()
+
+
+@pytest.mark.xfail(reason="W15")
+def test_data_that_git_ignores_is_not_passed_over_by_a_task_that_asks_for_regular_files(site):
+    write_risk(site)
+    site.write("home/job/risk/.gitignore", "*.csv")
+    site.add_nodes()
+    assert site.start("import risk; report(run(risk.total_loss, os.path.isfile))").read() in (40, "error")
+
+
+def test_ignored_part_of_a_namespace_package_in_the_working_dir_is_not_replaced_by_the_nodes(site):
+    site.write("node/site-packages/risklib/model.py", OLD)
+    site.write("home/job/risklib/model.py", NEW)
+    site.write("home/job/risklib/other.py", NEW)
+    site.add_nodes()
+    driver = site.start("""
+        tenure.init(runtime_env={"working_dir": ".", "excludes": ["model.py"]})
+        report([run(lambda: __import__("importlib").import_module(f"risklib.{name}").version()) for name in ("other", "model")])
+        """)
+    assert driver.read() == ["new", "error"], driver.output()
+
+
+@pytest.mark.parametrize("runtime_env", [{}, {"working_dir": "."}, {"py_modules": ["risklib.py"]}], ids=str)
+def test_module_that_the_node_imports_at_startup_uses_the_drivers_modules(site, runtime_env):
+    site.write("node/site-packages/sitecustomize.py", "import firm")
+    site.write("node/site-packages/firm.py", "from risklib import version")
+    site.write("node/site-packages/risklib.py", OLD)
+    site.write("home/job/risklib.py", NEW)
+    site.add_nodes()
+    driver = site.start(f"""
+        tenure.init(runtime_env={runtime_env})
+        report(run(lambda: __import__("firm").version()))
+        """)
+    assert driver.read() == "new", driver.output()
+
+
+def test_module_that_the_driver_finds_late_is_not_hidden_by_one_that_its_worker_has_loaded(site):
+    site.write("node/site-packages/sitecustomize.py", "import risklib")
+    site.write("node/site-packages/risklib.py", OLD)
+    site.write("home/lib/risklib.py", NEW)
+    site.add_nodes()
+    driver = site.start("""
+        run(abs, 1)
+        sys.path.insert(0, "../lib")
+        import risklib
+        report(run(risklib.version))
+        """)
+    assert driver.read() == "error" and "their node's module risklib" in driver.finish()
+
+
+@pytest.mark.parametrize("how", ["--preload=risklib", ""], ids=["preloaded", "at startup"])
+def test_installed_module_that_was_edited_in_place_is_not_run_in_its_old_form(site, how):
+    site.write("node/site-packages/risklib.py", OLD)
+    site.write("node/site-packages/sitecustomize.py", "" if how else "import risklib")
+    site.cluster.add_node(
+        prefix=["env", f"PYTHONPATH={site.root}/node/site-packages", "sh", "-c", f'exec "$@" {how}', "sh"]
+    )
+    job = 'report(run(lambda: __import__("risklib").version()))'
+    assert site.start(job).read() == "old"
+    site.write("node/site-packages/risklib.py", NEW + "# of another size")
+    assert site.start(job).read() == "new"
+
+
+def test_every_reload_of_another_version_is_reported(site):
+    site.write("home/job/model.py", "VERSION = 0")
+    site.add_nodes()
+    driver = site.start("""
+        import importlib, pathlib, warnings, model
+        run(lambda: model.VERSION)
+        for version in (10, 200, 0, 200):
+            pathlib.Path("model.py").write_text(f"VERSION = {version}")
+            importlib.reload(model)
+            with warnings.catch_warnings(record=True) as told:
+                run(lambda: model.VERSION)
+            report(len(told))
+        """)
+    assert [driver.read() for _ in range(4)] == [1, 1, 0, 1], driver.output()
+
+
+def test_script_that_a_task_runs_is_not_taken_from_the_nodes_old_checkout(site):
+    site.write("node/home/job/price.py", "print('old', end='')")
+    site.write("home/job/price.py", "print('new', end='')")
+    site.add_nodes()
+    driver = site.start("""
+        import subprocess
+        report(run(lambda: subprocess.check_output([sys.executable, "price.py"], text=True)))
+        """)
+    assert driver.read() in ("new", "error"), driver.output()
