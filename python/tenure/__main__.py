@@ -1,15 +1,34 @@
 """The `tenure` command, which is written in Rust."""
 
+import os
 import signal
 import sys
+from typing import NoReturn
 
 from tenure import _native
 
 
+_STOPPING_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+
 def main() -> None:
+    if os.getpid() == 1 and sys.argv[1:2] == ["node"]:
+        if node := os.fork():
+            _reap_orphans(node)
+        os.setsid()  # Otherwise a signal to the group would reach the node twice, and end its draining.
     # Python's own handler would put off Ctrl-C until the command had returned.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     sys.exit(_native.run_command(["tenure", *sys.argv[1:]]))
+
+
+def _reap_orphans(node: int) -> NoReturn:
+    """A container's first process inherits what tasks leave, and the node waits only for its own children."""
+    for number in _STOPPING_SIGNALS:
+        signal.signal(number, lambda number, frame: os.kill(node, number))
+    while (ended := os.wait())[0] != node:
+        pass
+    code = os.waitstatus_to_exitcode(ended[1])
+    os._exit(code if code >= 0 else 128 - code)
 
 
 if __name__ == "__main__":

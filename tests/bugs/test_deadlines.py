@@ -460,7 +460,6 @@ def a_machine_with_four_drivers_loses_power():
     require_reclaimed(nodes)
 
 
-@pytest.mark.xfail(reason="T2")
 def test_dead_drivers_memory_is_reclaimed_when_they_outnumber_the_other_members(sandboxed):
     """One machine's four drivers put the head in a minority, though it hears every node.
     Their tasks keep their inputs in memory, and every CPU, for over five minutes."""

@@ -267,7 +267,6 @@ def test_an_empty_folder_of_the_working_dir_is_in_its_copy(site):
 # Starting: "They may start in any order" (operating.md)
 
 
-@pytest.mark.xfail(reason="P4")
 def test_a_node_waits_for_a_head_whose_name_does_not_resolve_yet(site):
     """Under Compose or Kubernetes, a head's name exists only once it is up. A node that starts first exits
     with 1."""
@@ -286,7 +285,6 @@ def test_a_node_waits_for_a_head_whose_name_does_not_resolve_yet(site):
         kill_all([node])
 
 
-@pytest.mark.xfail(reason="P4")
 def test_init_raises_cluster_connection_error_if_there_is_no_route_to_the_head(site):
     """With no route, as when a VPN is down, or a name that does not resolve, it raises a bare
     `TenureError`."""

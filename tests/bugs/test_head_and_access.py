@@ -230,7 +230,6 @@ def standbys(site):
     kill_all(standbys.machines)
 
 
-@pytest.mark.xfail(reason="H13")
 def test_a_scrape_of_a_standby_head_does_not_depose_the_leader(standbys):
     """While most nodes are silent, one `GET /metrics` with the viewing key makes the standby take over. Each
     new leader starts its 5 minutes without verdicts again, so with Prometheus scraping every head the dead
@@ -251,7 +250,6 @@ def test_a_scrape_of_a_standby_head_does_not_depose_the_leader(standbys):
     assert standbys.leader() == leader
 
 
-@pytest.mark.xfail(reason="H21")
 def test_a_head_leads_a_fleet_whose_roster_is_larger_than_one_request_to_etcd(standbys):
     """The lines of up to 1,000 nodes go in one request, which etcd refuses above 1.5 MiB. The head tries it
     again until it is deposed, and so does the next, for ever. Here 15 nodes have as many resources as 1,000
@@ -272,7 +270,6 @@ def test_a_head_leads_a_fleet_whose_roster_is_larger_than_one_request_to_etcd(st
 # The limit of five minutes on a head's patience
 
 
-@pytest.mark.xfail(reason="H13")
 def test_short_jobs_do_not_put_off_verdicts_for_ever(site):
     """Two nodes of three fall silent. Each driver that comes and goes gives the head a majority for a moment,
     which starts its 5 minutes again, so they are never declared dead. This test has to take over 5
@@ -366,7 +363,6 @@ def test_a_killed_driver_is_known_to_be_dead_though_a_forked_child_lives(site):
 # Strangers
 
 
-@pytest.mark.xfail(reason="H22")
 def test_a_stranger_cannot_end_a_served_dashboard(site):
     """`tenure dashboard --serve` exits at the first failed `accept`, so anybody on the machine can end it
     with as many idle connections as it has descriptors."""

@@ -24,7 +24,6 @@ def limit_threads(node, most):
 
 
 @needs_root
-@pytest.mark.xfail(reason="H10")
 def test_node_rejoins_after_it_could_start_no_thread_while_the_head_restarted(site):
     """At d808c23 looking up the head's name needs a new thread, and the task that dials the head panics
     without one. The node neither rejoins nor exits, long after the shortage is over."""
@@ -43,7 +42,6 @@ def test_node_rejoins_after_it_could_start_no_thread_while_the_head_restarted(si
 
 
 @needs_root
-@pytest.mark.xfail(reason="H10")
 def test_node_outlasts_a_task_that_uses_up_its_memory_and_its_threads(site):
     """At d808c23 the node needs a new thread to find the worker with the most memory, and panics without
     one."""
@@ -332,7 +330,6 @@ def test_tasks_leave_a_node_whose_fork_server_is_stuck(site):
 
 
 @needs_root
-@pytest.mark.xfail(reason="H22")
 def test_node_that_is_a_containers_first_process_leaves_no_zombies(site):
     """At d808c23 it never waits for the orphans that it inherits, so each worker that used `multiprocessing`
     leaves a process in the table for as long as the node runs."""

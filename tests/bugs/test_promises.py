@@ -142,7 +142,6 @@ def driver_is_cut_off_briefly(is_bystander_paused, is_cut):
         )
 
 
-@pytest.mark.xfail(reason="P8")
 def test_status_does_not_go_back_to_figures_from_before_a_cut(sandboxed):
     """The connection that a member gave up during a cut delivers its heartbeats long afterwards, and the head
     takes them for new. So `status` shows, for a moment, memory that was freed many seconds before."""

@@ -11,8 +11,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tenure_core::Platform;
 use tenure_head::{HeadOptions, HeadServer, Keeping};
-use tenure_link::Credentials;
-use tenure_node::{NodeOptions, RunningNode, Stopped};
+use tenure_link::{BindError, Credentials};
+use tenure_node::{NodeOptions, RunningNode, StartError, Stopped};
 use tracing::{info, warn};
 
 use crate::arguments;
@@ -20,6 +20,7 @@ use crate::arguments;
 const FEWEST_DESCRIPTORS: u64 = 256;
 /// Enough for the connections of a fleet of a thousand.
 const AMPLE_DESCRIPTORS: u64 = 4096;
+const ROUTE_RETRY: Duration = Duration::from_millis(500);
 
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Result<()> {
     let arguments::Head { host, port, dir, etcd } = arguments;
@@ -51,25 +52,30 @@ pub(crate) fn node(
 ) -> Result<()> {
     check_modules(&interpreter, &arguments.preload.modules)?;
     let mut signals = prepare(&credentials)?;
-    let node = tenure_node::start(NodeOptions {
+    let options = || NodeOptions {
         host: arguments.host,
         port: arguments.port.unwrap_or(0),
-        dir: arguments.dir,
+        dir: arguments.dir.clone(),
         cpus: arguments.cpus,
-        resources: arguments.resources.unwrap_or_default(),
+        resources: arguments.resources.clone().unwrap_or_default(),
         store_bytes: arguments.store_memory,
-        preload: arguments.preload.modules,
-        platform,
-        ..NodeOptions::new(arguments.address, credentials, interpreter)
-    })?;
+        preload: arguments.preload.modules.clone(),
+        platform: platform.clone(),
+        ..NodeOptions::new(arguments.address.clone(), credentials.clone(), interpreter.clone())
+    };
+    let Some(node) = start_once_routed(options, &mut signals)? else { return Ok(()) };
     info!(node = %node.id(), address = %node.address(), "the node is listening");
 
     let waiting = signals.handle();
     let why = thread::scope(|scope| {
         scope.spawn(|| {
             let mut signals = signals.forever().peekable();
-            if signals.next_if_eq(&SIGTERM).is_some() {
-                scope.spawn(|| drain(&node, arguments.drain_timeout));
+            let drain = || drain(&node, arguments.drain_timeout);
+            // With no thread to be had it still drains, but a second signal has to wait.
+            if signals.next_if_eq(&SIGTERM).is_some()
+                && thread::Builder::new().spawn_scoped(scope, drain).is_err()
+            {
+                drain();
             }
             if signals.next().is_some() {
                 info!("stopping");
@@ -84,6 +90,26 @@ pub(crate) fn node(
         Stopped::Asked => Ok(()),
         failure => Err(failure.into()),
     }
+}
+
+/// A head's name may exist only once the head is up, and a route only once the network is. `None` after a signal.
+fn start_once_routed(
+    options: impl Fn() -> NodeOptions,
+    signals: &mut Signals,
+) -> Result<Option<RunningNode>> {
+    let mut has_warned = false;
+    while signals.pending().next().is_none() {
+        match tenure_node::start(options()) {
+            Err(StartError::Bind(error @ BindError::NoRoute { .. })) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    warn!("{error}; waiting for the head");
+                }
+                thread::sleep(ROUTE_RETRY);
+            }
+            started => return Ok(Some(started?)),
+        }
+    }
+    Ok(None)
 }
 
 /// Only that they exist. Importing them is left to the fork server, so that the node joins at once.

@@ -84,7 +84,16 @@ impl HeadServer {
         let lobby = Arc::new(Lobby::new(callers.handle().clone()));
         let (calls, tunnels) = (lobby.clone(), lobby.clone());
         let dashboard = Dashboard::new(Cluster { heads: address.into(), credentials: credentials.clone() });
-        let browse = move |socket| dashboard.clone().serve(socket);
+        let visits = lobby.clone();
+        // The dashboard calls this head as any command would, and such a call makes a standby challenge the leader.
+        let browse = move |socket| {
+            let visit = visits.leads().then(|| dashboard.clone().serve(socket));
+            async {
+                if let Some(visit) = visit {
+                    visit.await;
+                }
+            }
+        };
         let members = runtime.handle().clone();
         callers.spawn(serve_as_head(
             listener,

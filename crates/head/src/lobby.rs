@@ -45,6 +45,10 @@ impl Lobby {
         self.post.send_replace(Some(post));
     }
 
+    pub(crate) fn leads(&self) -> bool {
+        self.post.borrow().as_ref().is_some_and(|post| !post.is_closed())
+    }
+
     pub(crate) fn set_members(&self, addresses: impl Iterator<Item = SocketAddr>) {
         self.members.send_replace(addresses.collect());
     }

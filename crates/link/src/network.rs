@@ -231,6 +231,8 @@ impl Network {
 
     /// The next notice. Nothing is lost if the wait is abandoned.
     pub async fn recv(&mut self) -> Notice {
+        // Without it the node could never join again, and must not stay on as if it might.
+        assert!(!self.head.task.is_finished(), "the task that calls the head has ended");
         loop {
             let inbound = tokio::select! {
                 biased;

@@ -4,10 +4,11 @@
 //! so that the nodes are already there when it comes to lead. Each address is dialled again at its own
 //! pace, so a paused head holds up no other.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
+use std::{io, thread};
 
-use tokio::net::lookup_host;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -97,7 +98,18 @@ async fn dial_named(
     us: Credentials,
 ) -> Result<Wire, DialError> {
     let addresses =
-        lookup_host(name).await.map_err(DialError::Unreachable)?.filter(|&address| Some(address) != except);
+        look_up(name).await.map_err(DialError::Unreachable)?.into_iter().filter(|&it| Some(it) != except);
     let dial = |address, us: Credentials| async move { dial::direct(address, purpose, &us).await };
     dial::first_of(addresses.map(|address| dial(address, us.clone())).collect::<Vec<_>>()).await
+}
+
+/// Tokio's own look-up panics if it can start no thread. Here that is a failed dial, which is made again.
+async fn look_up(name: String) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = name.parse() {
+        return Ok(vec![address]);
+    }
+    let (found, answer) = oneshot::channel();
+    let look_up = move || drop(found.send(name.to_socket_addrs().map(Vec::from_iter)));
+    thread::Builder::new().name("tenure-look-up".into()).spawn(look_up)?;
+    answer.await.map_err(io::Error::other)?
 }

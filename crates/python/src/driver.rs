@@ -81,6 +81,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
     })
     .map_err(|error| match error {
         StartError::Amount { .. } | StartError::StoreSize { .. } => PyValueError::new_err(error.to_string()),
+        StartError::Bind(tenure_link::BindError::NoRoute { .. }) => could_not_connect(error),
         _ => could_not_start(error),
     })?;
 

@@ -258,7 +258,13 @@ impl Attendance {
         self.is_established |= self.awake >= GATHERING_TAKES || (self.lives.len() > 1 && !self.misses_most);
         let machines = || self.lives.values().map(|life| life.peer.address.ip()).collect::<BTreeSet<_>>();
         self.overload.review(|_| machines().len(), now);
-        self.quorum.review(self.census(UNHEARD_AFTER), self.overload.is_overloaded(now), self.listened);
+        let all_heard = self.lives.values().map(|life| life.heard).min().unwrap_or(self.listened);
+        self.quorum.review(
+            self.census(UNHEARD_AFTER),
+            all_heard,
+            self.overload.is_overloaded(now),
+            self.listened,
+        );
         if self.quorum.withholds_verdicts() {
             // Every new head is in a minority until the members have found it. That must not delay its verdicts.
             if self.withholds_verdicts() {
@@ -386,8 +392,16 @@ impl Attendance {
     }
 
     fn census(&self, heard_within: Duration) -> Census {
-        let entry = |life: &Life| (life.peer.address.ip(), life.is_heard_within(heard_within, self.listened));
-        Census::take(self.host, self.lives.values().filter(|life| life.grace != Grace::Running).map(entry))
+        let (mut members, mut machines_of_silent_drivers) = (Vec::new(), BTreeSet::new());
+        for life in self.lives.values().filter(|life| life.grace != Grace::Running) {
+            let (machine, is_heard) =
+                (life.peer.address.ip(), life.is_heard_within(heard_within, self.listened));
+            // One machine may have any number of drivers, and its loss is no sign that the head is cut off.
+            if is_heard || life.grace != Grace::Unused || machines_of_silent_drivers.insert(machine) {
+                members.push((machine, is_heard));
+            }
+        }
+        Census::take(self.host, members.into_iter())
     }
 
     /// Members find the head one by one when a cut heals, so each needs its full time from then.

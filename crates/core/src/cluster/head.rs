@@ -243,6 +243,8 @@ impl Head {
                 self.listeners.remove(&connection);
                 self.condemn(sender, Verdict::Gone);
             }
+            (ToHead::Heartbeat { .. } | ToHead::Demand(_), Some(sender))
+                if self.is_given_up(connection, sender) => {}
             (ToHead::Heartbeat { span, usage, strangers, unreachable }, Some(sender)) => {
                 if self.note_route(sender, connection) {
                     self.allocator.on_heartbeat(sender.node, &usage);
@@ -275,6 +277,11 @@ impl Head {
             }
             (_, None) => {}
         }
+    }
+
+    /// Whether the member has since spoken on a later connection. What a cut held up on this one is out of date.
+    fn is_given_up(&self, connection: ConnectionId, sender: Incarnation) -> bool {
+        self.routes.get(&sender.node).is_some_and(|&latest| latest > connection)
     }
 
     /// Notes where to send a member its advice. Returns false, and notes nothing, unless the member is alive.

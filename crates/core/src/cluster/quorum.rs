@@ -51,11 +51,15 @@ pub(super) struct Quorum {
 }
 
 impl Quorum {
-    pub fn review(&mut self, census: Census, is_overloaded: bool, clock: Duration) {
-        self.lost_at = census.is_minority().then(|| self.lost_at.unwrap_or(clock));
+    /// `all_heard` is the time since which every member has been heard.
+    pub fn review(&mut self, census: Census, all_heard: Duration, is_overloaded: bool, clock: Duration) {
+        // Members that come and go may make a majority for a moment. That must not start the time of a cut afresh.
+        let was_lost_at = self.lost_at;
+        let unhealed = was_lost_at.filter(|&at| all_heard < at);
+        self.lost_at = if census.is_minority() { was_lost_at.or(Some(clock)) } else { unhealed };
         // If it hears nobody at all, nobody is waiting for its verdicts.
-        self.withholds_verdicts =
-            self.lost_at.is_some_and(|at| clock - at < LONGEST_CUT || census.heard == 0);
+        self.withholds_verdicts = census.is_minority()
+            && self.lost_at.is_some_and(|at| clock - at < LONGEST_CUT || census.heard == 0);
         if is_overloaded {
             let began = self.overload.take().filter(|it| clock - it.end < CALM).map_or(clock, |it| it.start);
             self.overload = Some(began..clock);
@@ -86,7 +90,8 @@ mod tests {
         let review = |second| {
             let (heard, is_overloaded) = state(second);
             let census = Census { members: 10, heard, is_isolated: false };
-            quorum.review(census, is_overloaded, Duration::from_secs(second));
+            let all_heard = Duration::from_secs(if heard < 10 { 0 } else { second });
+            quorum.review(census, all_heard, is_overloaded, Duration::from_secs(second));
             quorum.withholds_verdicts()
         };
         (0..seconds).map(review).collect()
@@ -104,6 +109,19 @@ mod tests {
         let withheld = withholding(700, |second| if second < 350 { (10, true) } else { (1, false) });
         assert!(!withheld[350..650].contains(&false));
         assert!(!withheld[650]);
+    }
+
+    #[test]
+    fn a_majority_that_heals_nothing_does_not_prolong_a_cut() {
+        let withheld = withholding(400, |second| (if second % 30 == 29 { 5 } else { 4 }, false));
+        assert!(withheld[290]);
+        assert!(!withheld[300..].contains(&true));
+    }
+
+    #[test]
+    fn a_cut_after_one_that_has_healed_has_its_full_time() {
+        let withheld = withholding(600, |second| (if second == 250 { 10 } else { 4 }, false));
+        assert!(!withheld[251..551].contains(&false));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use tenure_core::LogQuery;
 use tenure_link::Credentials;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::http::Response;
 pub use self::http::Visit;
@@ -26,6 +26,7 @@ use crate::{Cluster, Error};
 /// How many answers of each kind exist at once, from when a thread starts to work one out until it is sent.
 const AT_ONCE: usize = 4;
 const VISIT_TIMEOUT: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const LOG_LINES: u32 = 500;
 
 macro_rules! assets {
@@ -72,7 +73,7 @@ impl Dashboard {
         }
     }
 
-    /// Serves on a port of its own until that fails. `listening` is told where.
+    /// Serves on a port of its own, for ever. `listening` is told where.
     pub fn serve_at(self, address: SocketAddr, listening: impl FnOnce(SocketAddr)) -> io::Result<Infallible> {
         let listener = TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
@@ -80,7 +81,11 @@ impl Dashboard {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let listener = tokio::net::TcpListener::from_std(listener)?;
             loop {
-                tokio::spawn(timeout(VISIT_TIMEOUT, self.clone().serve(listener.accept().await?.0)));
+                match listener.accept().await {
+                    Ok((socket, _)) => drop(tokio::spawn(timeout(VISIT_TIMEOUT, self.clone().serve(socket)))),
+                    // Anybody on the machine can use up its descriptors. They come back as visits end.
+                    Err(_) => sleep(ACCEPT_RETRY).await,
+                }
             }
         })
     }

@@ -2,11 +2,12 @@
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::thread;
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use tenure_core::{Event, Exit, Pressure, ProcessId, Time};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::sync::oneshot;
 
 use super::usage::{self, Process, Usage};
 use super::worker::Worker;
@@ -18,8 +19,8 @@ pub struct PressureWatch {
     core: Pressure,
     memory: Memory,
     started: Instant,
-    /// On another thread, so that it delays no heartbeat.
-    measuring: Option<JoinHandle<FxHashMap<u32, Usage>>>,
+    /// On another thread if one can be started, so that it delays no heartbeat.
+    measuring: Option<oneshot::Receiver<FxHashMap<u32, Usage>>>,
     /// By pid, what the latest alarm was based on.
     usage: FxHashMap<u32, Usage>,
     /// Subprocesses that have been killed. Their memory is on its way back, and an alarm would cost another task.
@@ -54,13 +55,12 @@ impl PressureWatch {
             self.dying.retain(Process::is_alive);
             let is_low = self.core.on_readings(now, &self.memory.readings());
             if is_low && self.measuring.is_none() && self.dying.is_empty() {
-                let pids: Vec<_> = workers.values().map(Worker::pid).collect();
-                self.measuring = Some(spawn_blocking(move || usage::measure(&pids)));
+                self.measuring = Some(start_measuring(workers));
             }
         }
         let Poll::Ready(measured) = Pin::new(self.measuring.as_mut()?).poll(cx) else { return None };
         self.measuring = None;
-        self.usage = measured.expect("measuring does not panic");
+        self.usage = measured.unwrap_or_else(|_no_thread| usage::measure(&pids(workers)));
         // A worker that was born meanwhile has next to nothing.
         let bytes = |worker: &Worker| {
             self.usage.get(&worker.pid()).map_or(Some(0), |usage| usage.bytes).filter(|_| !worker.is_dying())
@@ -75,4 +75,16 @@ impl PressureWatch {
             self.dying.extend(usage.subprocesses.into_iter().filter(Process::kill));
         }
     }
+}
+
+/// The receiver gets nothing if no thread can be started, as when a task has used them all up.
+fn start_measuring(workers: &Live) -> oneshot::Receiver<FxHashMap<u32, Usage>> {
+    let (pids, (measured, receiver)) = (pids(workers), oneshot::channel());
+    let measure = move || drop(measured.send(usage::measure(&pids)));
+    let _ = thread::Builder::new().name("tenure-measure".into()).spawn(measure);
+    receiver
+}
+
+fn pids(workers: &Live) -> Vec<u32> {
+    workers.values().map(Worker::pid).collect()
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::{Answer, Batch, Change, DOUBT_LIMIT, Guard, PAUSE, Revision, Step, TermName, Transaction};
 use crate::timing::{CATCH_UP, VERDICT_AFTER};
-use crate::{RosterRecord, Time};
+use crate::{Member, RosterRecord, Time};
 
 /// How often it looks for a challenge, and makes sure that it still leads.
 const LOOK_INTERVAL: Duration = Duration::from_millis(125);
@@ -25,7 +25,7 @@ const ELECTION_LIMIT: Duration = VERDICT_AFTER.saturating_sub(CATCH_UP);
 const STUCK_AFTER: Duration = Duration::from_millis(750);
 
 /// This keeps a request far below etcd's limit of 1.5 MiB.
-const RECORDS_PER_BATCH: usize = 1000;
+const BATCH_BYTES: usize = 256 << 10;
 
 /// Why a term is over. Nothing more may be told to any node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,9 +87,11 @@ impl Leader {
     }
 
     /// The head's loop then waits until [`is_saved`](Self::is_saved).
-    pub fn append(&mut self, records: &[RosterRecord]) {
-        for records in records.chunks(RECORDS_PER_BATCH) {
-            self.unsaved.push_back(Change::Append(self.next_batch, records.to_vec()));
+    pub fn append(&mut self, mut records: &[RosterRecord]) {
+        while !records.is_empty() {
+            let batch;
+            (batch, records) = records.split_at(batch_length(records));
+            self.unsaved.push_back(Change::Append(self.next_batch, batch.to_vec()));
             self.next_batch.number += 1;
         }
     }
@@ -154,4 +156,22 @@ impl Leader {
         }
         self.lapses.map(|lapses| lapses - now)
     }
+}
+
+/// How many of these records go in one request. It is one at least.
+fn batch_length(records: &[RosterRecord]) -> usize {
+    let totals = records.iter().scan(0, |total, record| {
+        *total += most_bytes(record);
+        Some(*total)
+    });
+    totals.take_while(|&total| total <= BATCH_BYTES).count().max(1)
+}
+
+/// No less than its encoding takes.
+fn most_bytes(record: &RosterRecord) -> usize {
+    const NUMBERS_BYTES: usize = 256;
+    const AMOUNT_BYTES: usize = 16;
+    let RosterRecord::Line(Member { profile: Some(profile), .. }) = record else { return NUMBERS_BYTES };
+    let resources: usize = profile.resources.named.keys().map(|name| name.len() + AMOUNT_BYTES).sum();
+    NUMBERS_BYTES + profile.hostname.len() + profile.program.len() + profile.platform.0.len() + resources
 }

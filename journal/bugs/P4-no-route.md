@@ -1,0 +1,21 @@
+# P4: a node did not wait for a name, and `init` raised the wrong class
+
+## How it showed
+
+A node exited if its head's name did not resolve yet. With no route, `init` raised a bare `TenureError`.
+
+## Cause
+
+A node finds the address to advertise from its route to the head, before it listens, and took a failure as final.
+
+## Fix
+
+`tenure node` warns once, and tries again every half second until a signal comes. `init` raises `ClusterConnectionError`.
+
+## Tests
+
+`does_not_resolve_yet` and `no_route`.
+
+## Cost
+
+A node with a misspelt head now warns and waits, where it used to exit.
