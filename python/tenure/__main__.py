@@ -7,7 +7,6 @@ from typing import NoReturn
 
 from tenure import _native
 
-
 _STOPPING_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 

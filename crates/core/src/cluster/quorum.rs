@@ -55,7 +55,7 @@ impl Quorum {
     pub fn review(&mut self, census: Census, all_heard: Duration, is_overloaded: bool, clock: Duration) {
         // Members that come and go may make a majority for a moment. That must not start the time of a cut afresh.
         let was_lost_at = self.lost_at;
-        let unhealed = was_lost_at.filter(|&at| all_heard < at);
+        let unhealed = was_lost_at.filter(|&at| all_heard <= at);
         self.lost_at = if census.is_minority() { was_lost_at.or(Some(clock)) } else { unhealed };
         // If it hears nobody at all, nobody is waiting for its verdicts.
         self.withholds_verdicts = census.is_minority()
