@@ -17,7 +17,8 @@ from tenure._code import parcels
 
 def main() -> None:
     # Ctrl-C is for the driver or the node, which then stops its workers in order.
-    signal.signal(signal.SIGINT, lambda number, frame: None)
+    for number in _worker.SURVIVED_SIGNALS:
+        signal.signal(number, lambda number, frame: None)
     if descriptors := [int(argument) for argument in sys.argv[1:]]:  # This is a worker that has restarted.
         _worker.run(_native.Newborn.inherit(descriptors), [])
     # A node runs a task on each core, so a pool of threads in each would only get in the way.

@@ -19,6 +19,11 @@ from tenure._native import Newborn, Worker
 from tenure._preload import LoadedFiles, Preloaded
 from tenure._setup import Setup
 
+INTERRUPT = signal.SIGSTKFLT
+"""What the node sends to interrupt a task. It is not SIGINT, which libraries such as Polars take over."""
+
+SURVIVED_SIGNALS = (signal.SIGINT, INTERRUPT)
+
 _IMPORT_POLL_S = 0.01
 
 
@@ -36,7 +41,8 @@ def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: Loa
             return own_modules
     if preloaded is not None:
         preloaded.restore_environment()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
+    for number in SURVIVED_SIGNALS:
+        signal.signal(number, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
     descriptors = map(str, newborn.bequeath())
     os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
 
@@ -85,7 +91,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
         elif worker.take_interrupt():
             raise KeyboardInterrupt
 
-    signal.signal(signal.SIGINT, interrupt)
+    signal.signal(INTERRUPT, interrupt)
 
 
 def _trace_descent_of_threads() -> None:
@@ -117,7 +123,7 @@ def _is_importing(frame: FrameType | None) -> bool:
 
 def _interrupt_soon(thread: int) -> None:
     time.sleep(_IMPORT_POLL_S)
-    signal.pthread_kill(thread, signal.SIGINT)
+    signal.pthread_kill(thread, INTERRUPT)
 
 
 def _has_user_threads() -> bool:

@@ -60,7 +60,6 @@ def test_node_outlasts_a_task_that_uses_up_its_memory_and_its_threads(site):
     assert node.process.poll() is None, node.log.read_text()[-500:]
 
 
-@pytest.mark.xfail(reason="L7")
 def test_cancel_does_not_fail_the_next_task_of_the_same_worker(site):
     """At d808c23 the SIGINT for a task that has just ended reaches its successor. Polars has its own handler,
     so about one in 500 tasks that nobody cancelled fails for good, with a KeyboardInterrupt that ends the
@@ -97,7 +96,6 @@ def test_cancel_does_not_fail_the_next_task_of_the_same_worker(site):
     assert driver.read() == ["19999"]
 
 
-@pytest.mark.xfail(reason="L7")
 def test_cancel_interrupts_a_blocked_task_in_a_worker_that_has_imported_polars(site):
     """At d808c23 Polars has made system calls restart after SIGINT, so the cancelled task keeps its CPU for
     ever."""

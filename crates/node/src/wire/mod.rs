@@ -4,7 +4,7 @@
 //! [`Reply`](tenure_core::Reply)s the other. The *fork server* is a warm interpreter that the node starts
 //! as `<interpreter> -P -m tenure._fork_server`, and that calls [`serve_forks`] to fork workers on demand.
 //!
-//! A worker gets `SIGINT` once an `Interrupt` is on its channel, and exits when the channel ends.
+//! A worker gets [`INTERRUPT_SIGNAL`] once an `Interrupt` is on its channel, and exits when the channel ends.
 
 mod fork_server;
 mod frames;
@@ -15,3 +15,7 @@ pub use fork_server::{Lifeline, WorkerKit, serve_forks};
 pub(crate) use frames::READ_BYTES;
 pub use frames::{FRAME_LIMIT_BYTES, FrameError, Inbox, Outbox, read_one};
 pub use pass::Pass;
+
+/// The kernel never sends this signal, and libraries leave it alone. Some take over `SIGINT`, and would raise in whichever
+/// task was running when it came.
+pub const INTERRUPT_SIGNAL: rustix::process::Signal = rustix::process::Signal::STKFLT;

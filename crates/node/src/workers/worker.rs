@@ -17,6 +17,7 @@ use tokio::io::unix::AsyncFd;
 
 use super::channel::{Broken, Channel};
 use crate::watch::watch;
+use crate::wire::INTERRUPT_SIGNAL;
 
 /// Of a longer crash log, only the end is read.
 const CRASH_LOG_BYTES: u64 = 16 << 10;
@@ -106,7 +107,7 @@ impl Worker {
             let outcome = self.channel.flush(&mut Context::from_waker(&self.bell));
             self.kill_if_broken(outcome);
             if self.owes_signal {
-                self.signal(Signal::INT);
+                self.signal(INTERRUPT_SIGNAL);
                 self.owes_signal = !self.is_flushed();
             }
         }

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use pyo3::exceptions::PySystemExit;
+use pyo3::exceptions::{PyKeyboardInterrupt, PySystemExit};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use smallvec::SmallVec;
@@ -55,6 +55,9 @@ impl<'a> Performer<'a> {
         let mut litter = Litter::new();
         self.files.check_before_task(py)?;
         activity.begin(turn, task, function.template.clone());
+        // The signal for an interrupt that came since the claim found no task to raise in.
+        let is_cancelled = activity.take_interrupt(session.channel.mailbox());
+        let inputs = if is_cancelled { Err(PyKeyboardInterrupt::new_err(())) } else { inputs };
         let loaded = inputs.and_then(|mut inputs| {
             Ok((function.load(py, session, &mut inputs, &mut self.large_functions)?, inputs))
         });

@@ -1,7 +1,8 @@
 //! The little that a worker asks of the C library directly.
 #![allow(unsafe_code)]
 
-use rustix::process::{Signal, getpid, kill_process};
+use rustix::process::{getpid, kill_process};
+use tenure_node::wire::INTERRUPT_SIGNAL;
 
 /// Ends the process without running Python's or any library's clean-up, from any thread.
 pub fn exit_now(code: i32) -> ! {
@@ -11,7 +12,7 @@ pub fn exit_now(code: i32) -> ! {
 
 /// Makes the main thread ask, in its signal handler, whether its task is to be interrupted.
 pub fn signal_interrupt() {
-    kill_process(getpid(), Signal::INT).expect("a process may signal itself");
+    kill_process(getpid(), INTERRUPT_SIGNAL).expect("a process may signal itself");
 }
 
 /// By default glibc returns each large block to the system as it is freed, so that every task would fault
