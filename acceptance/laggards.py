@@ -43,8 +43,8 @@ SLOW_DISK = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=pwrite64,p
 SLOW_DISK += ["-einject=pwrite64,pread64:delay_enter=100ms"]
 
 
-def run_job(rt, shape: str, log: Path, slowdown: dict[str, float]) -> None:
-    @rt.remote
+def run_job(rt, shape: str, log: Path, slowdown: dict[str, float], backup: bool) -> None:
+    @(rt.remote(backup=True) if backup else rt.remote)
     def step(left, right):
         node = os.environ["ACCEPTANCE_NODE"]
         with open(log, "a") as runs:
@@ -102,7 +102,8 @@ def measure(ailment: str, options) -> dict:
             throttle(host, options.link_mb_s * 1e6)
         with stuttering(cluster.nodes[-1]) if ailment == "stutter" else contextlib.nullcontext():
             start = time.perf_counter()
-            run_job(rt, options.shape, Path(log.name), {laggard: options.factor} if ailment == "cpu" else {})
+            slowdown = {laggard: options.factor} if ailment == "cpu" else {}
+            run_job(rt, options.shape, Path(log.name), slowdown, options.backup)
             seconds = time.perf_counter() - start
         runs = Counter(log.read().split())
         return {
@@ -122,6 +123,7 @@ def main() -> None:
     parser.add_argument("--shape", choices=SHAPES, default="chains")
     parser.add_argument("--factor", type=float, default=10)
     parser.add_argument("--link-mb-s", type=float, default=1)
+    parser.add_argument("--backup", action="store_true", help="give the tasks backup=True")
     options = parser.parse_args()
     if unknown := set(options.ailments) - set(AILMENTS):
         parser.error(f"no such ailment: {', '.join(unknown)}")

@@ -1,4 +1,4 @@
-"""A task that runs far longer than others of its function gets a backup attempt."""
+"""A task with `backup=True` gets a backup attempt if it runs far longer than others of its function."""
 
 import os
 import signal
@@ -21,7 +21,7 @@ def anywhere(request):
         request.getfixturevalue("cluster").start(1 if request.param == "one node" else 3)
 
 
-@tenure.remote
+@tenure.remote(backup=True)
 def work(trace, value, mishap=None):
     """Takes 50 ms. The mishap, which is given the number of the run, comes first."""
     if mishap:
@@ -72,7 +72,7 @@ def test_a_worker_that_froze_between_tasks_holds_nothing_up(anywhere, trace, sec
 
 
 def test_the_results_that_the_losers_earlier_tasks_own_survive_it(cluster, trace):
-    @tenure.remote
+    @tenure.remote(backup=True)
     def lend(is_odd=False):
         if is_odd:
             freeze(trace.note("odd"))
@@ -113,6 +113,21 @@ def test_so_does_one_that_is_blocked_in_get(cluster, trace):
     assert trace.count("odd") == 1
 
 
+@pytest.mark.parametrize("when", ["before it is late", "after its backup has begun"])
+def test_a_child_runs_once_though_its_parent_may_have_a_backup(cluster, trace, when):
+    def parent(run):
+        if run == 1 and when == "after its backup has begun":
+            trace.wait_for("odd", 2)
+            time.sleep(1)
+        tenure.get(tenure.remote(backup=False)(lambda: trace.note("child")).remote())
+        time.sleep(4)
+
+    cluster.start(2)
+    get([work.remote(trace, 0) for _ in range(20)])
+    assert get(work.remote(trace, 1, parent)) == 2
+    assert (trace.count("odd"), trace.count("child")) == (1 if when == "before it is late" else 2, 1)
+
+
 def test_long_tasks_among_short_ones_get_one_backup_between_them(cluster, trace):
     cluster.start(2, cpus=4)
     get([work.remote(trace, 0) for _ in range(40)])
@@ -125,11 +140,12 @@ def freeze_twice(run):
 
 
 @pytest.mark.parametrize("mishap", [freeze, freeze_twice])
-def test_a_frozen_task_that_holds_the_only_cpu_and_resource_starts_again(cluster, trace, mishap):
+@pytest.mark.parametrize("backup", [None, True])
+def test_a_frozen_task_that_holds_the_only_cpu_and_resource_starts_again(cluster, trace, mishap, backup):
     cluster.start(1, cpus=1)
     [resource] = [name for name in tenure.cluster_resources() if name.startswith("n")]
     everything = {resource: tenure.cluster_resources()[resource]}
-    assert get(work.options(max_retries=0, resources=everything).remote(trace, 1, mishap)) == 2
+    assert get(work.options(max_retries=0, resources=everything, backup=backup).remote(trace, 1, mishap)) == 2
     assert not psutil.pid_exists(trace.notes("odd")[0].pid)
 
 

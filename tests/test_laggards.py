@@ -17,7 +17,7 @@ FAIR_SHARE = laggards.WIDTH * laggards.ROUNDS / laggards.NODES
 
 @pytest.mark.parametrize("cpus", [1, 2])
 def test_what_a_slow_node_has_started_is_done_again_once_others_are_free(cluster, trace, cpus):
-    @tenure.remote
+    @tenure.remote(backup=True)
     def work(number):
         if this_node() != "n0":
             time.sleep(0.02)
@@ -36,7 +36,7 @@ def test_what_a_slow_node_has_started_is_done_again_once_others_are_free(cluster
     assert trace.count("never") >= 1
 
 
-@pytest.mark.parametrize(("backup", "most_runs"), [(False, 1), (True, 2)])
+@pytest.mark.parametrize(("backup", "most_runs"), [(False, 1), (None, 1), (True, 2)])
 def test_one_long_task_among_short_ones_runs_once_besides_its_backup(cluster, trace, backup, most_runs):
     @tenure.remote(backup=backup)
     def work(seconds):
@@ -52,7 +52,7 @@ def test_one_long_task_among_short_ones_runs_once_besides_its_backup(cluster, tr
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize("ailment", ["cpu", "stutter", "link"])
 def test_a_slow_node_is_given_little_and_little_runs_twice(ailment):
-    command = [sys.executable, laggards.__file__, ailment, "--shape=stencil"]
+    command = [sys.executable, laggards.__file__, ailment, "--shape=stencil", "--backup"]
     figures = json.loads(subprocess.check_output(command))
     assert figures["ran_there"] < FAIR_SHARE / 2
     assert figures["extra_runs"] < FAIR_SHARE / 4

@@ -135,7 +135,7 @@ fn template() -> Arc<Template> {
         verify: true,
         function: tenure_core::FunctionId(1),
         timeout: Some(std::time::Duration::from_secs(1)),
-        backup: true,
+        backup: tenure_core::BackupRule::IfStuck,
     })
 }
 
@@ -178,6 +178,7 @@ fn messages() -> Vec<Message> {
         Message::Located { result: RESULT, need: Need::Value, answer: Answer::Failed(failure()) },
         Message::Define(template()),
         Message::Run(Attempt {
+            is_backup: false,
             is_sole_reader: true,
             supervision: Some(tenure_core::Supervision::Confirmed),
             ancestry: Some(Default::default()),

@@ -37,7 +37,7 @@ class Options(NamedTuple):
     retry_exceptions: tuple[type[BaseException], ...] = ()
     scheduling_strategy: str = "DEFAULT"
     verify: bool = True
-    backup: bool = True
+    backup: bool | None = None
     timeout: float | None = None
 
     def updated(self, changes: Mapping[str, object]) -> "Options":

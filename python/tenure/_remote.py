@@ -144,7 +144,8 @@ def remote(function: Callable[..., object] | None = None, /, **options: object) 
         retry_exceptions: `True` or a list of classes, for exceptions to use those retries too.
         scheduling_strategy: `"SPREAD"` deals its calls out over the nodes.
         verify: Whether a rebuilt result must equal the one that was handed out (`True`).
-        backup: Whether it gets a second attempt if it runs far longer than is usual for it (`True`).
+        backup: With `True`, a second attempt races one that runs far longer than is usual for it. By
+            default only an attempt that hangs is stopped and started again, and with `False` none is.
         timeout: The seconds that it may run for, after which its worker is killed. That uses a retry.
     """
     checked = Options().updated(options)

@@ -111,10 +111,12 @@ def shutdown() -> None:
             return
         leaving, notices, current, _notices = current, _notices, None, None
         code, sender.current = sender.current, None
-        leaving.close()
-        if code is not None:
-            code.stop()
-        notices.finish()
+        try:
+            leaving.close()
+        finally:  # Ctrl-C ends its wait for repeated tasks.
+            if code is not None:
+                code.stop()
+            notices.finish()
 
 
 def is_initialized() -> bool:

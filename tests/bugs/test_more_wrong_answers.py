@@ -21,7 +21,6 @@ def rows_in(path):
     return path.read_bytes().count(b"\n")
 
 
-@pytest.mark.xfail(reason="W1")
 def test_file_that_a_long_task_wrote_is_whole_when_get_returns(site):
     """At d808c23, with nothing failing, the call that is far longer than its siblings gets a backup attempt.
     That opens the file anew and is killed when the first returns, which leaves zero bytes in place of many
@@ -42,7 +41,6 @@ def test_file_that_a_long_task_wrote_is_whole_when_get_returns(site):
     assert [at_once, rows_in(driver.folder / "20000-9")] == [20_000, 20_000]
 
 
-@pytest.mark.xfail(reason="W9")
 def test_file_of_a_job_that_succeeded_is_whole_though_a_node_paused_briefly(site):
     """At d808c23 the call starts again on the other node, and opens the file anew. The first attempt returns,
     the script ends well, and that kills the second, so rows are missing for good. `backup=False` does not

@@ -142,7 +142,6 @@ def test_tasks_memory_error_is_a_memory_error(site):
 
 
 @pytest.mark.parametrize(("name", "rows"), [("all.csv", 40_000), ("part-*.csv", 17_000)], ids=["one", "many"])
-@pytest.mark.xfail(reason="W1")
 def test_dask_writes_each_row_once_when_one_partition_is_large(site, name, rows):
     """At d808c23, with nothing failing, the task that writes the large partition gets a backup attempt. Into
     one file both append, so rows are there twice. With a file each, the backup truncates the first attempt's

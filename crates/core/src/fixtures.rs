@@ -33,7 +33,7 @@ pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Templa
         max_retries: None,
         spread: false,
         verify: true,
-        backup: true,
+        backup: crate::BackupRule::IfStuck,
         timeout: None,
     })
 }

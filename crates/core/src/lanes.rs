@@ -45,7 +45,14 @@ pub(crate) struct Lane {
     pub front: AttemptId,
     len: u32,
     last: AttemptId,
-    is_abandoned: bool,
+    abandoned: Option<Abandon>,
+}
+
+/// Why a lane is given up, from the milder reason to the stronger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Abandon {
+    Shunned,
+    Silent,
 }
 
 /// What a lane counts for in its job's demand.
@@ -120,7 +127,7 @@ impl Lanes {
                 front: id,
                 len: 1,
                 last: id,
-                is_abandoned: false,
+                abandoned: None,
             },
         );
     }
@@ -152,7 +159,7 @@ impl Lanes {
         self.attempts.get(&leader).is_some_and(|placed| {
             let lane = &self.lanes[&placed.lane];
             let has_room = placed.follower.is_none() && lane.len < LANE_LIMIT;
-            has_room && !placed.is_void && !lane.is_abandoned && lane.template.needs == template.needs
+            has_room && !placed.is_void && lane.abandoned.is_none() && lane.template.needs == template.needs
         })
     }
 
@@ -197,11 +204,15 @@ impl Lanes {
     }
 
     /// Gives up on the lanes that `can_move`, and returns their attempts, oldest first.
-    pub fn abandon(&mut self, mut can_move: impl FnMut(&Template) -> bool) -> Vec<(AttemptId, TaskId)> {
+    pub fn abandon(
+        &mut self,
+        why: Abandon,
+        mut can_move: impl FnMut(&Template) -> bool,
+    ) -> Vec<(AttemptId, TaskId)> {
         let mut moved = crate::Set::default();
         for (&first, lane) in &mut self.lanes {
-            if !lane.is_abandoned && can_move(&lane.template) {
-                lane.is_abandoned = true;
+            if lane.abandoned < Some(why) && can_move(&lane.template) {
+                lane.abandoned = Some(why);
                 moved.insert(first);
             }
         }

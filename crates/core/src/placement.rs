@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::cluster::Membership;
 use crate::context::Context;
-use crate::lanes::{Ended, Lanes, Outstanding};
+use crate::lanes::{Abandon, Ended, Lanes, Outstanding};
 use crate::policy::{
     Backup, Borrowing, Constraints, Footprint, OutageId, Outages, Prospect, Scheduler, Strike, Ticket,
     Watched,
@@ -110,9 +110,9 @@ impl Placement {
     }
 
     /// The attempts on a suspect or a shunned node that should now be made elsewhere. They stay outstanding.
-    pub fn abandon(&mut self, node: NodeId) -> Vec<(AttemptId, TaskId)> {
+    pub fn abandon(&mut self, node: NodeId, why: Abandon) -> Vec<(AttemptId, TaskId)> {
         let can_move = |template: &Template| self.policy.can_move_from(node, template);
-        self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(can_move)).unwrap_or_default()
+        self.outstanding.get_mut(&node).map(|lanes| lanes.abandon(why, can_move)).unwrap_or_default()
     }
 
     /// Drops a dead owner's ready tasks, and returns the nodes that have attempts of it.
@@ -170,7 +170,8 @@ impl Placement {
                 let since = Time { micros: cx.now.micros.saturating_sub(u64::from(ran_ms) * 1000) };
                 self.watch(node, attempt, since, is_cold);
             }
-            RunState::Waiting => stop_loser(self.policy.unwatch(attempt, cx.now), cx),
+            RunState::Waiting | RunState::Submitting => stop_loser(self.policy.unwatch(attempt, cx.now), cx),
+            RunState::Stalled { .. } => {}
         }
     }
 

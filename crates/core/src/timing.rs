@@ -41,6 +41,12 @@ pub const HICCUP: Duration = millis(1_000);
 /// A task's worker is replaced once a signal has stopped it for at least this long.
 pub const FROZEN_PATIENCE: Duration = millis(2_000);
 
+/// A task may be waiting on purpose, so it is not taken to hang until it has done nothing at all for at least this long.
+pub const STALL_PATIENCE: Duration = millis(20_000);
+
+/// How often a node looks at whether its long tasks are doing anything.
+pub const STALL_CHECK_EVERY: Duration = millis(2_000);
+
 /// The head's verdict comes after this much silence. It is most of promise 4's 10 seconds.
 pub const VERDICT_AFTER: Duration = millis(6_000);
 

@@ -213,7 +213,7 @@ impl Scenario {
             max_retries: None,
             spread: false,
             verify: true,
-            backup: true,
+            backup: tenure_core::BackupRule::IfStuck,
             timeout: None,
         })
     }

@@ -184,6 +184,11 @@ impl Shell {
         }
         self.gather_notices()?;
         self.workers.gather(cx, &mut self.events);
+        self.workers.find_stalled(
+            self.core.workers_to_watch(self.time(Instant::now())),
+            cx,
+            &mut self.events,
+        );
         self.disk.gather(cx, &mut self.events);
         self.tether.requests.take(&mut self.events);
         self.check_patience()

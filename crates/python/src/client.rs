@@ -13,7 +13,7 @@ use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
 use tenure_node::wire::Pass;
 
-use crate::channel::Topic;
+use crate::channel::{Channel, SIGNAL_CHECK, Topic};
 use crate::completions::Completions;
 use crate::driver::{self, Embedded};
 use crate::handle::{self, Mention, ObjectRef};
@@ -95,9 +95,11 @@ impl Client {
         Ok(self.session.channel.expect_heir()?.map(IntoRawFd::into_raw_fd))
     }
 
-    fn close(&self, py: Python<'_>) {
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        let mut waited = Ok(());
         if let Role::Driver(embedded) = &self.role {
             let channel = &self.session.channel;
+            waited = finish_repeats(py, channel);
             py.detach(|| {
                 if channel.is_open() {
                     let request = channel.new_request();
@@ -107,6 +109,7 @@ impl Client {
                 embedded.stop();
             });
         }
+        waited
     }
 
     #[getter]
@@ -277,4 +280,16 @@ impl Client {
     fn next_notice(&self, py: Python<'_>) -> Option<(String, bool)> {
         py.detach(|| self.notices.lock().next(&self.session.channel))
     }
+}
+
+/// Waits for the attempts that are repeating finished tasks. An error is a signal's exception.
+fn finish_repeats(py: Python<'_>, channel: &Channel) -> PyResult<()> {
+    if channel.is_open() {
+        let request = channel.new_request();
+        channel.post(Request::FinishRepeats(request));
+        while let Ok(None) = py.detach(|| channel.receive(Topic::Answer(request), Some(SIGNAL_CHECK))) {
+            py.check_signals()?;
+        }
+    }
+    Ok(())
 }

@@ -121,6 +121,10 @@ impl Notices {
                 errors::no_workers(node, exit),
                 EXPECTED_BACK_FOR.as_secs()
             ),
+            Warning::Hung { task, node, seconds } => format!(
+                "task {task} did nothing at all for {seconds} s on node {node}, so it has been stopped, and starts again \
+                 on another node. If it is meant to wait for so long, give it backup=False."
+            ),
             Warning::NoStore { task, size } => format!(
                 "task {task} needs room for a value of {size} bytes, and no live node that fits it has so large a \
                  store. A node that has left may only be restarting, so the task waits for that, for up to {} s.",

@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 use rustc_hash::FxHashMap;
 use tenure_codec::{FunctionPickle, Program};
-use tenure_core::{Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId};
+use tenure_core::{BackupRule, Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::channel::Channel;
@@ -61,7 +61,7 @@ pub struct Options<'py> {
     retry_exceptions: Bound<'py, PyTuple>,
     scheduling_strategy: String,
     verify: bool,
-    backup: bool,
+    backup: Option<bool>,
     timeout: Option<f64>,
 }
 
@@ -117,7 +117,11 @@ impl Template {
             max_retries: options.max_retries.try_into().ok(),
             spread: options.scheduling_strategy == "SPREAD",
             verify: options.verify,
-            backup: options.backup,
+            backup: match options.backup {
+                None => BackupRule::IfStuck,
+                Some(true) => BackupRule::IfLate,
+                Some(false) => BackupRule::Never,
+            },
             timeout: options.timeout.map(Duration::from_secs_f64),
         };
         let id = TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));

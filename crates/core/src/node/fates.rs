@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Node;
 use crate::cluster::Overdue;
 use crate::context::Services;
+use crate::lanes::Abandon;
 use crate::owner::Departure;
 use crate::policy::{OutageId, Outages};
 use crate::runner::Doom;
@@ -106,9 +107,11 @@ impl Node {
     }
 
     fn abandon_attempts(&mut self, node: NodeId) {
-        for (attempt, task) in self.services.placement.abandon(node) {
+        let why =
+            if self.services.cx.suspicion.is_suspect(node) { Abandon::Silent } else { Abandon::Shunned };
+        for (attempt, task) in self.services.placement.abandon(node, why) {
             if let Some(owner) = self.owners.get_mut(task.owner) {
-                owner.abandon(node, attempt, task.seq, &mut self.services.cx);
+                owner.abandon(node, attempt, task.seq, why, &mut self.services.cx);
             }
         }
     }

@@ -4,7 +4,7 @@ use super::Node;
 use crate::runner::SlotId;
 use crate::{
     Answer, AttemptId, CopyId, Incarnation, JobId, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
-    Reply, ResultId, Round, Violation, Wanter,
+    Reply, ResultId, Round, RunState, Violation, Wanter,
 };
 
 impl Node {
@@ -99,9 +99,7 @@ impl Node {
             Message::EndIsolation(attempt) => self.runner.end_isolation(slot(attempt)),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.policy.on_load(from, load),
-            Message::LongRun { attempt, state } => {
-                services.placement.on_long_run(from, attempt, state, &mut services.cx)
-            }
+            Message::LongRun { attempt, state } => self.on_long_run(from, attempt, state),
 
             // Copies
             Message::Copied(copy) => self.on_copied(from, copy),
@@ -156,6 +154,9 @@ impl Node {
             }
             Message::ReportUnread => self.on_report_unread(from),
             Message::UnreadReported => self.on_unread_reported(from),
+            Message::HasRepeats => self.repeats.note(from),
+            Message::FinishRepeats => self.on_finish_repeats(from),
+            Message::RepeatsFinished => self.repeats.on_finished(from),
             Message::Warn(warning) => self.tell_driver(Reply::Warn(warning)),
         }
     }
@@ -189,6 +190,16 @@ impl Node {
                 let answer = Answer::Refused(Refusal::OwnerLost);
                 self.services.cx.send(from, Message::Located { result, need, answer });
             }
+        }
+    }
+
+    fn on_long_run(&mut self, from: NodeId, attempt: AttemptId, state: RunState) {
+        let services = &mut self.services;
+        services.placement.on_long_run(from, attempt, state, &mut services.cx);
+        if let Some(task) = services.placement.task_of(from, attempt)
+            && let Some(owner) = self.owners.get_mut(task.owner)
+        {
+            owner.on_long_run(from, attempt, task.seq, state, services);
         }
     }
 

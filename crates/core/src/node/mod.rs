@@ -11,6 +11,7 @@
 //! | `presumption` | reads that give up on an owner without a verdict |
 //! | `parking` | memory that silent peers hold without a verdict |
 //! | `last_warnings` | unread failures, to a driver that is leaving |
+//! | `repeats` | attempts of finished tasks, which a driver that is leaving waits for |
 //! | `inquiries` | what people ask |
 
 mod admission;
@@ -21,6 +22,7 @@ mod last_warnings;
 mod messages;
 mod parking;
 mod presumption;
+mod repeats;
 mod requests;
 mod signals;
 
@@ -31,6 +33,7 @@ use std::time::Duration;
 use self::admission::Admission;
 use self::parking::Parking;
 use self::presumption::Bearings;
+use self::repeats::Repeats;
 use crate::borrows::Borrows;
 use crate::cluster::Membership;
 use crate::context::{Context, Services};
@@ -78,6 +81,7 @@ pub struct Node {
     ticked: Time,
     parking: Parking,
     last_warnings: Option<last_warnings::LastWarnings>,
+    repeats: Repeats,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     has_had_events: bool,
     is_drained: bool,
@@ -121,6 +125,7 @@ impl Node {
             has_had_events: false,
             is_drained: false,
             last_warnings: None,
+            repeats: Repeats::default(),
             has_left: false,
         }
     }
@@ -150,6 +155,12 @@ impl Node {
                 self.runner.on_revoked(process, claimed, &mut self.services)
             }
             Event::Frozen(process, span) => self.runner.on_frozen(process, span, cx),
+            Event::Stalled(process, span) => {
+                // It may be waiting for its own tasks, by some means outside the runtime.
+                if self.owners.of(process).is_some_and(|owner| owner.pending_tasks() == 0) {
+                    self.runner.on_stalled(process, span, cx);
+                }
+            }
             Event::MemoryLow(usage) => self.runner.on_memory_low(&usage, cx),
             Event::Progressed(transfer, filled) => store.on_progressed(transfer, filled, cx),
             Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),
@@ -207,6 +218,11 @@ impl Node {
     /// What the driver has pinned. These bytes must outlast the node.
     pub fn drivers_views(&self) -> Vec<Extent> {
         self.services.processes.get(ProcessId::DRIVER).iter().flat_map(|it| it.pins.distinct()).collect()
+    }
+
+    /// The workers for which [`Event::Stalled`] is wanted.
+    pub fn workers_to_watch(&self, now: Time) -> impl Iterator<Item = ProcessId> {
+        self.runner.may_stall(now)
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -281,6 +297,10 @@ impl Node {
         self.owners.get(owner).is_some_and(|owner| owner.is_inherited())
     }
 
+    pub fn is_running_backup(&self, process: ProcessId) -> bool {
+        self.runner.is_running_backup(process)
+    }
+
     /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.
     pub fn is_pending(&self, task: TaskId) -> bool {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
@@ -350,6 +370,7 @@ impl Node {
             self.membership.beat(self.usage(), &mut self.services.cx);
             self.services.cx.effects.extend(self.admission.requests_to_head());
         }
+        self.review_repeats();
         self.owners.work(WORK_BUDGET, &mut self.services);
         self.route_signals();
         let placing = self.place_tasks();

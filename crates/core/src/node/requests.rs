@@ -31,6 +31,9 @@ impl Node {
             Request::Submit(call, caller) => {
                 let template =
                     account.templates.get(&call.template).expect("a template comes before its use");
+                if !self.runner.allows_submit(process, template.backup, &mut services.cx) {
+                    return;
+                }
                 let (depth, ancestry) = self.runner.on_submit(process, call.seq, caller, &services.cx);
                 owner.submit(call, template.clone(), depth, ancestry, services);
             }
@@ -100,6 +103,7 @@ impl Node {
                 }
             }
             Request::CollectUnread(request) => self.on_collect_unread(request),
+            Request::FinishRepeats(request) => self.repeats.on_leaving(request, &mut services.cx),
             Request::Stay => self.runner.on_stay(process, &services.cx),
             Request::Want { request, key } => {
                 if let Some(job) = self.runner.job_of(process) {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::lineage::Lineage;
 use super::packs::Packs;
+use super::repeats::Repeats;
 use super::results::Results;
 use super::stand_ins::StandIns;
 use super::tasks::Tasks;
@@ -24,6 +25,7 @@ pub(super) struct Books {
     pub packs: Packs,
     pub replication: Replication,
     pub stand_ins: StandIns,
+    pub repeats: Repeats,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
     /// Results whose rebuild has failed, and when each may be tried again.
@@ -56,6 +58,7 @@ impl Books {
             packs: Packs::default(),
             replication: Replication::default(),
             stand_ins: StandIns::default(),
+            repeats: Repeats::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),
             chain_lengths: ChainLengths::default(),

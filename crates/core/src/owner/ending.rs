@@ -9,12 +9,12 @@ use super::entry::{Stage, Stored, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
 use super::{
-    exceptions, failing, hedging, lineage, poison, replicas, retries, securing, starting, verifying,
+    exceptions, failing, hedging, lineage, poison, repeats, replicas, retries, securing, starting, verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
-use crate::{AttemptId, Body, Message, NodeId, Outcome, Output, Progress, Reach, Seq, Stop, TaskSeq};
+use crate::{AttemptId, Body, Exit, Message, NodeId, Outcome, Output, Progress, Reach, Seq, Stop, TaskSeq};
 
 pub(super) enum RunEnd {
     Succeeded,
@@ -36,6 +36,7 @@ pub(super) fn on_ended(
         books.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(books, seq, ended.id, &outcome);
     }
+    repeats::on_ended(books, ended.id);
     let mut can_be_followed = false;
     match outcome {
         Outcome::Returned { ref outputs, reach, ran_us, .. } => {
@@ -47,17 +48,27 @@ pub(super) fn on_ended(
                 || verifying::try_another_platform(books, seq, runner, outputs, services);
             if is_unwanted {
                 discard(books, runner, ended, &outcome, &mut services.cx);
+                repeats::review(books, seq, services);
             } else {
+                repeats::on_returned(books, runner, ended, services);
                 accept(books, runner, ended, outputs, reach, services);
                 replicas::on_made(books, seq, runner, (outputs, ran_us), services);
             }
             can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, outputs);
         }
         _ if is_current && !ended.is_void => on_no_outputs(books, runner, ended, &outcome, services),
-        _ => discard(books, runner, ended, &outcome, &mut services.cx),
+        _ => {
+            discard(books, runner, ended, &outcome, &mut services.cx);
+            repeats::review(books, seq, services);
+        }
     }
     if books.tasks.phase(seq) == Some(Phase::Placed(runner, ended.id)) {
-        starting::restart(books, seq);
+        // The backup of an attempt that was killed for being frozen takes its place, or the task would run three times.
+        let (run, was_frozen) = (books.tasks.run(seq), outcome == Outcome::WorkerDied(Exit::SIGSTOP));
+        match run.attempts.iter().find(|&&(_, attempt)| was_frozen && Some(attempt) == run.backup) {
+            Some(&(node, backup)) => run.phase = Phase::Placed(node, backup),
+            None => starting::restart(books, seq),
+        }
     }
     if let Some(follower) = ended.follower.filter(|_| !can_be_followed) {
         // The followers start again now, not when their attempts end: a failed rebuild that they should
@@ -211,6 +222,9 @@ fn is_news(
 
 /// Makes the accepted outputs ready, and ends the run.
 pub(super) fn commit(books: &mut Books, seq: TaskSeq, are_kept: bool, services: &mut Services) {
+    if repeats::hold_back(books, seq, are_kept, services) {
+        return;
+    }
     let weight = lineage::weigh(books, seq);
     for result in books.tasks.task(seq).outputs(seq) {
         books.waiters.wake(result);
@@ -240,6 +254,7 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),
     };
+    repeats::on_run_ended(books, seq, &run, &end, &mut services.cx);
     for (node, attempt) in run.attempts {
         services.cx.send(node, Message::Stop { attempt, how });
         // If it has started it may run for long yet, and its follower need not wait for a value that is ready.

@@ -2,7 +2,8 @@
 //!
 //! It names another copy if there is one, and otherwise has one made, if that would be sooner. Such a *hedge* is
 //! an ordinary rebuild of a value that is not lost. The download goes on meanwhile, and the value stands
-//! whatever becomes of the rebuild, so a wrong guess costs only CPU.
+//! whatever becomes of the rebuild. But side effects repeat, so while the download is getting on, a hedge runs only tasks
+//! that have asked for backup attempts.
 
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ struct Cost {
     longest: Duration,
     /// The archived values that they would make again, rather than read from a shunned node.
     bypassed: Vec<Seq>,
+    may_all_race: bool,
 }
 
 pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, services: &mut Services) {
@@ -113,7 +115,11 @@ fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) 
     if books.tasks.phase(task).is_some() {
         return true;
     }
-    let is_worth_it = |cost: &Cost| cost.longest <= crawl.wait && cost.total / cpus as u32 <= crawl.own_wait;
+    let is_worth_it = |cost: &Cost| {
+        (cost.may_all_race || crawl.is_stuck)
+            && cost.longest <= crawl.wait
+            && cost.total / cpus as u32 <= crawl.own_wait
+    };
     let Some(Cost { bypassed, .. }) = cost(books, task, services).filter(is_worth_it) else { return false };
     bypassed.into_iter().for_each(|seq| books.results.free_copies(seq, |_| true, &mut services.cx));
     books.results.entry(seq).stored_mut().expect("it is on the source").is_hedged = true;
@@ -136,6 +142,7 @@ fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
     // Each with the time of the tasks that come after it, one upon another.
     let (mut needed, mut seen) = (vec![(task, Duration::ZERO)], Set::default());
     let (mut total, mut longest, mut bypassed) = (Duration::ZERO, Duration::ZERO, Vec::new());
+    let mut may_all_race = true;
     while let Some((seq, after)) = needed.pop() {
         let task = books.tasks.get(seq).expect("a result depends on it");
         if task.run.is_some() || !seen.insert(seq) {
@@ -143,6 +150,7 @@ fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
         }
         let time = placement.policy.time_elsewhere(&task.template).filter(|_| seen.len() <= TASKS_LIMIT)?;
         (total, longest) = (total + time, longest.max(after + time));
+        may_all_race &= task.may_race();
         for &input in task.inputs() {
             // Nobody knows what the recipes in a pack would cost.
             let entry = books.results.own(input).filter(|_| !packs::is_pack(input.seq))?;
@@ -152,5 +160,5 @@ fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
             }
         }
     }
-    Some(Cost { total, longest, bypassed })
+    Some(Cost { total, longest, bypassed, may_all_race })
 }

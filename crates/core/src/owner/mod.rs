@@ -20,6 +20,8 @@
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
+//! | `hangs` | attempts that hang |
+//! | `repeats` | attempts of tasks that have already returned |
 //! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
@@ -38,6 +40,7 @@ mod entry;
 mod estates;
 mod exceptions;
 mod failing;
+mod hangs;
 mod hedging;
 mod hints;
 mod holders;
@@ -46,6 +49,7 @@ mod packs;
 mod parking;
 mod poison;
 mod read_ahead;
+mod repeats;
 mod replicas;
 mod results;
 mod retries;

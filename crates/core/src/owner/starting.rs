@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::books::Books;
 use super::entry::{Entry, Value};
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{critical, failing, hints, packs, poison, verifying};
+use super::{critical, failing, hints, packs, poison, repeats, verifying};
 use crate::context::Services;
 use crate::locator::Asker;
 use crate::policy::{Backup, Choice, Ticket, Watched};
@@ -65,6 +65,7 @@ pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
 pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services) {
     books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
     verifying::prefer_own_platform(books, task, services);
+    repeats::tell_driver(books, &mut services.cx);
     books.tally.rebuilt += 1;
     books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
     services.cx.note_task(books.results.owner.task(task), Happening::Rebuilding);
@@ -165,7 +166,7 @@ pub(super) fn enqueue_backup(books: &mut Books, straggler: &Watched, services: &
     let is_current = books.tasks.phase(seq) == Some(Phase::Placed(straggler.node, straggler.id));
     // A task that may be bringing nodes down must not have two at a time.
     let is_struck = |run: &Run| run.strikes.as_ref().is_some_and(|strikes| strikes.has_own());
-    let may_have_one = |task: &&Task| task.template.backup && !task.run.as_deref().is_some_and(is_struck);
+    let may_have_one = |task: &&Task| task.may_race() && !task.run.as_deref().is_some_and(is_struck);
     let Some(task) = books.tasks.get(seq).filter(may_have_one).filter(|_| is_current) else {
         return false;
     };
@@ -220,7 +221,7 @@ pub(super) fn on_located(
 
 /// Sends a ready task to a node.
 pub(super) fn place(books: &mut Books, seq: TaskSeq, choice: Choice, services: &mut Services) {
-    if books.tasks.phase(seq) != Some(Phase::Ready) {
+    if books.tasks.phase(seq) != Some(Phase::Ready) || repeats::is_too_late(books, seq) {
         return;
     }
     // The ticket may be one from before the task's constraints changed.
@@ -274,7 +275,8 @@ pub(super) fn place_backup(
     let Some(Backup::Started { at, sent: None }) = backup else { return };
     let backup = if matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
         let id = send(books, seq, node, None, services);
-        books.tasks.run(seq).phase = current;
+        let run = books.tasks.run(seq);
+        (run.phase, run.backup) = (current, Some(id));
         Backup::Started { at, sent: Some((node, id)) }
     } else {
         Backup::Due { from: services.cx.now + HICCUP }
@@ -306,6 +308,7 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
+        && !repeats::is_too_late(books, seq)
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
@@ -386,6 +389,7 @@ fn send(
     books.tasks.cover(seq, &mut books.results, services);
     books.attempts_outstanding += 1;
     let run = books.tasks.run(seq);
+    let is_backup = matches!(run.phase, Phase::Placed(..));
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
     let task = books.tasks.get(seq).expect("it has a run");
@@ -418,6 +422,7 @@ fn send(
         args: task.args.clone(),
         follows: leader.map(|(_, attempt)| attempt),
         is_sole_reader,
+        is_backup,
         supervision: task.run.as_ref().and_then(|run| run.supervision),
         ancestry: task.run.as_deref().and_then(poison::ancestry),
         rank: task.rank(),

@@ -4,6 +4,7 @@
 //! that no event takes long, however many results it touches.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::books::{Books, Tally};
 use super::creator::Creator;
@@ -15,16 +16,17 @@ use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, ending, failing, hedging, lineage, packs, poison, replicas, retries, starting, unread, verifying,
+    copies, ending, failing, hangs, hedging, lineage, packs, poison, repeats, replicas, retries, starting,
+    unread, verifying,
 };
 use crate::context::{Context, Services};
-use crate::lanes::Ended;
-use crate::policy::{Choice, Strike, Ticket, Watched};
+use crate::lanes::{Abandon, Ended};
+use crate::policy::{Choice, Scheduler, Strike, Ticket, Watched};
 use crate::store::{Keeping, Unavailable};
 use crate::{
     Ancestry, Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message,
-    Need, NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId,
-    Sizes, Stop, TaskSeq, Template, Time,
+    Need, NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, RunState, Sealed, Seq, Set, Setback, Site,
+    SiteId, Sizes, Stop, TaskSeq, Template, Time,
 };
 
 /// A chain is measured no further than this.
@@ -248,16 +250,54 @@ impl Owner {
         ending::on_ended(&mut self.books, runner, ended, outcome, services);
     }
 
-    /// Runs elsewhere a task whose attempt is on a suspect. Whichever ends first will count.
-    pub fn abandon(&mut self, runner: NodeId, attempt: AttemptId, task: TaskSeq, cx: &mut Context) {
-        if self.books.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
+    pub fn on_long_run(
+        &mut self,
+        runner: NodeId,
+        attempt: AttemptId,
+        task: TaskSeq,
+        state: RunState,
+        services: &mut Services,
+    ) {
+        match state {
+            RunState::Submitting if self.is_pending(task) => self.books.tasks.run(task).has_submitted = true,
+            RunState::Stalled { for_ms } => {
+                hangs::on_stalled(&mut self.books, task, runner, attempt, for_ms, services)
+            }
+            RunState::Submitting | RunState::Running { .. } | RunState::Waiting => {}
+        }
+    }
+
+    /// The job's driver is leaving. If this attempt is a repeat, returns how long to wait for it.
+    pub fn finish_repeat(
+        &mut self,
+        task: TaskSeq,
+        attempt: AttemptId,
+        policy: &Scheduler,
+    ) -> Option<Duration> {
+        repeats::on_job_ending(&mut self.books, task, attempt, policy)
+    }
+
+    /// Runs elsewhere a task whose attempt is on a suspect, or on a shunned node. Whichever ends first will count. A node
+    /// that is only shunned keeps what it has started, unless the task has asked for backup attempts.
+    pub fn abandon(
+        &mut self,
+        runner: NodeId,
+        attempt: AttemptId,
+        task: TaskSeq,
+        why: Abandon,
+        cx: &mut Context,
+    ) {
+        if self.books.tasks.phase(task) != Some(Phase::Placed(runner, attempt)) {
+            return;
+        }
+        if why == Abandon::Silent || self.books.tasks.task(task).may_race() {
             cx.note_task(
                 self.books.results.owner.task(task),
                 Happening::Setback(runner, Setback::NodeSilent),
             );
             starting::restart(&mut self.books, task);
-            cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
         }
+        cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
     }
 
     pub fn on_strike(&mut self, task: TaskSeq, strike: Strike) {
@@ -446,6 +486,7 @@ impl Owner {
         failing::expire(books, services.cx.now);
         retries::tick(books, services);
         poison::tick(books, services);
+        repeats::tick(books, services);
     }
 
     // Looking
@@ -490,7 +531,7 @@ impl Owner {
         self.books.results.len()
     }
 
-    pub(super) fn pending_tasks(&self) -> usize {
+    pub fn pending_tasks(&self) -> usize {
         self.books.tasks.covering()
     }
 

@@ -20,8 +20,8 @@ use crate::context::Services;
 use crate::policy::{Constraints, PlatformId, Strikes};
 use crate::timing::SLACK;
 use crate::{
-    Ancestry, Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Supervision,
-    TaskSeq, Template, Time,
+    Ancestry, Answer, AttemptId, BackupRule, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId,
+    Supervision, TaskSeq, Template, Time,
 };
 
 /// A chain that never ends must not stay ahead of everything else for ever.
@@ -100,6 +100,10 @@ pub(super) struct Run {
     pub times_input_missing: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
+    /// One of its attempts has submitted tasks, which a backup attempt would submit again.
+    pub has_submitted: bool,
+    /// The latest backup attempt to have been sent.
+    pub backup: Option<AttemptId>,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
@@ -119,7 +123,8 @@ pub(super) enum Phase {
     /// For room on a node.
     Ready,
     Placed(NodeId, AttemptId),
-    /// For this many things that the owner's node needs in order to keep the attempt's outputs.
+    /// For this many things that the owner's node needs in order to keep the attempt's outputs. If that is none, for
+    /// the task's other attempts to end.
     Securing {
         runner: NodeId,
         attempt: AttemptId,
@@ -157,6 +162,11 @@ impl Task {
             results.unshield(&self.handles);
         }
         self.safe_outputs = 0;
+    }
+
+    /// Whether a second attempt may be started beside one that is merely late.
+    pub fn may_race(&self) -> bool {
+        self.template.backup == BackupRule::IfLate && !self.run.as_ref().is_some_and(|run| run.has_submitted)
     }
 
     pub fn is_packed(&self) -> bool {
@@ -340,6 +350,8 @@ impl Tasks {
             ancestry: None,
             failures: 0,
             setbacks: None,
+            has_submitted: false,
+            backup: None,
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,

@@ -17,6 +17,8 @@ pub(crate) struct Constraints {
     pub store_bytes: u64,
     /// The nodes on which it has failed.
     pub avoid: BTreeSet<NodeId>,
+    /// The nodes on which it has hung. Unlike a failure, a hang is not risked again because other nodes are busy.
+    pub stalled_on: BTreeSet<NodeId>,
     /// The kind of platform that made the value which it is to rebuild.
     pub platform: Option<PlatformId>,
     /// The other kinds on which it has given a different value.
@@ -31,6 +33,7 @@ impl Constraints {
     pub const NONE: &Self = &Self {
         store_bytes: 0,
         avoid: BTreeSet::new(),
+        stalled_on: BTreeSet::new(),
         platform: None,
         ruled_out: BTreeSet::new(),
         ancestors: BTreeSet::new(),
@@ -49,6 +52,7 @@ pub(super) struct Drawbacks {
     /// A suspect is waited for at first. But with no head, there may never be a verdict on it.
     is_long_silent: bool,
     fails_the_job: bool,
+    has_stalled: bool,
     is_failing: bool,
     is_avoided: bool,
     /// A task that has failed once, or has no retries, is not used to find out whether a node has recovered.
@@ -73,6 +77,7 @@ impl Drawbacks {
             is_ruled_out: constraints.rules_out(seat),
             is_long_silent: seat.is_long_silent(),
             fails_the_job: health.has(Reason::FailsTasks(job)) || health.has(Reason::NoWorkers(job)),
+            has_stalled: constraints.stalled_on.contains(node),
             is_failing: health.has(Reason::Failing(job)),
             is_avoided: avoid.contains(node),
             may_fail_again: (!avoid.is_empty() && has_failed())

@@ -33,6 +33,8 @@ pub(super) enum Reason {
     Slow,
     /// Its attempts keep losing to their backup attempts.
     LosesToBackups,
+    /// A task has hung there.
+    Hangs,
     /// What it makes is slow to fetch, or often out of reach.
     HardToReach,
     /// This job's workers die there as they start.
@@ -71,9 +73,12 @@ impl Reason {
     /// The job that it concerns, if that job may be the cause. Otherwise it concerns all.
     fn job(self) -> Option<JobId> {
         match self {
-            Self::Suspected | Self::FellSilent | Self::Slow | Self::LosesToBackups | Self::HardToReach => {
-                None
-            }
+            Self::Suspected
+            | Self::FellSilent
+            | Self::Slow
+            | Self::LosesToBackups
+            | Self::Hangs
+            | Self::HardToReach => None,
             Self::NoWorkers(job) | Self::Failing(job) | Self::FailsTasks(job) => Some(job),
         }
     }
@@ -83,6 +88,7 @@ impl Reason {
             Self::Suspected | Self::FellSilent => State::Healthy,
             Self::Slow => State::Degraded,
             Self::LosesToBackups
+            | Self::Hangs
             | Self::HardToReach
             | Self::NoWorkers(_)
             | Self::Failing(_)
@@ -98,6 +104,8 @@ impl Reason {
             // That reaches back beyond an exclusion, during which the node is seldom waited for.
             Self::FellSilent => 2 * SLOWNESS_LASTS..=2 * SLOWNESS_LASTS,
             Self::Slow | Self::LosesToBackups | Self::HardToReach => SLOWNESS_LASTS..=SLOWNESS_LASTS,
+            // Each task that is sent to find out whether it has recovered may lose far more than a slow one would.
+            Self::Hangs => seconds(60, 60),
             Self::Failing(_) => seconds(2, 2),
             Self::NoWorkers(_) => seconds(30, 30),
             Self::FailsTasks(_) => seconds(10, 60),

@@ -13,7 +13,7 @@ use super::fleet::Fleet;
 use super::health::Reason;
 use super::task_times::{TaskTimes, Timing};
 use crate::lanes::Turn;
-use crate::{AttemptId, NodeId, Outcome, Output, Time};
+use crate::{AttemptId, Exit, NodeId, Outcome, Output, Time};
 
 const LATE_STRIKES: u8 = 2;
 const VERY_LATE_STRIKES: u8 = 4;
@@ -42,7 +42,13 @@ impl Stragglers {
         now: Time,
     ) -> Option<(NodeId, AttemptId)> {
         // The task is not at fault, and its backup may be the only attempt that is running.
-        if matches!(outcome, Outcome::HandedBack | Outcome::InputMissing | Outcome::NoRoom(_)) {
+        if matches!(
+            outcome,
+            Outcome::HandedBack
+                | Outcome::InputMissing
+                | Outcome::NoRoom(_)
+                | Outcome::WorkerDied(Exit::SIGSTOP)
+        ) {
             self.on_lost(turn.id, now);
             return None;
         }
@@ -57,6 +63,7 @@ impl Stragglers {
         let times = self.times.entry(turn.function, turn.job);
         let timing = took_us.map(|took_us| times.judge(node, Duration::from_micros(took_us.into()), now));
         times.record_output(outputs.iter().map(Output::stored_bytes).sum());
+        times.longest = times.longest.max(Duration::from_micros(ran_us.into()));
         if is_sample {
             times.record(node, ran_us.into());
         }

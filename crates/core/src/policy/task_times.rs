@@ -34,6 +34,8 @@ pub(super) struct FunctionTimes {
     peaks: [(NodeId, u64); 2],
     /// The longest run that had to load code or to wait. It never fades, since any new worker may take as long.
     longest_cold: Duration,
+    /// The longest of all its runs, on any node.
+    pub longest: Duration,
     /// The node of the latest attempt that was on time, when it ended, and how long it took.
     last_on_time: (NodeId, Time, Duration),
     /// The mean of the lanes that begin with it.
@@ -99,6 +101,7 @@ impl FunctionTimes {
             mean_us: 0,
             peaks,
             longest_cold,
+            longest: Duration::ZERO,
             last_on_time,
             lane_us: None,
             output_bytes: None,
@@ -115,7 +118,15 @@ impl FunctionTimes {
         let elsewhere = self.peaks.iter().find(|&&(other, peak_us)| other != node && peak_us > 0);
         let (_, peak_us) = elsewhere.unwrap_or(&self.peaks[0]);
         let limit_us = self.usual_us().max(PEAK_FACTOR * peak_us);
-        (self.runs >= FEWEST_RUNS).then(|| Duration::from_micros(limit_us))
+        self.is_known().then(|| Duration::from_micros(limit_us))
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.runs >= FEWEST_RUNS
+    }
+
+    pub fn far_too_long(&self) -> Duration {
+        self.longest * MEAN_FACTOR as u32
     }
 
     pub fn longest_cold(&self) -> Duration {

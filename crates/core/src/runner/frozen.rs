@@ -12,7 +12,7 @@ use super::worker::{Doom, State};
 use super::{Runner, time_limits};
 use crate::context::{Context, Signal};
 use crate::timing::{FAR_SLOWER, FROZEN_PATIENCE};
-use crate::{ProcessId, TaskId};
+use crate::{BackupRule, ProcessId, TaskId};
 
 const KILLS_REMEMBERED: usize = 256;
 
@@ -30,7 +30,8 @@ impl Runner {
         let Some(id) = worker.running().filter(|_| worker.state == State::Busy) else { return };
         let slot = self.slots.get(id).expect("it has not ended");
         // A task that started again would have a new clock, and so would outlive its limit.
-        let may_restart = slot.template.backup && !time_limits::is_timed(worker, &self.slots, cx.now);
+        let may_restart =
+            slot.template.backup != BackupRule::Never && !time_limits::is_timed(worker, &self.slots, cx.now);
         let (task, ran) = (slot.attempt.task, (cx.now - worker.since).saturating_sub(span));
         if may_restart && span >= self.frozen_tasks.patience(task, ran) {
             self.frozen_tasks.add(task);

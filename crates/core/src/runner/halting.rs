@@ -28,6 +28,7 @@ impl Runner {
             Stop::IfQueued => Halt::Superseded,
             Stop::EvenIfRunning => Halt::Redundant,
             Stop::Cancel(how) => Halt::Cancelled(how),
+            Stop::IfStalled { for_ms } => return self.limit_stall(id, for_ms),
         };
         self.halt(id, halt, services);
     }
@@ -67,7 +68,8 @@ impl Runner {
         match self.slots.slot(turn.slot).halt {
             None | Some(Halt::Superseded) => {}
             // If the worker has claimed the next turn, this one has ended already.
-            Some(Halt::Redundant) if worker.line.len() > 1 => {}
+            Some(Halt::Redundant | Halt::Cancelled(Cancellation { force: true, .. }))
+                if worker.line.len() > 1 => {}
             Some(Halt::Redundant) => services.cx.signal(Signal::Kill(process, Doom::Stopped)),
             Some(Halt::Cancelled(how)) => {
                 if how.recursive {

@@ -5,9 +5,10 @@
 use super::Runner;
 use super::slot::SlotId;
 use super::slots::Slots;
-use crate::context::Context;
+use super::worker::Doom;
+use crate::context::{Context, Signal};
 use crate::timing::HICCUP;
-use crate::{Message, RunState};
+use crate::{BackupRule, Message, ProcessId, RunState};
 
 impl Runner {
     /// Call it on every tick.
@@ -19,7 +20,7 @@ impl Runner {
             if std::mem::replace(&mut slot.is_long, true) {
                 continue;
             }
-            if slot.template.backup {
+            if slot.template.backup == BackupRule::IfLate {
                 let ran_ms = ran.as_millis().try_into().unwrap_or(u32::MAX);
                 let state = RunState::Running { ran_ms, is_cold: slot.delay_us.is_none() || worker.is_new() };
                 cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state });
@@ -30,12 +31,32 @@ impl Runner {
             }
         }
     }
+
+    /// Whether a process may submit a task of this kind. A backup attempt may not, and is killed instead, because its
+    /// straggler may submit the same task, which has not asked to run twice.
+    pub fn allows_submit(&mut self, process: ProcessId, child: BackupRule, cx: &mut Context) -> bool {
+        let Some(id) = self.pool.get(process).and_then(|worker| worker.running()) else { return true };
+        let slot = self.slots.slot(id);
+        slot.has_child_to_run_once |= child == BackupRule::Never;
+        if !std::mem::replace(&mut slot.has_submitted, true) && slot.template.backup == BackupRule::IfLate {
+            cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state: RunState::Submitting });
+        }
+        if slot.attempt.is_backup {
+            cx.signal(Signal::Kill(process, Doom::Stopped));
+        }
+        !slot.attempt.is_backup
+    }
+
+    pub fn is_running_backup(&self, process: ProcessId) -> bool {
+        let slot = self.pool.get(process).and_then(|worker| self.slots.get(worker.running()?));
+        slot.is_some_and(|slot| slot.attempt.is_backup)
+    }
 }
 
 /// The attempt is blocked, or has been taken back from its worker.
 pub(super) fn on_waiting(id: SlotId, slots: &mut Slots, cx: &mut Context) {
     let slot = slots.slot(id);
-    if std::mem::take(&mut slot.is_long) && slot.template.backup {
+    if std::mem::take(&mut slot.is_long) && slot.template.backup == BackupRule::IfLate {
         cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state: RunState::Waiting });
     }
 }

@@ -7,6 +7,7 @@
 //! | `halting` | attempts that are no longer wanted |
 //! | `time_limits` | attempts that run for longer than they may |
 //! | `frozen` | attempts whose workers a signal has stopped |
+//! | `hangs` | attempts that do nothing at all |
 //! | `isolation` | attempts that are suspected of bringing nodes down |
 //! | `doubts` | attempts that may have acted on a wrong `OwnerLostError` |
 //! | `queue`, `dispatch`, `reservation` | whose turn it is |
@@ -23,6 +24,7 @@ mod dispatch;
 mod doubts;
 mod frozen;
 mod halting;
+mod hangs;
 mod imports;
 mod isolation;
 mod lives;

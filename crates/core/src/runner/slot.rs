@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -37,6 +38,11 @@ pub(super) struct Slot {
     pub delay_us: Option<u32>,
     /// It has been running for a second, and its submitter has been told so.
     pub is_long: bool,
+    pub has_submitted: bool,
+    /// It has submitted a task with `backup=False`, which another attempt would submit again.
+    pub has_child_to_run_once: bool,
+    /// Its submitter wants it stopped if it stalls for this long.
+    pub stall_limit: Option<Duration>,
     pub halt: Option<Halt>,
     /// A node that it was told was lost, with no verdict.
     pub missed: Option<NodeId>,
@@ -85,6 +91,9 @@ impl Slot {
             reach: Reach::Inputs,
             delay_us: Some(0),
             is_long: false,
+            has_submitted: false,
+            has_child_to_run_once: false,
+            stall_limit: None,
             halt: None,
             missed: None,
             false_starts: 0,

@@ -209,7 +209,14 @@ impl Arrivals {
             if sources.is_empty() && self.meters.is_far_too_long(wait, node, *size) {
                 cx.send(
                     copy.result.owner.node,
-                    Message::Crawling(Crawl { copy, source: node, wait, own_wait: wait, is_compared: true }),
+                    Message::Crawling(Crawl {
+                        copy,
+                        source: node,
+                        wait,
+                        own_wait: wait,
+                        is_compared: true,
+                        is_stuck: true,
+                    }),
                 );
             }
         };
@@ -396,6 +403,7 @@ impl Arrivals {
                         wait: rate.time_for(ahead),
                         own_wait: rate.time_for(rest),
                         is_compared,
+                        is_stuck: rate.is_stuck(),
                     };
                     cx.send(copy.result.owner.node, Message::Crawling(crawl));
                 }

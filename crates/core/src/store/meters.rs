@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::timing::{FAR_SLOWER, HICCUP};
+use crate::timing::{FAR_SLOWER, HICCUP, STALL_PATIENCE};
 use crate::vocabulary::prorate;
 use crate::{NodeId, Time, UNREPORTED_BYTES};
 
@@ -41,6 +41,11 @@ impl Rate {
     /// With nothing delivered yet, the best guess is as long again.
     pub fn time_for(self, bytes: u64) -> Duration {
         if self.bytes == 0 { self.took } else { prorate(self.took, bytes, self.bytes) }
+    }
+
+    /// For a source that crawls: whether that has gone on for too long to be the passing load of a sound cluster.
+    pub fn is_stuck(self) -> bool {
+        self.took >= STALL_PATIENCE
     }
 
     /// Adds a later sample, beside which the earlier count for no more than a hiccup's worth.

@@ -82,6 +82,9 @@ pub enum Request {
     /// The driver is about to leave, and wants the warnings of failures that its job's workers still hold unread.
     /// Answered by an empty `Waited` after the last, or never if a node is lost meanwhile.
     CollectUnread(RequestId),
+    /// The driver is about to leave. Answered by an empty `Waited`, once that would cut short no repeat of a task that
+    /// has succeeded.
+    FinishRepeats(RequestId),
     /// The worker has loaded the function of a task that has a time limit, and is about to call it.
     Began,
     /// The running task has begun, or has finished, importing a module and all that it imports.

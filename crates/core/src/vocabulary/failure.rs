@@ -117,6 +117,12 @@ pub enum Warning {
         node: NodeId,
         exit: Exit,
     },
+    /// This task made no progress on that node for so long, and has been stopped to run on another.
+    Hung {
+        task: String,
+        node: NodeId,
+        seconds: u32,
+    },
     /// A task failed, and nobody read the error while they could.
     UnreadFailure(Arc<Failure>),
     /// So many lines of output, or warnings, were dropped because the driver was too far behind.
@@ -175,9 +181,10 @@ impl Warning {
     /// About how much memory it takes, apart from its own size.
     pub fn heap_bytes(&self) -> usize {
         match self {
-            Self::Unplaceable { task, .. } | Self::NoWorkers { task, .. } | Self::NoStore { task, .. } => {
-                task.len()
-            }
+            Self::Unplaceable { task, .. }
+            | Self::NoWorkers { task, .. }
+            | Self::Hung { task, .. }
+            | Self::NoStore { task, .. } => task.len(),
             Self::UnreadFailure(failure) => match &failure.cause {
                 Cause::Raised { summary, .. } => size_of::<Failure>() + summary.len(),
                 _ => size_of::<Failure>(),

@@ -145,6 +145,11 @@ pub enum Message {
     /// The sender's driver is about to leave, so its job's unread failures are due now. Answered by `UnreadReported`.
     ReportUnread,
     UnreadReported,
+    /// To a job's driver: the sender has had attempts of that job's tasks out after those tasks had succeeded.
+    HasRepeats,
+    /// The sender's driver is about to leave, which would kill such attempts. Answered by `RepeatsFinished`.
+    FinishRepeats,
+    RepeatsFinished,
 }
 
 /// A download whose source is far slower than its reader's other sources.
@@ -157,6 +162,8 @@ pub struct Crawl {
     pub own_wait: Duration,
     /// If not, the reader has had no other source, and says only that it has waited.
     pub is_compared: bool,
+    /// The source is silent, or has crawled for [`STALL_PATIENCE`](crate::timing::STALL_PATIENCE) already.
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -168,6 +175,10 @@ pub enum RunState {
     },
     /// For other tasks, or for another worker.
     Waiting,
+    /// It has submitted a task, or is a backup attempt that was about to. So its task must have no backup.
+    Submitting,
+    /// Neither its worker nor any subprocess has run at all for this long. It is repeated while that lasts.
+    Stalled { for_ms: u32 },
 }
 
 /// What a submitter cannot work out for itself about a runner's CPUs.
@@ -220,6 +231,8 @@ pub struct Attempt {
     pub follows: Option<AttemptId>,
     /// Whether nothing else holds those outputs, so that nobody can be waiting to hear of them.
     pub is_sole_reader: bool,
+    /// Whether it races an earlier attempt that is late.
+    pub is_backup: bool,
     pub supervision: Option<Supervision>,
     pub ancestry: Option<Arc<Ancestry>>,
     pub rank: Rank,
@@ -412,6 +425,10 @@ pub enum Stop {
     /// It has lost a race with another attempt of its task, or is a backup that is no longer wanted.
     EvenIfRunning,
     Cancel(Cancellation),
+    /// If it is found again to have stalled for this long, its worker is killed and it is handed back.
+    IfStalled {
+        for_ms: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -36,8 +36,17 @@ pub struct Template {
     pub timeout: Option<Duration>,
     pub spread: bool,
     pub verify: bool,
-    /// Whether an attempt that runs far longer than usual may get a second.
-    pub backup: bool,
+    pub backup: BackupRule,
+}
+
+/// When a task may be started again, though neither its worker nor its node has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BackupRule {
+    Never,
+    /// The default. Only if its attempt makes no progress, and only after that attempt has been killed.
+    IfStuck,
+    /// Also if it is merely late, and then beside the first attempt. The loser is killed wherever it has got to.
+    IfLate,
 }
 
 /// One whole CPU, or one of any other resource. Amounts are integers so that they add up exactly.

@@ -7,6 +7,7 @@ mod bells;
 mod channel;
 mod nursery;
 mod pressure;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod usage;
@@ -23,6 +24,7 @@ use self::bells::Bells;
 pub use self::nursery::Launch;
 use self::nursery::{News, Nursery};
 use self::pressure::PressureWatch;
+use self::stalls::StallWatch;
 use self::worker::Worker;
 use crate::memory::Memory;
 
@@ -34,6 +36,7 @@ pub struct Workers {
     /// Those that have been sent replies in this turn.
     unflushed: Vec<ProcessId>,
     pressure: PressureWatch,
+    stalls: StallWatch,
 }
 
 impl Workers {
@@ -44,6 +47,7 @@ impl Workers {
             bells: Bells::default(),
             unflushed: Vec::new(),
             pressure: PressureWatch::new(memory),
+            stalls: StallWatch::new(),
         }
     }
 
@@ -102,13 +106,24 @@ impl Workers {
         }
     }
 
+    /// Reports those of these workers that do nothing at all.
+    pub fn find_stalled(
+        &mut self,
+        watched: impl Iterator<Item = ProcessId>,
+        cx: &mut Context,
+        events: &mut Vec<Event>,
+    ) {
+        let watched = watched.filter_map(|process| Some((process, self.live.get(&process)?.pid())));
+        self.stalls.poll(Instant::now(), watched, cx, events);
+    }
+
     pub fn pids(&self) -> Vec<(ProcessId, u32)> {
         self.live.iter().map(|(&process, worker)| (process, worker.pid())).collect()
     }
 
     /// When [`gather`](Self::gather) has timed work to do.
     pub fn deadline(&self) -> Option<Instant> {
-        let reading = (!self.live.is_empty()).then(|| self.pressure.deadline());
+        let reading = (!self.live.is_empty()).then(|| self.pressure.deadline().min(self.stalls.deadline()));
         reading.into_iter().chain(self.nursery.deadline()).min()
     }
 

@@ -29,6 +29,13 @@ pub struct Process {
 
 /// The usage of each of these workers, by its pid. It may block for long.
 pub fn measure(workers: &[u32]) -> FxHashMap<u32, Usage> {
+    let usage =
+        |worker, subprocesses: Vec<_>| Usage { bytes: total_bytes(worker, &subprocesses), subprocesses };
+    subprocesses(workers).into_iter().map(|(worker, found)| (worker, usage(worker, found))).collect()
+}
+
+/// The subprocesses of each of these workers, by its pid. It reads the machine's whole table of processes.
+pub fn subprocesses(workers: &[u32]) -> FxHashMap<u32, Vec<Process>> {
     let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
     let all = pids.filter_map(|entry| Process::read(entry.file_name().to_str()?.parse().ok()?));
     let all: FxHashMap<_, _> = all.map(|process| (process.pid, process)).collect();
@@ -41,9 +48,7 @@ pub fn measure(workers: &[u32]) -> FxHashMap<u32, Usage> {
             found.entry(worker).or_default().push(*process);
         }
     }
-    let usage =
-        |worker, subprocesses: Vec<_>| Usage { bytes: total_bytes(worker, &subprocesses), subprocesses };
-    found.into_iter().map(|(worker, subprocesses)| (worker, usage(worker, subprocesses))).collect()
+    found
 }
 
 /// Forked processes share pages, which must count once. That is slow to work out, so a lone worker is spared it.
@@ -68,6 +73,10 @@ impl Process {
         }
         let (parent, group) = (field(4)?.parse().ok()?, field(5)?.parse().ok()?);
         Some(Self { pid, parent, group, start_ticks: field(22)?.parse().ok()? })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
     }
 
     pub fn is_alive(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_core::{OwnerId, ResultId, TaskId};
+use tenure_core::{BackupRule, OwnerId, ResultId, TaskId};
 
 use super::{Exemption, Oracle};
 use crate::driver_of;
@@ -74,12 +74,15 @@ impl Oracle {
             (Exemption::TimeLimit, self.overran(worker, env).is_some_and(has_limit)),
             (
                 Exemption::LostRace,
-                tasks.clone().any(|call| call.task.backup && self.has_raced(call, worker, machines, env)),
+                tasks.clone().any(|call| {
+                    call.task.backup == BackupRule::IfLate && self.has_raced(call, worker, machines, env)
+                }),
             ),
             (
                 Exemption::WorkerFrozen,
-                machines.get(worker.node).is_some_and(|it| it.is_frozen(worker.process, env.now()))
-                    && tasks.clone().all(|call| call.task.backup),
+                machines.get(worker.node).is_some_and(|it| {
+                    it.is_frozen(worker.process, env.now()) || it.has_stalled(worker.process, env.now())
+                }) && tasks.clone().all(|call| call.task.backup != BackupRule::Never),
             ),
             (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
         ])

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_core::Resources;
+use tenure_core::{BackupRule, Resources};
 
 use super::Manner;
 
@@ -101,7 +101,7 @@ pub struct Task {
     pub retry_exceptions: bool,
     pub spread: bool,
     pub verify: bool,
-    pub backup: bool,
+    pub backup: BackupRule,
     pub timeout: Option<Duration>,
 }
 
@@ -128,7 +128,7 @@ impl Task {
             retry_exceptions: false,
             spread: false,
             verify: true,
-            backup: true,
+            backup: BackupRule::IfStuck,
             timeout: None,
         }
     }

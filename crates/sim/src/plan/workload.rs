@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tenure_core::{CARRIED_BYTES, INLINE_BYTES, UNIT};
+use tenure_core::{BackupRule, CARRIED_BYTES, INLINE_BYTES, UNIT};
 
 use super::random::{LICENCE, one_of, up_to};
 use super::{Contents, Harm, Nature, Pick, Program, Step, Task};
@@ -345,7 +345,8 @@ impl Workload {
             steps.insert(rng.usize(..=steps.len()), failure);
         }
         let outputs = (0..one_of(rng, &[1, 1, 1, 1, 1, 2, 3])).map(|_| self.contents(rng)).collect();
-        let mut task = Task::new(steps, outputs);
+        let backup = if steps.len() % 2 == 0 { BackupRule::IfStuck } else { BackupRule::IfLate };
+        let mut task = Task { backup, ..Task::new(steps, outputs) };
         if chance(rng, self.odd_natures) {
             task.nature = one_of(rng, &[Nature::UnstableBytes, Nature::Random]);
         }
@@ -362,7 +363,7 @@ impl Workload {
             2 => task.max_retries = Some(rng.u32(..2)),
             3 if failing_runs < u32::MAX => task.max_retries = None,
             4 => task.retry_exceptions = true,
-            5 => (task.verify, task.backup) = (false, false),
+            5 => (task.verify, task.backup) = (false, BackupRule::Never),
             6 => task.timeout = Some(up_to(rng, self.task_time * 4)),
             _ => task.spread = true,
         }

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tenure_core::{
     Blob, Call, Caller, Cover, Ending, Event, Extent, FunctionId, Job, OwnerId, Payload, Reply, Request,
-    RequestId, ResultId, Sealed, Seq, SiteId, TaskId, Template, TemplateId, View,
+    RequestId, ResultId, Sealed, Seq, SiteId, TaskId, Template, TemplateId, Time, View,
 };
 
 use super::Scene;
@@ -33,6 +34,8 @@ pub struct Client {
     pub job: Arc<Job>,
     pub events: VecDeque<Event>,
     pub replies: VecDeque<Reply>,
+    /// The latest stretch for which a task does nothing at all.
+    pub stall: Range<Time>,
     defined: FxHashSet<TemplateId>,
     locked: Vec<Extent>,
     next_seq: Seq,
@@ -48,6 +51,7 @@ impl Client {
             job,
             events: VecDeque::new(),
             replies: VecDeque::new(),
+            stall: Range::default(),
             defined: FxHashSet::default(),
             locked: Vec::new(),
             next_seq: Seq(0),

@@ -60,7 +60,7 @@ pub enum Death {
 }
 
 pub struct Process {
-    client: Client,
+    pub client: Client,
     worker: Worker,
     threads: BTreeMap<ThreadId, Thread>,
     threads_started: u32,
@@ -200,6 +200,10 @@ impl Process {
                     .ok_or_else(|| violation!(ShellContract, None, "nobody asked for {reply:?}"))?;
                 thread.answer(reply, &mut self.client, scene)?;
                 self.run(id, scene)
+            }
+            Reply::Warn(Warning::Hung { .. }) => {
+                scene.env.coverage.count("driver: warned of a task that hung");
+                Ok(())
             }
             Reply::Warn(Warning::Unplaceable { .. }) => {
                 scene.env.coverage.count("driver: warned of an unplaceable task");

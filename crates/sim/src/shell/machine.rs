@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tenure_core::timing::STALL_PATIENCE;
 use tenure_core::{
     CopyId, DiskOp, Effect, Event, Extent, Incarnation, Job, Moment, Node, NodeConfig, NodeId, OwnerId,
-    ProcessId, Profile, Reply, ResultId, TaskId, Time,
+    ProcessId, Profile, Reply, Request, ResultId, TaskId, Time,
 };
 
 use super::disk::Disk;
@@ -242,6 +243,8 @@ impl Machine {
             }
             // A node does not listen to a worker that it is killing, though it may go on serving its table.
             Event::Request(..) if self.core.has_inherited(id) => {}
+            // This is the request for which it kills a backup attempt.
+            Event::Request(_, Request::Submit(..)) if self.core.is_running_backup(id.process) => {}
             Event::Request(_, request) => oracle.heard(id, request, env.now()),
             _ => {}
         }
@@ -266,6 +269,12 @@ impl Machine {
 
     pub fn is_frozen(&self, process: ProcessId, now: Time) -> bool {
         self.processes.get(&process).is_some_and(|it| it.frozen_until > now)
+    }
+
+    /// Whether its task has done nothing for so long that it may be taken to hang.
+    pub fn has_stalled(&self, process: ProcessId, now: Time) -> bool {
+        let stall = self.processes.get(&process).map(|it| &it.client.stall);
+        stall.is_some_and(|stall| (stall.start + STALL_PATIENCE..stall.end).contains(&now))
     }
 
     pub fn workers(&self) -> impl Iterator<Item = ProcessId> {

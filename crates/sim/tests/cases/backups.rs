@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use tenure_core::{Resources, UNIT};
+use tenure_core::{BackupRule, Resources, UNIT};
 use tenure_sim::Report;
 use tenure_sim::plan::Manner::Plain;
-use tenure_sim::plan::{Fault, Pick, Step, Task};
+use tenure_sim::plan::{Fault, Pick, Place, Step, Task};
 
 use crate::script::*;
 
 fn task(steps: impl Into<Vec<Step>>) -> Task {
-    Task::new(steps.into(), vec![value(LARGE, &[])])
+    Task { backup: BackupRule::IfLate, ..Task::new(steps.into(), vec![value(LARGE, &[])]) }
 }
 
 fn short(count: usize) -> Vec<Step> {
@@ -65,7 +65,7 @@ fn a_worker_that_froze_between_tasks_is_set_aside_and_nothing_runs_twice() {
     // The later tasks may have no backups. After very short tasks, a worker is sent many at a time.
     for seconds in [0.05, 0.0] {
         let calls = |backup| vec![submit(Task { backup, ..task([sleep(seconds)]) }, &[], &[]); 40];
-        job(1, &[&calls(true), &[sleep(3.0)], &calls(false)])
+        job(1, &[&calls(BackupRule::IfLate), &[sleep(3.0)], &calls(BackupRule::Never)])
             .at(4.5, freeze(1))
             .check(|report| ends_within(6.5, 0..=0, report));
     }
@@ -122,7 +122,7 @@ fn a_backup_that_is_lost_with_its_node_does_not_fail_its_task() {
 
 #[test]
 fn a_task_with_backups_turned_off_runs_once() {
-    job(2, &[&short(20), &[submit(Task { backup: false, ..stalling(0..1) }, &[], &[])]])
+    job(2, &[&short(20), &[submit(Task { backup: BackupRule::Never, ..stalling(0..1) }, &[], &[])]])
         .check(|report| ends_within(61.0, 0..=0, report));
 }
 
@@ -171,7 +171,55 @@ fn a_short_freeze_does_not_cost_a_long_task_its_work() {
 
 #[test]
 fn a_frozen_task_with_backups_turned_off_is_waited_for() {
-    job(1, &[&[submit(Task { backup: false, ..task([sleep(1.0)]) }, &[], &[])]])
+    job(1, &[&[submit(Task { backup: BackupRule::Never, ..task([sleep(1.0)]) }, &[], &[])]])
         .at(2.5, freeze(1))
         .check(|report| ends_within(61.0, 0..=0, report));
+}
+
+/// The same job, on default options.
+fn by_default(nodes: usize, odd: &[Task]) -> Script {
+    let tasks = std::iter::repeat_n(task([sleep(0.05)]), 20).chain(odd.iter().cloned());
+    let steps: Vec<_> =
+        tasks.map(|it| submit(Task { backup: BackupRule::IfStuck, ..it }, &[], &[])).collect();
+    job(nodes, &[&steps])
+}
+
+#[test]
+fn by_default_a_long_task_that_is_making_progress_runs_once() {
+    by_default(3, &[task([sleep(100.0)])]).check(|report| ends_within(101.0, 0..=0, report));
+}
+
+#[test]
+fn by_default_tasks_that_hang_are_stopped_and_run_elsewhere() {
+    for count in [1, 2] {
+        by_default(4, &vec![stalling(0..1); count]).check(|report| {
+            ends_within(24.0, count as u64..=count as u64, report);
+            saw(report, "message: a race has ended", ..1);
+        });
+    }
+}
+
+#[test]
+fn one_that_waits_on_purpose_is_stopped_only_once() {
+    by_default(4, &[stalling(0..9)]).check(|report| ends_within(84.0, 1..=1, report));
+}
+
+#[test]
+fn it_is_not_stopped_if_there_is_no_other_node_or_such_waits_are_usual() {
+    by_default(1, &[stalling(0..9)]).check(|report| ends_within(61.0, 0..=0, report));
+    by_default(4, &[task([sleep(25.0)]), task([sleep(10.0), stall(0..9, 60.0)])])
+        .check(|report| ends_within(71.0, 0..=0, report));
+}
+
+#[test]
+fn a_repeat_that_hangs_delays_its_result_only_for_a_while() {
+    let pause = Fault::Pause(Place::Node(1), Duration::from_secs(2));
+    let odd = Task { backup: BackupRule::Never, ..task([sleep(3.0), stall(1..2, 60.0)]) };
+    let read = Step::Peek(vec![Pick::At(0)], Duration::from_secs(25));
+    let mut script = Script::new(2, [sleep(2.0), submit(odd, &[], &[]), read]).at(3.0, pause);
+    script.0.nodes[2].starts_after = Duration::from_secs_f32(2.5);
+    script.check(|report| {
+        saw(report, "task: run again", 1..=1);
+        saw(report, "get: expired", ..1);
+    });
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_core::Resources;
+use tenure_core::{BackupRule, Resources};
 use tenure_sim::Report;
 use tenure_sim::plan::{Fault, Nature, Part, Pick, Place, Step, Task};
 
@@ -13,7 +13,7 @@ const WIDTH: usize = 40;
 const MIB: u64 = 1 << 20;
 
 fn anywhere(seconds: f32, size: u64) -> Task {
-    Task::new([sleep(seconds)], vec![value(size, &[])])
+    Task { backup: BackupRule::IfLate, ..Task::new([sleep(seconds)], vec![value(size, &[])]) }
 }
 
 /// Each task reads `reach` of the round before, which is then dropped. The driver reads the last round.
@@ -51,7 +51,7 @@ fn ran_once(report: &Report) {
 
 /// Nothing runs twice except as a backup attempt, and there are no more of those than the budget allows.
 fn ran_once_but_for_backups(most: u64, script: impl Fn(&dyn Fn(f32, u64) -> Task) -> Script) {
-    script(&|seconds, size| Task { backup: false, ..anywhere(seconds, size) }).check(ran_once);
+    script(&|seconds, size| Task { backup: BackupRule::Never, ..anywhere(seconds, size) }).check(ran_once);
     script(&anywhere).check(|report| saw(report, "task: run again", ..=most));
 }
 
@@ -243,4 +243,13 @@ fn nothing_runs_twice_when_cpus_are_free_only_because_the_submitter_is_behind() 
     (0..6)
         .fold(Script::new(3, steps), |script, turn| script.at(3.5 + 0.3 * turn as f32, stop))
         .check(ran_once);
+}
+
+#[test]
+fn by_default_nothing_runs_twice_for_a_slow_cpu_and_a_clogged_link_still_ends() {
+    let task = Task { backup: BackupRule::IfStuck, ..anywhere(0.1, MIB) };
+    let script = || Script::new(NODES, rounds(12, 2, &task));
+    script().at(0.5, slow(1, Part::Cpu, 30)).check(ran_once);
+    script().at(0.5, slow(1, Part::Link, 300)).check(ran_once);
+    script().at(0.5, slow(1, Part::Link, 100_000)).check(|report| took_under(35.0, report));
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tenure_core::BackupRule;
 use tenure_sim::Report;
 use tenure_sim::plan::Manner::{Plain, Silent};
 use tenure_sim::plan::{Fault, Part, Pick, Place, Step, Task};
@@ -13,7 +14,7 @@ const BLOCK: u64 = 8 << 20;
 const START: f32 = 2.0;
 
 fn anywhere(seconds: f32, size: u64) -> Task {
-    Task::new([sleep(seconds)], vec![value(size, &[])])
+    Task { backup: BackupRule::IfLate, ..Task::new([sleep(seconds)], vec![value(size, &[])]) }
 }
 
 fn get_all(places: std::ops::Range<usize>) -> Step {

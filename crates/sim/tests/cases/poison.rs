@@ -206,8 +206,9 @@ fn nor_does_one_that_a_task_submits() {
     let seeds = std::env::var("TENURE_CHURN_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
     for (nodes, every, seconds) in [(4, 4.0, 5.0), (8, 1.5, 0.5), (16, 1.0, 10.0)] {
         for seed in 0..seeds {
-            let parent = Task::new(run_all(vec![innocent(seconds); 12]), vec![value(SMALL, &[])]);
-            let script = Script::new(nodes, run_all(vec![parent; nodes]));
+            let racing = |task| Task { backup: tenure_core::BackupRule::IfLate, ..task };
+            let parent = Task::new(run_all(vec![racing(innocent(seconds)); 12]), vec![value(SMALL, &[])]);
+            let script = Script::new(nodes, run_all(vec![racing(parent); nodes]));
             saw(&passes(&with_churn(script, nodes, every, seed).0), "error: nodes crashed", 0..=0);
         }
     }

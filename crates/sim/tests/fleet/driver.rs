@@ -47,7 +47,7 @@ impl Driver {
             max_retries: None,
             spread: false,
             verify: true,
-            backup: true,
+            backup: tenure_core::BackupRule::IfStuck,
             timeout: None,
         };
         world.request(node, Request::Define(Arc::new(template)));

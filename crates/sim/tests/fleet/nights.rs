@@ -330,7 +330,7 @@ fn define(function: Function, driver: NodeId) -> Request {
         max_retries: None,
         spread: false,
         verify: true,
-        backup: true,
+        backup: tenure_core::BackupRule::IfStuck,
         timeout: None,
     }))
 }

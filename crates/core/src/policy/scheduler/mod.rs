@@ -5,7 +5,7 @@
 
 mod rounds;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -449,6 +449,24 @@ impl Scheduler {
         !has_free_cpu
             || self.stragglers.strikes(straggler.node) > 0
             || (straggler.tries == 0 && may_be_free_elsewhere())
+    }
+
+    // Attempts that hang
+
+    /// Several times as long as such a task has ever taken. Zero if none has returned.
+    pub fn far_too_long(&self, template: &Template) -> Duration {
+        self.stragglers.times.get(template.function).map_or(Duration::ZERO, |times| times.far_too_long())
+    }
+
+    /// Whether enough such tasks have returned to show what is usual, and a sound node besides these could run one.
+    pub fn can_replace(&self, template: &Template, stalled_on: &BTreeSet<NodeId>) -> bool {
+        let is_sound = |seat: &Seat| seat.is_well_for(template.job.id) && !stalled_on.contains(&seat.node);
+        self.stragglers.times.get(template.function).is_some_and(|times| times.is_known())
+            && self.fleet.can_run(&template.needs, is_sound)
+    }
+
+    pub fn on_stalled(&mut self, node: NodeId, now: Time) {
+        self.fleet.observe(node, Reason::Hangs, now);
     }
 
     // Platforms

@@ -8,7 +8,10 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_core::{Cancellation, Cover, Ending, Extent, Request, RequestId, ResultId, Sealed, TaskId, Time};
+use tenure_core::timing::STALL_CHECK_EVERY;
+use tenure_core::{
+    Cancellation, Cover, Ending, Event, Extent, Request, RequestId, ResultId, Sealed, TaskId, Time,
+};
 
 use self::attempt::{Abort, Attempt};
 use self::questions::{Keep, Question};
@@ -248,6 +251,11 @@ impl Thread {
             Step::Raise { runs } if earlier_runs < runs => self.abort(Abort::Raised),
             Step::Crash { runs } if earlier_runs < runs => return Some(Progress::Crashed),
             Step::Stall { ref runs, span } if runs.contains(&earlier_runs) => {
+                client.stall = scene.env.now()..scene.env.now() + span;
+                for so_far in (1..).map(|checks| checks * STALL_CHECK_EVERY).take_while(|&it| it < span) {
+                    let event = Event::Stalled(client.id.process, so_far);
+                    scene.env.agenda.after(so_far, Action::Tell(client.id.node, event));
+                }
                 self.set_alarm(Some(span), scene.env)
             }
             Step::BringDown { harm, after_runs } if earlier_runs >= after_runs => {

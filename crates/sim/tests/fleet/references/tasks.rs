@@ -52,7 +52,7 @@ impl Caller {
             max_retries: None,
             spread: true,
             verify: true,
-            backup: true,
+            backup: tenure_core::BackupRule::IfStuck,
             timeout: None,
         });
         let (id, made) = (template.id, Loan { first: self.next.0, count: times });

@@ -1,0 +1,142 @@
+//! Lets a *repeat* finish: an attempt that is still out when another attempt of its task has returned, or a rebuild.
+//!
+//! After a fault, two attempts may overlap. The later has then reopened the file that the earlier wrote, and a reader
+//! would find it half written. So a result is not ready while a repeat that is within reach is still running. One that
+//! comes back within reach later is waited for when the job ends.
+//!
+//! Invariant: a repeat is waited for only a few times as long as its function has ever taken, so it cannot hang its job.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::books::Books;
+use super::ending::{self, RunEnd};
+use super::tasks::{Phase, Run};
+use crate::context::{Context, Services};
+use crate::lanes::Ended;
+use crate::policy::Scheduler;
+use crate::{AttemptId, Message, NodeId, Set, Stop, TaskSeq, Time};
+
+/// Besides its function's time, a repeat may need this long for a new worker and its imports.
+const START_ALLOWANCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Repeats {
+    held: BTreeMap<TaskSeq, Held>,
+    /// The attempts that have outlasted a run that succeeded.
+    leftovers: Set<AttemptId>,
+    is_driver_told: bool,
+    is_job_ending: bool,
+}
+
+/// Outputs that have been accepted while other attempts were out.
+#[derive(Clone, Copy, Debug)]
+struct Held {
+    runner: NodeId,
+    attempt: AttemptId,
+    until: Time,
+    /// Whether they are kept at the owner's node. `None` until nothing but the other attempts is waited for.
+    are_kept: Option<bool>,
+}
+
+/// An attempt's outputs are about to be accepted.
+pub(super) fn on_returned(books: &mut Books, runner: NodeId, ended: Ended, services: &mut Services) {
+    let (seq, Services { cx, placement, .. }) = (ended.task.seq, services);
+    books.repeats.held.remove(&seq);
+    let task = books.tasks.get(seq).expect("it has a run");
+    let others = &task.run.as_ref().expect("it has a run").attempts;
+    if others.is_empty() || task.may_race() {
+        return;
+    }
+    // A follower has begun already, and would only run twice in its turn.
+    let is_current =
+        |id| Some(books.tasks.phase(placement.task_of(runner, id)?.seq)? == Phase::Placed(runner, id));
+    if ended.follower.and_then(is_current) == Some(true) {
+        return;
+    }
+    others.iter().for_each(|&(node, attempt)| cx.send(node, Message::Stop { attempt, how: Stop::IfQueued }));
+    let until = cx.now + patience(books, seq, &placement.policy);
+    books.repeats.held.insert(seq, Held { runner, attempt: ended.id, until, are_kept: None });
+}
+
+/// Whether outputs that could now be made ready must wait for the task's other attempts.
+pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, services: &Services) -> bool {
+    let Some(held) = books.repeats.held.get_mut(&seq) else { return false };
+    let run = books.tasks.run(seq);
+    let must_wait = held.must_wait(run, &services.cx);
+    if must_wait {
+        held.are_kept = Some(are_kept);
+        run.phase = held.phase();
+    }
+    must_wait
+}
+
+/// Makes a task's outputs ready, if they were held back and need no longer be.
+pub(super) fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    if let Some(&held @ Held { are_kept: Some(are_kept), .. }) = books.repeats.held.get(&seq)
+        && books.tasks.phase(seq) == Some(held.phase())
+    {
+        ending::commit(books, seq, are_kept, services);
+    }
+}
+
+pub(super) fn tick(books: &mut Books, services: &mut Services) {
+    for seq in books.repeats.held.keys().copied().collect::<Vec<_>>() {
+        review(books, seq, services);
+    }
+}
+
+pub(super) fn on_ended(books: &mut Books, attempt: AttemptId) {
+    books.repeats.leftovers.remove(&attempt);
+}
+
+pub(super) fn on_run_ended(books: &mut Books, seq: TaskSeq, run: &Run, end: &RunEnd, cx: &mut Context) {
+    books.repeats.held.remove(&seq);
+    if matches!(end, RunEnd::Succeeded) && !run.attempts.is_empty() {
+        books.repeats.leftovers.extend(run.attempts.iter().map(|&(_, attempt)| attempt));
+        tell_driver(books, cx);
+    }
+}
+
+/// A driver that leaves asks only the nodes that have said this, besides its own.
+pub(super) fn tell_driver(books: &mut Books, cx: &mut Context) {
+    let driver = books.results.job.driver();
+    if driver != cx.me.node && !std::mem::replace(&mut books.repeats.is_driver_told, true) {
+        cx.send(driver, Message::HasRepeats);
+    }
+}
+
+/// If the attempt is a repeat, returns how long to wait for it.
+pub(super) fn on_job_ending(
+    books: &mut Books,
+    seq: TaskSeq,
+    attempt: AttemptId,
+    policy: &Scheduler,
+) -> Option<Duration> {
+    books.repeats.is_job_ending = true;
+    (books.repeats.leftovers.contains(&attempt) || is_rebuild(books, seq))
+        .then(|| patience(books, seq, policy))
+}
+
+/// Whether the task is a rebuild that the end of its job would cut short.
+pub(super) fn is_too_late(books: &Books, seq: TaskSeq) -> bool {
+    books.repeats.is_job_ending && is_rebuild(books, seq)
+}
+
+fn is_rebuild(books: &Books, seq: TaskSeq) -> bool {
+    books.tasks.get(seq).and_then(|task| task.run.as_ref()).is_some_and(|run| run.is_rebuild)
+}
+
+fn patience(books: &Books, seq: TaskSeq, policy: &Scheduler) -> Duration {
+    START_ALLOWANCE + books.tasks.get(seq).map_or(Duration::ZERO, |task| policy.far_too_long(&task.template))
+}
+
+impl Held {
+    fn phase(&self) -> Phase {
+        Phase::Securing { runner: self.runner, attempt: self.attempt, pending: 0 }
+    }
+
+    fn must_wait(&self, run: &Run, cx: &Context) -> bool {
+        cx.now < self.until && run.attempts.iter().any(|&(node, _)| !cx.suspicion.is_suspect(node))
+    }
+}

@@ -1,0 +1,53 @@
+//! Stops the attempts that hang, so that they can run on another node.
+//!
+//! Only the runner can see that a task does nothing at all, and only its submitter knows whether that is unusual. So the
+//! runner reports the stall, the submitter names a limit, and the runner kills the worker if the next reading is past it.
+//!
+//! Invariant: an attempt that has run at all within its limit is left alone, and one that is stopped is dead before its
+//! submitter hears of that.
+
+use std::time::Duration;
+
+use super::slot::SlotId;
+use super::worker::{Doom, State, Worker};
+use super::{Runner, time_limits};
+use crate::context::{Context, Signal};
+use crate::timing::{STALL_CHECK_EVERY, STALL_PATIENCE};
+use crate::{BackupRule, Message, ProcessId, RunState, Time, Warning};
+
+impl Runner {
+    /// The workers whose tasks would be reported if they stalled.
+    pub fn may_stall(&self, now: Time) -> impl Iterator<Item = ProcessId> {
+        self.pool.iter().filter(move |worker| self.stoppable(worker, now).is_some()).map(|worker| worker.id)
+    }
+
+    pub fn on_stalled(&mut self, process: ProcessId, span: Duration, cx: &mut Context) {
+        let Some(worker) = self.pool.get(process) else { return };
+        let Some(id) = self.stoppable(worker, cx.now) else { return };
+        let (slot, span) = (self.slots.slot(id), span.min(cx.now - worker.since.max(worker.resumed)));
+        if slot.stall_limit.is_some_and(|limit| span >= limit) {
+            let (task, seconds) = (slot.template.name.clone(), span.as_secs() as u32);
+            let warning = Warning::Hung { task, node: cx.me.node, seconds };
+            cx.send(slot.template.job.id.driver(), Message::Warn(warning));
+            cx.signal(Signal::Kill(process, Doom::Stopped));
+        } else if span >= STALL_PATIENCE {
+            let state = RunState::Stalled { for_ms: span.as_millis().try_into().unwrap_or(u32::MAX) };
+            cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state });
+        }
+    }
+
+    pub(super) fn limit_stall(&mut self, id: SlotId, for_ms: u32) {
+        if self.slots.get(id).is_some() {
+            self.slots.slot(id).stall_limit = Some(Duration::from_millis(for_ms.into()));
+        }
+    }
+
+    /// A task that is blocked in a read is waiting for others, and one with a time limit has said how long it may take.
+    fn stoppable(&self, worker: &Worker, now: Time) -> Option<SlotId> {
+        let is_long = worker.state == State::Busy && now - worker.since >= STALL_CHECK_EVERY / 2;
+        let id = worker.running().filter(|_| is_long && worker.reads.is_empty())?;
+        let slot = self.slots.get(id)?;
+        let may_restart = slot.template.backup != BackupRule::Never && !slot.has_child_to_run_once;
+        (may_restart && !time_limits::is_timed(worker, &self.slots, now)).then_some(id)
+    }
+}
