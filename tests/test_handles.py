@@ -234,25 +234,40 @@ def test_the_name_of_a_dead_drivers_result_gives_owner_lost(cluster, script):
         tenure.get(pickle.loads(name), timeout=OWNER_LOST_LIMIT_S)
 
 
-def test_a_name_that_is_loaded_while_its_owner_seems_dead_stays_lost_and_fails_no_carrier(cluster, script):
+def load_while_its_owner_is_stopped(cluster, script, is_held: bool):
+    """Returns the handle, and a task that was given it inside a list before the owner was back."""
     driver = script(f"""
         import pickle, signal, tenure
         tenure.init(address={cluster.address!r})
         handle = tenure.put(1)
-        print(pickle.dumps(handle).hex(), "is its name")
+        name = pickle.dumps(handle).hex()
+        handle = handle if {is_held} else None
+        tenure.get(tenure.put(2))
+        print(name, "is its name")
         signal.pause()
     """)
     driver.wait_for_output("is its name")
     driver.process.send_signal(signal.SIGSTOP)
     handle = pickle.loads(bytes.fromhex(driver.stdout.split()[0]))
+    carrier = echo.remote([handle])
     driver.process.send_signal(signal.SIGCONT)
-    eventually(lambda: all(member["alive"] for member in cluster.members()), "the driver to rejoin")
+    return handle, carrier
 
-    (carried,) = get(echo.remote([handle]))
-    assert carried == handle
-    for dead in (handle, carried, echo.remote(handle)):
-        with pytest.raises(OwnerLostError):
-            get(dead)
+
+def test_a_name_that_is_loaded_while_its_owner_seems_dead_reads_right_and_fails_no_carrier(cluster, script):
+    handle, carrier = load_while_its_owner_is_stopped(cluster, script, is_held=True)
+    (carried,), (again,) = get([carrier, echo.remote([handle])])
+    assert carried == again == handle
+    assert get([handle, carried, echo.remote(handle)]) == [1, 1, 1]
+
+
+def test_a_freed_name_that_is_loaded_while_its_owner_seems_dead_fails_no_carrier(cluster, script):
+    handle, carrier = load_while_its_owner_is_stopped(cluster, script, is_held=False)
+    (carried,), (again,), (stored,) = get([carrier, echo.remote([handle]), tenure.put([handle])])
+    assert carried == again == stored == handle
+    for freed in (handle, carried, stored, echo.remote(handle)):
+        with pytest.raises(ObjectFreedError):
+            get(freed)
 
 
 def orphan(size: int = MIB) -> tenure.ObjectRef:

@@ -110,7 +110,7 @@ def test_finished_results_wait_on_disk_through_two_verdicts(cluster, driver, tra
     driver.process.send_signal(signal.SIGSTOP)
     eventually(lambda: not is_alive(cluster, driver), "the second verdict")
 
-    assert "returned handle: lost" in finish_job(driver, trace)
+    assert "returned handle: True" in finish_job(driver, trace)
     assert trace.count("make") == RESULTS + 1
     eventually(lambda: cluster.total("disk_bytes") == 0, "the disks to empty")
     assert cluster.total("repairs_total") == 0
@@ -121,7 +121,7 @@ def test_only_the_results_of_a_node_that_died_during_the_stall_are_rebuilt(clust
     nodes[0].kill()
     made_there = sum(note.node == nodes[0].name for note in trace.notes("make"))
     finish_job(driver, trace)
-    # One of those may have been the worker's result, which is not rebuilt.
+    # One of those may have been the worker's result, which is lost if its owner was there too.
     assert trace.count("make") - (RESULTS + 1) in (made_there - 1, made_there)
 
 

@@ -336,7 +336,6 @@ def lender_pauses(use, seconds):
     expect(handle.result(30), MIB if borrowed else bytes(MIB))
 
 
-@pytest.mark.xfail(reason="L6")
 def test_a_name_that_is_loaded_while_its_driver_is_paused_reads_right_afterwards(sandboxed):
     """The handle raises OwnerLostError for ever, though its owner is alive and has held the value
     throughout."""
@@ -385,14 +384,12 @@ def driver_stalls(seconds, wipes_head=False):
     driver.call(finish_job)
 
 
-@pytest.mark.xfail(reason="L5")
 def test_a_driver_that_stalls_for_22_seconds_still_reads_its_own_handles(sandboxed):
     """The runtime kills the job's healthy workers with all that they own. So the driver's own pending task,
     whose inputs an earlier task returned, fails for good with OwnerLostError."""
     sandboxed(driver_stalls, 22)
 
 
-@pytest.mark.xfail(reason="L5")
 def test_a_driver_keeps_its_grace_period_when_the_head_comes_back_with_an_empty_disk(sandboxed):
     """The new head takes it for a node, and declares it dead after 6 s. So a stall of 12 s does the same
     harm."""
@@ -412,7 +409,6 @@ def neighbour_takes_memory(seconds):
     expect(submit(total_length, *parts), 2 * MIB)
 
 
-@pytest.mark.xfail(reason="L5")
 def test_the_results_of_a_worker_outlast_its_node_killing_it_for_memory(sandboxed):
     """Another program takes the machine's memory for 2 s. The node kills an idle worker and drops its
     results, which it would have kept had it killed the worker for any other task's sake."""

@@ -42,7 +42,6 @@ def members(cluster):
     return [row for row in json.loads(subprocess.check_output(command, timeout=20))["nodes"] if row["alive"]]
 
 
-@pytest.mark.xfail(reason="L6")
 def test_a_name_loads_right_in_a_driver_that_has_missed_its_owners_absence(sandboxed):
     """The owner is alive, and a member again, before the name is loaded. But the reader catches up with the
     old verdict first, and its handle raises OwnerLostError for ever."""

@@ -20,6 +20,15 @@ pub(crate) enum Asker {
     },
 }
 
+impl Asker {
+    pub fn process(self) -> ProcessId {
+        match self {
+            Self::Read(item) => item.read.process,
+            Self::Task { owner, .. } => owner,
+        }
+    }
+}
+
 /// Who waits for one answer. Any number may ask and withdraw, but the usual single asker needs no allocation.
 #[derive(Clone, Debug, Default)]
 struct Askers {
@@ -44,6 +53,13 @@ impl Askers {
         self.others.retain(|&asker| is_kept(asker));
     }
 
+    fn give_up(&mut self, result: ResultId, is_told: impl Fn(Asker) -> bool, cx: &mut Context) {
+        for asker in self.iter().filter(|&asker| is_told(asker)) {
+            cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+        }
+        self.retain(|asker| !is_told(asker));
+    }
+
     fn is_empty(&self) -> bool {
         self.first.is_none() && self.others.is_empty()
     }
@@ -58,6 +74,8 @@ type Questions = Map<(ResultId, Need), Askers>;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Locator {
     by_node: BTreeMap<NodeId, Questions>,
+    /// The questions that a suspended table has turned away. They are put again at the next tick.
+    deferred: Vec<(ResultId, Need)>,
 }
 
 impl Locator {
@@ -99,12 +117,17 @@ impl Locator {
         let Some(askers) = questions.remove(&(result, need)) else { return };
         // "Freed" may answer an earlier asker, and a rebuild may have revived the result since. Only a
         // refusal to list this node is to be believed, and that also stops a worker from seeing it.
-        if matches!(answer, Answer::Refused(Refusal::Freed | Refusal::Lapsed)) && !askers.is_empty() {
+        if matches!(answer, Answer::Refused(Refusal::Freed | Refusal::Lapsed | Refusal::StaleName))
+            && !askers.is_empty()
+        {
             let Err(refusal) = borrows.list_now(result, cx) else {
                 questions.insert((result, need), askers);
                 return cx.send(node, Message::Locate { result, need });
             };
-            answer = Answer::Refused(refusal);
+            // The refusal to list it may have come before the owner heard of the name.
+            if answer != Answer::Refused(Refusal::StaleName) {
+                answer = Answer::Refused(refusal);
+            }
         }
         if questions.is_empty() {
             self.by_node.remove(&node);
@@ -117,7 +140,39 @@ impl Locator {
         }
     }
 
+    /// Tells some of those who asked that the owner is lost. The others go on asking.
+    pub fn on_suspended(
+        &mut self,
+        result: ResultId,
+        need: Need,
+        is_told: impl Fn(Asker) -> bool,
+        cx: &mut Context,
+    ) {
+        let questions = self.by_node.get_mut(&result.owner.node);
+        if let Some(askers) = questions.and_then(|questions| questions.get_mut(&(result, need))) {
+            askers.give_up(result, is_told, cx);
+            self.deferred.push((result, need));
+        }
+    }
+
+    /// Puts the deferred questions again, or drops those that nobody waits for.
+    pub fn tick(&mut self, cx: &mut Context) {
+        for (result, need) in std::mem::take(&mut self.deferred) {
+            let node = result.owner.node;
+            let Some(questions) = self.by_node.get_mut(&node) else { continue };
+            if questions.get(&(result, need)).is_some_and(|askers| !askers.is_empty()) {
+                cx.send(node, Message::Locate { result, need });
+                continue;
+            }
+            questions.remove(&(result, need));
+            if questions.is_empty() {
+                self.by_node.remove(&node);
+            }
+        }
+    }
+
     pub fn on_verdict(&mut self, node: NodeId, cx: &mut Context) {
+        self.deferred.retain(|(result, _)| result.owner.node != node);
         for ((result, _), askers) in self.by_node.remove(&node).unwrap_or_default() {
             for asker in askers.iter() {
                 cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
@@ -130,18 +185,16 @@ impl Locator {
     pub fn give_up(&mut self, node: NodeId, is_told: impl Fn(Asker) -> bool, cx: &mut Context) -> Vec<Asker> {
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
-            for asker in askers.iter().filter(|&asker| is_told(asker)) {
-                cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
-                told.push(asker);
-            }
-            askers.retain(|asker| !is_told(asker));
+            told.extend(askers.iter().filter(|&asker| is_told(asker)));
+            askers.give_up(result, &is_told, cx);
         }
         told
     }
 
     /// This node is a new incarnation, and the old one's questions will not be answered.
-    pub fn ask_again(&self, cx: &mut Context) {
+    pub fn ask_again(&mut self, cx: &mut Context) {
         let me = cx.me.node;
+        self.deferred.retain(|(result, _)| result.owner.node == me);
         for (&node, questions) in self.by_node.iter().filter(|(node, _)| **node != me) {
             for &(result, need) in questions.keys() {
                 cx.send(node, Message::Locate { result, need });

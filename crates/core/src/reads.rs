@@ -358,7 +358,8 @@ impl Read {
 
 impl Refusal {
     pub(crate) fn into_failure(self, result: ResultId) -> Arc<Failure> {
-        let cause = if self == Refusal::Freed { Cause::Freed } else { Cause::OwnerLost };
+        let cause =
+            if matches!(self, Self::Freed | Self::StaleName) { Cause::Freed } else { Cause::OwnerLost };
         Arc::new(Failure::of(result, cause))
     }
 }

@@ -227,9 +227,9 @@ fn tidy_up(world: &mut World) -> Checked {
         // A node that has been tidy may be caught in the middle of retiring a worker.
         let lasting = leftovers(world).filter(|(node, _)| untidy_before.contains(node));
         for (node, mess) in lasting.filter(|_| has_stalled(began, TIDY_LIMIT, world)) {
-            let may_be_loans =
-                !has_stalled(began, TIDY_LIMIT + LOAN_LIMIT, world) && world.oracle.may_keep_loans(node);
             let machine = world.machines.get(node).expect("it is running");
+            let may_be_loans = !has_stalled(began, TIDY_LIMIT + LOAN_LIMIT, world)
+                && (world.oracle.may_keep_loans(node) || world.oracle.keeps_replicas_of_loans(machine));
             let may_be_orphans = !has_stalled(began, TIDY_LIMIT + ORPHAN_LIMIT, world)
                 && world.oracle.keeps_only_orphans(machine, &world.machines);
             let exemption = Exemption::first_of([

@@ -2,7 +2,8 @@
 //!
 //! Holds are counted here, and the owner hears only of the first and the last. Both wait for the next
 //! tick, so a handle that is used and dropped sends nothing. That is safe because an unlisted hold is
-//! always covered, and whatever would end its cover first waits at a [`Gate`].
+//! always covered, and whatever would end its cover first waits at a [`Gate`]. A name has no cover, so loading
+//! one waits too. If its owner seems dead the wait ends, and the hold is *unconfirmed* until the owner answers.
 
 mod gates;
 
@@ -42,6 +43,8 @@ struct Loan {
     holds: u32,
     state: State,
     claims: Vec<Claim>,
+    /// A handle has been made from its name, and the owner has yet to say whether the result is still held.
+    is_unconfirmed: bool,
     /// What the owner said when nobody was waiting any more.
     unclaimed: Option<Box<Answer>>,
 }
@@ -66,7 +69,7 @@ impl Borrows {
             self.due.insert(node);
             let state =
                 if cx.roster.is_dead(node) { State::Refused(Refusal::OwnerLost) } else { State::Unlisted };
-            Loan { holds: 0, state, claims: Vec::new(), unclaimed: None }
+            Loan { holds: 0, state, claims: Vec::new(), is_unconfirmed: false, unclaimed: None }
         });
         loan.holds += 1;
     }
@@ -77,7 +80,7 @@ impl Borrows {
         self.hold(result, cx);
         let lender = self.lenders.get_mut(&result.owner.node).expect("it is held");
         let loan = lender.loans.get_mut(&result).expect("it is held");
-        if matches!(loan.state, State::Refused(Refusal::Freed | Refusal::Lapsed)) {
+        if matches!(loan.state, State::Refused(Refusal::Freed | Refusal::Lapsed | Refusal::StaleName)) {
             loan.state = State::Unlisted;
             lender.taken.push(result);
             self.due.insert(result.owner.node);
@@ -143,6 +146,19 @@ impl Borrows {
         }
     }
 
+    /// Tells the owner, so that it takes no handle that comes of this one for a gap, which would cost a worker.
+    pub fn note_unconfirmed(&mut self, result: ResultId, cx: &mut Context) {
+        if let Some(loan) = self.loan_mut(result) {
+            loan.is_unconfirmed = true;
+            cx.send(result.owner.node, Message::Unconfirmed(result));
+        }
+    }
+
+    pub fn is_unconfirmed(&self, result: ResultId) -> bool {
+        let loan = self.lenders.get(&result.owner.node).and_then(|lender| lender.loans.get(&result));
+        loan.is_some_and(|loan| loan.is_unconfirmed)
+    }
+
     pub fn refusal(&self, result: ResultId) -> Option<Refusal> {
         match self.lenders.get(&result.owner.node)?.loans.get(&result)?.state {
             State::Refused(refusal) => Some(refusal),
@@ -183,7 +199,7 @@ impl Borrows {
             let refusal = refused.get(&result).copied();
             let later = if refusal.is_some() { loan.claims.split_off(claims) } else { Vec::new() };
             self.gates.resolve(std::mem::replace(&mut loan.claims, later), result, refusal, cx);
-            loan.state = refusal.map_or(State::Listed, State::Refused);
+            (loan.state, loan.is_unconfirmed) = (refusal.map_or(State::Listed, State::Refused), false);
             if !loan.claims.is_empty() {
                 loan.state = State::Unlisted;
                 again.push(result);
@@ -238,6 +254,9 @@ impl Borrows {
         let Some(lender) = self.lenders.get_mut(&node) else { return };
         lender.asked.clear();
         lender.loans.values_mut().for_each(|loan| loan.state = State::Unlisted);
+        for (&result, _) in lender.loans.iter().filter(|(_, loan)| loan.is_unconfirmed) {
+            cx.send(node, Message::Unconfirmed(result));
+        }
         lender.ask(node, lender.loans.keys().copied().collect(), cx);
     }
 
@@ -255,7 +274,7 @@ impl Borrows {
     }
 
     /// Stops the waits for a driver in its grace period that protect no handle: those for a loan that has been let go,
-    /// and those for a name, which gives a dead handle. The others go on, since it may return and free results.
+    /// and those for a name, whose hold stays unconfirmed. The others go on, since it may return and free results.
     pub fn on_silent_driver(&mut self, node: NodeId, is_told: impl Fn(ProcessId) -> bool, cx: &mut Context) {
         self.presume_lost(node, cx);
         for (&result, loan) in self.lenders.get_mut(&node).into_iter().flat_map(|lender| &mut lender.loans) {

@@ -216,8 +216,12 @@ impl Membership {
         self.hearsay.retain(|&node, _| cx.roster.get(node).is_some());
         let is_unknown =
             |line: &&Member| version.is_none() || self.hearsay.contains_key(&line.peer.incarnation.node);
-        let known =
-            cx.roster.members().filter(is_unknown).map(|line| Member { profile: None, ..*line }).collect();
+        // A silent driver cannot bring its own profile, and a head that lacks it would give it no grace period.
+        let abridge = |line: &Member| {
+            let profile = line.profile.clone().filter(|it| it.is_only_driver() && line.verdict.is_none());
+            Member { profile, ..*line }
+        };
+        let known = cx.roster.members().filter(is_unknown).map(abridge).collect();
         let (quiet, told) = &self.quiet;
         let outage = cx.now - *told;
         let silence = |node| Some((cx.roster.peer(node)?.incarnation, cx.suspicion.silence(node, cx.now)));

@@ -59,7 +59,7 @@ impl Node {
                 is_senders(attempt.task.owner).and_then(|()| self.admit_run(from, attempt))
             }
             Message::Ended { attempt, outcome } => self.check_ended(from, *attempt, outcome),
-            Message::Located { result, .. } => is_senders(result.owner),
+            Message::Located { result, .. } | Message::Suspended { result, .. } => is_senders(result.owner),
             Message::Free(copy) | Message::Archive(copy) | Message::Divert { copy, .. } => {
                 is_senders(copy.result.owner)
             }

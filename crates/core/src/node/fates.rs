@@ -199,6 +199,9 @@ impl Node {
         if let Some(Member { profile: Some(profile), verdict: None, .. }) = cx.roster.get(of.node) {
             placement.on_joined(of.node, profile, cx);
         }
+        if change.joined {
+            self.owners.resume(JobId::of_driver(of.node), &mut self.services);
+        }
     }
 
     fn on_verdict(&mut self, dead: &Member) {
@@ -207,8 +210,11 @@ impl Node {
         self.parking.on_verdict(dead, self.services.cx.now);
         // Its job's workers go first. If they saw the driver's death they might catch the error, and
         // turn it into a different result for a driver that comes back.
-        self.kill_workers(|job| job.driver() == node);
         let departure = Departure::of(dead);
+        match departure {
+            Departure::Final => self.kill_workers(|job| job.driver() == node),
+            Departure::MayReturn { .. } => self.suspend(JobId::of_driver(node)),
+        }
         self.note_outage(node, Outages::on_verdict);
         self.services.placement.expect_back(node, &self.services.cx);
         self.part_from(node, departure);
@@ -302,15 +308,24 @@ impl Node {
 
     pub(super) fn kill(&mut self, process: ProcessId, doom: Doom) {
         let was_alive = self.runner.kill(process, doom, &mut self.services);
-        match doom {
-            Doom::Stopped | Doom::TimedOut(_) | Doom::Frozen if was_alive => {
-                self.reads.forget(process, &mut self.services);
-                self.owners.inherit(process);
-            }
-            Doom::Stopped | Doom::TimedOut(_) | Doom::Frozen => {}
-            // This ends an inherited table too. Its tasks may hold the handle that the worker was too late for.
-            Doom::Unwanted | Doom::TooLate(_) | Doom::OutOfMemory => self.dispossess(process),
+        if doom == Doom::Unwanted {
+            return self.dispossess(process);
         }
+        if was_alive {
+            self.reads.forget(process, &mut self.services);
+            self.owners.inherit(process);
+        }
+        // This goes for a table that was inherited earlier too.
+        if let (Doom::TooLate(freed), Some(owner)) = (doom, self.owners.of(process)) {
+            owner.disown(freed, &mut self.services);
+        }
+    }
+
+    /// Ends the workers of a job whose driver may return, and keeps their tables for it.
+    fn suspend(&mut self, job: JobId) {
+        let workers: Vec<_> = self.runner.workers().filter(|&(_, of)| of == job).collect();
+        workers.into_iter().for_each(|(process, _)| self.kill(process, Doom::Stopped));
+        self.owners.suspend(job, &mut self.services);
     }
 
     /// Ends the workers of these jobs, and the tables that were inherited from them.

@@ -1,6 +1,6 @@
 //! Promise 4 during a silent driver's grace period.
 //!
-//! The head puts off its verdict on a driver, because a verdict ends the job's workers and all that they own. It reports
+//! The head puts off its verdict on a driver, because a verdict ends the job's workers and the tasks in flight. It reports
 //! the silence at the usual time instead, and other jobs are then told that the driver's results are lost. For them
 //! that is as final as a verdict: their tasks fail, and what their workers make of the error counts.
 //!
@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use super::Node;
 use crate::context::Services;
-use crate::locator::Asker;
 use crate::timing::PING_AFTER;
 use crate::{JobId, NodeId, ProcessId};
 
@@ -27,11 +26,7 @@ impl Node {
         for &driver in &silent {
             let is_of_another_job =
                 |process: ProcessId| owners.job_of(process) != Some(JobId::of_driver(driver));
-            let is_told = |asker| match asker {
-                Asker::Read(item) => is_of_another_job(item.read.process),
-                Asker::Task { owner, .. } => is_of_another_job(owner),
-            };
-            locator.give_up(driver, is_told, cx);
+            locator.give_up(driver, |asker| is_of_another_job(asker.process()), cx);
             borrows.on_silent_driver(driver, is_of_another_job, cx);
             runner.on_loss_confirmed(driver, cx);
         }

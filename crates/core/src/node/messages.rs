@@ -1,6 +1,8 @@
 //! What nodes say to this one. Only the live incarnation of a peer is heard, and only by the one it meant.
 
 use super::Node;
+use crate::context::Services;
+use crate::locator::Asker;
 use crate::runner::SlotId;
 use crate::{
     Answer, AttemptId, CopyId, Incarnation, JobId, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
@@ -55,6 +57,11 @@ impl Node {
             Message::Hold(results) => self.on_holder(from, results),
             Message::Listed { refused } => services.borrows.on_listed(from, refused, &mut services.cx),
             Message::Release(results) => self.on_release(from, results),
+            Message::Unconfirmed(result) => {
+                if let Some(owner) = self.owners.get_mut(result.owner) {
+                    owner.on_unconfirmed(result.seq);
+                }
+            }
             Message::Retain { result, driver } => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.retain_for(driver, result.seq, &services.cx);
@@ -64,6 +71,7 @@ impl Node {
             Message::Located { result, need, answer } => {
                 services.locator.on_located(result, need, answer, &mut services.borrows, &mut services.cx);
             }
+            Message::Suspended { result, need, job } => self.on_suspended(result, need, job),
             Message::Cancel(result, how) => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.cancel(result.seq, how, services);
@@ -190,6 +198,15 @@ impl Node {
                 self.services.cx.send(from, Message::Located { result, need, answer });
             }
         }
+    }
+
+    /// To other jobs, the workers of a driver that seems dead seem dead too. Its own job is not told, unless this node
+    /// has suspended it as well, and so ignores the answer.
+    fn on_suspended(&mut self, result: ResultId, need: Need, job: JobId) {
+        let Services { cx, locator, .. } = &mut self.services;
+        let is_suspended_here = cx.roster.is_dead(job.driver());
+        let is_told = |asker: Asker| is_suspended_here || self.owners.job_of(asker.process()) != Some(job);
+        locator.on_suspended(result, need, is_told, cx);
     }
 
     fn on_ended(&mut self, from: NodeId, attempt: AttemptId, outcome: Outcome) {

@@ -276,12 +276,13 @@ impl Node {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
     }
 
-    /// Whether this node still serves the table of a worker that it killed to stop one task.
+    /// Whether this node still serves the table of a worker that it has killed.
     pub fn has_inherited(&self, owner: OwnerId) -> bool {
         self.owners.get(owner).is_some_and(|owner| owner.is_inherited())
     }
 
-    /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.
+    /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them. A task that
+    /// sleeps until its driver is back holds nothing, and does not count.
     pub fn is_pending(&self, task: TaskId) -> bool {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
     }
@@ -408,8 +409,9 @@ impl Node {
         }
         self.park_for_silent_peers();
         self.owners.tick(&mut self.services);
-        let Services { cx, borrows, placement, store, trees, .. } = &mut self.services;
+        let Services { cx, borrows, locator, placement, store, trees, .. } = &mut self.services;
         borrows.flush(cx);
+        locator.tick(cx);
         trees.tick(now);
         store.tick(cx);
         if !self.runner.is_withholding() {

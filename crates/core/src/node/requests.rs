@@ -163,7 +163,10 @@ impl Node {
             return;
         }
         let Services { cx, borrows, processes, .. } = &mut self.services;
-        // A name has no cover. If its owner only seems dead, it may free the result without hearing of this hold.
+        // An owner that seems dead may be back, so a name keeps its hold. The owner lists or refuses it then.
+        for (result, _) in refused.extract_if(.., |(_, why)| by_name && *why == Refusal::OwnerLost) {
+            borrows.note_unconfirmed(result, cx);
+        }
         refused.retain(|&(_, why)| by_name || why == Refusal::Freed);
         for &(result, _) in &refused {
             if processes.account(process).holds.remove(result) {

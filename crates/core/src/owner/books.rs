@@ -12,7 +12,7 @@ use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
 use crate::policy::{ChainLengths, Replication};
-use crate::{JobId, OwnerId, Seq, TaskSeq};
+use crate::{JobId, OwnerId, Seq, TaskSeq, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Books {
@@ -34,6 +34,8 @@ pub(super) struct Books {
     pub retries: Timers<TaskSeq>,
     /// Tasks that are keeping away from their ancestors' nodes, and until when.
     pub apart: Timers<TaskSeq>,
+    /// While its job's driver is away: when to stop waiting for it.
+    pub suspended_until: Option<Time>,
     pub has_used_other_platforms: bool,
     pub unread: Unread,
     pub attempts_outstanding: usize,
@@ -64,12 +66,17 @@ impl Books {
             resting: Timers::default(),
             retries: Timers::default(),
             apart: Timers::default(),
+            suspended_until: None,
             has_used_other_platforms: false,
             unread: Unread::default(),
             attempts_outstanding: 0,
             tally: Tally::default(),
             sites: Sites::default(),
         }
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.suspended_until.is_some()
     }
 }
 

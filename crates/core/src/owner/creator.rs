@@ -1,6 +1,6 @@
 //! The process that created a table, and the handles that it has on its own results.
 //!
-//! A worker that is killed to stop one task leaves its table to its node. Its handles must then be released on its
+//! A worker that its node kills leaves its table to its node. Its handles must then be released on its
 //! behalf, and the table's counts do not say which holds those are.
 
 use crate::processes::Counts;

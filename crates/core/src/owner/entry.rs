@@ -55,6 +55,8 @@ pub(super) struct Stored {
     pub is_hedged: bool,
     /// Another node has been asked for a second copy. Its copies outlast its holds, until it is superseded.
     pub is_replicated: bool,
+    /// It lost its holds only because its driver was away. Its copies are archived until it is held again.
+    pub is_spared: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +99,7 @@ impl Stored {
             is_irreplaceable: false,
             is_hedged: false,
             is_replicated: false,
+            is_spared: false,
         }
     }
 
@@ -141,7 +144,9 @@ impl Entry {
 
     /// Whether neither a reader nor a rebuild would want it, unless a replica were lost.
     pub fn is_superseded(&self) -> bool {
-        self.holds == 0 && self.unshielded_readers == 0
+        self.holds == 0
+            && self.unshielded_readers == 0
+            && !self.stored().is_some_and(|stored| stored.is_spared)
     }
 
     /// Whether it can be read now, even if as an error.

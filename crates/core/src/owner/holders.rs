@@ -18,7 +18,7 @@ pub(super) struct Holders {
     /// The holds of dead nodes, and when each batch ends.
     lingering: Timers<SeqSet>,
     /// What silent drivers had borrowed. It is retained, and may be held again if they come back.
-    /// Under this node's own name is what had been lent when it was itself declared dead.
+    /// Under this node's own name is what had been lent when it was itself declared dead, and what suspended tables need.
     dormant: Map<NodeId, Dormant>,
 }
 
@@ -51,9 +51,13 @@ struct Dormant {
 }
 
 impl Holders {
+    pub fn can_list(&self, seq: Seq, results: &Results) -> bool {
+        results.is_held(seq) || self.dormant.values().any(|dormant| dormant.results.contains(seq))
+    }
+
     /// Returns whether the node is now listed.
     pub fn list(&mut self, node: NodeId, seq: Seq, results: &mut Results) -> bool {
-        if !results.is_held(seq) && !self.dormant.values().any(|dormant| dormant.results.contains(seq)) {
+        if !self.can_list(seq, results) {
             return false;
         }
         if self.listed.entry(node).or_default().insert(seq) {
@@ -104,8 +108,8 @@ impl Holders {
 
     pub fn retain_for(&mut self, driver: NodeId, seq: Seq, results: &mut Results, now: Time) {
         let dormant = self.dormant.entry(driver).or_default();
+        dormant.until = now + DORMANCY;
         if dormant.results.insert(seq) {
-            dormant.until = now + DORMANCY;
             results.retain(seq);
         }
     }

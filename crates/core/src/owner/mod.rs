@@ -1,7 +1,7 @@
 //! The owners on this node. Each process's table is kept here under its name, and goes when it dies.
 //!
-//! The exception is a worker that is killed to stop one task. The node *inherits* its table, and serves it until it
-//! is empty or its job ends.
+//! The exception is a worker that the node itself kills. The node *inherits* its table, and serves it until it is empty
+//! or its job ends.
 //!
 //! | File | Subject |
 //! |---|---|
@@ -24,6 +24,7 @@
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
+//! | `suspension`, `disowning` | inherited tables whose driver is away, or whose worker had a freed handle |
 //! | `estates` | what outlasts a dead owner |
 //! | `unread` | failures that nobody reads |
 //! | `views` | what inquirers are told |
@@ -33,6 +34,7 @@ mod books;
 mod copies;
 mod creator;
 mod critical;
+mod disowning;
 mod ending;
 mod entry;
 mod estates;
@@ -53,6 +55,7 @@ mod securing;
 mod seq_map;
 mod stand_ins;
 mod starting;
+mod suspension;
 mod table;
 mod tasks;
 mod timers;
@@ -121,11 +124,20 @@ impl Owners {
         self.of(process).filter(|owner| !owner.is_inherited())
     }
 
-    /// Takes over the table of a worker that is about to be killed to stop one task.
+    /// Takes over the table of a worker that is about to be killed.
     pub fn inherit(&mut self, process: ProcessId) {
         if let Some(owner) = self.of(process) {
             owner.inherit();
         }
+    }
+
+    /// The job's driver has been declared dead, and may return. Call it once the job's workers have been killed.
+    pub fn suspend(&mut self, job: JobId, services: &mut Services) {
+        self.each().filter(|owner| owner.job() == job).for_each(|owner| owner.suspend(services));
+    }
+
+    pub fn resume(&mut self, job: JobId, services: &mut Services) {
+        self.each().filter(|owner| owner.job() == job).for_each(|owner| owner.resume(services));
     }
 
     /// Reports the unread failures of a job's workers.
@@ -224,7 +236,8 @@ impl Owners {
 
     pub fn tick(&mut self, services: &mut Services) {
         self.each().for_each(|owner| owner.tick(services));
-        self.close_inherited(Owner::is_empty, services);
+        let now = services.cx.now;
+        self.close_inherited(|owner| owner.is_empty() || owner.has_expired(now), services);
         self.estates.tick(services);
     }
 

@@ -100,7 +100,7 @@ pub(super) fn begin(books: &mut Books, seq: TaskSeq, services: &mut Services) {
 /// Moves a waiting task on as far as its inputs allow.
 pub(super) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
-    if !poison::may_run(books, seq, services) {
+    if books.is_suspended() || !poison::may_run(books, seq, services) {
         return;
     }
     match readiness(books, seq, from as usize, None, services) {
@@ -208,6 +208,11 @@ pub(super) fn on_located(
     services: &mut Services,
 ) {
     let Some(phase) = books.tasks.phase(seq) else { return };
+    if books.is_suspended() {
+        // It asks again when its driver is back.
+        books.tasks.run(seq).borrowed.remove(&input);
+        return;
+    }
     let failure = failure_of(&answer, input);
     books.tasks.run(seq).borrowed.insert(input, Some(answer));
     let Phase::Waiting { input: awaited } = phase else { return };
@@ -303,7 +308,8 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
         return false;
     };
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
-    let can_follow = services.placement.can_follow(node, attempt, &task.template)
+    let can_follow = !books.is_suspended()
+        && services.placement.can_follow(node, attempt, &task.template)
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)

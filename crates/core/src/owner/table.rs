@@ -11,11 +11,13 @@ use super::entry::{Entry, Stage, Stored, Value};
 use super::estates::Estate;
 use super::holders::{Departure, Holders};
 use super::read_ahead::ReadAhead;
+use super::results::Results;
 use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, ending, failing, hedging, lineage, packs, poison, replicas, retries, starting, unread, verifying,
+    copies, disowning, ending, failing, hedging, lineage, packs, poison, replicas, retries, starting,
+    suspension, unread, verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
@@ -40,6 +42,8 @@ pub(crate) struct Owner {
     next_seq: Seq,
     /// Results below this were made before the owner was last declared dead.
     lapsed_below: Seq,
+    /// Results that had been let go when their names were loaded, and have handles all the same.
+    stale_names: Set<Seq>,
 }
 
 impl Owner {
@@ -51,6 +55,7 @@ impl Owner {
             read_ahead: ReadAhead::default(),
             next_seq: Seq(0),
             lapsed_below: Seq(0),
+            stale_names: Set::default(),
         }
     }
 
@@ -132,6 +137,19 @@ impl Owner {
         self.creator.stop().for_each(|seq| self.books.results.release(seq));
     }
 
+    /// Its worker has been killed for having this handle, which had been freed.
+    pub fn disown(&mut self, freed: ResultId, services: &mut Services) {
+        disowning::disown(&mut self.books, freed, services);
+    }
+
+    pub(super) fn suspend(&mut self, services: &mut Services) {
+        suspension::suspend(&mut self.books, services);
+    }
+
+    pub(super) fn resume(&mut self, services: &mut Services) {
+        suspension::resume(&mut self.books, services);
+    }
+
     /// Whether any of its tasks has used another kind of platform than its own, since this was last asked.
     pub fn take_used_other_platforms(&mut self) -> bool {
         std::mem::take(&mut self.books.has_used_other_platforms)
@@ -147,6 +165,13 @@ impl Owner {
     pub fn list(&mut self, node: NodeId, seq: Seq) -> Result<(), Refusal> {
         let is_listed = self.holders.list(node, seq, &mut self.books.results);
         if is_listed { Ok(()) } else { Err(self.refusal(seq)) }
+    }
+
+    /// A node has made a handle from the result's name, without waiting to be listed.
+    pub fn on_unconfirmed(&mut self, seq: Seq) {
+        if seq < self.next_seq && !self.holders.can_list(seq, &self.books.results) {
+            self.stale_names.insert(seq);
+        }
     }
 
     /// The result's failure, if it has one or comes to, needs no report.
@@ -184,6 +209,10 @@ impl Owner {
             let answer = services.route(answer, node);
             return services.cx.send(node, Message::Located { result, need, answer });
         }
+        if self.books.is_suspended() {
+            let (result, job) = (self.name(seq), self.job());
+            return services.cx.send(node, Message::Suspended { result, need, job });
+        }
         self.books.waiters.add_node(seq, node, need);
         if need == Need::Value {
             starting::demand(&mut self.books, seq, services);
@@ -213,7 +242,7 @@ impl Owner {
 
     pub fn is_waiting(&self, ticket: &Ticket) -> bool {
         match self.books.tasks.phase(ticket.task.0) {
-            Some(Phase::Placed(..)) => ticket.is_backup,
+            Some(Phase::Placed(..)) => ticket.is_backup && !self.books.is_suspended(),
             phase => phase == Some(Phase::Ready),
         }
     }
@@ -399,7 +428,13 @@ impl Owner {
 
     /// Does one small piece of outstanding work. Returns whether there was any.
     pub(super) fn step(&mut self, services: &mut Services) -> bool {
-        let books = &mut self.books;
+        let (is_suspended, books) = (self.books.is_suspended(), &mut self.books);
+        let pass_on = |seq, results: &mut Results, cx: &mut Context| {
+            self.holders.pass_on_dormancy(seq, results, cx);
+            if is_suspended {
+                suspension::on_released(results, seq, cx);
+            }
+        };
         if let Some(Changed { seq, tasks, is_wanted }) =
             books.waiters.next_changed(&mut books.results, services)
         {
@@ -413,10 +448,9 @@ impl Owner {
             }
         } else if let Some(task) = books.stirred.pop_front() {
             starting::advance(books, task, services);
-        } else if let Some(swept) = books.results.sweep(services) {
+        } else if let Some(swept) = books.results.sweep(pass_on, services) {
             books.waiters.refuse(swept.seq, &books.results, Refusal::Freed, &mut services.cx);
             books.unread.on_released(swept.seq, books.results.job, services);
-            self.holders.pass_on_dormancy(swept.seq, &books.results, &mut services.cx);
             let what = if swept.is_gone { Happening::Forgotten } else { Happening::Released };
             services.cx.note(books.results.owner.result(swept.seq), what);
             if swept.is_gone {
@@ -446,6 +480,7 @@ impl Owner {
         failing::expire(books, services.cx.now);
         retries::tick(books, services);
         poison::tick(books, services);
+        suspension::tick(books, services);
     }
 
     // Looking
@@ -455,7 +490,7 @@ impl Owner {
     }
 
     pub fn is_pending(&self, task: TaskSeq) -> bool {
-        self.books.tasks.phase(task).is_some()
+        self.books.tasks.get(task).is_some_and(|task| task.run.is_some() && !task.is_asleep())
     }
 
     pub(super) fn inputs_of(&self, task: TaskSeq) -> &[ResultId] {
@@ -476,6 +511,11 @@ impl Owner {
 
     pub fn is_inherited(&self) -> bool {
         matches!(self.creator, Creator::Stopped)
+    }
+
+    /// Whether its job's driver has been away for too long.
+    pub(super) fn has_expired(&self, now: Time) -> bool {
+        self.books.suspended_until.is_some_and(|until| until <= now)
     }
 
     pub fn job(&self) -> JobId {
@@ -540,6 +580,9 @@ impl Owner {
     }
 
     fn refusal(&self, seq: Seq) -> Refusal {
+        if self.stale_names.contains(&seq) {
+            return Refusal::StaleName;
+        }
         if seq < self.lapsed_below { Refusal::Lapsed } else { Refusal::Freed }
     }
 }

@@ -4,6 +4,7 @@
 //! all that it was given, for as long as it has a run or any attempt of it is outstanding, even an
 //! abandoned one, and for the slack after one has died with its node: that hold is the cover for whoever
 //! the attempt hands them to. It is remembered while it holds them, and while any result depends on it.
+//! The exception is a task that sleeps while its driver is away (`suspension.rs`), which holds nothing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -42,6 +43,8 @@ pub(super) struct Tasks {
     new_code_units: u16,
     /// How many of them are covering.
     covering: usize,
+    /// How many of those are asleep.
+    asleep: usize,
     /// The covers of attempts that died with their node, and when each ends.
     prolonged: VecDeque<(Time, TaskSeq)>,
 }
@@ -57,6 +60,8 @@ pub(super) struct Task {
     inputs: u32,
     /// The run, if there is one, each outstanding attempt, and each prolonged cover.
     covers: u32,
+    /// Its only cover is its run, and it has let go of its handles.
+    is_asleep: bool,
     /// The results that depend on it.
     dependents: u32,
     /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
@@ -145,7 +150,38 @@ impl Task {
     /// The handles that it holds while it is covering. A packed task only retains its frontier, since a failing disk may
     /// keep it waiting for its pack for longer than those values may stay in memory.
     fn held(&self) -> &[ResultId] {
+        if self.is_asleep {
+            return &[];
+        }
         if self.is_packed() { self.inputs() } else { &self.handles }
+    }
+
+    fn take_holds(&self, results: &mut Results, services: &mut Services) {
+        for &handle in self.held() {
+            match results.own(handle) {
+                Some(_) => results.hold_for_task(handle.seq),
+                None => services.borrows.hold(handle, &services.cx),
+            }
+        }
+    }
+
+    fn end_holds(&self, results: &mut Results, services: &mut Services) {
+        for &handle in self.held() {
+            match results.own(handle) {
+                Some(_) => results.release_for_task(handle.seq),
+                None => services.borrows.release(handle, &mut services.cx),
+            }
+        }
+    }
+
+    pub fn is_asleep(&self) -> bool {
+        self.is_asleep
+    }
+
+    /// Whether it holds its handles only for an attempt that has yet to be sent.
+    pub fn may_sleep(&self) -> bool {
+        let is_idle = |phase| !matches!(phase, Phase::Placed(..) | Phase::Securing { .. });
+        !self.is_asleep && self.covers == 1 && self.phase().is_some_and(is_idle)
     }
 
     fn is_shielded(&self) -> bool {
@@ -248,6 +284,7 @@ impl Tasks {
                 handles,
                 inputs,
                 covers: 0,
+                is_asleep: false,
                 dependents,
                 safe_outputs: 0,
                 depth,
@@ -360,11 +397,8 @@ impl Tasks {
         let task = self.task(seq);
         task.covers += 1;
         let is_first = task.covers == 1;
-        for &handle in task.held().iter().filter(|_| is_first) {
-            match results.own(handle) {
-                Some(_) => results.hold_for_task(handle.seq),
-                None => services.borrows.hold(handle, &services.cx),
-            }
+        if is_first {
+            task.take_holds(results, services);
         }
         self.covering += usize::from(is_first);
     }
@@ -373,12 +407,10 @@ impl Tasks {
         let task = self.task(seq);
         task.covers -= 1;
         let is_last = task.covers == 0;
-        for &handle in task.held().iter().filter(|_| is_last) {
-            match results.own(handle) {
-                Some(_) => results.release_for_task(handle.seq),
-                None => services.borrows.release(handle, &mut services.cx),
-            }
+        if is_last {
+            task.end_holds(results, services);
         }
+        let was_asleep = std::mem::take(&mut task.is_asleep);
         // A recipe never names another owner's result.
         let is_own = |handle: &ResultId| results.own(*handle).is_some();
         if is_last && task.dependents > 0 && !task.handles.iter().all(is_own) {
@@ -386,7 +418,27 @@ impl Tasks {
             task.handles = task.handles.iter().copied().filter(is_own).collect();
         }
         self.covering -= usize::from(is_last);
+        self.asleep -= usize::from(was_asleep);
         self.forget_if_unneeded(seq, results);
+    }
+
+    pub fn sleep(&mut self, seq: TaskSeq, results: &mut Results, services: &mut Services) {
+        let task = self.task(seq);
+        task.end_holds(results, services);
+        task.is_asleep = true;
+        self.asleep += 1;
+    }
+
+    pub fn wake(&mut self, seq: TaskSeq, results: &mut Results, services: &mut Services) {
+        let task = self.task(seq);
+        if std::mem::take(&mut task.is_asleep) {
+            task.take_holds(results, services);
+            self.asleep -= 1;
+        }
+    }
+
+    pub fn is_any_awake(&self) -> bool {
+        self.covering > self.asleep
     }
 
     /// Covers a task for the slack, if it was given any handle that it could hand on.
@@ -463,7 +515,7 @@ impl Tasks {
     /// Every hold that tasks have on other owners' results.
     pub fn borrowed<'a>(&'a self, results: &'a Results) -> impl Iterator<Item = ResultId> {
         let holding = self.all.iter().filter(|(_, task)| task.is_covering());
-        holding.flat_map(|(_, task)| &task.handles).copied().filter(|&handle| results.own(handle).is_none())
+        holding.flat_map(|(_, task)| task.held()).copied().filter(|&handle| results.own(handle).is_none())
     }
 
     /// The lowest first output of any task, from this number on.

@@ -103,6 +103,16 @@ impl Waiters {
         }
     }
 
+    /// No task will run until the job's driver is back, so the nodes that wait are told so in place of an answer.
+    pub fn report_suspension(&mut self, results: &Results, cx: &mut Context) {
+        for (&seq, waiting) in &mut self.by_result {
+            let (result, job) = (results.owner.result(seq), results.job);
+            for (node, need) in waiting.nodes.drain(..) {
+                cx.send(node, Message::Suspended { result, need, job });
+            }
+        }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.changed.is_empty()
     }

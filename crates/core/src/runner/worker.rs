@@ -76,17 +76,16 @@ pub(super) enum State {
     Doomed(Doom),
 }
 
-/// Why a node kills one of its workers.
+/// Why a node kills one of its workers. Unless the worker is `Unwanted`, the node inherits its table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Doom {
     /// Its job is over, or its node has been declared dead.
     Unwanted,
-    /// Its running task must end, or may have read a damaged file. That is no fault of its earlier tasks, so the
-    /// node inherits its table.
+    /// Its running task must end or may have read a damaged file, or its driver has been silent for too long.
     Stopped,
-    /// Its running task has reached this time limit. The node inherits its table.
+    /// Its running task has reached this time limit.
     TimedOut(Duration),
-    /// A signal has stopped it in a task. The node inherits its table.
+    /// A signal has stopped it in a task.
     Frozen,
     /// It would have found that this handle had been freed.
     TooLate(ResultId),

@@ -159,7 +159,7 @@ pub struct Hello {
     pub me: Member,
     /// Of its last update. `None` if it has had none, or if the head has asked for its whole roster.
     pub version: Option<RosterVersion>,
-    /// What it knows beyond that version, without the profiles: each live node brings its own.
+    /// What it knows beyond that version, with only the live drivers' profiles: each live node brings its own.
     pub known: Vec<Member>,
     pub horizon: Horizon,
     pub unheard: Unheard,

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, NodeId, OwnerId, Peer, Printed,
-    ProbeStamp, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Wanter, Warning,
+    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, JobId, Location, NodeId, OwnerId, Peer,
+    Printed, ProbeStamp, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Wanter, Warning,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,12 +20,14 @@ pub enum Message {
         refused: Vec<(ResultId, Refusal)>,
     },
     Release(Vec<ResultId>),
-    /// Sent ahead of a `Release`: the handle lies inside a value that this silent driver had borrowed.
+    /// Goes with a `Hold`. The sender has made a handle from this name without waiting to be listed.
+    Unconfirmed(ResultId),
+    /// Sent ahead of a `Release`: this silent driver may want the result again, as may its job's tasks.
     Retain {
         result: ResultId,
         driver: NodeId,
     },
-    /// Answered once, by `Located`, when the result has got as far as `need`.
+    /// Answered once: by `Located` when the result has got as far as `need`, or by `Suspended`.
     Locate {
         result: ResultId,
         need: Need,
@@ -34,6 +36,12 @@ pub enum Message {
         result: ResultId,
         need: Need,
         answer: Answer,
+    },
+    /// The result will get no further until this job's driver is back.
+    Suspended {
+        result: ResultId,
+        need: Need,
+        job: JobId,
     },
     Cancel(ResultId, Cancellation),
     /// A task has been blocked on this result for a while. The tasks that it needs inherit this rank.
@@ -191,6 +199,8 @@ pub enum Refusal {
     /// Freed, but perhaps only because its owner was once declared dead.
     Lapsed,
     OwnerLost,
+    /// Freed before its name was loaded, which the owner was silent for. So its handles are no sign of a gap.
+    StaleName,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

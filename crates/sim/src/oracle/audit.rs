@@ -79,6 +79,9 @@ impl Oracle {
     /// Grants an exemption for a hold that is not honoured, if one applies. A worker must still never see the
     /// gap.
     pub(super) fn excuse_hold(&self, result: ResultId, hold: Hold, env: &Env) -> bool {
+        if self.may_be_stale(result, hold.since) {
+            return true;
+        }
         let died = self.history.is_dead(result.owner).then_some(Exemption::OwnerDied);
         // The handles of a worker that is being killed no longer count, though its table is still served.
         let is_stopped = hold.process == result.owner && self.history.life(hold.process).is_inherited;

@@ -76,6 +76,7 @@ impl Oracle {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
                 grant(Exemption::InputsOwnerLost, self.may_be_lost_to(result, origin))
             }
+            Cause::Freed if self.may_be_stale(origin, env.now()) => true,
             Cause::Freed => {
                 return Err(violation!(NeverFreedWhileHeld, origin, "it is held, and reads as freed"));
             }
@@ -160,7 +161,7 @@ impl Oracle {
 
     pub(super) fn may_be_told_lost(&self, reader: OwnerId, result: ResultId, env: &Env) -> bool {
         let owner = result.owner;
-        if self.history.is_dead(owner) {
+        if self.history.is_dead(owner) || self.is_disowned(result) {
             return true;
         }
         // A driver carries on, and its own workers are killed rather than shown the error.
@@ -169,6 +170,7 @@ impl Oracle {
         }
         let exemption = Exemption::first_of([
             (Exemption::OwnerSeemedDead, self.may_seem_outlawed(owner, reader, env)),
+            (Exemption::OwnerSeemedDead, self.may_seem_suspended(owner, reader, env)),
             (Exemption::GaveUpWithoutHead, self.may_give_up(reader, owner, env)),
         ]);
         env.exemptions.grant(exemption, (reader, result))
@@ -190,7 +192,14 @@ impl Oracle {
         let may_be_told = || !is_driver(owner) || self.lineage(output).into_iter().any(is_foreign);
         let seemed_dead =
             self.history.seemed_dead_until(owner.node).is_some_and(|end| end + AFTERMATH > made);
-        self.history.is_dead(owner) || seemed_dead && may_be_told()
+        let is_of_another_job =
+            |result: ResultId| self.history.life(result.owner).job != self.history.life(owner).job;
+        let was_suspended =
+            self.was_suspended(owner) && self.lineage(output).into_iter().any(is_of_another_job);
+        self.history.is_dead(owner)
+            || self.is_disowned(ancestor)
+            || was_suspended
+            || seemed_dead && may_be_told()
     }
 
     fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
@@ -299,7 +308,9 @@ impl Oracle {
     fn why_never_ran(&self, task: &Call, result: ResultId) -> Option<Exemption> {
         let (entry, owner) = (&self.results[&result], task.id.owner);
         let is_lost = if result.owner == owner && !is_driver(owner) {
-            self.history.is_lost(owner) || self.history.life(owner).is_inherited && entry.announced.is_none()
+            self.history.is_lost(owner)
+                || self.is_disowned(result)
+                || self.history.life(owner).is_inherited && entry.announced.is_none()
         } else {
             self.may_be_lost_to(task.id.first_output(), result)
         };
@@ -327,7 +338,10 @@ impl Oracle {
                 is_lost,
             ),
             (Exemption::Cancelled, is_maker(&|call| self.may_be_cancelled(call))),
-            (Exemption::InputFailed, is_maker(&has_failed)),
+            (
+                Exemption::InputFailed,
+                is_maker(&has_failed) || self.unconfirmed.keys().any(|it| it.1 == result),
+            ),
             (Exemption::OnlyCopyDamaged, hosts.iter().any(|&host| self.has_rotted_with(result, host))),
             (Exemption::RecipesDamaged, self.has_lost_its_history(result)),
             (Exemption::DiskFull, is_maker(&was_disk_full)),

@@ -34,7 +34,6 @@ exemptions! {
     ValueTooLarge,
     OwnerSeemedDead,
     GaveUpWithoutHead,
-    NameOfOwnerThatSeemedDead,
 
     // Promise 2: a result is freed under a live handle.
     OwnerDied,

@@ -1,4 +1,4 @@
-//! No worker is ended without a reason, since the results that it owns end with it.
+//! No worker is ended without a reason, and the results that it owns outlast it for as long as its job may.
 
 use std::time::Duration;
 
@@ -35,6 +35,9 @@ impl Oracle {
         if machines.get(worker.node).is_some_and(|machine| machine.core.has_inherited(worker)) {
             self.inherited(worker, env);
         } else {
+            if !self.history.is_dead(worker) && !self.may_drop_table(worker) {
+                self.check_unneeded(worker, env)?;
+            }
             self.history.life_mut(worker).is_doomed = true;
         }
         Ok(())

@@ -13,6 +13,7 @@ mod history;
 mod holds;
 mod inherited;
 mod kills;
+mod names;
 mod packs;
 mod platforms;
 mod rebuilds;
@@ -136,6 +137,8 @@ pub struct Oracle {
     pub names: Vec<ResultId>,
     /// The names that have been loaded, each with the node. It may be listed, though it dies before it has a handle.
     pub names_loaded: Vec<(NodeId, ResultId)>,
+    /// Those that were loaded while their owner seemed dead, and when, until it is known to have listed the node.
+    unconfirmed: FxHashMap<(NodeId, ResultId), Time>,
     /// The last time that any thread took a step.
     pub progress_at: Time,
     /// The last time that a task, a read or a view was at work.
@@ -484,18 +487,6 @@ impl Oracle {
             }
         }
         Ok(read.results[0])
-    }
-
-    /// A process that loaded a name is told that its owner is lost.
-    pub fn refused_as_lost(&self, result: ResultId, process: OwnerId, env: &mut Env) -> Checked {
-        env.coverage.count("hold: name's owner lost");
-        let is_foreign = result.owner != crate::driver_of(self.history.life(process).job.driver());
-        let is_allowed = self.history.is_dead(result.owner)
-            || is_foreign
-                && self.may_seem_outlawed(result.owner, process, env)
-                && env.exemptions.grant(Exemption::NameOfOwnerThatSeemedDead, result);
-        ensure!(is_allowed, ErrorsHaveCause, result, "{process:?} is told that a living owner is lost");
-        Ok(())
     }
 
     /// A process that waited to be listed is told that the result was freed.

@@ -173,8 +173,10 @@ impl Oracle {
     /// Whether the node may be keeping, for its hour, what a silent driver had borrowed or lent.
     pub fn may_keep_loans(&self, node: NodeId) -> bool {
         let silent = &self.history.taken_for_silent_drivers;
-        let was_held =
-            |&it: &ResultId| self.holds.ever_on(it).iter().any(|hold| silent.contains(&hold.process.node));
+        // That takes in what its workers own, and what they had borrowed for their tasks and values.
+        let is_silent =
+            |it: OwnerId| silent.contains(&it.node) || silent.contains(&self.history.life(it).job.driver());
+        let was_held = |&it: &ResultId| self.holds.ever_on(it).iter().any(|hold| is_silent(hold.process));
         let sent =
             self.calls.iter().filter(|call| call.runners.borrow().iter().any(|it| silent.contains(it)));
         let had = self.results.keys().copied().filter(was_held).chain(sent.flat_map(|call| call.handles()));
@@ -182,6 +184,13 @@ impl Oracle {
             self.names_loaded.iter().filter(|(by, _)| silent.contains(by)).map(|&(_, result)| result);
         let had = had.chain(loaded);
         silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
+    }
+
+    /// Whether the node has nothing in memory, and has on disk a replica that a suspended table's recipes may start from.
+    pub fn keeps_replicas_of_loans(&self, machine: &Machine) -> bool {
+        matches!(machine.core.leftovers()[..], [("copies", _), ("extents", _)])
+            && machine.core.usage().store_bytes == 0
+            && machine.core.owners_of_copies().any(|owner| self.was_suspended(owner))
     }
 
     /// Whether all that the node has left is on disk, and is of drivers that went silent and never came back.

@@ -184,7 +184,7 @@ fn a_worker_that_is_given_a_long_dead_owners_value_never_sees_the_gap_inside_it(
 }
 
 #[test]
-fn a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed() {
+fn a_name_that_is_freed_before_its_silent_driver_hears_of_it_reads_as_freed() {
     // The owner is back and lets go, before it could hear of any hold.
     let (from, to) = (Some(Place::Node(0)), Some(Place::Node(2)));
     let script = |later| {
@@ -194,7 +194,11 @@ fn a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed
             .at(13.0 + later, Fault::Cut { from, to, span: Duration::from_secs(5) })
     };
     for script in with_either_driver(2, script) {
-        script.check(|report| saw(report, "hold: name's owner lost", 1..=1));
+        script.check(|report| {
+            saw(report, "hold: name's owner lost", 1..=1);
+            saw(report, "error: freed", 1..);
+            saw(report, "error: owner lost", ..1);
+        });
     }
 }
 

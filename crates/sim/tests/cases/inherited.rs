@@ -1,8 +1,10 @@
-//! A worker that is killed to stop one task leaves its table to its node.
+//! A worker that its node kills leaves its table to its node.
+
+use std::time::Duration;
 
 use tenure_core::Resources;
 use tenure_sim::plan::Manner::Plain;
-use tenure_sim::plan::{Pick, Step};
+use tenure_sim::plan::{Fault, Pick, Place, Step};
 
 use crate::script::*;
 
@@ -47,4 +49,34 @@ fn the_table_goes_with_its_job_though_another_job_holds_its_result() {
         saw(report, "table: closed with its job", 1..=1);
         saw(report, "error: owner lost", 1..=1);
     });
+}
+
+#[test]
+fn a_put_outlasts_a_kill_for_memory() {
+    let lend = submit(task_on(1, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
+    Script::new(1, [lend, get(0), sleep(5.0), get(1)]).at(2.0, Fault::MemoryLow(1)).check(|report| {
+        saw(report, "process: killed for memory", 1..=1);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn a_worker_that_is_too_late_for_a_handle_loses_only_what_it_made_with_that_handle() {
+    // Node 2 cannot tell the owner, in slot 3, that a thread on node 1 has handed it the handle. Then node 1 dies.
+    let child = submit(task_on(2, [sleep(60.0)], value(SMALL, &[])), &[], &[0]);
+    let uses = [put(LARGE, &[]), publish(1), put(LARGE, &[0]), publish(2), child, publish(3), sleep(100.0)];
+    let last = task_on(2, [fork(&[0], uses)], value(SMALL, &[]));
+    let middle = [sleep(1.0), submit(last, &[], &[0]), sleep(100.0)];
+    let lend = submit(task_on(1, [fork(&[0], middle)], value(SMALL, &[])), &[], &[0]);
+    let loads = [sleep(1.8), Step::Load(2), Step::Load(1), Step::Load(0), sleep(30.0)];
+    let reads = [0, 1, 2].map(|place| [get(place), release(place)]).concat();
+    let (from, to) = (Some(Place::Node(2)), Some(Place::Node(3)));
+    Script::new(2, [&loads[..], &reads].concat())
+        .driver([put(LARGE, &[]), lend, release(0), release(1), sleep(100.0)])
+        .at(0.5, Fault::Cut { from, to, span: Duration::from_secs(20) })
+        .at(2.0, crash(1, Plain))
+        .check(|report| {
+            saw(report, "get: values", 1..=1);
+            saw(report, "error: owner lost", 2..=2);
+        });
 }

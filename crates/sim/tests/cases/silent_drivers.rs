@@ -142,9 +142,10 @@ fn a_driver_that_is_killed_on_another_machine_has_no_grace_period() {
 #[test]
 fn the_grace_period_outlasts_a_restart_of_the_head() {
     for (how, at) in SILENCES.into_iter().flat_map(|how| [1.5, 5.0, 9.0, 16.0].map(|at| (how, at))) {
-        let restart =
-            Fault::CrashHead { manner: Plain, restart_after: seconds(1.0), folder: Folder::Current };
-        loses_nothing(busy_job(25.0).silence(how, 0, 2.0, 15.0).at(at, restart));
+        for folder in [Folder::Current, Folder::Empty] {
+            let restart = Fault::CrashHead { manner: Plain, restart_after: seconds(1.0), folder };
+            loses_nothing(busy_job(25.0).silence(how, 0, 2.0, 15.0).at(at, restart));
+        }
     }
 }
 
@@ -154,6 +155,81 @@ fn finished_results_are_not_computed_again_after_up_to_ten_minutes() {
     {
         loses_nothing(reading_results().silence(how, 0, 3.0, span));
     }
+}
+
+/// Workers on nodes 1 and 2 own a value each, and a task of the second's needs both and one of the driver's. It is not
+/// done until 8 s. The driver holds only that task's result, which is in place 0 and is published.
+fn with_a_workers_pending_task(then: impl Into<Vec<Step>>) -> Script {
+    let wrap = task_on(1, [put(LARGE, &[]), put(LARGE, &[0])], value(SMALL, &[1]));
+    let slow = submit(task_on(3, [sleep(8.0)], value(LARGE, &[])), &[], &[]);
+    // Its inputs put the wrapped handle in place 0, and the handles that it carries follow.
+    let last = submit(task_on(3, [get(0), get(1), get(2)], value(LARGE, &[])), &[0, 1, 2, 3], &[1, 2]);
+    let nested = task_on(2, [put(LARGE, &[]), slow, last], value(SMALL, &[4]));
+    let start = [submit(wrap, &[], &[]), get(0), put(LARGE, &[]), submit(nested, &[], &[1, 2]), get(3)];
+    let tidy = [0, 1, 2, 3].map(release);
+    Script::new(3, [&start[..], &tidy, &[Step::DropViews], &then.into()].concat())
+}
+
+#[test]
+fn what_a_drivers_workers_own_outlasts_its_verdict() {
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [19.5, 60.0].map(|span| (how, span))) {
+        for script in [with_a_workers_pending_task([sleep(span + 5.0), get(4)]), slow_to_finish(span)] {
+            script.silence(how, 0, 2.0, span).check(|report| saw(report, "error", ..1));
+        }
+    }
+}
+
+#[test]
+fn a_workers_finished_result_is_not_computed_again_after_its_drivers_verdict() {
+    for how in SILENCES {
+        loses_nothing(reading_a_workers_handle(3, 70.0).silence(how, 0, 4.0, 60.0));
+    }
+}
+
+#[test]
+fn what_its_workers_own_outlasts_the_heads_memory_of_the_verdict() {
+    let mut script = slow_to_finish(1500.0).silence(Silence::Stall, 0, 2.0, 1500.0);
+    script.0.seed = 1;
+    saw(&passes(&script.0), "error", ..1);
+}
+
+/// The same, but the task's node is busy until after the verdict.
+fn slow_to_finish(span: f32) -> Script {
+    let busy = || submit(task_on(3, [stall(0..2, 25.0)], value(SMALL, &[])), &[], &[]);
+    let mut script = with_a_workers_pending_task([busy(), busy(), sleep(span + 5.0), get(4)]);
+    script.0.nodes[3].resources.cpu /= 2;
+    script
+}
+
+#[test]
+fn what_its_workers_own_outlasts_a_verdict_that_one_of_their_nodes_hears_late() {
+    for slot in 1..=3 {
+        let (from, to) = (Some(Place::Head), Some(Place::Node(slot)));
+        let script = slow_to_finish(40.0).silence(Silence::Stall, 0, 2.0, 40.0);
+        script
+            .at(19.0, Fault::Cut { from, to, span: seconds(5.0) })
+            .check(|report| saw(report, "error", ..1));
+    }
+}
+
+/// The oracle checks that it leaves memory within 30 s, and the disks within the hour.
+#[test]
+fn what_a_dead_drivers_workers_own_is_reclaimed_in_time() {
+    let script = slow_to_finish(100.0).driver([sleep(100.0)]);
+    script.at(2.0, crash(0, Silent)).check(|report| saw(report, "table: closed with its job", 1..));
+}
+
+#[test]
+fn another_job_is_told_that_a_workers_task_will_not_run_while_its_driver_is_away() {
+    let child = submit(task_on(2, [stall(0..1, 100.0)], value(LARGE, &[])), &[], &[]);
+    let nested = task_on(1, [child, Step::Publish(Pick::At(0))], value(SMALL, &[0]));
+    let script = Script::new(2, [submit(nested, &[], &[]), sleep(100.0)]);
+    let other =
+        [sleep(1.0), Step::Load(0), Step::Peek(vec![Pick::At(0)], seconds(22.0)), sleep(30.0), get(0)];
+    script.driver(other).silence(Silence::Stall, 0, 2.0, 40.0).check(|report| {
+        saw(report, "error: owner lost", 1..=1);
+        saw(report, "get: expired", ..1);
+    });
 }
 
 #[test]
@@ -270,11 +346,31 @@ fn a_driver_that_has_been_cut_off_reads_another_drivers_value_at_once() {
 }
 
 #[test]
-fn a_name_is_refused_during_its_owners_grace_period() {
-    borrower([release(0), sleep(1.0), Step::Load(0)]).silence(Silence::Stall, 3, 3.5, 15.0).check(|report| {
-        saw(report, "hold: name's owner lost", 1..=1);
-        saw(report, "verdict: live", ..1);
-    });
+fn a_name_keeps_its_hold_through_its_owners_silence() {
+    for (how, (span, verdicts)) in SILENCES.into_iter().flat_map(|how| [(how, (15.0, 0)), (how, (30.0, 1))]) {
+        let script = borrower([release(0), sleep(1.0), Step::Load(0), sleep(35.0), get(1), release(1)]);
+        script.silence(how, 3, 3.5, span).check(|report| {
+            saw(report, "hold: name's owner lost", 1..=1);
+            saw(report, "verdict: live", verdicts..=verdicts);
+            saw(report, "get: values", 1..);
+            saw(report, "error", ..1);
+        });
+    }
+}
+
+#[test]
+fn a_task_that_carries_a_freed_name_runs_though_the_name_was_loaded_during_a_silence() {
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [15.0, 30.0].map(|span| (how, span))) {
+        let carry = || submit(task_on(1, [sleep(0.2)], value(SMALL, &[0])), &[], &[0]);
+        let steps = [sleep(4.0), Step::Load(0), carry(), sleep(35.0), carry(), get(1), get(2)];
+        let releases = (0..5).map(release);
+        let script = Script::new(1, steps.into_iter().chain(releases).collect::<Vec<_>>());
+        let owner = [put(LARGE, &[]), publish(0), release(0), sleep(60.0)];
+        script.driver(owner).silence(how, 2, 2.0, span).check(|report| {
+            saw(report, "get: values", 2..=2);
+            saw(report, "error", ..1);
+        });
+    }
 }
 
 /// The oracle checks that the value has left memory within 30 s.

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::entry::{Entry, Stage};
 use super::seq_map::SeqMap;
 use super::timers::Timers;
-use crate::context::Services;
+use crate::context::{Context, Services};
 use crate::timing::PARK_AFTER;
 use crate::{JobId, OwnerId, ResultId, Seq, TaskSeq};
 use retained::Retained;
@@ -114,6 +114,7 @@ impl Results {
                 self.revived.extend_from_slice(&inner.borrowed);
             }
             if is_revived {
+                entry.stored_mut().into_iter().for_each(|stored| stored.is_spared = false);
                 self.unheld -= 1;
                 self.retained.remove(seq);
             }
@@ -156,7 +157,12 @@ impl Results {
     }
 
     /// Lets go of what the next unheld result no longer needs. `None` once there are no more.
-    pub fn sweep(&mut self, services: &mut Services) -> Option<Swept> {
+    /// `before` is called while the handles inside it are still held.
+    pub fn sweep(
+        &mut self,
+        before: impl FnOnce(Seq, &mut Self, &mut Context),
+        services: &mut Services,
+    ) -> Option<Swept> {
         self.count_revived(services);
         let seq = loop {
             let seq = self.loose.pop()?;
@@ -164,6 +170,7 @@ impl Results {
                 break seq;
             }
         };
+        before(seq, self, &mut services.cx);
         self.release_inner(seq, services);
         let task = self.task_of(seq);
         if self.entry(seq).retains == 0 {

@@ -45,7 +45,7 @@ impl Results {
             return self.superseded.push(seq);
         }
         let Some(Stored { checksum, size, copies, .. }) =
-            self.entry(seq).stored().filter(|it| it.is_replicated).cloned()
+            self.entry(seq).stored().filter(|it| it.is_replicated || it.is_spared).cloned()
         else {
             return self.free_copies(seq, |_| true, cx);
         };

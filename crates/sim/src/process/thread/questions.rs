@@ -169,10 +169,13 @@ impl Thread {
             }
             (Question::Publish(result), Reply::Waited { .. }) => scene.oracle.names.push(result),
             (Question::Hold(results, cover, keep, asked), Reply::Held { refused, .. }) => {
-                refused.iter().try_for_each(|&(result, why)| match why {
-                    Refusal::OwnerLost => scene.oracle.refused_as_lost(result, client.id, scene.env),
-                    _ => scene.oracle.refused(result, client.id, cover, asked, scene.env),
-                })?;
+                for &(result, why) in &refused {
+                    ensure!(why != Refusal::OwnerLost, ShellContract, result, "a name has lost its hold");
+                    scene.oracle.refused(result, client.id, cover, asked, scene.env)?;
+                }
+                if cover == Cover::Name && refused.is_empty() {
+                    scene.oracle.loaded(results[0], client.id, scene.env);
+                }
                 let listed =
                     results.into_iter().filter(|result| refused.iter().all(|(dead, _)| dead != result));
                 let handles = listed.map(|result| client.adopt(result, false, scene)).collect();

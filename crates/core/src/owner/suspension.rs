@@ -1,0 +1,72 @@
+//! The tables of a job whose driver has been declared dead for its silence, and may yet return.
+//!
+//! Its workers have been killed, and their node keeps what they owned. No task of such a table is started or told of
+//! any loss, since the driver would come back to a failure that only its own absence had caused.
+//!
+//! The driver may also be dead, so the table must keep nothing in shared memory (promise 3). A task with no attempt
+//! outstanding therefore *sleeps*: like a recipe, it retains its handles and does not hold them. Other owners are asked
+//! to retain theirs, as they do for the driver itself. Finished values are archived, so that they need not be made again.
+
+use super::books::Books;
+use super::results::Results;
+use super::starting;
+use super::tasks::{Phase, Task};
+use crate::context::{Context, Services};
+use crate::timing::DORMANCY;
+use crate::{Message, ResultId, Seq, Stop, TaskSeq};
+
+pub(super) fn suspend(books: &mut Books, services: &mut Services) {
+    books.suspended_until = Some(services.cx.now + DORMANCY);
+    books.waiters.report_suspension(&books.results, &mut services.cx);
+    for seq in find(books, |task| task.run.is_some()) {
+        let run = books.tasks.run(seq);
+        for &(node, attempt) in &run.attempts {
+            services.cx.send(node, Message::Stop { attempt, how: Stop::IfQueued });
+        }
+        if run.phase == Phase::Ready {
+            starting::restart(books, seq);
+        }
+    }
+}
+
+/// Puts to sleep the tasks that no longer cover any attempt.
+pub(super) fn tick(books: &mut Books, services: &mut Services) {
+    if !books.is_suspended() || !books.tasks.is_any_awake() {
+        return;
+    }
+    for seq in find(books, Task::may_sleep) {
+        let handles = books.tasks.get(seq).expect("it was just found").handles().iter().copied();
+        ask_to_retain(handles.filter(|&handle| books.results.own(handle).is_none()), &mut services.cx);
+        books.tasks.sleep(seq, &mut books.results, services);
+    }
+}
+
+pub(super) fn resume(books: &mut Books, services: &mut Services) {
+    if books.suspended_until.take().is_none() {
+        return;
+    }
+    for seq in find(books, |task| task.run.is_some()) {
+        books.tasks.wake(seq, &mut books.results, services);
+        if matches!(books.tasks.phase(seq), Some(Phase::Waiting { .. })) {
+            starting::restart(books, seq);
+        }
+    }
+}
+
+/// Nothing holds the result. If it is retained, the job may want its value again, and whatever is inside that.
+pub(super) fn on_released(results: &mut Results, seq: Seq, cx: &mut Context) {
+    let Some(entry) = results.get_mut(seq).filter(|entry| entry.retains > 0) else { return };
+    entry.stored_mut().into_iter().for_each(|stored| stored.is_spared = true);
+    ask_to_retain(results.borrowed_within(seq), cx);
+}
+
+/// Each is retained under its owner's own name. Under the driver's, the driver's return would end that too early.
+fn ask_to_retain(handles: impl IntoIterator<Item = ResultId>, cx: &mut Context) {
+    for result in handles {
+        cx.send(result.owner.node, Message::Retain { result, driver: result.owner.node });
+    }
+}
+
+fn find(books: &Books, is_wanted: impl Fn(&Task) -> bool) -> Vec<TaskSeq> {
+    books.tasks.iter().filter(|(_, task)| is_wanted(task)).map(|(seq, _)| seq).collect()
+}
