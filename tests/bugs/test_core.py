@@ -23,7 +23,6 @@ def test_tree_of_tasks_finishes_beside_one_long_task(site):
     assert driver.read() == 4181
 
 
-@pytest.mark.xfail(reason="H5")
 def test_rebuild_of_a_chain_linked_inside_arguments_keeps_to_the_limit_on_workers(site):
     """At d808c23 the rebuild starts from the last step, and each step blocks a new process while it waits for
     the one before. A loop that ran on one worker is rebuilt on as many as it has steps: 150 here, and the
@@ -52,7 +51,6 @@ def test_rebuild_of_a_chain_linked_inside_arguments_keeps_to_the_limit_on_worker
     assert max(processes) <= 50
 
 
-@pytest.mark.xfail(reason="H5")
 def test_rebuild_of_tasks_that_read_a_list_of_handles_in_turn_runs_each_only_a_few_times(site):
     """At d808c23 an ancestor is freed between two reads and made again, at every level. So 20 rows of two
     tasks, made in 5 s, take 2**20 runs to rebuild, and the read does not return for days."""

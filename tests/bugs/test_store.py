@@ -33,7 +33,6 @@ def members(site):
     return [node for node in json.loads(site.tenure("status", "--json").stdout)["nodes"] if node["alive"]]
 
 
-@pytest.mark.xfail(reason="L1")
 def test_rebuild_of_a_chain_needs_no_more_room_than_its_first_run(site):
     """Each of 40 steps reads an input of its own, and the first run never holds more than three values. The
     rebuild makes all 40 inputs at once, fills the store and the disk, and raises ObjectStoreFullError on

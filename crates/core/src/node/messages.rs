@@ -199,6 +199,11 @@ impl Node {
             .on_ended(from, attempt, &outcome, &mut self.services.cx)
             .expect("an attempt ends once");
         self.services.placement.supervised.on_ended(from, attempt, &mut self.services.cx);
+        // What a child has read counts as read by the task that its worker is running.
+        self.runner.on_read(ended.task.owner, self.owners.inputs_of(ended.task));
+        if let Outcome::Returned { read, .. } = &outcome {
+            self.runner.on_read(ended.task.owner, read);
+        }
         self.owners.on_ended(from, ended, outcome, &mut self.services);
     }
 

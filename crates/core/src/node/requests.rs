@@ -174,6 +174,9 @@ impl Node {
     }
 
     fn on_read(&mut self, id: ReadId, mode: Mode, enough: usize, results: &[ResultId]) {
+        if mode == Mode::Get || (mode == Mode::Wait { fetch: true } && enough >= results.len()) {
+            self.runner.on_read(OwnerId { node: self.services.cx.me.node, process: id.process }, results);
+        }
         let known = |result: ResultId, need, services: &mut Services| match self.owners.get_mut(result.owner)
         {
             Some(owner) => owner.answer(result.seq, need, &mut services.cx),

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::lineage::Lineage;
+use super::pacing::Pacing;
 use super::packs::Packs;
 use super::results::Results;
 use super::stand_ins::StandIns;
@@ -21,6 +22,7 @@ pub(super) struct Books {
     pub waiters: Waiters,
     pub chain_lengths: ChainLengths,
     pub lineage: Lineage,
+    pub pacing: Pacing,
     pub packs: Packs,
     pub replication: Replication,
     pub stand_ins: StandIns,
@@ -53,6 +55,7 @@ impl Books {
         Self {
             results: Results::new(owner, job),
             lineage: Lineage::new(recipe_budget_bytes),
+            pacing: Pacing::default(),
             packs: Packs::default(),
             replication: Replication::default(),
             stand_ins: StandIns::default(),

@@ -64,7 +64,7 @@ pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Servi
         books.waiters.wake(seq);
         // Left until the task's turn came, the rebuild would run alone at the end of the job.
         if books.results.entry(seq).task_holds > 0 {
-            starting::demand(books, seq, services);
+            starting::demand_in_turn(books, seq, services);
         }
     }
 }

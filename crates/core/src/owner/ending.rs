@@ -6,15 +6,19 @@
 
 use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
+use super::pacing::{self, FirstRun};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
 use super::{
-    exceptions, failing, hedging, lineage, poison, replicas, retries, securing, starting, verifying,
+    exceptions, failing, hedging, lineage, nested_reads, poison, replicas, retries, securing, starting,
+    verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
-use crate::{AttemptId, Body, Message, NodeId, Outcome, Output, Progress, Reach, Seq, Stop, TaskSeq};
+use crate::{
+    AttemptId, Body, Message, NodeId, Outcome, Output, Progress, Reach, ResultId, Seq, Stop, TaskSeq,
+};
 
 pub(super) enum RunEnd {
     Succeeded,
@@ -38,7 +42,7 @@ pub(super) fn on_ended(
     }
     let mut can_be_followed = false;
     match outcome {
-        Outcome::Returned { ref outputs, reach, ran_us, .. } => {
+        Outcome::Returned { ref outputs, reach, ref read, ran_us, .. } => {
             retries::on_returned(books, seq, runner, services);
             let is_unwanted = ended.is_void
                 || matches!(phase, None | Some(Phase::Securing { .. }))
@@ -48,7 +52,10 @@ pub(super) fn on_ended(
             if is_unwanted {
                 discard(books, runner, ended, &outcome, &mut services.cx);
             } else {
-                accept(books, runner, ended, outputs, reach, services);
+                if !books.tasks.run(seq).is_rebuild {
+                    books.tasks.task(seq).first_run = FirstRun::new(outputs, ran_us, services.cx.now);
+                }
+                accept(books, runner, ended, outputs, (reach, read), services);
                 replicas::on_made(books, seq, runner, (outputs, ran_us), services);
             }
             can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, outputs);
@@ -89,6 +96,10 @@ fn on_no_outputs(
     services: &mut Services,
 ) {
     let seq = ended.task.seq;
+    let is_crowded_out = matches!(outcome, Outcome::NoRoom(full) if full.size <= full.capacity);
+    if is_crowded_out && pacing::give_way(books, seq, runner, &mut services.cx) {
+        return;
+    }
     let failure = failing::on_setback(books, seq, runner, outcome.clone(), services);
     match (failure, outcome) {
         (Some(failure), Outcome::Raised { exception: Some(exception), .. })
@@ -118,7 +129,7 @@ fn accept(
     runner: NodeId,
     ended: Ended,
     outputs: &[Output],
-    reach: Reach,
+    (reach, read): (Reach, &[ResultId]),
     services: &mut Services,
 ) {
     let (seq, attempt) = (ended.task.seq, ended.id);
@@ -131,6 +142,9 @@ fn accept(
         true => prospect(books, seq, outputs, reach, services),
         false => Prospect::Keep,
     };
+    if prospect == Prospect::Recipe && !is_rebuild && !read.is_empty() {
+        nested_reads::record(books, seq, read);
+    }
     let must_keep = prospect == Prospect::Keep;
     let mut pending = 0;
     for (index, output) in outputs.iter().enumerate() {
@@ -251,7 +265,9 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
             restart_followers(books, node, follower, services);
         }
     }
-    if !run.is_rebuild {
+    if run.is_rebuild {
+        pacing::on_ended(books, seq);
+    } else {
         books.chain_lengths.remove(run.chain_length);
         books.tally += Tally { finished: 1, rebuilt: 0, failed };
         *books.sites.progress(site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::books::Books;
 use super::entry::{Entry, Stored, Value};
-use super::{packs, starting};
+use super::{pacing, packs, starting};
 use crate::context::Services;
 use crate::timing::{HICCUP, PING_AFTER};
 use crate::vocabulary::prorate;
@@ -118,6 +118,7 @@ fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) 
     bypassed.into_iter().for_each(|seq| books.results.free_copies(seq, |_| true, &mut services.cx));
     books.results.entry(seq).stored_mut().expect("it is on the source").is_hedged = true;
     starting::rebuild(books, task, services);
+    pacing::on_wanted(books, task);
     true
 }
 
@@ -143,7 +144,7 @@ fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
         }
         let time = placement.policy.time_elsewhere(&task.template).filter(|_| seen.len() <= TASKS_LIMIT)?;
         (total, longest) = (total + time, longest.max(after + time));
-        for &input in task.inputs() {
+        for &input in task.needed() {
             // Nobody knows what the recipes in a pack would cost.
             let entry = books.results.own(input).filter(|_| !packs::is_pack(input.seq))?;
             if !is_at_hand(entry) {

@@ -18,6 +18,7 @@
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
+//! | `pacing`, `nested_reads` | when each rebuild starts, and what it waits for besides its inputs |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
 //! | `poison` | tasks whose nodes fail under them |
@@ -42,6 +43,8 @@ mod hedging;
 mod hints;
 mod holders;
 mod lineage;
+mod nested_reads;
+mod pacing;
 mod packs;
 mod parking;
 mod poison;
@@ -151,6 +154,11 @@ impl Owners {
         self.estates.open(process, owner.die(services));
     }
 
+    /// The inputs of a task of an owner here.
+    pub fn inputs_of(&self, task: TaskId) -> &[ResultId] {
+        self.get(task.owner).map_or(&[], |owner| owner.inputs_of(task.seq))
+    }
+
     pub fn on_ended(&mut self, runner: NodeId, ended: Ended, outcome: Outcome, services: &mut Services) {
         let process = ended.task.owner.process;
         if let Some(owner) = self.of(process) {
@@ -175,8 +183,7 @@ impl Owners {
     /// all that it owns.
     pub fn withdraw_attempts_with_lost_inputs(&self, services: &mut Services) {
         for (node, attempt, task) in services.placement.attempts() {
-            let inputs = self.get(task.owner).map_or(&[][..], |owner| owner.inputs_of(task.seq));
-            if inputs.iter().any(|&input| services.borrows.is_owner_lost(input)) {
+            if self.inputs_of(task).iter().any(|&input| services.borrows.is_owner_lost(input)) {
                 services.cx.send(node, Message::Stop { attempt, how: Stop::IfQueued });
             }
         }

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::books::Books;
 use super::entry::{Entry, Stage, Stored, Value};
+use super::pacing::FirstRun;
 use crate::context::Services;
 use crate::policy::PlatformId;
 use crate::store::Taker;
@@ -54,6 +55,8 @@ struct Recipe {
     call: Call,
     depth: u16,
     made_on: Option<PlatformId>,
+    first_run: FirstRun,
+    nested_reads: u32,
     result: Seq,
     digest: Option<Digest>,
     is_seen: bool,
@@ -145,7 +148,9 @@ fn trace(Books { results, tasks, .. }: &Books, task: TaskSeq) -> Option<(History
             frontier.remove(&handle);
             named.extend(ancestor.handles());
             let (call, depth, made_on) = (ancestor.call(seq), ancestor.depth, ancestor.made_on);
-            recipes.push(Recipe { call, depth, made_on, result: handle.seq, digest, is_seen: entry.is_seen });
+            let (first_run, nested_reads) = (ancestor.first_run, ancestor.nested_reads());
+            let (result, is_seen) = (handle.seq, entry.is_seen);
+            recipes.push(Recipe { call, depth, made_on, first_run, nested_reads, result, digest, is_seen });
         }
     }
     Some((History { inputs, carried, recipes }, frontier.into_keys().collect()))
@@ -177,7 +182,8 @@ pub(super) fn on_read(books: &mut Books, copy: CopyId, bytes: Option<Blob>, serv
 }
 
 fn unpack(Books { results, tasks, .. }: &mut Books, pack: &Pack, history: History) {
-    for Recipe { call, depth, made_on, result, digest, is_seen } in history.recipes.into_iter().rev() {
+    for recipe in history.recipes.into_iter().rev() {
+        let Recipe { call, depth, made_on, first_run, nested_reads, result, digest, is_seen } = recipe;
         // It may have been packed so lately that it has not gone yet.
         if results.get(result).is_some() {
             continue;
@@ -186,6 +192,8 @@ fn unpack(Books { results, tasks, .. }: &mut Books, pack: &Pack, history: Histor
         let (task, entry) = (call.seq, Entry::new(Some(call.seq.index_of(result)), call.site));
         tasks.insert(call, template.clone(), depth, results);
         tasks.task(task).made_on = made_on;
+        tasks.task(task).first_run = first_run;
+        tasks.set_nested_reads(task, nested_reads);
         (1..template.returns).for_each(|_| tasks.lose_dependent(task, results));
         results.insert(result, Entry { stage: Stage::Finished(digest), is_seen, ..entry });
         results.release(result);

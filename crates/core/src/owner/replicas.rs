@@ -28,7 +28,7 @@ pub(super) fn on_made(
         return;
     }
     let task = tasks.get(seq).expect("an attempt of it is ending");
-    let inputs = task.inputs().iter().filter_map(|&input| results.own(input));
+    let inputs = task.needed().iter().filter_map(|&input| results.own(input));
     let with_recipes = inputs.filter(|input| input.output.is_some());
     let replay = Replay::new(with_recipes.map(|input| (input.replay_us, input.retains)), ran_us);
     let mut outputs = Outputs::default();

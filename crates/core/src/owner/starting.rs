@@ -2,18 +2,21 @@
 //!
 //! A task waits at its owner, holding no CPU and no memory, until its inputs can be read. Wanting a lost
 //! input starts the task that made it, so rebuilding is on demand and from the nearest surviving copies.
+//! A rebuild also waits for what its first run read through carried handles, and then for its turn (`pacing`).
 //! A task whose only missing inputs are being made by one attempt goes ahead to follow it.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use super::books::Books;
 use super::entry::{Entry, Value};
+use super::pacing::Turn;
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{critical, failing, hints, packs, poison, verifying};
-use crate::context::Services;
+use super::{critical, failing, hints, pacing, packs, poison, verifying};
+use crate::context::{Context, Services};
 use crate::locator::Asker;
 use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::timing::HICCUP;
@@ -34,8 +37,17 @@ enum Readiness {
     Failed(Arc<Failure>),
 }
 
-/// Makes sure that a result's value is on its way, if it cannot be read now.
+/// Makes sure that a result's value is on its way to a reader or a first run, if it cannot be read now.
 pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
+    demand_in_turn(books, seq, services);
+    let is_lost = books.results.get(seq).is_some_and(|it| it.is_finished() && !it.is_available(&services.cx));
+    if is_lost && let Some(task) = books.results.task_of(seq).filter(|&it| books.tasks.phase(it).is_some()) {
+        pacing::on_wanted(books, task);
+    }
+}
+
+/// The same for a value that is needed only later, so that its rebuild waits for its turn.
+pub(super) fn demand_in_turn(books: &mut Books, seq: Seq, services: &mut Services) {
     let Some(entry) = books.results.get(seq).filter(|entry| entry.is_finished()) else { return };
     if packs::is_pack(seq) && entry.stored().is_some() {
         return packs::fetch(books, seq, services);
@@ -64,6 +76,7 @@ pub(super) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
 
 pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services) {
     books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
+    pacing::on_begun(books, task);
     verifying::prefer_own_platform(books, task, services);
     books.tally.rebuilt += 1;
     books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
@@ -103,25 +116,74 @@ pub(super) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) 
     if !poison::may_run(books, seq, services) {
         return;
     }
-    match readiness(books, seq, from as usize, None, services) {
+    let readiness = match readiness(books, seq, from as usize, None, services) {
+        Readiness::Ready => readiness_of_nested_reads(books, seq, from as usize, &services.cx),
+        other => other,
+    };
+    match readiness {
         Readiness::Failed(failure) => failing::inherit(books, seq, failure, services),
-        Readiness::Ready => enqueue(books, seq, services),
+        Readiness::Ready if pacing::may_start(books, seq) => enqueue(books, seq, services),
+        Readiness::Ready => {}
         Readiness::Missing { input } => {
             books.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
-            // The first look asks for all that is missing, so that inputs are rebuilt side by side.
-            let inputs = books.tasks.task(seq).inputs();
+            // The first look asks for all that is missing, so that shared ancestors are rebuilt only once.
+            let inputs = books.tasks.task(seq).needed();
             let (missing, last) = (inputs[input], if from == 0 { inputs.len() } else { input + 1 });
             let is_own = books.results.own(missing).is_some();
             // Asking may show at once that the input is gone for good, so the task must be waiting by then.
             if is_own {
                 books.waiters.add_task(missing.seq, seq);
             }
+            watch_later_inputs(books, seq, input + 1..last, &services.cx);
             (input..last).for_each(|input| ask_for(books, seq, input, services));
             let leader = books.results.task_of(missing.seq).filter(|_| is_own);
             if leader.is_some_and(|leader| follow(books, leader, seq, services)) {
                 extend_lane(books, seq, services);
             }
         }
+    }
+}
+
+/// Has a rebuild hear of a failure of these inputs while it waits for an earlier one. The failure might otherwise expire
+/// unseen, and each step of a chain would then try all the steps before it again.
+fn watch_later_inputs(books: &mut Books, seq: TaskSeq, later: Range<usize>, cx: &Context) {
+    let Books { tasks, results, waiters, .. } = books;
+    if !tasks.run(seq).is_rebuild {
+        return;
+    }
+    for input in tasks.task(seq).inputs().iter().take(later.end).skip(later.start) {
+        let entry = results.entry(input.seq);
+        if matches!(entry.value, Value::Failed(_)) {
+            waiters.add_task(input.seq, seq);
+            waiters.wake(input.seq);
+        } else if !entry.is_available(cx) {
+            waiters.add_task(input.seq, seq);
+        }
+    }
+}
+
+/// A result that the task has waited for has changed.
+pub(super) fn on_changed(books: &mut Books, seq: TaskSeq, changed: Seq, cx: &Context) {
+    // A pack that has been read is no longer among the task's inputs.
+    let is_watching =
+        |task: &&Task| task.run.as_ref().is_some_and(|run| run.is_rebuild) && !packs::is_pack(changed);
+    let awaited = |task: &Task| match task.phase() {
+        Some(Phase::Waiting { input }) => task.needed().get(input as usize).map(|input| input.seq),
+        _ => None,
+    };
+    let Some(task) =
+        books.tasks.get(seq).filter(is_watching).filter(|task| awaited(task).is_some_and(|it| it != changed))
+    else {
+        return books.stirred.push_back(seq);
+    };
+    let Some(entry) = books.results.get(changed) else { return };
+    if matches!(entry.value, Value::Failed(_))
+        && let Some(index) = task.inputs().iter().position(|input| input.seq == changed)
+    {
+        books.tasks.run(seq).phase = Phase::Waiting { input: index as u32 };
+        books.stirred.push_back(seq);
+    } else if entry.holds > 0 && !entry.is_available(cx) {
+        books.waiters.add_task(changed, seq);
     }
 }
 
@@ -135,19 +197,26 @@ pub(super) fn hurry(books: &mut Books, result: ResultId, rank: Rank, services: &
             continue;
         }
         let Some(seq) = books.results.task_of(result.seq) else { continue };
-        let task = books.tasks.task(seq);
-        let Some(run) = task.run.as_mut().filter(|run| run.inherited.raised_to(rank) != run.inherited) else {
-            continue;
-        };
-        run.inherited = run.inherited.raised_to(rank);
-        let phase = run.phase;
-        awaited.extend(task.inputs());
-        match phase {
-            Phase::Ready => enqueue(books, seq, services),
-            Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, rank }),
-            Phase::Waiting { .. } | Phase::Resting | Phase::Securing { .. } => {}
+        if hurry_task(books, seq, rank, services) {
+            awaited.extend(books.tasks.task(seq).needed());
         }
     }
+}
+
+/// Raises the rank of one task, if it has a run. Returns whether that was lower.
+pub(super) fn hurry_task(books: &mut Books, seq: TaskSeq, rank: Rank, services: &mut Services) -> bool {
+    let task = books.tasks.task(seq);
+    let Some(run) = task.run.as_mut().filter(|run| run.inherited.raised_to(rank) != run.inherited) else {
+        return false;
+    };
+    run.inherited = run.inherited.raised_to(rank);
+    match run.phase {
+        Phase::Ready => enqueue(books, seq, services),
+        Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, rank }),
+        Phase::Waiting { .. } if run.turn == Turn::Awaited => books.pacing.raise(rank),
+        Phase::Waiting { .. } | Phase::Resting | Phase::Securing { .. } => {}
+    }
+    true
 }
 
 fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
@@ -213,7 +282,7 @@ pub(super) fn on_located(
     let Phase::Waiting { input: awaited } = phase else { return };
     if let Some(failure) = failure {
         failing::inherit(books, seq, failure, services);
-    } else if books.tasks.task(seq).inputs()[awaited as usize] == input {
+    } else if books.tasks.task(seq).inputs().get(awaited as usize) == Some(&input) {
         books.stirred.push_back(seq);
     }
 }
@@ -308,7 +377,9 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
-        && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
+        && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready)
+        && matches!(readiness_of_nested_reads(books, seq, input as usize, &services.cx), Readiness::Ready)
+        && pacing::may_follow(books, seq, services);
     if can_follow {
         send(books, seq, node, Some((leader, attempt)), services);
     }
@@ -349,6 +420,15 @@ fn readiness(
     Readiness::Ready
 }
 
+/// Looks at what a rebuild will read through carried handles, from the `from`th of all that it needs. One that has failed
+/// counts as ready, since the task may have its own answer to that.
+fn readiness_of_nested_reads(books: &Books, seq: TaskSeq, from: usize, cx: &Context) -> Readiness {
+    let task = books.tasks.get(seq).expect("it has a run");
+    let mut reads = task.needed().iter().enumerate().skip(from.max(task.inputs().len()));
+    let lost = reads.find(|(_, read)| books.results.own(**read).is_some_and(|entry| !entry.is_available(cx)));
+    lost.map_or(Readiness::Ready, |(input, _)| Readiness::Missing { input })
+}
+
 fn failure_of(answer: &Answer, input: ResultId) -> Option<Arc<Failure>> {
     match answer {
         Answer::Failed(failure) => Some(failure.clone()),
@@ -358,8 +438,10 @@ fn failure_of(answer: &Answer, input: ResultId) -> Option<Arc<Failure>> {
 }
 
 fn ask_for(books: &mut Books, seq: TaskSeq, index: usize, services: &mut Services) {
-    let input = books.tasks.task(seq).inputs()[index];
-    if books.results.own(input).is_some() {
+    let input = books.tasks.task(seq).needed()[index];
+    if books.tasks.run(seq).is_rebuild {
+        demand_in_turn(books, input.seq, services);
+    } else if books.results.own(input).is_some() {
         demand(books, input.seq, services);
     } else {
         books.tasks.run(seq).borrowed.entry(input).or_insert_with(|| {

@@ -15,7 +15,8 @@ use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, ending, failing, hedging, lineage, packs, poison, replicas, retries, starting, unread, verifying,
+    copies, ending, failing, hedging, lineage, pacing, packs, poison, replicas, retries, starting, unread,
+    verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
@@ -403,7 +404,7 @@ impl Owner {
         if let Some(Changed { seq, tasks, is_wanted }) =
             books.waiters.next_changed(&mut books.results, services)
         {
-            books.stirred.extend(tasks);
+            tasks.into_iter().for_each(|task| starting::on_changed(books, task, seq, &services.cx));
             // If nothing holds it the waiters have lost interest, and it may be in a pack that is yet to be swept.
             // They are told now, since a rebuild may hold it again before the sweep would tell them.
             if is_wanted && books.results.is_held(seq) {
@@ -423,17 +424,21 @@ impl Owner {
                 books.stand_ins.forget(swept.seq);
                 books.packs.forget(swept.seq);
             }
+            if let Some(task) = swept.task.or(books.results.task_of(swept.seq)) {
+                pacing::on_released(books, task);
+            }
             if let Some(task) = swept.task {
                 books.tasks.lose_dependent(task, &mut books.results);
             }
         } else {
-            return replicas::step(books, services);
+            return replicas::step(books, services) || pacing::step(books, services);
         }
         true
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.books.waiters.is_idle() && self.books.stirred.is_empty() && self.books.results.is_idle()
+        let Books { waiters, stirred, results, pacing, .. } = &self.books;
+        waiters.is_idle() && stirred.is_empty() && results.is_idle() && pacing.is_idle()
     }
 
     pub(super) fn tick(&mut self, services: &mut Services) {
@@ -446,6 +451,7 @@ impl Owner {
         failing::expire(books, services.cx.now);
         retries::tick(books, services);
         poison::tick(books, services);
+        pacing::tick(books, services.cx.now);
     }
 
     // Looking
@@ -530,6 +536,7 @@ impl Owner {
             ("waiters", waiters.len()),
             ("stand-ins", stand_ins.len()),
             ("packs", packs.len()),
+            ("rebuilds", self.books.pacing.len()),
             ("failures", unread.len()),
         ]);
         sizes

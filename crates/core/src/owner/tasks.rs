@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use super::critical::Urgency;
 use super::entry::Entry;
+use super::pacing::{FirstRun, Turn};
 use super::packs::is_pack;
 use super::results::Results;
 use super::retries::Setbacks;
@@ -28,7 +29,7 @@ use crate::{
 const HEAD_START_LIMIT: u64 = 1 << 22;
 
 /// About what a task and the entry of one result take, besides its arguments and handles.
-const OVERHEAD_BYTES: u64 = 280;
+const OVERHEAD_BYTES: u64 = 300;
 
 /// Code is counted in these, so that a task needs only 16 bits for it. Larger code than that allows is not in a template.
 const CODE_UNIT_BYTES: usize = 16;
@@ -55,6 +56,9 @@ pub(super) struct Task {
     /// The inputs, and then the carried handles. A borrowed input with a stand-in counts as carried.
     handles: Box<[ResultId]>,
     inputs: u32,
+    /// So many of the first carried handles were read by its first run. They are in its pack, if it has one.
+    nested_reads: u32,
+    pub first_run: FirstRun,
     /// The run, if there is one, each outstanding attempt, and each prolonged cover.
     covers: u32,
     /// The results that depend on it.
@@ -75,6 +79,7 @@ pub(super) struct Task {
 pub(super) struct Run {
     pub phase: Phase,
     pub is_rebuild: bool,
+    pub turn: Turn,
     /// Whether the task had any handle of another owner's when the run began.
     pub has_borrowed_handles: bool,
     /// The highest rank that blocked tasks which wait for it have passed on.
@@ -109,7 +114,8 @@ pub(super) struct Run {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
-    /// For this input. Those before it were available when last looked at.
+    /// For this one of [`Task::needed`], or for its turn if there is no such. Those before it were available when last
+    /// looked at.
     Waiting {
         input: u32,
     },
@@ -138,13 +144,26 @@ impl Task {
         &self.handles[..self.inputs as usize]
     }
 
+    /// What must be readable before it runs: its inputs, and then what its first run read through carried handles.
+    pub fn needed(&self) -> &[ResultId] {
+        if self.is_packed() {
+            self.inputs()
+        } else {
+            &self.handles[..(self.inputs + self.nested_reads) as usize]
+        }
+    }
+
+    pub fn nested_reads(&self) -> u32 {
+        self.nested_reads
+    }
+
     pub fn handles(&self) -> &[ResultId] {
         &self.handles
     }
 
     /// The handles that it holds while it is covering. A packed task only retains its frontier, since a failing disk may
     /// keep it waiting for its pack for longer than those values may stay in memory.
-    fn held(&self) -> &[ResultId] {
+    pub fn held(&self) -> &[ResultId] {
         if self.is_packed() { self.inputs() } else { &self.handles }
     }
 
@@ -169,7 +188,7 @@ impl Task {
 
     pub fn bytes(&self) -> u64 {
         OVERHEAD_BYTES
-            + (usize::from(self.code_units) * CODE_UNIT_BYTES + self.args.len() + size_of_val(self.inputs()))
+            + (usize::from(self.code_units) * CODE_UNIT_BYTES + self.args.len() + size_of_val(self.needed()))
                 as u64
     }
 
@@ -247,6 +266,8 @@ impl Tasks {
                 code_units: std::mem::take(&mut self.new_code_units),
                 handles,
                 inputs,
+                nested_reads: 0,
+                first_run: FirstRun::default(),
                 covers: 0,
                 dependents,
                 safe_outputs: 0,
@@ -304,6 +325,12 @@ impl Tasks {
         self.bytes = self.bytes + bytes - bytes_before;
     }
 
+    pub fn set_nested_reads(&mut self, seq: TaskSeq, count: u32) {
+        self.bytes -= self.task(seq).bytes();
+        self.task(seq).nested_reads = count;
+        self.bytes += self.task(seq).bytes();
+    }
+
     pub fn mean_bytes(&self) -> u64 {
         self.bytes / self.all.len().max(1) as u64
     }
@@ -330,6 +357,7 @@ impl Tasks {
         let run = Run {
             phase: Phase::Waiting { input: 0 },
             is_rebuild: kind == RunKind::Rebuild,
+            turn: if kind == RunKind::Rebuild { Turn::Awaited } else { Turn::Wanted },
             has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
             inherited: Rank::default(),
             chain_length: 0,

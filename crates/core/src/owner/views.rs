@@ -198,7 +198,7 @@ fn step(books: &Books, task: &Task) -> Option<Step> {
     };
     Some(match task.phase()? {
         Phase::Waiting { input } => {
-            task.inputs().get(input as usize).map_or(Step::AwaitsRoom, |&input| Step::AwaitsInput(input))
+            task.needed().get(input as usize).map_or(Step::AwaitsRoom, |&input| Step::AwaitsInput(input))
         }
         Phase::Resting | Phase::Ready => Step::AwaitsRoom,
         Phase::Placed(node, _) => {

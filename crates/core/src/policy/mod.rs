@@ -68,6 +68,6 @@ pub(crate) use outages::{OutageId, Outages};
 pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;
 pub(crate) use replication::{Outputs, Replay, Replication, replica_node};
-pub(crate) use scheduler::{Choice, Prospect, Scheduler};
+pub(crate) use scheduler::{Capacity, Choice, Prospect, Scheduler};
 pub(crate) use strikes::{Ruling, Strike, Strikes};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

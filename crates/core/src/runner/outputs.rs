@@ -39,6 +39,7 @@ pub(super) fn store(
                 |outputs| Outcome::Returned {
                     outputs,
                     reach: if loaded_names { Reach::Names } else { slot.reach },
+                    read: slot.read.iter().copied().collect(),
                     ran_us: ran_us.max(1),
                     took_us: slot.delay_us.map(|delay_us| delay_us.saturating_add(took_us)),
                 },

@@ -10,7 +10,9 @@ use super::demand::Activity;
 use super::{Runner, long_runs};
 use crate::context::Context;
 use crate::reads::ReadId;
-use crate::{Ancestry, Attempt, Caller, NodeId, ProcessId, Rank, Reach, RequestId, ResultId, TaskSeq, Time};
+use crate::{
+    Ancestry, Attempt, Caller, NodeId, OwnerId, ProcessId, Rank, Reach, RequestId, ResultId, TaskSeq, Time,
+};
 
 /// What a task has been blocked on for this long is hurried, and again after each longer pause.
 const HURRY_AFTER: Duration = Duration::from_millis(100);
@@ -47,6 +49,16 @@ impl Runner {
             let slot = self.slots.slot(id);
             slot.covered.extend(handles);
             slot.reach = Reach::Handles;
+        }
+    }
+
+    /// The running task, or one that it submitted, reads these results. Its rebuild will need them too.
+    pub fn on_read(&mut self, reader: OwnerId, results: &[ResultId]) {
+        let Some(id) = self.pool.get(reader.process).and_then(|worker| worker.running()) else { return };
+        let slot = self.slots.slot(id);
+        if slot.reach == Reach::Handles {
+            let owner = slot.attempt.task.owner;
+            slot.read.extend(results.iter().filter(|result| result.owner != reader || owner == reader));
         }
     }
 

@@ -1,6 +1,7 @@
 //! One attempt on this node: how far it has got, and the inputs that it has pinned.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -33,6 +34,8 @@ pub(super) struct Slot {
     /// The handles that its worker took up under its cover.
     pub covered: Vec<ResultId>,
     pub reach: Reach,
+    /// What it has read since it took up any of those.
+    pub read: BTreeSet<ResultId>,
     /// How much longer its inputs took to come than they should. `None` once its time is no fair sample.
     pub delay_us: Option<u32>,
     /// It has been running for a second, and its submitter has been told so.
@@ -83,6 +86,7 @@ impl Slot {
             follower: None,
             covered: Vec::new(),
             reach: Reach::Inputs,
+            read: BTreeSet::new(),
             delay_us: Some(0),
             is_long: false,
             halt: None,

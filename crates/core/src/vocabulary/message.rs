@@ -312,6 +312,8 @@ pub enum Outcome {
     Returned {
         outputs: SmallVec<[Output; 1]>,
         reach: Reach,
+        /// Under [`Reach::Handles`], the results that it read, itself or through the tasks that it submitted.
+        read: Box<[ResultId]>,
         /// By its worker's clock, so a worker's start and a busy machine's delays do not make it seem long.
         ran_us: u32,
         /// How long it took, counting an undue wait for inputs. `None` if that says nothing of its node,

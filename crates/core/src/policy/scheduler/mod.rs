@@ -60,6 +60,13 @@ pub(crate) struct Scheduler {
     next_roll_call: Time,
 }
 
+/// The size of some nodes' stores, and how many tasks of one kind those nodes can run at a time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Capacity {
+    pub store_bytes: u64,
+    pub tasks: u64,
+}
+
 /// The best of the nodes that fit a task, and are not known to fail its job's tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Prospect {
@@ -283,6 +290,15 @@ impl Scheduler {
         let restarting = self.absentees.profiles().filter(|profile| !profile.has_driver);
         let mut profiles = self.fleet.profiles().chain(restarting);
         profiles.any(|profile| profile.store_bytes >= size && profile.resources.can_run(&template.needs))
+    }
+
+    /// What the live nodes that fit such a task offer in all. It looks at every node.
+    pub fn capacity_for(&self, needs: &Resources) -> Capacity {
+        let fitting = self.fleet.profiles().filter(|profile| profile.resources.can_run(needs));
+        fitting.fold(Capacity::default(), |sum, profile| Capacity {
+            store_bytes: sum.store_bytes.saturating_add(profile.store_bytes),
+            tasks: sum.tasks.saturating_add((profile.resources.cpu / needs.weight()).max(1)),
+        })
     }
 
     /// Call it on every tick. Returns the exclusions that drivers should be warned of.
