@@ -266,6 +266,26 @@ fn tasks_that_first_ran_side_by_side_do_so_again_in_a_store_with_no_room_to_spar
     script.check(|report| saw(report, TIMED_OUT, ..1));
 }
 
+/// An older chain, whose first step takes this long to run again, and then a newer one.
+fn two_chains(stall_seconds: f32) -> (Graph, [usize; 2]) {
+    let mut graph = Graph::default();
+    let ends = [(); 2].map(|()| chain(&mut graph, &work(1, 0.001), &work(1, 0.1)));
+    graph.0[2].0 = after([stall(1..2, stall_seconds)], work(1, 0.1));
+    (graph, ends)
+}
+
+#[test]
+fn a_rebuild_that_runs_for_long_does_not_hold_up_one_that_shares_nothing_with_it() {
+    let (graph, [older, newer]) = two_chains(4.9);
+    let steps = [graph.first_run(Link::Argument).0, vec![fork(&[older], [sleep(CRASH_AT + 9.9), get(0)])]];
+    read_within(4.7, 1, steps.concat(), newer).check(|report| saw(report, TIMED_OUT, ..1));
+}
+
+#[test]
+fn going_round_a_running_rebuild_fails_neither_in_a_store_that_fits_only_one() {
+    two_chains(4.5).0.lost_and_read(Link::Argument, 0).check(|report| saw(report, "error", ..1));
+}
+
 #[test]
 fn a_handle_that_is_only_carried_is_not_rebuilt() {
     let unread = submit(Task { nature: Nature::Random, ..leaf(2) }, &[], &[]);

@@ -4,7 +4,7 @@
 //! task fails for lack of room that the guess has taken. Each time, the budget is halved until the line is empty, so the
 //! same values are not made and dropped for ever.
 
-use super::{Place, Turn, place_of, recipe};
+use super::{Place, Turn, detours, place_of, recipe};
 use crate::context::Context;
 use crate::owner::books::Books;
 use crate::owner::starting;
@@ -19,13 +19,14 @@ pub(in crate::owner) fn give_way(books: &mut Books, seq: TaskSeq, runner: NodeId
     }
     let half = books.pacing.ahead_bytes / 2;
     books.pacing.limit_bytes = Some(books.pacing.limit_bytes.map_or(half, |limit| limit.min(half)));
+    let was_detour = detours::give_up(books);
     let place = place_of(books, seq);
     let was_early = books.tasks.run(seq).turn == Turn::Given && books.pacing.line.first() != Some(&place);
     if was_early {
         books.tasks.run(seq).turn = Turn::Awaited;
         books.pacing.refund(place);
     }
-    drop_early_values(books, runner, cx) || was_early
+    drop_early_values(books, runner, cx) || was_early || was_detour
 }
 
 /// Frees the runner's copies of the values that were made ahead, and that only waiting rebuilds hold. Returns whether
