@@ -169,6 +169,7 @@ fn messages() -> Vec<Message> {
     let outcome = Outcome::Returned {
         outputs: vec![output; 2].into(),
         reach: Reach::Handles,
+        read: [RESULT].into(),
         ran_us: 9,
         took_us: Some(9),
     };
