@@ -253,7 +253,6 @@ def test_what_a_task_prints_is_shown(site, how):
 # Folders
 
 
-@pytest.mark.xfail(reason="P9")
 def test_an_empty_folder_of_the_working_dir_is_in_its_copy(site):
     """Empty folders are left out, so a task cannot write to the job's `out/`."""
     add_node(site, 1)
@@ -268,7 +267,6 @@ def test_an_empty_folder_of_the_working_dir_is_in_its_copy(site):
 # Starting: "They may start in any order" (operating.md)
 
 
-@pytest.mark.xfail(reason="P4")
 def test_a_node_waits_for_a_head_whose_name_does_not_resolve_yet(site):
     """Under Compose or Kubernetes, a head's name exists only once it is up. A node that starts first exits
     with 1."""
@@ -287,7 +285,6 @@ def test_a_node_waits_for_a_head_whose_name_does_not_resolve_yet(site):
         kill_all([node])
 
 
-@pytest.mark.xfail(reason="P4")
 def test_init_raises_cluster_connection_error_if_there_is_no_route_to_the_head(site):
     """With no route, as when a VPN is down, or a name that does not resolve, it raises a bare
     `TenureError`."""
@@ -303,7 +300,6 @@ def test_init_raises_cluster_connection_error_if_there_is_no_route_to_the_head(s
     assert driver.read() == "ClusterConnectionError"
 
 
-@pytest.mark.xfail(reason="P9")
 def test_timeline_takes_json_as_every_command_does(site):
     """observing.md says that each command takes `--json`, and `timeline` refuses it."""
     result = site.tenure("timeline", "--json")
