@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::critical::Urgency;
 use super::entry::Entry;
+use super::pacing::{FirstRun, Turn};
 use super::packs::is_pack;
 use super::results::Results;
 use super::retries::Setbacks;
@@ -29,7 +30,7 @@ use crate::{
 const HEAD_START_LIMIT: u64 = 1 << 22;
 
 /// About what a task and the entry of one result take, besides its arguments and handles.
-const OVERHEAD_BYTES: u64 = 280;
+const OVERHEAD_BYTES: u64 = 300;
 
 /// Code is counted in these, so that a task needs only 16 bits for it. Larger code than that allows is not in a template.
 const CODE_UNIT_BYTES: usize = 16;
@@ -58,6 +59,9 @@ pub(super) struct Task {
     /// The inputs, and then the carried handles. A borrowed input with a stand-in counts as carried.
     handles: Box<[ResultId]>,
     inputs: u32,
+    /// So many of the first carried handles were read by its first run. They are in its pack, if it has one.
+    nested_reads: u32,
+    pub first_run: FirstRun,
     /// The run, if there is one, each outstanding attempt, and each prolonged cover.
     covers: u32,
     /// Its only cover is its run, and it has let go of its handles.
@@ -67,6 +71,8 @@ pub(super) struct Task {
     /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
     safe_outputs: u32,
     pub depth: u16,
+    /// One of its attempts has submitted tasks, which a backup attempt would submit again.
+    pub has_submitted: bool,
     /// The kind of platform that made its results' values.
     pub made_on: Option<PlatformId>,
     /// How far ahead of its own number it stands in line.
@@ -80,6 +86,7 @@ pub(super) struct Task {
 pub(super) struct Run {
     pub phase: Phase,
     pub is_rebuild: bool,
+    pub turn: Turn,
     /// Whether the task had any handle of another owner's when the run began.
     pub has_borrowed_handles: bool,
     /// The highest rank that blocked tasks which wait for it have passed on.
@@ -105,8 +112,6 @@ pub(super) struct Run {
     pub times_input_missing: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
-    /// One of its attempts has submitted tasks, which a backup attempt would submit again.
-    pub has_submitted: bool,
     /// The latest backup attempt to have been sent.
     pub backup: Option<AttemptId>,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
@@ -118,7 +123,8 @@ pub(super) struct Run {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
-    /// For this input. Those before it were available when last looked at.
+    /// For this one of [`Task::needed`], or for its turn if there is no such. Those before it were available when last
+    /// looked at.
     Waiting {
         input: u32,
     },
@@ -148,13 +154,26 @@ impl Task {
         &self.handles[..self.inputs as usize]
     }
 
+    /// What must be readable before it runs: its inputs, and then what its first run read through carried handles.
+    pub fn needed(&self) -> &[ResultId] {
+        if self.is_packed() {
+            self.inputs()
+        } else {
+            &self.handles[..(self.inputs + self.nested_reads) as usize]
+        }
+    }
+
+    pub fn nested_reads(&self) -> u32 {
+        self.nested_reads
+    }
+
     pub fn handles(&self) -> &[ResultId] {
         &self.handles
     }
 
     /// The handles that it holds while it is covering. A packed task only retains its frontier, since a failing disk may
     /// keep it waiting for its pack for longer than those values may stay in memory.
-    fn held(&self) -> &[ResultId] {
+    pub fn held(&self) -> &[ResultId] {
         if self.is_asleep {
             return &[];
         }
@@ -202,7 +221,7 @@ impl Task {
 
     /// Whether a second attempt may be started beside one that is merely late.
     pub fn may_race(&self) -> bool {
-        self.template.backup == BackupRule::IfLate && !self.run.as_ref().is_some_and(|run| run.has_submitted)
+        self.template.backup == BackupRule::IfLate && !self.has_submitted
     }
 
     pub fn is_packed(&self) -> bool {
@@ -215,7 +234,7 @@ impl Task {
 
     pub fn bytes(&self) -> u64 {
         OVERHEAD_BYTES
-            + (usize::from(self.code_units) * CODE_UNIT_BYTES + self.args.len() + size_of_val(self.inputs()))
+            + (usize::from(self.code_units) * CODE_UNIT_BYTES + self.args.len() + size_of_val(self.needed()))
                 as u64
     }
 
@@ -293,12 +312,15 @@ impl Tasks {
                 code_units: std::mem::take(&mut self.new_code_units),
                 handles,
                 inputs,
+                nested_reads: 0,
+                first_run: FirstRun::default(),
                 covers: 0,
                 is_asleep: false,
                 dependents,
                 safe_outputs: 0,
                 depth,
                 made_on: None,
+                has_submitted: false,
                 head_start,
                 site: call.site,
                 run: None,
@@ -351,6 +373,12 @@ impl Tasks {
         self.bytes = self.bytes + bytes - bytes_before;
     }
 
+    pub fn set_nested_reads(&mut self, seq: TaskSeq, count: u32) {
+        self.bytes -= self.task(seq).bytes();
+        self.task(seq).nested_reads = count;
+        self.bytes += self.task(seq).bytes();
+    }
+
     pub fn mean_bytes(&self) -> u64 {
         self.bytes / self.all.len().max(1) as u64
     }
@@ -377,6 +405,7 @@ impl Tasks {
         let run = Run {
             phase: Phase::Waiting { input: 0 },
             is_rebuild: kind == RunKind::Rebuild,
+            turn: if kind == RunKind::Rebuild { Turn::Awaited } else { Turn::Wanted },
             has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
             inherited: Rank::default(),
             chain_length: 0,
@@ -387,7 +416,6 @@ impl Tasks {
             ancestry: None,
             failures: 0,
             setbacks: None,
-            has_submitted: false,
             backup: None,
             times_no_worker: 0,
             times_raised: 0,
