@@ -115,7 +115,7 @@ impl Graph {
 }
 
 fn work(slot: usize, seconds: f32) -> Task {
-    Task { backup: false, ..task_on(slot, [sleep(seconds)], value(SIZE, &[])) }
+    Task { backup: tenure_core::BackupRule::Never, ..task_on(slot, [sleep(seconds)], value(SIZE, &[])) }
 }
 
 fn after(steps: impl IntoIterator<Item = Step>, task: Task) -> Task {
