@@ -154,7 +154,7 @@ impl Node {
             Event::Progressed(transfer, filled) => store.on_progressed(transfer, filled, cx),
             Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),
             Event::UploadWanted(transfer, wanted) => store.on_upload_wanted(transfer, wanted, cx),
-            Event::Uploaded(transfer) => store.on_uploaded(transfer),
+            Event::Uploaded(transfer) => store.on_uploaded(transfer, cx),
             Event::Read(copy, extent, bytes) => {
                 store.unpin(extent);
                 self.on_pack_read(copy, bytes);

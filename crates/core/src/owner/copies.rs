@@ -2,6 +2,9 @@
 //!
 //! Every change wakes the result's waiters. A draining node's copy is freed only once a node that is
 //! staying has one.
+//!
+//! The first copy that is listed is the one that its store never evicts. If that is lost, the next is adopted by its
+//! own node, or else the last copy of a held value could be dropped as a spare.
 
 use super::books::Books;
 use super::entry::Entry;
@@ -37,7 +40,22 @@ pub(super) fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services
     let last_resort = (!placement.is_draining(me)).then_some(me);
     let heir = with_copy.or_else(|| placement.policy.next_heir()).or(last_resort);
     if let (Some(heir), Some(location)) = (heir, books.results.location(copy.result.seq, cx)) {
+        // An heir that has stopped would otherwise be chosen until its verdict.
+        cx.expect(heir);
         cx.send(heir, Message::Adopt(location));
+    }
+}
+
+fn is_first(books: &Books, seq: Seq, node: NodeId) -> bool {
+    books.results.get(seq).and_then(Entry::stored).is_some_and(|stored| stored.copies.first() == Some(&node))
+}
+
+/// A value with no recipe needs none of this, since its owner's node keeps it.
+fn promote_next(books: &mut Books, seq: Seq, cx: &mut Context) {
+    let held = books.results.get(seq).filter(|entry| entry.holds > 0 && entry.output.is_some());
+    if let Some(&next) = held.and_then(Entry::stored).and_then(|stored| stored.copies.first()) {
+        let location = books.results.location(seq, cx).expect("it is stored");
+        cx.send(next, Message::Adopt(location));
     }
 }
 
@@ -47,11 +65,16 @@ pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services
     if is_listed(books, copy, heir) && !placement.is_draining(heir) {
         let me = cx.me.node;
         books.results.free_copies(copy.result.seq, |node| node != me && placement.is_draining(node), cx);
+        books.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&node| node != heir);
     }
 }
 
 pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
+    let was_first = is_first(books, copy.result.seq, node);
     if books.results.remove_copy(copy, node) {
+        if was_first {
+            promote_next(books, copy.result.seq, &mut services.cx);
+        }
         services.cx.note(copy.result, Happening::Evicted(node));
         books.waiters.wake(copy.result.seq);
         repair(books, copy.result.seq, services);
@@ -59,6 +82,7 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
 }
 
 pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Services) {
+    let firsts: Vec<_> = books.results.stored_on(node).filter(|&seq| is_first(books, seq, node)).collect();
     for seq in books.results.remove_node(node).iter() {
         services.cx.note(books.results.owner.result(seq), Happening::LostWith(node));
         books.waiters.wake(seq);
@@ -67,6 +91,7 @@ pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Servi
             starting::demand(books, seq, services);
         }
     }
+    firsts.into_iter().for_each(|seq| promote_next(books, seq, &mut services.cx));
 }
 
 /// The owner has outlived a verdict, and other nodes have kept what they could of its copies. It goes on listing them

@@ -65,6 +65,8 @@ struct Arrival {
     /// The download that may be given up for a better source. That is done only once, so that it ends.
     divertible: Option<TransferId>,
     is_diverted: bool,
+    /// When the disk first failed under its download. It has been waiting for room since then.
+    refused: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -89,6 +91,7 @@ impl Arrival {
             filled: 0,
             divertible: None,
             is_diverted: false,
+            refused: None,
         }
     }
 }
@@ -145,7 +148,8 @@ impl Arrivals {
                 if arrival.sources.is_empty() {
                     return self.disappoint(copy);
                 }
-                room.apply(Applicant { size: arrival.size, purpose: Purpose::Download(copy), since: cx.now });
+                let since = arrival.refused.unwrap_or(cx.now);
+                room.apply(Applicant { size: arrival.size, purpose: Purpose::Download(copy), since });
             }
         }
     }
@@ -290,6 +294,15 @@ impl Arrivals {
         match result {
             Ok(()) => self.on_arrived(copy, into, shelf, cx),
             Err(DownloadError::Corrupt) => self.start_over(copy, into, shelf, room, cx),
+            Err(DownloadError::DiskFailed) => {
+                let arrival = self.arrival(copy);
+                arrival.into = None;
+                arrival.refused.get_or_insert(cx.now);
+                // The source is not to blame.
+                arrival.sources.extend((hops == 0).then_some(from));
+                shelf.on_refused(into, cx);
+                self.advance(copy, shelf, room, cx);
+            }
             // It has been rebuilt here meanwhile.
             Err(_) if shelf.copies.get(copy).is_some() => self.start_over(copy, into, shelf, room, cx),
             Err(DownloadError::Missing | DownloadError::Broken) => self.download(copy, into, shelf, cx),
@@ -312,11 +325,9 @@ impl Arrivals {
 
     fn end_turn(&mut self, source: NodeId, shelf: &mut Shelf, cx: &mut Context) {
         self.turns.leave(source);
-        while let Some(copies) = self.turns.next() {
-            for copy in copies {
-                let into = self.arrival(copy).into.expect("it has waited with its room");
-                self.download(copy, into, shelf, cx);
-            }
+        while let Some(copy) = self.turns.next() {
+            let into = self.arrival(copy).into.expect("it has waited with its room");
+            self.download(copy, into, shelf, cx);
         }
     }
 
@@ -411,6 +422,10 @@ impl Arrivals {
     /// `None` unless the copy is on its way.
     pub fn hops(&self, copy: CopyId) -> Option<u8> {
         self.pending.get(&copy).map(|arrival| arrival.hops)
+    }
+
+    pub fn is_downloading(&self) -> bool {
+        !self.downloads.is_empty()
     }
 
     pub fn is_waiting(&self) -> bool {

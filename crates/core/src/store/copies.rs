@@ -1,6 +1,9 @@
-//! The copies on this node, by owner, and the order in which they leave shared memory.
+//! The copies on this node, by owner, and the order in which they give way.
 //!
 //! Room is made at the expense of the job that has most there, so one job cannot take the store from others.
+//!
+//! A search for a victim takes each pinned copy out of its line, until its readers have finished. So no search
+//! repeats another's work, and none misses a victim, however many copies are in use.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -8,9 +11,6 @@ use std::collections::{BTreeMap, VecDeque};
 use super::extents::Extents;
 use super::health::Health;
 use crate::{Checksum, CopyId, Extent, JobId, Map, OwnerId, ResultId, Round, Seq, Set};
-
-/// How many pinned copies one search for a victim passes over before it gives up.
-const SEARCH_LIMIT: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -34,6 +34,8 @@ pub(super) struct Copy {
     pub is_kept: bool,
     /// Whether it has been read since it was last passed over as a victim, or since it moved to disk.
     pub is_hot: bool,
+    /// Whether it is queued for the disk.
+    pub is_spilling: bool,
     /// The first round of the audit that can have asked about it, and not about an earlier copy of the same bytes.
     pub since: Round,
     pub health: Health,
@@ -43,7 +45,12 @@ pub(super) struct Copy {
 pub(super) struct Copies {
     by_owner: Map<OwnerId, Owned>,
     shares: BTreeMap<JobId, Share>,
+    /// The cached copies that were downloaded to the disk.
+    cached_on_disk: Line,
 }
+
+/// Oldest first, each with its offset. An entry whose copy has gone or moved is skipped when it comes up.
+type Line = VecDeque<(CopyId, u64)>;
 
 #[derive(Clone, Debug, Default)]
 struct Owned {
@@ -56,8 +63,8 @@ struct Owned {
 struct Share {
     bytes: u64,
     count: usize,
-    /// Oldest first, for each kind. An entry whose copy has gone or moved is skipped when it comes up.
-    lines: [VecDeque<(CopyId, u64)>; 4],
+    /// One for each kind.
+    lines: [Line; 4],
 }
 
 impl Copy {
@@ -118,30 +125,59 @@ impl Copies {
         }
     }
 
-    /// Puts a copy in line to leave shared memory, if it is there.
+    /// Puts a copy in line to leave shared memory, or the disk if it is only cached there.
     pub fn enqueue(&mut self, id: CopyId) {
-        let Some(&Copy { extent, kind, job, .. }) = self.get(id).filter(|copy| !copy.extent.is_on_disk())
-        else {
-            return;
-        };
-        let mut line = std::mem::take(self.line(job, kind));
-        if line.len() > 2 * self.shares[&job].count + 64 {
-            // An extent that is used again for the same copy makes an old entry current once more.
-            let mut seen = Set::default();
-            line.retain(|&(id, offset)| self.is_current(id, offset, kind) && seen.insert(offset));
+        let Some(&Copy { extent, kind, job, .. }) = self.get(id) else { return };
+        if !extent.is_on_disk() {
+            let mut line = std::mem::take(self.line(job, kind));
+            self.compact(&mut line, kind, self.shares[&job].count);
+            line.push_back((id, extent.offset));
+            *self.line(job, kind) = line;
+        } else if kind == Kind::Cached {
+            let mut line = std::mem::take(&mut self.cached_on_disk);
+            // Counting the copies means visiting every owner, so it is done only when the line would grow.
+            if line.len() == line.capacity() {
+                self.compact(&mut line, kind, self.len());
+                line.reserve(line.len());
+            }
+            line.push_back((id, extent.offset));
+            self.cached_on_disk = line;
         }
-        line.push_back((id, extent.offset));
-        *self.line(job, kind) = line;
     }
 
-    /// Takes from its line the copy that should leave next. A job's cached copies are spared while it has
-    /// under half of what the largest has.
-    pub fn next_victim(&mut self, kind: Kind, extents: &Extents) -> Option<CopyId> {
+    /// Puts back in line the copies whose readers have finished.
+    pub fn enqueue_released(&mut self, extents: &mut Extents) {
+        extents.take_released().into_iter().for_each(|id| self.enqueue(id));
+    }
+
+    /// Takes from its line the copy that should leave shared memory next. With `spares_small_jobs`, a job's copies
+    /// stay while it has under half of what the largest has.
+    pub fn next_victim(
+        &mut self,
+        kind: Kind,
+        spares_small_jobs: bool,
+        extents: &mut Extents,
+    ) -> Option<CopyId> {
+        self.enqueue_released(extents);
         let mut jobs: Vec<_> = self.shares.iter().map(|(&job, share)| (Reverse(share.bytes), job)).collect();
         jobs.sort_unstable();
-        let spared_below = if kind == Kind::Cached { jobs.first()?.0.0 / 2 } else { 0 };
+        let spared_below = if spares_small_jobs { jobs.first()?.0.0 / 2 } else { 0 };
         let mut liable = jobs.into_iter().take_while(|(bytes, _)| bytes.0 >= spared_below);
-        liable.find_map(|(_, job)| self.oldest_unused(job, kind, extents))
+        liable.find_map(|(_, job)| {
+            let mut line = std::mem::take(self.line(job, kind));
+            let victim = self.oldest_unused(&mut line, kind, extents);
+            *self.line(job, kind) = line;
+            victim
+        })
+    }
+
+    /// Takes from its line the cached copy that should leave the disk next.
+    pub fn next_victim_on_disk(&mut self, extents: &mut Extents) -> Option<CopyId> {
+        self.enqueue_released(extents);
+        let mut line = std::mem::take(&mut self.cached_on_disk);
+        let victim = self.oldest_unused(&mut line, Kind::Cached, extents);
+        self.cached_on_disk = line;
+        victim
     }
 
     /// The owners with the most bytes here, in either tier.
@@ -176,30 +212,51 @@ impl Copies {
         self.shares.values().map(|share| share.bytes).sum()
     }
 
-    /// A hot copy gets a second chance.
-    fn oldest_unused(&mut self, job: JobId, kind: Kind, extents: &Extents) -> Option<CopyId> {
-        let (mut pinned, limit) = (0, SEARCH_LIMIT.min(2 * self.line(job, kind).len()));
-        while pinned < limit {
-            let (id, offset) = self.line(job, kind).pop_front()?;
+    /// A cached copy that no search could find would keep its room from values that are held.
+    pub fn validate_lines(&self, extents: &Extents) {
+        let lines = self.shares.values().map(|share| &share.lines[Kind::Cached as usize]);
+        let entries = lines.chain([&self.cached_on_disk]).flatten();
+        let in_line =
+            entries.filter(|&&(id, offset)| self.is_current(id, offset, Kind::Cached)).map(|(id, _)| *id);
+        let findable: Set<_> = in_line.chain(extents.copies_set_aside()).collect();
+        for id in self.of_owners(|_| true) {
+            let is_cached = self.get(id).is_some_and(|copy| copy.kind == Kind::Cached);
+            assert!(!is_cached || findable.contains(&id), "{id:?} can never be evicted");
+        }
+    }
+
+    /// A hot copy in shared memory gets a second chance.
+    fn oldest_unused(&mut self, line: &mut Line, kind: Kind, extents: &mut Extents) -> Option<CopyId> {
+        loop {
+            let (id, offset) = line.pop_front()?;
             if !self.is_current(id, offset, kind) {
                 continue;
             }
             let copy = self.get_mut(id).expect("it is current");
             if extents.pins(copy.extent) > 1 {
-                pinned += 1;
-            } else if !std::mem::take(&mut copy.is_hot) {
+                extents.set_aside(id, copy.extent);
+            } else if copy.extent.is_on_disk() || !std::mem::take(&mut copy.is_hot) {
                 return Some(id);
+            } else {
+                line.push_back((id, offset));
             }
-            self.line(job, kind).push_back((id, offset));
         }
-        None
+    }
+
+    /// Clears a line of old entries, if they far outnumber the copies that could be in it.
+    fn compact(&self, line: &mut Line, kind: Kind, copies: usize) {
+        if line.len() > 2 * copies + 64 {
+            // An extent that is used again for the same copy makes an old entry current once more.
+            let mut seen = Set::default();
+            line.retain(|&(id, offset)| self.is_current(id, offset, kind) && seen.insert(offset));
+        }
     }
 
     fn is_current(&self, id: CopyId, offset: u64, kind: Kind) -> bool {
         self.get(id).is_some_and(|copy| copy.extent.offset == offset && copy.kind == kind)
     }
 
-    fn line(&mut self, job: JobId, kind: Kind) -> &mut VecDeque<(CopyId, u64)> {
+    fn line(&mut self, job: JobId, kind: Kind) -> &mut Line {
         &mut self.shares.get_mut(&job).expect("it has a copy in shared memory").lines[kind as usize]
     }
 }

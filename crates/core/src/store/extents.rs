@@ -3,9 +3,11 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::space::Space;
 use crate::context::Context;
-use crate::{DISK_BASE, DISK_BYTES, DiskOp, Effect, Extent, Map};
+use crate::{CopyId, DISK_BASE, DISK_BYTES, DiskOp, Effect, Extent, Map};
 
 const KEEP_MEMORY_WARM: Duration = Duration::from_secs(4);
 const KEEP_DISK_WARM: Duration = Duration::from_millis(400);
@@ -16,6 +18,10 @@ pub(super) struct Extents {
     disk: Space,
     pins: Map<u64, u32>,
     in_memory: u64,
+    /// By offset, the copies that could not be evicted because something else has a pin on their extent.
+    set_aside: Map<u64, SmallVec<[CopyId; 1]>>,
+    /// Those whose other pins have since ended.
+    released: Vec<CopyId>,
 }
 
 impl Extents {
@@ -25,6 +31,8 @@ impl Extents {
             disk: Space::new(Extent { offset: DISK_BASE, len: DISK_BYTES }, KEEP_DISK_WARM),
             pins: Map::default(),
             in_memory: 0,
+            set_aside: Map::default(),
+            released: Vec::new(),
         }
     }
 
@@ -54,6 +62,9 @@ impl Extents {
     pub fn unpin(&mut self, extent: Extent) {
         let pins = self.pins.get_mut(&extent.offset).expect("only a pin is ended");
         *pins -= 1;
+        if *pins == 1 && !self.set_aside.is_empty() {
+            self.released.extend(self.set_aside.remove(&extent.offset).into_iter().flatten());
+        }
         if *pins > 0 {
             return;
         }
@@ -66,6 +77,33 @@ impl Extents {
         }
     }
 
+    /// Ends a pin on an extent that the disk has refused. It is trimmed at once, and so is not taken for room that
+    /// has come free.
+    pub fn unpin_refused(&mut self, extent: Extent, cx: &mut Context) {
+        if self.pins(extent) > 1 {
+            return self.unpin(extent);
+        }
+        self.pins.remove(&extent.offset);
+        cx.effects.extend(self.disk.free_cold(extent).map(|blocks| Effect::Disk(DiskOp::Trim(blocks))));
+    }
+
+    /// Notes a copy whose extent has other pins. [`Self::take_released`] names it once they have ended.
+    pub fn set_aside(&mut self, copy: CopyId, extent: Extent) {
+        let copies = self.set_aside.entry(extent.offset).or_default();
+        if !copies.contains(&copy) {
+            copies.push(copy);
+        }
+    }
+
+    /// Those that are out of line, whether or not their pins have ended.
+    pub fn copies_set_aside(&self) -> impl Iterator<Item = CopyId> {
+        self.set_aside.values().flatten().chain(&self.released).copied()
+    }
+
+    pub fn take_released(&mut self) -> Vec<CopyId> {
+        std::mem::take(&mut self.released)
+    }
+
     pub fn pins(&self, extent: Extent) -> u32 {
         self.pins.get(&extent.offset).copied().unwrap_or(0)
     }
@@ -74,6 +112,16 @@ impl Extents {
         cx.effects.extend(self.memory.trim(budget, cx.now).into_iter().map(Effect::Trim));
         let blocks = self.disk.trim(u64::MAX, cx.now);
         cx.effects.extend(blocks.into_iter().map(|blocks| Effect::Disk(DiskOp::Trim(blocks))));
+    }
+
+    /// Gives back all the freed blocks that the spill file still has. Returns whether there were any.
+    pub fn trim_disk(&mut self, cx: &mut Context) -> bool {
+        let had_any = self.disk.has_warm();
+        while self.disk.has_warm() {
+            let blocks = self.disk.trim(0, cx.now);
+            cx.effects.extend(blocks.into_iter().map(|blocks| Effect::Disk(DiskOp::Trim(blocks))));
+        }
+        had_any
     }
 
     pub fn is_trimming(&self) -> bool {

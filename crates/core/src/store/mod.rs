@@ -178,7 +178,9 @@ impl Store {
 
     /// Puts bytes in a new extent, pinned for the caller.
     pub fn write(&mut self, bytes: Blob, cx: &mut Context) -> Result<Extent, StoreFull> {
-        let extent = self.room.admit_now(bytes.len() as u64, &mut self.shelf, cx)?;
+        self.clear_disk_if_wanted(cx);
+        let is_downloading = self.arrivals.is_downloading();
+        let extent = self.room.admit_now(bytes.len() as u64, is_downloading, &mut self.shelf, cx)?;
         cx.effects.push(Effect::Write(extent, bytes));
         Ok(extent)
     }
@@ -223,7 +225,7 @@ impl Store {
         has_left
     }
 
-    /// Parks those that nothing is using. One that is on its way to disk is pinned, so it is not written twice.
+    /// Parks those that nothing is using.
     pub fn park_unused(&mut self, copies: Vec<CopyId>, cx: &mut Context) {
         for copy in copies {
             if self.shelf.copies.get(copy).is_some_and(|found| self.shelf.extents.pins(found.extent) == 1) {
@@ -391,6 +393,7 @@ impl Store {
     }
 
     pub fn on_upload_wanted(&mut self, transfer: TransferId, wanted: Wanted, cx: &mut Context) {
+        self.handover.on_upload_wanted(transfer, wanted.copy);
         if wanted.hops > 0
             && !self.has(wanted.copy)
             && let Some(location) = self.deferred.take(wanted.copy)
@@ -432,9 +435,13 @@ impl Store {
     pub fn upload(&mut self, transfer: TransferId, extent: Option<Extent>, cx: &mut Context) {
         self.uploads.extend(extent.map(|extent| (transfer, extent)));
         cx.effects.push(Effect::Upload(transfer, extent));
+        if extent.is_none() {
+            self.handover.on_upload_ended(transfer, cx.now);
+        }
     }
 
-    pub fn on_uploaded(&mut self, transfer: TransferId) {
+    pub fn on_uploaded(&mut self, transfer: TransferId, cx: &Context) {
+        self.handover.on_upload_ended(transfer, cx.now);
         if let Some(extent) = self.uploads.remove(&transfer) {
             self.unpin(extent);
         }
@@ -465,7 +472,7 @@ impl Store {
         match self.shelf.on_disk_done(result, cx) {
             Finished::Spill => {}
             Finished::Reserve(applicant, Some(extent)) => self.decide(applicant.purpose, Ok(extent), cx),
-            Finished::Reserve(applicant, None) => self.room.apply(applicant),
+            Finished::Reserve(applicant, None) => self.room.take_back(applicant),
             Finished::Read(copy) => self.arrivals.advance(copy, &mut self.shelf, &mut self.room, cx),
             Finished::Unreadable(copy) => self.arrivals.retry_later(copy, cx.now),
         }
@@ -478,16 +485,24 @@ impl Store {
     }
 
     fn admit(&mut self, cx: &mut Context) {
-        while let Some((purpose, extent)) = self.room.admit(&mut self.shelf, cx) {
+        self.clear_disk_if_wanted(cx);
+        while let Some((purpose, extent)) =
+            self.room.admit(self.arrivals.is_downloading(), &mut self.shelf, cx)
+        {
             self.decide(purpose, extent, cx);
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    fn clear_disk_if_wanted(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.shelf.is_disk_wanted) {
             self.archive.clear_disk(&mut self.shelf, cx);
             self.orphans.drop_all(&mut self.shelf);
+            self.shelf.free_disk(0, cx);
         }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.shelf.copies.enqueue_released(&mut self.shelf.extents);
         self.archive.tick(self.room.budget, &mut self.shelf, cx);
         self.orphans.tick(&mut self.shelf, cx);
         self.arrivals.tick(&self.shelf, cx);
@@ -586,6 +601,7 @@ impl Store {
     }
 
     pub fn validate(&self) {
+        self.shelf.copies.validate_lines(&self.shelf.extents);
         for (result, copy) in self.shelf.copies.iter() {
             assert!(self.shelf.extents.pins(copy.extent) > 0, "the extent of {result:?} has been freed");
         }

@@ -4,6 +4,9 @@
 //! owners free something, then copies are spilled. If all that remains is in use, the applicant gets an
 //! extent on disk. So it never waits for another task, and only a full disk turns it away. A restore is
 //! refused instead, since its copy is on disk already.
+//!
+//! **Nobody is turned away for the sake of a spare copy.** Those on a full disk are dropped too. A download may turn
+//! out to be one, so those that are running are waited for.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -52,6 +55,11 @@ impl Room {
         self.line.push_back(applicant);
     }
 
+    /// The disk has refused this applicant, which was ahead of all that are in line.
+    pub fn take_back(&mut self, applicant: Applicant) {
+        self.line.push_front(applicant);
+    }
+
     /// Returns whether any was waiting.
     pub fn withdraw(&mut self, mut is_withdrawn: impl FnMut(Purpose) -> bool) -> bool {
         let before = self.line.len();
@@ -62,6 +70,7 @@ impl Room {
     /// The next applicant whose fate is decided, if any is.
     pub fn admit(
         &mut self,
+        is_downloading: bool,
         shelf: &mut Shelf,
         cx: &mut Context,
     ) -> Option<(Purpose, Result<Extent, StoreFull>)> {
@@ -80,13 +89,18 @@ impl Room {
             } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, shelf, cx)) {
                 return None;
             } else if !shelf.is_disk_full(cx.now) {
+                if !shelf.can_queue_reservation() {
+                    return None;
+                }
                 let applicant = self.line.pop_front()?;
                 shelf.reserve(applicant, cx).unwrap_or_else(|applicant| self.line.push_front(applicant));
+                continue;
+            } else if shelf.free_disk(size, cx) {
                 continue;
             } else if can_fit && matches!(purpose, Purpose::Download(_)) && self.has_margin(shelf) {
                 // A full disk must not make held results unreadable.
                 Ok(shelf.extents.allocate_memory(size))
-            } else if cx.now - since >= PATIENCE {
+            } else if cx.now - since >= PATIENCE && !is_downloading {
                 Err(self.full(size, shelf))
             } else {
                 return None;
@@ -97,9 +111,21 @@ impl Room {
     }
 
     /// Room for a small output that is already at hand, and so does not wait. It may overdraw the budget.
-    pub fn admit_now(&mut self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> Result<Extent, StoreFull> {
+    pub fn admit_now(
+        &mut self,
+        size: u64,
+        is_downloading: bool,
+        shelf: &mut Shelf,
+        cx: &mut Context,
+    ) -> Result<Extent, StoreFull> {
         let fits = size <= self.budget && self.evict_for(size, shelf, cx);
-        if size > self.budget || (!fits && shelf.is_disk_full(cx.now) && !self.has_margin(shelf)) {
+        let is_full = !fits && shelf.is_disk_full(cx.now) && !shelf.free_disk(size, cx);
+        // It cannot wait to see whether the running downloads are held, so their room does not count against it.
+        let may_overdraw = || {
+            self.has_margin(shelf)
+                || (is_downloading && shelf.copies.bytes_in_memory() <= self.budget + self.margin())
+        };
+        if size > self.budget || (is_full && !may_overdraw()) {
             return Err(self.full(size, shelf));
         }
         if !fits {
@@ -127,10 +153,13 @@ impl Room {
             if shelf.restored.evict_one(&mut shelf.extents, cx.now) {
                 continue;
             }
-            let mut victims = [Kind::Archived, Kind::Cached].into_iter();
-            let Some(victim) = victims.find_map(|kind| shelf.copies.next_victim(kind, &shelf.extents)) else {
-                return false;
+            // While there is room on the disk, the largest job can go there rather than take a small job's cache.
+            let mut victims =
+                [(Kind::Archived, false), (Kind::Cached, !shelf.is_disk_full(cx.now))].into_iter();
+            let next = |(kind, spares_small_jobs)| {
+                shelf.copies.next_victim(kind, spares_small_jobs, &mut shelf.extents)
             };
+            let Some(victim) = victims.find_map(next) else { return false };
             shelf.drop_and_report(victim, cx);
         }
         true
@@ -145,7 +174,9 @@ impl Room {
         let wanted =
             (shelf.extents.memory_bytes() + padded(size) + self.margin()).saturating_sub(self.budget);
         while shelf.spilling_bytes < wanted && !shelf.is_disk_full(cx.now) {
-            let Some(victim) = shelf.copies.next_victim(Kind::Primary, &shelf.extents) else { break };
+            let Some(victim) = shelf.copies.next_victim(Kind::Primary, false, &mut shelf.extents) else {
+                break;
+            };
             shelf.spill(victim, true, cx);
         }
         if shelf.spilling_bytes > 0 {

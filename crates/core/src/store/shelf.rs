@@ -17,6 +17,12 @@ use crate::{CopyId, DiskError, DiskOp, Effect, Extent, JobId, Message, Round, Ti
 /// queued cannot be called off.
 pub(super) const SPILL_WINDOW_BYTES: u64 = 64 << 20;
 
+/// A full disk is cleared of this many cached copies at a time, or of more if one applicant needs their room.
+const EVICTED_AT_ONCE: usize = 4096;
+
+/// No reservation is queued behind this many jobs, since all of them may be refused and have to be asked for again.
+const RESERVE_WINDOW: usize = 256;
+
 #[derive(Clone, Debug)]
 pub(super) struct Shelf {
     pub copies: Copies,
@@ -27,7 +33,9 @@ pub(super) struct Shelf {
     pub spilling_bytes: u64,
     pub spilled_bytes_total: u64,
     disk_rests_until: Time,
-    /// The disk has refused something other than an orphan or an archived copy, since the last tick.
+    /// The disk has refused a write, and has granted no reservation since.
+    has_refused: bool,
+    /// The disk has refused something other than an orphan or an archived copy, and has yet to be cleared.
     pub is_disk_wanted: bool,
     pub next_round: Round,
 }
@@ -80,6 +88,7 @@ impl Shelf {
             spilling_bytes: 0,
             spilled_bytes_total: 0,
             disk_rests_until: Time::default(),
+            has_refused: false,
             is_disk_wanted: false,
             next_round: Round::default(),
         }
@@ -88,9 +97,12 @@ impl Shelf {
     /// The copy takes over the caller's pin.
     pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind, job: JobId) {
         let (since, health) = (self.next_round, Health::Unchecked);
-        let copy = Copy { extent, kind, job, is_kept: false, is_hot: false, since, health };
+        let copy =
+            Copy { extent, kind, job, is_kept: false, is_hot: false, is_spilling: false, since, health };
         if let Some(replaced) = self.copies.insert(id, copy) {
-            self.copies.get_mut(id).expect("it has just been inserted").is_kept = replaced.is_kept;
+            let copy = self.copies.get_mut(id).expect("it has just been inserted");
+            copy.is_kept = replaced.is_kept;
+            copy.is_spilling = replaced.is_spilling && replaced.extent == extent;
             self.extents.unpin(replaced.extent);
         }
     }
@@ -142,11 +154,38 @@ impl Shelf {
         now < self.disk_rests_until
     }
 
+    /// Drops the disk's cached copies that nothing is reading, for an applicant of this size. If that or anything else
+    /// has freed blocks since the disk last refused, it may be tried again at once. Returns whether it may.
+    pub fn free_disk(&mut self, size: u64, cx: &mut Context) -> bool {
+        let (mut count, before) = (0, self.extents.disk_bytes());
+        while (count < EVICTED_AT_ONCE || before - self.extents.disk_bytes() < size)
+            && let Some(victim) = self.copies.next_victim_on_disk(&mut self.extents)
+        {
+            self.drop_and_report(victim, cx);
+            count += 1;
+        }
+        let has_freed = self.extents.trim_disk(cx);
+        if has_freed {
+            self.disk_rests_until = cx.now;
+        }
+        has_freed
+    }
+
+    /// After a refusal the applicants are tried one at a time, so that a large one is not overtaken for ever.
+    pub fn can_queue_reservation(&self) -> bool {
+        self.jobs.len() < if self.has_refused { 1 } else { RESERVE_WINDOW }
+    }
+
+    /// Does nothing if the copy is on the disk, or on its way there.
     pub fn spill(&mut self, id: CopyId, for_room: bool, cx: &mut Context) {
-        let Some(from) = self.copies.get(id).map(|copy| copy.extent).filter(|from| !from.is_on_disk()) else {
+        let Some(copy) =
+            self.copies.get_mut(id).filter(|copy| !copy.extent.is_on_disk() && !copy.is_spilling)
+        else {
             return;
         };
+        let from = copy.extent;
         let Some(to) = self.extents.allocate_disk(from.len) else { return self.on_disk_full(Some(id), cx) };
+        copy.is_spilling = true;
         self.extents.pin(from);
         self.spilling_bytes += from.len;
         self.jobs.push_back(Job::Spill { copy: id, from, to, for_room });
@@ -169,8 +208,12 @@ impl Shelf {
         match self.jobs.pop_front().expect("the disk ends only what it was asked to do") {
             Job::Spill { copy, from, to, for_room } => {
                 self.spilling_bytes -= from.len;
-                match self.copies.get(copy).filter(|copy| ok && copy.extent == from) {
-                    Some(&Copy { kind, job, .. }) => {
+                match self.copies.get_mut(copy).filter(|copy| copy.extent == from) {
+                    found if !ok => {
+                        found.into_iter().for_each(|copy| copy.is_spilling = false);
+                        self.extents.unpin_refused(to, cx);
+                    }
+                    Some(&mut Copy { kind, job, .. }) => {
                         self.insert(copy, to, kind, job);
                         self.spilled_bytes_total += if for_room { from.len } else { 0 };
                     }
@@ -183,12 +226,12 @@ impl Shelf {
                 Finished::Spill
             }
             Job::Reserve(extent, applicant) if ok => {
+                self.has_refused = false;
                 self.spilled_bytes_total += extent.len;
                 Finished::Reserve(applicant, Some(extent))
             }
             Job::Reserve(extent, applicant) => {
-                self.extents.unpin(extent);
-                self.on_disk_full(None, cx);
+                self.on_refused(extent, cx);
                 Finished::Reserve(applicant, None)
             }
             Job::Verify(id, extent) => self.on_checked(id, extent, result, cx),
@@ -201,6 +244,12 @@ impl Shelf {
                 self.on_checked(copy, from, result, cx)
             }
         }
+    }
+
+    /// The disk would not give blocks to this extent, or would not write to them. Ends the caller's pin.
+    pub fn on_refused(&mut self, extent: Extent, cx: &mut Context) {
+        self.extents.unpin_refused(extent, cx);
+        self.on_disk_full(None, cx);
     }
 
     pub fn jobs(&self) -> usize {
@@ -229,7 +278,7 @@ impl Shelf {
     }
 
     fn on_disk_full(&mut self, unspilled: Option<CopyId>, cx: &mut Context) {
-        self.disk_rests_until = cx.now + DISK_REST;
+        (self.disk_rests_until, self.has_refused) = (cx.now + DISK_REST, true);
         match unspilled {
             Some(id) if self.copies.get(id).is_some_and(Copy::is_orphan) => self.remove(id),
             Some(id) if self.copies.get(id).is_some_and(|copy| copy.kind == Kind::Archived) => {

@@ -82,6 +82,17 @@ impl Space {
         self.warm.add(Extent { len, ..extent });
     }
 
+    /// Frees an extent that is not worth keeping warm, and returns its pages to give back.
+    pub fn free_cold(&mut self, extent: Extent) -> Option<Extent> {
+        let range = Extent { len: padded(extent.len), ..extent };
+        self.used_bytes -= range.len;
+        whole_pages(range, self.cold.add(range))
+    }
+
+    pub fn has_warm(&self) -> bool {
+        self.warm.bytes > 0
+    }
+
     /// The pages to give back now: those that nobody has needed lately, and those beyond `budget`.
     pub fn trim(&mut self, budget: u64, now: Time) -> Vec<Extent> {
         if now - self.period_start >= self.keep_warm {

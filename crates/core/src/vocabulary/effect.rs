@@ -103,6 +103,8 @@ pub enum DownloadError {
     Corrupt,
     /// The connection failed, or the download was aborted.
     Broken,
+    /// This node's disk would not take the bytes, or give them back to be checked.
+    DiskFailed,
 }
 
 /// The shell starts effects in the order given.

@@ -192,5 +192,5 @@ impl Fetch {
 
 fn disk_failed(error: std::io::Error) -> DownloadError {
     warn!("cannot download to the spill file: {error}");
-    DownloadError::Broken
+    DownloadError::DiskFailed
 }

@@ -267,6 +267,7 @@ impl Transfer {
             Err(DownloadError::Missing) => "download: missing",
             Err(DownloadError::Corrupt) => "download: corrupt",
             Err(DownloadError::Broken) => "download: broken",
+            Err(DownloadError::DiskFailed) => "download: disk failed",
         });
         env.soon(env.pace.channel, Action::Tell(self.to, Event::Downloaded(download, outcome)));
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::Report;
-use tenure_sim::plan::{Fault, Step, Task};
+use tenure_sim::plan::{Fault, Manner, Part, Step, Task};
 
 use crate::script::*;
 
@@ -66,4 +66,49 @@ fn a_chain_whose_outputs_find_room_only_on_disk_runs_once() {
         saw(report, "worker: ran ahead", 1..);
         saw(report, "task: run again", 0..=0);
     });
+}
+
+/// The node in slot 1 has `count` large values that only it could make, and drains at 5 s.
+fn with_values_to_hand_over(nodes: usize, count: usize) -> Script {
+    let made = (0..count).flat_map(|place| [submit(leaf(1), &[], &[]), finish(place)]);
+    Script::new(nodes, made.chain([sleep(50.0)]).collect::<Vec<_>>()).at(5.0, drain(1))
+}
+
+fn slow(slot: usize, part: Part, factor: u32) -> Fault {
+    Fault::Slow { slot, part, factor, span: Duration::from_secs(3600) }
+}
+
+/// The driver ends by reading all that it holds, which is one more download of each.
+#[test]
+fn a_slow_link_carries_each_copy_once() {
+    let mut script = with_values_to_hand_over(4, 6).at(4.0, slow(1, Part::Link, 100));
+    script.0.pace.transfer_per_mib = Duration::from_millis(500);
+    script.check(|report| {
+        drained_at_no_cost(report, 1);
+        saw(report, "download", ..=12);
+    });
+}
+
+#[test]
+fn an_heir_with_no_room_or_a_hung_disk_is_replaced() {
+    for is_hung in [false, true] {
+        let mut script = with_values_to_hand_over(3, 6);
+        script.0.nodes[2].store_bytes = LARGE / 2;
+        if is_hung {
+            let span = Duration::from_secs(100);
+            script = script.at(4.0, Fault::Slow { slot: 2, part: Part::Disk, factor: 1_000_000, span });
+        } else {
+            script.0.nodes[2].disk_bytes = 0;
+        }
+        // A node that had not yet left would lose its copies.
+        script.at(25.0, crash(1, Manner::Plain)).check(|report| drained_at_no_cost(report, 1));
+    }
+}
+
+#[test]
+fn an_heir_that_is_far_slower_than_the_others_is_replaced() {
+    let mut script = with_values_to_hand_over(4, 6).at(4.0, slow(2, Part::Link, 100_000));
+    script.0.pace.transfer_per_mib = Duration::from_millis(10);
+    // The node stays for the slow download, but nothing depends on that any more.
+    script.at(25.0, crash(1, Manner::Plain)).check(|report| saw(report, "task: run again", 0..=0));
 }

@@ -27,6 +27,7 @@ mod script;
 mod seeds;
 mod sick;
 mod silent_drivers;
+mod spares;
 mod time_limits;
 mod trees;
 mod verdicts;
