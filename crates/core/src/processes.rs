@@ -87,6 +87,10 @@ impl<T> Default for Counts<T> {
 }
 
 impl<T: Copy + Eq + Hash> Counts<T> {
+    pub fn reserve(&mut self, more: usize) {
+        self.0.reserve(more);
+    }
+
     pub fn add(&mut self, item: T) {
         *self.0.entry(item).or_default() += 1;
     }

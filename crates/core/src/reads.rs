@@ -2,8 +2,11 @@
 //!
 //! A read is answered exactly once. Until then it owns the pins on what it has fetched. A `get` that waits
 //! with results in hand or on their way keeps asking after their owners, since it must fail if one dies.
+//!
+//! A read may have millions of results. So it is worked through in bites, between which the node answers its peers,
+//! and only so many of its results are fetched at once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +16,8 @@ use crate::owner::send_acknowledgements;
 use crate::store::{Taker, Unavailable};
 use crate::timing::CONFIRM_OWNERS_EVERY;
 use crate::{
-    Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Map, Need, OwnerId, ProcessId, Refusal, Reply,
-    RequestId, ResultId, Sizes, Time, View,
+    Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, Refusal,
+    Reply, RequestId, ResultId, Sizes, Time, View,
 };
 
 /// A read that has just put a question to another node outlasts its timeout by this much. Otherwise
@@ -23,6 +26,17 @@ const ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// This many of a long read's results are hurried at a time.
 const HURRIED: usize = 256;
+
+/// One poll takes this many steps of a read. Each looks at a result, asks its owner, or begins to fetch it.
+const BITE: usize = 8192;
+
+/// A read fetches this many results at once, so others do not queue for room behind all the rest of it.
+const FETCHED_AT_ONCE: usize = 32 << 10;
+
+/// Answers at once for a result whose owner is on this node and can.
+pub(crate) trait Known: FnMut(ResultId, Mode, &mut Services) -> Option<Answer> {}
+
+impl<F: FnMut(ResultId, Mode, &mut Services) -> Option<Answer>> Known for F {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ReadId {
@@ -46,6 +60,8 @@ pub(crate) enum Mode {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Reads {
     open: Map<ReadId, Read>,
+    /// Those that may have a step to take.
+    busy: BTreeSet<ReadId>,
     expiring: VecDeque<(Time, ReadId)>,
     /// When each `get` of borrowed results next asks after their owners.
     confirming: VecDeque<(Time, ReadId)>,
@@ -55,6 +71,16 @@ pub(crate) struct Reads {
 struct Read {
     mode: Mode,
     items: Vec<(ResultId, Progress)>,
+    /// The results that follow `items`, and have yet to be looked at.
+    unseen: VecDeque<ResultId>,
+    /// The items whose owners have yet to be asked.
+    unasked: VecDeque<u32>,
+    /// The items that wait for their turn to be fetched.
+    unfetched: VecDeque<(u32, Location)>,
+    /// How many the store has been asked for, and has not answered.
+    fetching: usize,
+    /// Its time ran out before it had looked at every result. It ends when it has, since they may all be ready.
+    is_overdue: bool,
     /// How many more must be ready.
     short: usize,
     opened: Time,
@@ -72,55 +98,45 @@ enum Progress {
 }
 
 impl Mode {
-    fn need(self) -> Need {
+    pub fn need(self) -> Need {
         if self == (Mode::Wait { fetch: false }) { Need::Finished } else { Need::Value }
     }
 }
 
 impl Reads {
-    /// `known` answers at once for the results whose owners are on this node and can.
     pub fn open(
         &mut self,
         id: ReadId,
         mode: Mode,
-        results: &[ResultId],
+        results: Vec<ResultId>,
         enough: usize,
-        mut known: impl FnMut(ResultId, Need, &mut Services) -> Option<Answer>,
+        mut known: impl Known,
         services: &mut Services,
     ) {
-        let items = Vec::with_capacity(results.len());
         let reader = OwnerId { node: services.cx.me.node, process: id.process };
         let may_outlast_owner = mode == Mode::Get && results.iter().any(|result| result.owner != reader);
-        let witnesses = may_outlast_owner.then(Map::default);
         let now = services.cx.now;
-        let mut read = Read { mode, items, short: enough, opened: now, not_before: now, witnesses };
-        let mut unknown = Vec::new();
-        for (index, result) in (0..).zip(results.iter().copied()) {
-            let item = Item { read: id, index };
-            read.items.push((result, Progress::Locating));
-            match known(result, mode.need(), services).map(|answer| read.on_answer(item, answer, services)) {
-                // A loop of `wait`s would otherwise look at every result each time.
-                Some(Ok(())) if read.short == 0 => break,
-                Some(Ok(())) => {}
-                Some(Err(failure)) => {
-                    send_acknowledgements(results[read.items.len()..].iter().copied(), &mut services.cx);
-                    return read.answer(id, Some(failure), services);
-                }
-                None => unknown.push((item, result)),
-            }
-        }
-        if read.short == 0 {
-            return read.answer(id, None, services);
-        }
-        for (item, result) in unknown {
-            let is_new = services.locator.ask(result, mode.need(), Asker::Read(item), &mut services.cx);
-            if is_new && result.owner.node != services.cx.me.node {
-                read.not_before = services.cx.now + ROUND_TRIP;
-            }
+        let mut read = Read {
+            mode,
+            items: Vec::with_capacity(results.len()),
+            unseen: results.into(),
+            unasked: VecDeque::new(),
+            unfetched: VecDeque::new(),
+            fetching: 0,
+            is_overdue: false,
+            short: enough,
+            opened: now,
+            not_before: now,
+            witnesses: may_outlast_owner.then(Map::default),
+        };
+        let failure = read.take_bite(id, &mut known, services).err();
+        if failure.is_some() || read.short == 0 {
+            return read.answer(id, failure, services);
         }
         if may_outlast_owner {
-            self.confirming.push_back((services.cx.now + CONFIRM_OWNERS_EVERY, id));
+            self.confirming.push_back((now + CONFIRM_OWNERS_EVERY, id));
         }
+        self.busy.extend(read.has_steps().then_some(id));
         self.open.insert(id, read);
     }
 
@@ -155,12 +171,14 @@ impl Reads {
         let Some(read) = self.open.get_mut(&item.read) else {
             return services.store.unpin_if_acquired(extent);
         };
+        read.fetching -= 1;
         let failure = read.on_fetched(item, extent, services).err();
         self.answer_if_done(item.read, failure, services);
     }
 
     pub fn expire(&mut self, id: ReadId, services: &mut Services) {
-        match self.open.get(&id) {
+        match self.open.get_mut(&id) {
+            Some(read) if read.is_opening() => read.is_overdue = true,
             Some(read) if read.not_before > services.cx.now => self.expiring.push_back((read.not_before, id)),
             Some(_) => self.open.remove(&id).expect("it is open").answer(id, None, services),
             None => {}
@@ -168,8 +186,22 @@ impl Reads {
     }
 
     /// Says when to be called again.
-    pub fn poll(&mut self, services: &mut Services) -> Option<Time> {
+    pub fn poll(&mut self, mut known: impl Known, services: &mut Services) -> Option<Time> {
+        for id in std::mem::take(&mut self.busy) {
+            let Some(read) = self.open.get_mut(&id) else { continue };
+            let failure = read.take_bite(id, &mut known, services).err();
+            let is_overdue = std::mem::take(&mut read.is_overdue);
+            self.answer_if_done(id, failure, services);
+            if is_overdue {
+                self.expire(id, services);
+            }
+        }
         [self.expire_due(services), self.confirm_due(services)].into_iter().flatten().min()
+    }
+
+    /// Whether the next poll has no step of a read to take.
+    pub fn is_idle(&self) -> bool {
+        self.busy.is_empty()
     }
 
     fn confirm_due(&mut self, Services { cx, locator, .. }: &mut Services) -> Option<Time> {
@@ -214,13 +246,97 @@ impl Reads {
     }
 
     fn answer_if_done(&mut self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
-        if failure.is_some() || self.open[&id].short == 0 {
+        let read = &self.open[&id];
+        if failure.is_some() || read.short == 0 {
             self.open.remove(&id).expect("it is open").answer(id, failure, services);
+        } else if read.has_steps() {
+            self.busy.insert(id);
         }
     }
 }
 
 impl Read {
+    fn is_opening(&self) -> bool {
+        !self.unseen.is_empty() || !self.unasked.is_empty()
+    }
+
+    fn has_steps(&self) -> bool {
+        self.is_opening() || (self.fetching < FETCHED_AT_ONCE && !self.unfetched.is_empty())
+    }
+
+    /// No owner is asked until every result has been looked at, since enough of them may be at hand.
+    fn take_bite(
+        &mut self,
+        id: ReadId,
+        known: &mut impl Known,
+        services: &mut Services,
+    ) -> Result<(), Arc<Failure>> {
+        for _ in 0..BITE {
+            if let Some(result) = self.unseen.pop_front() {
+                self.look_at(id, result, known, services)?;
+            } else if let Some(index) = self.unasked.pop_front() {
+                self.ask(Item { read: id, index }, services);
+            } else if self.fetching < FETCHED_AT_ONCE
+                && let Some((index, location)) = self.unfetched.pop_front()
+            {
+                self.fetch(Item { read: id, index }, &location, services)?;
+            }
+            // A loop of `wait`s would otherwise look at every result each time.
+            if self.short == 0 || !self.has_steps() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn look_at(
+        &mut self,
+        id: ReadId,
+        result: ResultId,
+        known: &mut impl Known,
+        services: &mut Services,
+    ) -> Result<(), Arc<Failure>> {
+        let item = Item { read: id, index: self.items.len() as u32 };
+        self.items.push((result, Progress::Locating));
+        let Some(answer) = known(result, self.mode, services) else {
+            self.unasked.push_back(item.index);
+            return Ok(());
+        };
+        self.on_answer(item, answer, services)
+    }
+
+    fn ask(&mut self, item: Item, Services { cx, locator, .. }: &mut Services) {
+        let result = self.items[item.index as usize].0;
+        if locator.ask(result, self.mode.need(), Asker::Read(item), cx) && result.owner.node != cx.me.node {
+            self.not_before = cx.now + ROUND_TRIP;
+        }
+    }
+
+    fn fetch(
+        &mut self,
+        item: Item,
+        location: &Location,
+        services: &mut Services,
+    ) -> Result<(), Arc<Failure>> {
+        let extent = services.store.acquire(location, Taker::Read(item), &mut services.cx);
+        if extent.is_none() {
+            self.fetching += 1;
+            self.note_witness(item);
+        }
+        extent.map_or(Ok(()), |extent| self.on_fetched(item, Ok(extent), services))
+    }
+
+    /// What is at hand needs no turn.
+    fn queue(&mut self, item: Item, location: Location, services: &mut Services) -> Result<(), Arc<Failure>> {
+        if let Some(extent) = services.store.try_view(location.copy, &services.cx).and_then(|it| it.extent())
+        {
+            return self.on_fetched(item, Ok(extent), services);
+        }
+        self.unfetched.push_back((item.index, location));
+        self.note_witness(item);
+        Ok(())
+    }
+
     /// An error ends the whole read.
     fn on_answer(&mut self, item: Item, answer: Answer, services: &mut Services) -> Result<(), Arc<Failure>> {
         let (result, progress) = &mut self.items[item.index as usize];
@@ -240,11 +356,12 @@ impl Read {
             Answer::Refused(refusal) => Err(refusal.into_failure(*result)),
             Answer::Stored(location) => {
                 *progress = Progress::Fetching(location.copy.checksum);
-                let extent = services.store.acquire(&location, Taker::Read(item), &mut services.cx);
-                if extent.is_none() {
-                    self.note_witness(item);
-                }
-                return extent.map_or(Ok(()), |extent| self.on_fetched(item, Ok(extent), services));
+                let has_turn = self.fetching < FETCHED_AT_ONCE && self.unfetched.is_empty();
+                return if has_turn {
+                    self.fetch(item, &location, services)
+                } else {
+                    self.queue(item, location, services)
+                };
             }
         };
         self.on_ready(item, outcome)
@@ -308,7 +425,8 @@ impl Read {
             }
             (Mode::Get, failure) => {
                 if failure.is_some() {
-                    send_acknowledgements(self.items.iter().map(|(result, _)| *result), &mut services.cx);
+                    let results = self.items.iter().map(|(result, _)| result).chain(&self.unseen);
+                    send_acknowledgements(results.copied(), &mut services.cx);
                 }
                 self.abandon(id, services);
                 Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
@@ -328,6 +446,10 @@ impl Read {
 
     fn hand_over(self, process: ProcessId, services: &mut Services) -> Vec<View> {
         let pins = &mut services.processes.account(process).pins;
+        // Growing the table step by step would double the longest turn that a long read gives its node.
+        pins.reserve(
+            self.items.iter().filter(|(_, it)| !matches!(it, Progress::Ready(Some(View::Inline(_))))).count(),
+        );
         let views = self.items.into_iter().map(|(result, progress)| {
             let Progress::Ready(Some(view)) = progress else { unreachable!("{result:?} is not ready") };
             if let Some(extent) = view.extent() {
@@ -338,7 +460,7 @@ impl Read {
         views.collect()
     }
 
-    /// Downloads carry on, so that a read that is tried again gets further.
+    /// The downloads that have begun carry on, so that a read that is tried again gets further.
     fn abandon(self, id: ReadId, services: &mut Services) {
         for (index, (result, progress)) in (0..).zip(self.items) {
             match progress {

@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
 use tenure_core::{Cover, Refusal, Reply, Request, RequestId, ResultId};
 
-use crate::channel::{Channel, Topic};
+use crate::channel::{Channel, LONGEST_LIST, Topic};
 use crate::handle::{self, Mention, ObjectRef};
 
 /// Holds that need no answer, since a worker is killed rather than refused.
@@ -20,8 +20,8 @@ pub fn take(
     cover: Cover,
 ) -> PyResult<Vec<Py<ObjectRef>>> {
     let results: Vec<_> = handle::live(mentions).collect();
-    if !results.is_empty() {
-        channel.post(Request::Hold { request: None, results, cover });
+    for part in results.chunks(LONGEST_LIST) {
+        channel.post(Request::Hold { request: None, results: part.to_vec(), cover });
     }
     into_python(py, adopt(channel, mentions, &[]))
 }

@@ -355,7 +355,7 @@ impl Node {
         let placing = self.place_tasks();
         let report = self.services.placement.report_demand(&self.membership, &mut self.services.cx);
         let recall = self.services.placement.rebalance(&mut self.services.cx);
-        let expiry = self.reads.poll(&mut self.services);
+        let expiry = self.reads.poll(requests::known_to(&mut self.owners), &mut self.services);
         self.services.store.poll(&mut self.services.cx);
         self.route_signals();
         let dispatch = self.runner.poll(&mut self.services);
@@ -365,7 +365,7 @@ impl Node {
             && self.owners.is_empty();
         let has_signals = !self.services.cx.signals.is_empty();
         self.route_signals();
-        if has_signals || !self.owners.is_idle() {
+        if has_signals || !self.owners.is_idle() || !self.reads.is_idle() {
             return now;
         }
         // A tick that can wait comes with the next heartbeat, and so needs no waking of its own.

@@ -3,7 +3,8 @@
 use super::Node;
 use crate::borrows::{Gate, Promise};
 use crate::context::Services;
-use crate::reads::{Mode, ReadId};
+use crate::owner::Owners;
+use crate::reads::{Known, Mode, ReadId};
 use crate::{
     Cover, Effect, Message, OwnerId, Payload, ProcessId, Refusal, Reply, Request, RequestId, ResultId, Wanter,
 };
@@ -66,11 +67,11 @@ impl Node {
             }
             Request::Unreadable(copy) => services.store.doubt(copy, &mut services.cx),
             Request::Get { request, results } => {
-                self.on_read(ReadId { process, request }, Mode::Get, results.len(), &results);
+                self.on_read(ReadId { process, request }, Mode::Get, results.len(), results.clone());
                 self.owners.of(process).expect("it is alive").read_ahead(&results, &mut self.services);
             }
             Request::Wait { request, results, enough, fetch } => {
-                self.on_read(ReadId { process, request }, Mode::Wait { fetch }, enough as usize, &results);
+                self.on_read(ReadId { process, request }, Mode::Wait { fetch }, enough as usize, results);
             }
             Request::Expire(request) => {
                 if services.store.withdraw(process, request) {
@@ -173,16 +174,19 @@ impl Node {
         cx.reply(process, Reply::Held { request, refused });
     }
 
-    fn on_read(&mut self, id: ReadId, mode: Mode, enough: usize, results: &[ResultId]) {
-        let known = |result: ResultId, need, services: &mut Services| match self.owners.get_mut(result.owner)
-        {
-            Some(owner) => owner.answer(result.seq, need, &mut services.cx),
-            None if mode == Mode::Get => None,
-            None => services.borrows.remembered(result, need),
-        };
-        self.reads.open(id, mode, results, enough, known, &mut self.services);
+    fn on_read(&mut self, id: ReadId, mode: Mode, enough: usize, results: Vec<ResultId>) {
+        self.reads.open(id, mode, results, enough, known_to(&mut self.owners), &mut self.services);
         if self.reads.is_open(id) {
             self.runner.on_blocked(id.process, id.request, &mut self.services.cx);
         }
+    }
+}
+
+/// What a read can be told without asking: by an owner on this node or, for a `wait`, from an earlier answer.
+pub(super) fn known_to(owners: &mut Owners) -> impl Known {
+    |result: ResultId, mode: Mode, services: &mut Services| match owners.get_mut(result.owner) {
+        Some(owner) => owner.answer(result.seq, mode.need(), &mut services.cx),
+        None if mode == Mode::Get => None,
+        None => services.borrows.remembered(result, mode.need()),
     }
 }

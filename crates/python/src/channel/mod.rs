@@ -27,6 +27,9 @@ use crate::read_cache::ReadCache;
 /// The longest that a waiting thread goes without looking for Ctrl-C.
 pub const SIGNAL_CHECK: Duration = Duration::from_millis(100);
 
+/// A node takes a request in one step, and answers nobody meanwhile. So longer lists of holds or pins go in parts.
+pub const LONGEST_LIST: usize = 4096;
+
 pub struct Channel {
     transport: Transport,
     mailbox: Arc<Mailbox>,

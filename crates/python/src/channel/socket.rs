@@ -16,6 +16,8 @@ use tenure_core::{Reply, Request};
 use tenure_node::Backlog;
 use tenure_node::wire::{Inbox, Outbox};
 
+use super::LONGEST_LIST;
+
 /// How long a request that nobody waits on may be held, for others to join it.
 const LINGER: Duration = Duration::from_micros(200);
 
@@ -58,8 +60,12 @@ impl Socket {
     pub fn post(self: &Arc<Self>, request: Request) -> Backlog {
         let mut queue = self.queue.lock();
         match (queue.requests.last_mut(), request) {
-            (Some(Request::Release(results)), Request::Release(more)) => results.extend(more),
-            (Some(Request::Unpin(extents)), Request::Unpin(more)) => extents.extend(more),
+            (Some(Request::Release(results)), Request::Release(more)) if results.len() < LONGEST_LIST => {
+                results.extend(more)
+            }
+            (Some(Request::Unpin(extents)), Request::Unpin(more)) if extents.len() < LONGEST_LIST => {
+                extents.extend(more)
+            }
             (_, request) => queue.requests.push(request),
         }
         if !mem::replace(&mut queue.will_be_flushed, true) {
