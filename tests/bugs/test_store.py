@@ -64,7 +64,6 @@ def test_rebuild_of_a_chain_needs_no_more_room_than_its_first_run(site):
     assert driver.read() == sum(range(40)), driver.output()[-500:]
 
 
-@pytest.mark.xfail(reason="H3")
 def test_get_of_half_a_million_small_results_returns(site):
     """200,000 results of 1 KiB are read in 5 s, but 500,000 are not read in minutes: the driver's node spends
     nearly all its time going through the list of its downloads, and ends only a few of them between two
@@ -80,7 +79,6 @@ def test_get_of_half_a_million_small_results_returns(site):
     assert driver.read(110) == 500_000
 
 
-@pytest.mark.xfail(reason="L2")
 def test_copies_that_a_node_has_finished_reading_give_way_on_its_disk(site):
     """Inputs that overflow the store are downloaded to disk, and stay there although another node has them.
     After three tasks of 64 MiB each the disk is full of such copies, and the fourth fails with
@@ -137,7 +135,6 @@ def wait_then_put():
         assert [tenure.get(ref)[-1] for ref in puts] == list(range(8))
 
 
-@pytest.mark.xfail(reason="L2")
 def test_waiting_for_results_leaves_a_driver_room_for_its_own_values(sandboxed):
     """One plain `wait` fills the driver's disk with copies of results that a node has, and nothing drops
     them. Then `put` of 64 MiB in all raises ObjectStoreFullError, on a driver with 32 MiB of store and 128
@@ -145,7 +142,6 @@ def test_waiting_for_results_leaves_a_driver_room_for_its_own_values(sandboxed):
     sandboxed(wait_then_put, seconds=100)
 
 
-@pytest.mark.xfail(reason="H4")
 def test_get_of_many_small_results_does_not_freeze_a_node_whose_store_is_in_use(site):
     """A task reads 200,000 results of 2 KiB, of which the first 20,000 are on its own node and fill the
     store. The node's loop then spins for up to a minute and answers nobody. Mostly it is declared dead, with
@@ -199,7 +195,6 @@ def drain_over_a_slow_link():
         assert [array[-1] for array in tenure.get(refs, timeout=20)] == list(range(17))
 
 
-@pytest.mark.xfail(reason="L10")
 def test_draining_node_hands_each_result_over_once(sandboxed):
     """Its results need 12 s of its link. Every 2 s each goes to one more node, so it sends them several times
     over, is still not empty at the 30 s limit, and leaves duplicates in the other stores."""
@@ -219,7 +214,6 @@ SLOW_DISK = """
     """
 
 
-@pytest.mark.xfail(reason="T3")
 def test_arguments_that_only_recipes_need_are_written_to_a_slow_disk_once(site, monkeypatch):
     """The disk needs 15 s for them. Each is queued again every 3 s until its turn comes, and stays in shared
     memory until its last duplicate is written. So three times the bytes are written, and promise 3's 30 s are
