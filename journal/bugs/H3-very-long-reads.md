@@ -16,11 +16,13 @@ loop did little else. The read itself was also opened in one step, however long 
 - A read takes 8,192 steps in a turn of the loop, and has at most 32,768 results on their way (`reads.rs`). It still looks at every result
   and asks every owner without waiting for downloads, so an error at the end of the list is reported early. A timeout takes
   effect once every result has been looked at, so `wait(timeout=0)` still sees all that are ready.
+- The results of so long a `wait` go to the disk once memory is full. The first version of this fix let them evict each other, and a `wait`
+  that was repeated with a short timeout then never had them all.
 - A worker sends its holds, releases and unpins in lists of 4,096. Two million in one request kept its node from answering for seconds.
 
 ## Tests
 
-`half_a_million_small_results` in `tests/bugs/test_store.py`, and `long_reads_exceed_the_store` in `tests/bugs/test_full_stores.py`.
+`half_a_million_small_results` in `tests/bugs/test_store.py`, and `long_reads_exceed_the_store` and `repeated_with_a_timeout` in `tests/bugs/test_full_stores.py`.
 None was replaced.
 
 ## Cost

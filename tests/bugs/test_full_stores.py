@@ -92,6 +92,21 @@ def test_long_reads_exceed_the_store_and_keep_their_meaning(site, place):
     assert driver.read(160) == [True, True], driver.output()[-500:]
 
 
+def test_long_wait_that_is_repeated_with_a_timeout_ends_though_it_exceeds_the_store(site):
+    """No single call has the time to fetch what does not fit in memory."""
+    add_node(site, store_mib=512, cpus=2)
+    driver = site.start("""
+        tenure.init(object_store_memory=64 << 20)
+        make = tenure.remote(lambda n: [n.to_bytes(8) * 130] * 100).options(num_returns=100)
+        refs = [ref for n in range(2000) for ref in make.remote(n)]
+        tenure.wait(refs, num_returns=len(refs), fetch_local=False)
+        while tenure.wait(refs, num_returns=len(refs), timeout=0.1)[1]:
+            time.sleep(0.1)
+        report("ready")
+        """)
+    assert driver.read(150) == "ready"
+
+
 FAILING_DISK = """
     #define _GNU_SOURCE
     #include <dlfcn.h>

@@ -318,7 +318,7 @@ impl Read {
         location: &Location,
         services: &mut Services,
     ) -> Result<(), Arc<Failure>> {
-        let extent = services.store.acquire(location, Taker::Read(item), &mut services.cx);
+        let extent = services.store.acquire(location, self.taker(item), &mut services.cx);
         if extent.is_none() {
             self.fetching += 1;
             self.note_witness(item);
@@ -326,10 +326,14 @@ impl Read {
         extent.map_or(Ok(()), |extent| self.on_fetched(item, Ok(extent), services))
     }
 
+    fn taker(&self, item: Item) -> Taker {
+        let is_long = self.items.len() + self.unseen.len() > FETCHED_AT_ONCE;
+        if is_long && self.mode != Mode::Get { Taker::LongWait(item) } else { Taker::Read(item) }
+    }
+
     /// What is at hand needs no turn.
     fn queue(&mut self, item: Item, location: Location, services: &mut Services) -> Result<(), Arc<Failure>> {
-        if let Some(extent) = services.store.try_view(location.copy, &services.cx).and_then(|it| it.extent())
-        {
+        if let Some(extent) = services.store.acquire_at_hand(location.copy, self.taker(item), &services.cx) {
             return self.on_fetched(item, Ok(extent), services);
         }
         self.unfetched.push_back((item.index, location));

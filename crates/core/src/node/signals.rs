@@ -59,7 +59,7 @@ impl Node {
     fn on_acquired(&mut self, taker: Taker, extent: Result<Extent, Unavailable>) {
         let services = &mut self.services;
         match taker {
-            Taker::Read(item) => self.reads.on_acquired(item, extent, services),
+            Taker::Read(item) | Taker::LongWait(item) => self.reads.on_acquired(item, extent, services),
             Taker::Input { slot, index } => self.runner.on_input(slot, index, extent, services),
             Taker::Upload(transfer) => services.store.upload(transfer, extent.ok(), &mut services.cx),
             Taker::Owner { copy, keeping } => {

@@ -136,9 +136,7 @@ impl Arrivals {
         match shelf.look_up(copy, access, cx.now) {
             Lookup::Here(extent) => self.deliver(copy, extent, shelf, cx),
             Lookup::Unverified => shelf.verify(copy, cx),
-            Lookup::Popular => {
-                room.apply(Applicant { size: arrival.size, purpose: Purpose::Restore(copy), since: cx.now })
-            }
+            Lookup::Popular => room.apply(Applicant::new(arrival.size, Purpose::Restore(copy), cx.now)),
             Lookup::Absent => {
                 if arrival.sources.contains(&cx.me.node) {
                     // The owner believes that it is here.
@@ -149,7 +147,13 @@ impl Arrivals {
                     return self.disappoint(copy);
                 }
                 let since = arrival.refused.unwrap_or(cx.now);
-                room.apply(Applicant { size: arrival.size, purpose: Purpose::Download(copy), since });
+                let prefers_disk = arrival.takers.iter().all(|taker| matches!(taker, Taker::LongWait(_)));
+                room.apply(Applicant {
+                    size: arrival.size,
+                    purpose: Purpose::Download(copy),
+                    since,
+                    prefers_disk,
+                });
             }
         }
     }

@@ -62,6 +62,9 @@ const HELPED_ABOVE_BYTES: u64 = 8 * BLOCK_BYTES;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Taker {
     Read(Item),
+    /// A `wait` for more results than it fetches at once. It keeps no pins, so its later copies go to the disk rather
+    /// than evict its earlier ones. Otherwise such a wait that is repeated with a timeout might never have them all.
+    LongWait(Item),
     Input {
         slot: SlotId,
         index: u32,
@@ -91,7 +94,7 @@ pub(crate) enum Taker {
 impl Taker {
     fn access(&self) -> Access {
         match self {
-            Self::Upload(_) => Access::Upload,
+            Self::Upload(_) | Self::LongWait(_) => Access::Upload,
             Self::Read(_) | Self::Input { .. } => Access::View,
             Self::Owner { .. }
             | Self::Heir { .. }
@@ -153,7 +156,7 @@ impl Store {
 
     /// [`Signal::Created`] follows, unless it is withdrawn.
     pub fn create(&mut self, process: ProcessId, request: RequestId, size: u64, cx: &mut Context) {
-        self.room.apply(Applicant { size, purpose: Purpose::Create(process, request), since: cx.now });
+        self.room.apply(Applicant::new(size, Purpose::Create(process, request), cx.now));
         self.admit(cx);
     }
 
@@ -265,6 +268,11 @@ impl Store {
         Some(View::of(copy, extent))
     }
 
+    /// Pins a copy, if it is at hand.
+    pub fn acquire_at_hand(&mut self, copy: CopyId, taker: Taker, cx: &Context) -> Option<Extent> {
+        self.try_acquire(copy, taker.access(), cx)
+    }
+
     fn try_acquire(&mut self, copy: CopyId, access: Access, cx: &Context) -> Option<Extent> {
         match self.shelf.look_up(copy, access, cx.now) {
             Lookup::Here(extent) => Some(extent),
@@ -274,7 +282,7 @@ impl Store {
 
     /// Pins a copy. If it is not at hand, [`Signal::Acquired`] follows.
     pub fn acquire(&mut self, location: &Location, taker: Taker, cx: &mut Context) -> Option<Extent> {
-        let extent = self.try_acquire(location.copy, taker.access(), cx);
+        let extent = self.acquire_at_hand(location.copy, taker, cx);
         if extent.is_none() {
             self.arrivals.want(location, taker, &mut self.shelf, &mut self.room, cx);
             self.admit(cx);

@@ -30,6 +30,14 @@ pub(super) struct Applicant {
     pub size: u64,
     pub purpose: Purpose,
     pub since: Time,
+    /// It takes no other copy's place in shared memory, unless the disk is full.
+    pub prefers_disk: bool,
+}
+
+impl Applicant {
+    pub fn new(size: u64, purpose: Purpose, since: Time) -> Self {
+        Self { size, purpose, since, prefers_disk: false }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,8 +83,9 @@ impl Room {
         cx: &mut Context,
     ) -> Option<(Purpose, Result<Extent, StoreFull>)> {
         loop {
-            let Applicant { size, purpose, since } = *self.line.front()?;
-            let can_fit = size <= self.budget;
+            let Applicant { size, purpose, since, prefers_disk } = *self.line.front()?;
+            let goes_to_disk = prefers_disk && !self.is_free(size, shelf) && !shelf.is_disk_full(cx.now);
+            let can_fit = size <= self.budget && !goes_to_disk;
             let decision = if !can_fit && matches!(purpose, Purpose::Create(..)) {
                 Err(self.full(size, shelf))
             } else if can_fit && self.evict_for(size, shelf, cx) {
@@ -149,7 +158,7 @@ impl Room {
 
     /// Drops restored, archived and cached copies until `size` fits, and returns whether it does.
     fn evict_for(&self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
-        while shelf.extents.memory_bytes() + padded(size) > self.budget {
+        while !self.is_free(size, shelf) {
             if shelf.restored.evict_one(&mut shelf.extents, cx.now) {
                 continue;
             }
@@ -163,6 +172,10 @@ impl Room {
             shelf.drop_and_report(victim, cx);
         }
         true
+    }
+
+    fn is_free(&self, size: u64, shelf: &Shelf) -> bool {
+        shelf.extents.memory_bytes() + padded(size) <= self.budget
     }
 
     fn holds_back(&self, since: Time, now: Time) -> bool {

@@ -61,7 +61,7 @@ pub(super) enum Finished {
 /// What a copy is wanted for, from the use that asks least of a copy on disk to the one that asks most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Access {
-    /// A peer downloads it, and checks what arrives.
+    /// A peer downloads it, and checks what arrives. Or it only has to be here.
     Upload,
     /// A local process reads it: from shared memory, or else by loading and checking it for itself.
     View,
