@@ -304,3 +304,24 @@ def test_deterministic_result_is_readable_after_its_node_dies(site, kind):
     site.add_nodes()
     driver.go_on()
     assert driver.read() == [2] * 10, driver.output()[:500]
+
+
+def test_tables_still_find_none_once_its_hash_is_fixed(script):
+    """A node's `sitecustomize` may have made any of these before its fork server begins."""
+    program = script("""
+        import collections, functools, typing
+        from tenure import _none_hash
+
+        def keys(): return [None, *((number, None) for number in range(99)), frozenset([frozenset([None])])]
+        def is_missing(value): return value in {None, ""}
+        kinds = set, frozenset, dict.fromkeys, collections.OrderedDict.fromkeys, collections.Counter
+        tables, cached = [kind(keys()) for kind in kinds], functools.lru_cache(50)(repr)
+        list(map(cached, keys()))
+
+        _none_hash.fix()
+        assert hash(None) == 0xFCA86420 and is_missing(None) and typing.Optional[int] == int | None
+        assert all(key in table for table in tables for key in keys())
+        assert list(tables[2]) == list(tables[3]) == keys()
+        assert list(map(cached, keys() * 2)) == list(map(repr, keys() * 2))
+        """)
+    program.succeed(60)

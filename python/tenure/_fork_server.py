@@ -11,17 +11,19 @@ import os
 import signal
 import sys
 
-from tenure import _native, _preload, _worker
+from tenure import _native, _none_hash, _preload, _worker
 from tenure._code import parcels
 
 
 def main() -> None:
     # Ctrl-C is for the driver or the node, which then stops its workers in order.
     signal.signal(signal.SIGINT, lambda number, frame: None)
+    _none_hash.fix()
     if descriptors := [int(argument) for argument in sys.argv[1:]]:  # This is a worker that has restarted.
         _worker.run(_native.Newborn.inherit(descriptors), [])
     # A node runs a task on each core, so a pool of threads in each would only get in the way.
-    os.environ.setdefault("OMP_NUM_THREADS", "1")
+    for variable in ("OMP_NUM_THREADS", "POLARS_MAX_THREADS"):
+        os.environ.setdefault(variable, "1")
     modules = os.environ.pop(_preload.VARIABLE, "")
     preloaded = _preload.Preloaded(modules.split(",")) if modules else None
     newborn = _native.fork_workers(_fork)

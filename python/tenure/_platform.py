@@ -38,7 +38,7 @@ _OVERRIDES = (
     "NUMBA_CPU_FEATURES", "XLA_FLAGS", "GLIBC_TUNABLES",
 )  # fmt: skip
 # The order of a parallel sum depends on the number of threads. A worker has one unless these say otherwise.
-_THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
+_THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "POLARS_MAX_THREADS")
 _LIBRARIES = (
     "numpy", "scipy", "pandas", "pyarrow", "polars", "numba", "numexpr", "mkl", "scikit_learn", "torch",
     "jaxlib", "tensorflow", "xgboost", "lightgbm", "quantlib",

@@ -39,6 +39,7 @@ use pyo3::prelude::*;
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     fork::count_generations()?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add("NONE_HASH", worker::NONE_HASH)?;
     module.add_class::<client::Client>()?;
     module.add_class::<completions::Completions>()?;
     module.add_class::<handle::ObjectRef>()?;
@@ -58,7 +59,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(value::hash_pieces, module)?)?;
     module.add_function(wrap_pyfunction!(value::unpickle, module)?)?;
     module.add_function(wrap_pyfunction!(worker::die_with_node, module)?)?;
+    module.add_function(wrap_pyfunction!(worker::fix_hash_of_none, module)?)?;
     module.add_function(wrap_pyfunction!(worker::fork_workers, module)?)?;
+    module.add_function(wrap_pyfunction!(worker::refill_set, module)?)?;
     module.add_function(wrap_pyfunction!(run_command, module)?)
 }
 

@@ -7,6 +7,7 @@ mod folder_watch;
 mod function;
 mod imports;
 mod lifeline;
+mod none_hash;
 mod performer;
 mod process;
 
@@ -22,6 +23,7 @@ pub use self::activity::Activity;
 pub use self::birth::{Newborn, die_with_node, fork_workers};
 pub use self::folder_watch::FolderWatch;
 use self::function::Functions;
+pub use self::none_hash::{NONE_HASH, fix_hash_of_none, refill_set};
 use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
