@@ -264,6 +264,8 @@ fn calls() -> Vec<Vec<u8>> {
         encode(&Program {
             mentions: mentions.clone(),
             function: FunctionPickle::Inline(b"N."),
+            identity: 7,
+            time: 7,
             retry_on: Some(b")."),
             num_returns: 1,
         }),
@@ -272,6 +274,7 @@ fn calls() -> Vec<Vec<u8>> {
             keywords: vec!["key"],
             mentions,
             rest: Rest::Inline(blob()),
+            lineage: Some(7),
         }),
     ]
 }

@@ -6,10 +6,10 @@ and each object of such a type is hashed in its canonical form (`_canonical.py`)
 """
 
 import contextlib
+import dataclasses
 import functools
 import io
 import pickle
-import random
 import sys
 import uuid
 from collections.abc import Callable
@@ -19,14 +19,11 @@ from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _canonical, _native
+from tenure import _canonical, _classes, _native
 from tenure._native import ObjectRef
-from tenure._pickling import Pickled, ValuePickler, dump_value
+from tenure._pickling import GENERATOR_TYPES, Pickled, ValuePickler, dump_value
 
 T = TypeVar("T")
-
-_MADE_BY_A_TASK = "made-by-a-task-"
-"""Starts the id by which cloudpickle tracks a class that a task defined. The id travels with the class."""
 
 _TRANSPARENT_MODULES = {"dateutil", "numpy", "pandas", "pyarrow", "sklearn", "tenure"} | (
     sys.stdlib_module_names - {"_ctypes", "ctypes"}
@@ -61,7 +58,7 @@ def uncompared(value: T) -> T:
     return value
 
 
-class _Uncompared:
+class Uncompared:
     """Is loaded as `value`, which is no part of the digest."""
 
     def __init__(self, value: object) -> None:
@@ -107,13 +104,6 @@ class _ResultPickler(ValuePickler):
         self._notes.opaque_type = self._notes.opaque_type or _full_name(type(obj))
         return self.reduce_as_usual(obj)
 
-    def reduce_generator(self, generator: object) -> Any:
-        """A library's global random generator belongs to the process, so the reader gets its own."""
-        for module, name in ((random, "_inst"), (sys.modules.get("numpy.random.mtrand"), "_rand")):
-            if generator is getattr(module, name, None):
-                return getattr, (module, name)
-        return NotImplemented
-
     def reduce_function(self, function: FunctionType) -> Any:
         reduced = self.reduce_as_usual(function)
         if reduced is not NotImplemented:
@@ -121,32 +111,32 @@ class _ResultPickler(ValuePickler):
             # These are paths on this node. A function that uses them has them among its globals as well.
             module_attributes.pop("__file__", None)
             module_attributes.pop("__path__", None)
-            slots["_cloudpickle_submodules"] = _Uncompared(slots["_cloudpickle_submodules"])
+            slots["_cloudpickle_submodules"] = Uncompared(slots["_cloudpickle_submodules"])
         return reduced
 
     def reduce_class(self, cls: type) -> Any:
-        is_new = cls not in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
-        if is_new and not cloudpickle._should_pickle_by_reference(cls):
-            cloudpickle._lookup_class_or_track(_MADE_BY_A_TASK + uuid.uuid4().hex, cls)
+        _classes.identify(cls, _classes.running or _classes.Task(uuid.uuid4().int))
         reduced = self.reduce_as_usual(cls)
         if reduced is NotImplemented or len(reduced) == 2:
             return reduced
         make, (*arguments, tracking_id, extra), (body, slots), *rest = reduced
         self._notes.classes[tracking_id] = cls
-        if tracking_id.startswith(_MADE_BY_A_TASK):
+        if _classes.is_made_by_a_task(tracking_id):
             body.pop("__slotnames__", None)  # A cache, which pickling an instance fills.
-            state: object = (body, slots)
+            if dataclasses.is_dataclass(cls):  # Its signature, which shows the addresses of defaults.
+                body["__doc__"] = Uncompared(body.get("__doc__"))
+            state: object = (body, Uncompared(slots))
         else:
             # The class is the job's code, and its attributes are whatever earlier tasks left on this worker.
-            state = _Uncompared((body, slots))
-        return make, (*arguments, _Uncompared(tracking_id), extra), state, *rest
+            state = Uncompared((body, slots))
+        return make, (*arguments, Uncompared(tracking_id), extra), state, *rest
 
     def reduce_type_variable(self, variable: object) -> Any:
         reduced = self.dispatch_table[TypeVar](variable)
         if reduced[0] is not cloudpickle._make_typevar:
             return reduced
         make, (*arguments, tracking_id) = reduced
-        return make, (*arguments, _Uncompared(tracking_id))
+        return make, (*arguments, Uncompared(tracking_id))
 
 
 Reducer = Callable[[_ResultPickler, Any], Any]
@@ -171,17 +161,15 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_function
     if cls is TypeVar:
         return _ResultPickler.reduce_type_variable
-    if cls is ObjectRef:
+    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES:
         return _ResultPickler.reduce_as_usual
-    if name in ("random.Random", "numpy.RandomState"):
-        return _ResultPickler.reduce_generator
     if name == "numpy.ndarray":
         return _ResultPickler.reduce_array
     if _canonical.form_for(cls) is not None:
         return _ResultPickler.reduce_with_layout
     module = _canonical.module_that_pickles(cls)
     if module.partition(".")[0] in _TRANSPARENT_MODULES or module.startswith(_TRANSPARENT_PREFIXES):
-        return None
+        return _ResultPickler.reduce_as_usual if issubclass(cls, BaseException) else None
     return _ResultPickler.reduce_opaque
 
 
@@ -211,9 +199,8 @@ class _Reloader(pickle.Unpickler):
         super().__init__(io.BytesIO(data), buffers=[buffer.toreadonly() for buffer in buffers])
         self._substitutes: dict[object, Callable[..., object]] = {
             _native.handle_at: handles.__getitem__,
-            cloudpickle._make_skeleton_class: lambda *arguments: classes[arguments[-2]],
-            cloudpickle._make_skeleton_enum: lambda *arguments: classes[arguments[-2]],
-            cloudpickle._class_setstate: lambda cls, state: None,
+            _classes.find_or_make: lambda *arguments: classes[arguments[-2]],
+            _classes.set_state: lambda cls, state: None,
         }
 
     def find_class(self, module: str, name: str) -> Any:

@@ -6,6 +6,7 @@ from typing import Any, Generic, Self, TypeVar, final
 from tenure._options import Options
 
 __all__ = [
+    "NONE_HASH",
     "Client",
     "Code",
     "Completions",
@@ -21,11 +22,13 @@ __all__ = [
     "digest_array",
     "digest_pickle",
     "file_checksum",
+    "fix_hash_of_none",
     "fork_workers",
     "handle_at",
     "hash_pieces",
     "list_files",
     "load_name",
+    "refill_set",
     "run_command",
     "unpickle",
 ]
@@ -34,6 +37,7 @@ _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)
 
 __version__: str
+NONE_HASH: int
 
 @final
 class ObjectRef(Generic[_T_co]):
@@ -57,10 +61,12 @@ class ObjectRef(Generic[_T_co]):
 
 @final
 class Code:
-    def __new__(cls, function: Callable[..., object], name: str) -> Self: ...
+    def __new__(cls, function: Callable[..., object], name: str, identity: int, time: int) -> Self: ...
 
 @final
-class Template: ...
+class Template:
+    @property
+    def is_stored(self) -> bool: ...
 
 @final
 class Client:
@@ -150,6 +156,8 @@ def digest_array(value: object) -> int | None: ...
 def digest_pickle(pickle: bytes, buffer_hashes: list[int]) -> int | None: ...
 def hash_pieces(pieces: Iterable[Any]) -> int: ...
 def die_with_node() -> None: ...
+def fix_hash_of_none() -> bool: ...
+def refill_set(set: Any, members: list[Any]) -> None: ...
 def fork_workers(fork: Callable[[], int]) -> Newborn | None: ...
 def handle_at(index: int) -> ObjectRef[Any]: ...
 def checksum(data: bytes) -> str: ...

@@ -6,11 +6,14 @@ that a call costs two looks at a set here and one call into Rust.
 
 import functools
 import inspect
+import os
 from collections.abc import Callable
+from types import FunctionType
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, TypeVar, Unpack, overload
 
-from tenure import _lacking, _session
+from tenure import _classes, _globals, _lacking, _loaded, _session
 from tenure._code import reloads, sender
+from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
 from tenure._options import Options, TaskOptions
 
@@ -24,15 +27,19 @@ _TEMPLATES_PER_FUNCTION = 256
 class _Function:
     """What is worth remembering of a callable, shared by all its sets of options."""
 
-    def __init__(self, function: Callable[..., object]) -> None:
+    def __init__(self, function: Callable[..., object], identity: int, home: str | None = None) -> None:
         self.function = function
+        self._identity = identity
+        """Keeps a worker from giving one closure to two functions that have equal pickles."""
+        if home is not None and isinstance(function, FunctionType) and "__spec__" not in function.__globals__:
+            function.__globals__[_globals.HOME] = home
         self.accepted_shapes: set[object] = set()
         self._pickled_in: str | None = None
         self._code: Code | None = None
         self._templates: dict[Options, Template] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _Function, (self.function,)
+        return _Function, (self.function, Uncompared(self._identity), _globals.home_of(self.function))
 
     @property
     def name(self) -> str:
@@ -60,11 +67,21 @@ class _Function:
         if options.num_returns == 1 and inspect.isgeneratorfunction(self.function):
             raise TypeError(f"{self.name} yields, and {_lacking.GENERATORS}")
         if self._code is None:
-            self._code = Code(self.function, self.name)
+            self._code = Code(self.function, self.name, self._identity, _classes.now())
         if len(self._templates) >= _TEMPLATES_PER_FUNCTION:
             self._templates.clear()
-        template = self._templates[options] = client.define(self._code, options.name or self.name, options)
+        template = client.define(self._code, options.name or self.name, options)
+        if not _is_kept_by_a_worker(template):
+            self._templates[options] = template
+        elif _classes.running is not None:
+            self._templates[options] = template
+            _loaded.at_end.append(self._templates.clear)
         return template
+
+
+def _is_kept_by_a_worker(template: Template) -> bool:
+    """Such a template must not outlast the task. No program could drop it, and its node could never drain."""
+    return template.is_stored and _loaded.is_worker
 
 
 class RemoteFunction(Generic[Handles_co]):
@@ -89,7 +106,8 @@ class RemoteFunction(Generic[Handles_co]):
             code.note_function()
         template = self._template
         if template is None or not client.defined(template):
-            template = self._template = self._function.template(client, self._options)
+            template = self._function.template(client, self._options)
+            self._template = None if _is_kept_by_a_worker(template) else template
         handles: Handles_co = client.submit(template, args, kwargs)
         return handles
 
@@ -160,7 +178,8 @@ def _wrap(function: object, options: Options) -> RemoteFunction[Any]:
         raise TypeError(f"remote() takes a function, or options by keyword, not {function!r}.")
     if inspect.iscoroutinefunction(function):
         raise TypeError(f"{function!r} is `async def`. Wrap it in a function that calls asyncio.run.")
-    wrapper: RemoteFunction[Any] = RemoteFunction(_Function(function), options)
+    _globals.note_decorated(function)
+    wrapper: RemoteFunction[Any] = RemoteFunction(_Function(function, int.from_bytes(os.urandom(8))), options)
     for attribute in ("__module__", "__name__", "__qualname__", "__doc__"):
         if hasattr(function, attribute):
             setattr(wrapper, attribute, getattr(function, attribute))

@@ -7,7 +7,6 @@ and the failure has an abridged one, for readers that cannot get that value.
 """
 
 import contextlib
-import copyreg
 import io
 import os
 import pickle
@@ -52,15 +51,6 @@ class _Report(NamedTuple):
     """The exception, then its parts with less and less detail. The first that loads is used."""
     handles: list[ObjectRef[Any]]
     """Those that the pickles mention."""
-
-
-class _ErrorPickler(ValuePickler):
-    def reducer_override(self, obj: object) -> Any:
-        # Importing Dask registers tblib's reducer for every exception, and with it some lose their fields.
-        registered = copyreg.dispatch_table.get(type(obj))
-        if getattr(registered, "__module__", None) == "tblib.pickling_support":
-            return obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-        return super().reducer_override(obj)
 
 
 def pack(error: BaseException) -> tuple[bytes, _Report | None]:
@@ -136,7 +126,7 @@ def _pickle_each(forms: list[object]) -> tuple[list[bytes], list[ObjectRef[Any]]
     handles: dict[ObjectRef[Any], int] = {}
     for form in forms:
         with contextlib.suppress(Exception):
-            pickler = _ErrorPickler(file := io.BytesIO())
+            pickler = ValuePickler(file := io.BytesIO())
             pickler.handles = handles
             pickler.dump(form)
             pickles.append(file.getvalue())
@@ -211,6 +201,12 @@ def _assemble(kind: type[BaseException], args: tuple[Any, ...], attributes: dict
     return error
 
 
+def _new(kind: type[BaseException], both: type[TaskError], args: tuple[Any, ...]) -> Any:
+    if issubclass(kind, MemoryError):  # Its `__new__` refuses a class whose first base is another.
+        return BaseException.__new__(both)
+    return kind.__new__(both, *args)
+
+
 def _imitate(cause: BaseException) -> TaskError:
     """A `TaskError` with the class and the attributes of `cause`, or a plain one if that class refuses."""
     kind, args = type(cause), _ARGS.__get__(cause)
@@ -221,7 +217,7 @@ def _imitate(cause: BaseException) -> TaskError:
                 f"TaskError({kind.__name__})", (TaskError, kind), {"__module__": TaskError.__module__}
             )
             _task_error_classes[kind] = both
-        error: Any = kind.__new__(both, *args)
+        error: Any = _new(kind, both, args)
         _ARGS.__set__(error, args)
     except Exception:
         return TaskError()

@@ -13,6 +13,10 @@ pub struct Program<'a> {
     pub mentions: Vec<Mention>,
     #[serde(borrow)]
     pub function: FunctionPickle<'a>,
+    /// Tells apart functions that have equal pickles, but each its own closure and globals.
+    pub identity: u64,
+    /// When it was pickled, by `tenure._classes.now`.
+    pub time: u64,
     /// The pickled tuple of the exception classes to retry, if there are any.
     #[serde(borrow, with = "serde_bytes")]
     pub retry_on: Option<&'a [u8]>,
@@ -37,6 +41,8 @@ impl<'a> Program<'a> {
 
 #[derive(Serialize, Deserialize)]
 pub struct Arguments<'a> {
+    /// Names a call that a task made. Unlike the call's id, it is the same each time that task is run.
+    pub lineage: Option<u64>,
     /// The positional arguments, then one for each keyword.
     #[serde(borrow)]
     pub slots: SmallVec<[Slot<'a>; 8]>,
@@ -65,6 +71,11 @@ pub enum Rest {
 }
 
 impl<'a> Arguments<'a> {
+    /// Reads only the first field. `None` also if that is malformed, which `read` reports.
+    pub fn read_lineage(args: &[u8]) -> Option<u64> {
+        postcard::from_bytes(args).ok().flatten()
+    }
+
     /// Each keyword then has a slot, and each use of an input has one of the `input_count`.
     pub fn read(args: &'a [u8], input_count: usize) -> Result<Self, Malformed> {
         let arguments: Self = postcard::from_bytes(args)?;
@@ -85,7 +96,8 @@ mod tests {
     fn counts_that_do_not_add_up_are_an_error() {
         let read = |keywords, input_count| {
             let slots = smallvec![Slot::NextInput];
-            let arguments = Arguments { slots, keywords, mentions: Vec::new(), rest: Rest::LastInput };
+            let (mentions, rest) = (Vec::new(), Rest::LastInput);
+            let arguments = Arguments { slots, keywords, mentions, rest, lineage: None };
             Arguments::read(&postcard::to_stdvec(&arguments).unwrap(), input_count).err()
         };
         assert_eq!(read(vec!["a"], 2), None);

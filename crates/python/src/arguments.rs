@@ -31,6 +31,7 @@ pub fn encode(
     task: &str,
     args: &Bound<'_, PyTuple>,
     kwargs: &Bound<'_, PyDict>,
+    lineage: Option<u64>,
 ) -> PyResult<Encoded> {
     let py = args.py();
     let named: Vec<_> = kwargs.iter().collect();
@@ -79,7 +80,7 @@ pub fn encode(
         };
     }
     let carried = handle::live(&mentions).collect();
-    let arguments = Arguments { slots, keywords, mentions, rest };
+    let arguments = Arguments { slots, keywords, mentions, rest, lineage };
     let args = postcard::to_extend(&arguments, Vec::with_capacity(64)).expect("a Vec takes any arguments");
     Ok(Encoded { args: args.into(), inputs, carried, handles })
 }
@@ -89,13 +90,15 @@ pub struct Decoded<'py> {
     pub kwargs: Option<Bound<'py, PyDict>>,
 }
 
+/// Calls `before_inputs` once it has loaded the call's own arguments, and none of the values of its handles.
 pub fn decode<'py>(
     py: Python<'py>,
     session: &Session,
     args: &[u8],
     mut inputs: Vec<Source>,
+    before_inputs: impl FnOnce() -> PyResult<()>,
 ) -> PyResult<Decoded<'py>> {
-    let Arguments { slots, keywords, mentions, rest } =
+    let Arguments { slots, keywords, mentions, rest, .. } =
         Arguments::read(args, inputs.len()).map_err(errors::malformed)?;
     let rest = match rest {
         Rest::Empty => None,
@@ -106,6 +109,7 @@ pub fn decode<'py>(
         value::decode(py, source, holds::take(py, &session.channel, mentions, Cover::Attempt)?)
     };
     let mut rest = rest.map(|rest| load(rest, &mentions)?.try_iter()).transpose()?.into_iter().flatten();
+    before_inputs()?;
     let mut inputs = inputs.into_iter();
     let mut values = SmallVec::<[_; 8]>::new();
     for slot in slots {

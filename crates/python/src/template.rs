@@ -33,12 +33,14 @@ const STORED_FUNCTIONS_REMEMBERED: usize = 1024;
 pub struct Code {
     pickle: Py<PyBytes>,
     handles: Vec<Py<ObjectRef>>,
+    identity: u64,
+    time: u64,
 }
 
 #[pymethods]
 impl Code {
     #[new]
-    fn new(function: &Bound<'_, PyAny>, name: &str) -> PyResult<Self> {
+    fn new(function: &Bound<'_, PyAny>, name: &str, identity: u64, time: u64) -> PyResult<Self> {
         let Pickled { pickle, handles, .. } = Pickled::function(function).map_err(|error| {
             errors::unpicklable(
                 function.py(),
@@ -46,7 +48,7 @@ impl Code {
                 error,
             )
         })?;
-        Ok(Self { pickle, handles })
+        Ok(Self { pickle, handles, identity, time })
     }
 }
 
@@ -79,6 +81,15 @@ pub struct Template {
     _code: Py<Code>,
 }
 
+#[pymethods]
+impl Template {
+    /// Whether it holds a value in the store, which is its function's pickle.
+    #[getter]
+    fn is_stored(&self) -> bool {
+        self.stored.is_some()
+    }
+}
+
 impl Template {
     pub fn define(
         session: &Session,
@@ -100,6 +111,8 @@ impl Template {
         let program = Program {
             mentions: handle::mentions(&code.get().handles)?,
             function,
+            identity: code.get().identity,
+            time: code.get().time,
             retry_on: retry_on.as_ref().map(|classes| classes.pickle.as_bytes(py)),
             num_returns: *num_returns,
         };
@@ -149,7 +162,7 @@ impl Template {
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
         let arguments::Encoded { args, mut inputs, mut carried, handles } =
-            arguments::encode(session, &self.name, args, kwargs)?;
+            arguments::encode(session, &self.name, args, kwargs, activity.next_child())?;
         inputs.extend(self.stored.as_ref().map(|pickle| pickle.get().id));
         if !self.carried.is_empty() {
             carried.extend(&self.carried);

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tenure_core::{Caller, Printed, TaskId, Template};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::channel::Mailbox;
 use crate::output::Lines;
@@ -28,15 +29,32 @@ pub struct Running {
     turn: u64,
     task: TaskId,
     template: Arc<Template>,
+    lineage: u64,
+    children: u64,
     pub was_interrupted: bool,
     pub loaded_names: bool,
 }
 
 impl Activity {
-    pub fn begin(&self, turn: u64, task: TaskId, template: Arc<Template>) {
+    pub fn begin(&self, turn: u64, task: TaskId, template: Arc<Template>, lineage: u64) {
         TURN.set(Some(turn));
-        *self.running.lock() =
-            Some(Running { turn, task, template, was_interrupted: false, loaded_names: false });
+        *self.running.lock() = Some(Running {
+            turn,
+            task,
+            template,
+            lineage,
+            children: 0,
+            was_interrupted: false,
+            loaded_names: false,
+        });
+    }
+
+    /// The lineage of the next call that this thread makes, if it works for the running task.
+    pub fn next_child(&self) -> Option<u64> {
+        let mut running = self.running.lock();
+        let running = running.as_mut().filter(|running| TURN.get() == Some(running.turn))?;
+        running.children += 1;
+        Some(xxh3_64_with_seed(&running.children.to_le_bytes(), running.lineage))
     }
 
     pub fn end(&self) -> Running {

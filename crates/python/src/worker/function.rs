@@ -1,15 +1,16 @@
 //! A template in a worker: its function, unpickled once if that is allowed, and how to read its outcome.
 
 use std::mem;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use rustc_hash::FxHashMap;
-use smallvec::{SmallVec, smallvec};
 use tenure_codec::{FunctionPickle, Malformed, Program};
-use tenure_core::{Cover, Template, TemplateId};
+use tenure_core::{Cover, TaskId, Template, TemplateId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::handle::ObjectRef;
@@ -17,7 +18,23 @@ use crate::session::Session;
 use crate::value::Source;
 use crate::{errors, holds, value};
 
-type Unpickled = Arc<OnceLock<Py<PyAny>>>;
+/// A function's identity, and the hash of its pickle. Each has its own closure and globals in a worker.
+type Key = (u64, u128);
+
+type Unpickled = Arc<Mutex<Option<Kept>>>;
+
+/// A `tenure._loaded.Loaded` that serves more than one task.
+struct Kept {
+    loaded: Py<PyAny>,
+    first_task: TaskId,
+}
+
+impl Kept {
+    /// A task that runs again starts from the function as it was sent, and not from what it made of it.
+    fn for_task<'py>(&self, py: Python<'py>, task: TaskId) -> Option<Bound<'py, PyAny>> {
+        (self.first_task != task).then(|| self.loaded.bind(py).clone())
+    }
+}
 
 /// The templates that the node has defined to this worker.
 ///
@@ -25,26 +42,28 @@ type Unpickled = Arc<OnceLock<Py<PyAny>>>;
 #[derive(Default)]
 pub struct Functions {
     templates: FxHashMap<TemplateId, Function>,
-    by_pickle_hash: FxHashMap<u128, Unpickled>,
+    by_key: FxHashMap<Key, Unpickled>,
     /// From before the last `undefine_all`, so that a function that is still in use keeps its globals.
-    previous_by_pickle_hash: FxHashMap<u128, Unpickled>,
+    previous_by_key: FxHashMap<Key, Unpickled>,
 }
 
 impl Functions {
     pub fn define(&mut self, template: Arc<Template>) {
-        let Program { function, num_returns, .. } = program(&template);
+        let Program { function, identity, time, num_returns, .. } = program(&template);
         let hash = match function {
             FunctionPickle::Inline(pickle) => xxh3_128(pickle),
             FunctionPickle::LastInput { hash } => hash,
         };
-        let previous = self.previous_by_pickle_hash.remove(&hash);
-        let cached = Arc::clone(self.by_pickle_hash.entry(hash).or_insert(previous.unwrap_or_default()));
-        self.templates.insert(template.id, Function { template, num_returns: num_returns as usize, cached });
+        let key = (identity, hash);
+        let previous = self.previous_by_key.remove(&key);
+        let cached = Arc::clone(self.by_key.entry(key).or_insert(previous.unwrap_or_default()));
+        self.templates
+            .insert(template.id, Function { template, time, num_returns: num_returns as usize, cached });
     }
 
     pub fn undefine_all(&mut self) {
         self.templates.clear();
-        self.previous_by_pickle_hash = mem::take(&mut self.by_pickle_hash);
+        self.previous_by_key = mem::take(&mut self.by_key);
     }
 
     pub fn get(&mut self, id: TemplateId) -> &mut Function {
@@ -54,55 +73,68 @@ impl Functions {
 
 pub struct Function {
     pub template: Arc<Template>,
+    /// When it was pickled.
+    pub time: u64,
     num_returns: usize,
     cached: Unpickled,
 }
 
 impl Function {
-    /// Takes the function's pickle from the inputs, if it is one of them.
+    /// Returns a `tenure._loaded.Loaded`. Takes the function's pickle from the inputs, if it is one of them.
     pub fn load<'py>(
         &mut self,
         py: Python<'py>,
         session: &Session,
+        task: TaskId,
         inputs: &mut Vec<Source>,
         large: &mut LargeFunctions,
     ) -> PyResult<Bound<'py, PyAny>> {
-        if let Some(cached) = self.cached.get() {
-            return Ok(cached.bind(py).clone());
+        let kept = self.cached.lock().as_ref().and_then(|kept| kept.for_task(py, task));
+        if let Some(loaded) = unless_stale(kept)? {
+            return Ok(loaded);
         }
-        let Program { mentions, function, .. } = program(&self.template);
+        let Program { mentions, function, identity, .. } = program(&self.template);
         let handles = holds::take(py, &session.channel, &mentions, Cover::Attempt)?;
-        let function = match function {
-            FunctionPickle::Inline(pickle) => value::unpickle(&PyBytes::new(py, pickle), None, handles)?,
+        let loaded = match function {
+            FunctionPickle::Inline(pickle) => {
+                load_with(py, || value::unpickle(&PyBytes::new(py, pickle), None, handles))?
+            }
             FunctionPickle::LastInput { hash } => {
                 let pickle = inputs.pop().ok_or_else(|| errors::malformed(Malformed::Miscounted))?;
-                return large.load(py, hash, pickle, handles);
+                return large.load(py, (identity, hash), task, pickle, handles);
             }
         };
         // Otherwise the cache would hold the function's handles after its last task.
         if mentions.is_empty() {
-            self.cached.get_or_init(|| function.clone().unbind());
+            let replaced =
+                self.cached.lock().replace(Kept { loaded: loaded.clone().unbind(), first_task: task });
+            drop(replaced); // Not under the lock, since it may run Python code.
         }
-        Ok(function)
+        Ok(loaded)
     }
 
-    /// One value for each of the template's results.
-    pub fn outputs<'py>(&self, returned: &Bound<'py, PyAny>) -> PyResult<SmallVec<[Bound<'py, PyAny>; 1]>> {
+    /// One value for each of the template's results. A generator is run only as far as each is taken, because it may
+    /// go on to change what it has yielded.
+    pub fn outputs<'py>(
+        &self,
+        returned: &Bound<'py, PyAny>,
+    ) -> impl Iterator<Item = PyResult<Bound<'py, PyAny>>> {
         let (py, expected) = (returned.py(), self.num_returns);
-        if expected <= 1 {
-            return Ok(smallvec![if expected == 0 { py.None().into_bound(py) } else { returned.clone() }]);
-        }
-        let mismatch = |what: String| {
+        let mismatch = move |what: String| {
             let name = &self.template.name;
             PyValueError::new_err(format!("{name} has num_returns={expected}, but it returned {what}."))
         };
-        let items = returned.try_iter().map_err(|_| mismatch(format!("one {}", returned.get_type())))?;
-        let outputs = items.take(expected + 1).collect::<PyResult<SmallVec<_>>>()?;
-        match outputs.len() {
-            count if count < expected => Err(mismatch(format!("only {count} values"))),
-            count if count > expected => Err(mismatch("more values than that".to_owned())),
-            _ => Ok(outputs),
-        }
+        let mut items = (expected > 1).then(|| returned.try_iter().ok()).flatten();
+        (0..=expected).map_while(move |index| match (expected, &mut items) {
+            (0, _) => Some(Ok(py.None().into_bound(py))),
+            (1, _) => (index == 0).then(|| Ok(returned.clone())),
+            (_, None) => Some(Err(mismatch(format!("one {}", returned.get_type())))),
+            (_, Some(items)) => match items.next() {
+                None if index < expected => Some(Err(mismatch(format!("only {index} values")))),
+                Some(Ok(_)) if index == expected => Some(Err(mismatch("more values than that".to_owned()))),
+                item => item,
+            },
+        })
     }
 
     /// Whether `retry_exceptions` covers this exception.
@@ -113,11 +145,26 @@ impl Function {
     }
 }
 
-/// The functions that came through the store, by the hashes of their pickles. Their templates are small, so the
+fn load_with<'py>(
+    py: Python<'py>,
+    unpickle: impl FnOnce() -> PyResult<Bound<'py, PyAny>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let loaded = py.import("tenure._loaded")?.call_method0("Loaded")?;
+    loaded.call_method1("finish_loading", (unpickle()?,))?;
+    Ok(loaded)
+}
+
+fn unless_stale(loaded: Option<Bound<'_, PyAny>>) -> PyResult<Option<Bound<'_, PyAny>>> {
+    let Some(loaded) = loaded else { return Ok(None) };
+    let is_stale = loaded.call_method0(intern!(loaded.py(), "is_stale"))?.is_truthy()?;
+    Ok((!is_stale).then_some(loaded))
+}
+
+/// The functions that came through the store. Their templates are small, so the
 /// node's limit on a worker's templates does not bound them.
 #[derive(Default)]
 pub struct LargeFunctions {
-    cached: FxHashMap<u128, Py<PyAny>>,
+    cached: FxHashMap<Key, Kept>,
     pickled_bytes: usize,
 }
 
@@ -128,23 +175,24 @@ impl LargeFunctions {
     fn load<'py>(
         &mut self,
         py: Python<'py>,
-        hash: u128,
+        key: Key,
+        task: TaskId,
         pickle: Source,
         handles: Vec<Py<ObjectRef>>,
     ) -> PyResult<Bound<'py, PyAny>> {
         if !handles.is_empty() {
-            return value::decode(py, pickle, handles);
+            return load_with(py, || value::decode(py, pickle, handles));
         }
-        if let Some(cached) = self.cached.get(&hash) {
-            return Ok(cached.bind(py).clone());
+        if let Some(loaded) = unless_stale(self.cached.get(&key).and_then(|kept| kept.for_task(py, task)))? {
+            return Ok(loaded);
         }
         if self.pickled_bytes > Self::LIMIT_BYTES {
             *self = Self::default();
         }
         self.pickled_bytes += pickle.bytes().len();
-        let function = value::decode(py, pickle, handles)?;
-        self.cached.insert(hash, function.clone().unbind());
-        Ok(function)
+        let loaded = load_with(py, || value::decode(py, pickle, handles))?;
+        self.cached.insert(key, Kept { loaded: loaded.clone().unbind(), first_task: task });
+        Ok(loaded)
     }
 }
 

@@ -6,10 +6,14 @@
 use std::time::Instant;
 
 use pyo3::exceptions::PySystemExit;
+use pyo3::intern;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 use smallvec::SmallVec;
+use tenure_codec::Arguments;
 use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Request, StoreFull, TaskId, View};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::FolderWatch;
 use super::function::{Function, LargeFunctions};
@@ -54,16 +58,18 @@ impl<'a> Performer<'a> {
         };
         let mut litter = Litter::new();
         self.files.check_before_task(py)?;
-        activity.begin(turn, task, function.template.clone());
+        let lineage = lineage(task, &args);
+        let scope = Scope::begin(py, lineage)?;
+        activity.begin(turn, task, function.template.clone(), lineage);
         let loaded = inputs.and_then(|mut inputs| {
-            Ok((function.load(py, session, &mut inputs, &mut self.large_functions)?, inputs))
+            Ok((function.load(py, session, task, &mut inputs, &mut self.large_functions)?, inputs))
         });
         if function.template.timeout.is_some() && session.channel.is_open() {
             py.detach(|| session.channel.send(Request::Began));
         }
         let began = Instant::now();
         let outcome = loaded
-            .and_then(|(callable, inputs)| execute(session, function, callable, &args, inputs, &mut litter));
+            .and_then(|(loaded, inputs)| execute(session, function, loaded, &args, inputs, &mut litter));
         let ran_us = began.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
         // From here on no interrupt is raised, which would otherwise end the worker in the middle of the check.
         let ran = activity.end();
@@ -79,7 +85,7 @@ impl<'a> Performer<'a> {
             session.channel.post(Request::Print(printed));
         }
         if let Some(change) = files_changed {
-            drop((outcome, litter));
+            drop((outcome, litter, scope));
             session.channel.post(Request::Done(Ending::FilesChanged(change)));
             return py.detach(|| await_kill(&session.channel));
         }
@@ -106,7 +112,7 @@ impl<'a> Performer<'a> {
                 Ending::Raised { summary, exception: exception.map(send), retry }
             }
         };
-        drop(litter);
+        drop((litter, scope));
         self.remember(turn, task, &ending);
         session.channel.post(Request::Done(ending));
         drop(inner);
@@ -134,6 +140,32 @@ impl<'a> Performer<'a> {
     }
 }
 
+/// The same in every run of a task, even if the task that called it has been run again.
+fn lineage(task: TaskId, args: &[u8]) -> u64 {
+    Arguments::read_lineage(args)
+        .unwrap_or_else(|| xxh3_64(&postcard::to_stdvec(&task).expect("a Vec takes any id")))
+}
+
+/// While it exists, classes and modules are as one task is to see them. See `tenure._loaded`.
+struct Scope<'py>(Python<'py>);
+
+impl<'py> Scope<'py> {
+    fn begin(py: Python<'py>, lineage: u64) -> PyResult<Self> {
+        static BEGIN: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        BEGIN.import(py, "tenure._loaded", "begin")?.call1((lineage,))?;
+        Ok(Self(py))
+    }
+}
+
+impl Drop for Scope<'_> {
+    fn drop(&mut self) {
+        static END: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        if let Err(error) = END.import(self.0, "tenure._loaded", "end").and_then(|end| end.call0()) {
+            error.write_unraisable(self.0, None);
+        }
+    }
+}
+
 /// A worker that exited by itself would take its results with it. The node inherits them if it does the killing.
 fn await_kill(channel: &Channel) -> PyResult<()> {
     loop {
@@ -144,24 +176,26 @@ fn await_kill(channel: &Channel) -> PyResult<()> {
 fn execute<'py>(
     session: &Session,
     function: &mut Function,
-    callable: Bound<'py, PyAny>,
+    loaded: Bound<'py, PyAny>,
     args: &[u8],
     inputs: Vec<Source>,
     litter: &mut Litter<'py>,
 ) -> PyResult<Outputs> {
-    let py = callable.py();
-    let Decoded { args, kwargs } = arguments::decode(py, session, args, inputs)?;
+    let py = loaded.py();
+    loaded.call_method1(intern!(py, "enter"), (function.time,))?;
+    let before_inputs = || loaded.call_method0(intern!(py, "before_inputs")).map(drop);
+    let Decoded { args, kwargs } = arguments::decode(py, session, args, inputs, before_inputs)?;
+    let callable = loaded.call_method0(intern!(py, "start"))?;
     let returned = callable.call(&args, kwargs.as_ref());
     litter.extend([callable, args.into_any()].into_iter().chain(kwargs.map(Bound::into_any)));
     let returned = returned?;
     session.channel.check_open()?;
-    let outputs = function.outputs(&returned)?;
-    litter.push(returned);
+    litter.push(returned.clone());
 
     let encode = if function.template.verify { Encoded::comparable } else { Encoded::new };
     let mut sealed = SmallVec::new();
-    for output in &outputs {
-        let encoded = encode(output).map_err(|error| {
+    for output in function.outputs(&returned) {
+        let encoded = encode(&output?).map_err(|error| {
             errors::unpicklable(py, &format!("what {} returned", function.template.name), error)
         })?;
         match session.seal(py, encoded, CARRIED_BYTES)? {

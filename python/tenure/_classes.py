@@ -1,0 +1,214 @@
+"""The classes that are pickled by value: those of a script or a notebook, and those that a function makes.
+
+A process has one copy of each, which cloudpickle finds by an id, and every pickle brings the class's
+attributes along. A task starts with those that were sent with its own arguments, or else the newest of those
+in its function and its inputs. A class that is in use keeps its attributes, whatever is read. So reading
+changes no class, and a task sees nothing that another left in one.
+"""
+
+import contextlib
+import enum
+import functools
+import hashlib
+import importlib
+import itertools
+import math
+import sys
+import uuid
+from collections.abc import Callable
+from types import ModuleType
+from typing import Any
+from weakref import WeakSet
+
+from cloudpickle import cloudpickle
+
+from tenure import _native
+from tenure._code import local
+
+Attributes = dict[str, Any]
+
+_MADE_BY_A_TASK = "made-by-a-task-"
+"""Starts the id of a class that a task defined. The id travels with the class."""
+
+_OF_A_MODULE = "of-a-module:"
+"""Starts the id of a class that a module holds under another name than its own."""
+
+_BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
+
+_empty: WeakSet[type] = WeakSet()
+"""Made by a load, which has yet to give them their attributes."""
+
+_of_modules: WeakSet[type] = WeakSet()
+"""Those that this process's own modules hold. Like any other class of a module, no pickle changes them."""
+
+
+class Task:
+    """What the running task has done with classes."""
+
+    def __init__(self, lineage: int) -> None:
+        self.lineage = lineage
+        """The same in every run of the task, also if its parent is run again."""
+        self.made: dict[int, int] = {}
+        """How many classes it has made, by their digest."""
+        self.settled: dict[type, float] = {}
+        """Those that have this task's attributes, each with the time from which a pickle may replace them."""
+        self.has_started = False
+        self.time = 0
+        """Later than that of any class that it has loaded."""
+
+    def next_id(self, digest: int) -> str:
+        self.made[digest] = self.made.get(digest, 0) + 1
+        key = hashlib.sha256(f"{self.lineage} {digest} {self.made[digest]}".encode())
+        return _MADE_BY_A_TASK + key.hexdigest()[:32]
+
+
+running: Task | None = None
+
+# A task's time stays between that of what it was sent and that of the next thing that its driver sends.
+_times = itertools.count(1 << 24, 1 << 24)
+
+
+def now() -> int:
+    """Orders pickles by the age of their classes' attributes. It reads no clock, for the sake of rebuilds."""
+    if (task := running) is None:
+        return next(_times)
+    task.time += 1
+    return task.time
+
+
+# Sending
+
+
+def reduce(cls: type, is_dated: bool) -> Any:
+    """As cloudpickle does, but with an id that lasts, and to be loaded by the rules above."""
+    identify(cls, running)
+    reduced = cloudpickle._class_reduce(cls)
+    if reduced is NotImplemented or len(reduced) == 2:
+        return reduced
+    make, arguments, (body, _), *_ = reduced
+    state = body, {"time": now()} if is_dated else {}
+    return find_or_make, (make, *arguments), state, None, None, set_state
+
+
+def is_made_by_a_task(tracking_id: str) -> bool:
+    return tracking_id.startswith(_MADE_BY_A_TASK)
+
+
+def identify(cls: type, task: Task | None) -> None:
+    """Gives a new class an id that a rebuild would give it too, or old and new instances would be unequal.
+
+    The id depends on the class's digest, so that classes that differ are never taken for one.
+    """
+    if cloudpickle._should_pickle_by_reference(cls) or cls in _IDS or cls in cloudpickle._BUILTIN_TYPE_NAMES:
+        return
+    if (place := _place_in_a_module(cls)) is not None:
+        _of_modules.add(cls)
+        _track_by_digest(cls, lambda digest: f"{_OF_A_MODULE}{place}:{digest}")
+    elif task is not None:
+        task.settled[cls] = math.inf
+        _track_by_digest(cls, task.next_id)
+
+
+def _place_in_a_module(cls: type) -> str | None:
+    """Such as `model:Row`, after `Row = namedtuple("Record", ...)` or any other factory of classes."""
+    if cls.__module__ == "__main__":
+        return None
+    modules = sys.modules.copy()
+    for name in [cls.__module__, *sorted(filter(_is_of_the_job, modules))]:
+        if is_importable(module := modules.get(name)):
+            for attribute, value in vars(module).copy().items():
+                if value is cls:
+                    return f"{name}:{attribute}"
+    return None
+
+
+@functools.cache
+def _is_of_the_job(name: str) -> bool:
+    module = sys.modules.get(name)
+    file = vars(module).get("__file__") if type(module) is ModuleType else None
+    return isinstance(file, str) and local.is_local(file)
+
+
+def is_importable(module: Any) -> bool:
+    """Whether another process can import it. One that this process is still importing may be the program."""
+    spec = getattr(module, "__spec__", None)
+    if spec is None or spec.name != module.__name__ or getattr(spec, "_initializing", False):
+        return False
+    return module.__name__ != "__main__" and not cloudpickle._is_registered_pickle_by_value(module)
+
+
+def _track_by_digest(cls: type, id_for: Callable[[int], str]) -> None:
+    _track(
+        cls, _MADE_BY_A_TASK + uuid.uuid4().hex
+    )  # Taking the digest pickles the class, attributes and all.
+    with contextlib.suppress(Exception):  # If it cannot be pickled, the caller is about to find that out.
+        _track(cls, id_for(_native.digest(cls)))
+
+
+def _track(cls: type, tracking_id: str) -> None:
+    """It replaces the class of an earlier run, so that the instances that come back are of this one."""
+    with cloudpickle._DYNAMIC_CLASS_TRACKER_LOCK:
+        _BY_ID[tracking_id], _IDS[cls] = cls, tracking_id
+
+
+def is_replaced(cls: type) -> bool:
+    return _BY_ID.get(_IDS[cls]) is not cls
+
+
+# Loading
+
+
+def find_or_make(make: Callable[..., type], *arguments: Any) -> type:
+    """Cloudpickle would make a class and discard it, which its base's `__init_subclass__` would register."""
+    tracking_id = arguments[-2]
+    cls: type | None = _BY_ID.get(tracking_id) or _find_in_module(tracking_id)
+    if cls is None:
+        _empty.add(cls := make(*arguments))
+    return cls
+
+
+def _find_in_module(tracking_id: str) -> type | None:
+    if not tracking_id.startswith(_OF_A_MODULE):
+        return None
+    _, module, name, digest = tracking_id.split(":")
+    with contextlib.suppress(Exception):  # The copy in the pickle will do.
+        cls: type = getattr(importlib.import_module(module), name)
+        identify(cls, None)
+        if cls in _of_modules and _IDS[cls].endswith(f":{digest}"):
+            return cls
+    return None
+
+
+def set_state(cls: type, state: tuple[Attributes, dict[str, int]]) -> None:
+    task, time = running, state[1].get("time", 0)
+    if cls not in _empty:
+        if task is None or not _may_replace(task, cls, time):
+            return
+        _delete_all_but(cls, state[0])
+    cloudpickle._class_setstate(cls, state)
+    _empty.discard(cls)
+    if task is not None:
+        task.settled[cls], task.time = time, max(task.time, time)
+
+
+def _may_replace(task: Task, cls: type, time: int) -> bool:
+    if cls in _of_modules:
+        return False
+    return cls not in task.settled or (not task.has_started and time > task.settled[cls])
+
+
+def _delete_all_but(cls: type, sent: Attributes) -> None:
+    get_state = cloudpickle._enum_getstate if issubclass(cls, enum.Enum) else cloudpickle._class_getstate
+    for name in get_state(cls)[0].keys() - sent.keys():
+        with contextlib.suppress(AttributeError, TypeError):
+            type.__delattr__(cls, name)
+
+
+def restore(cls: type, attributes: Attributes) -> None:
+    """Makes `vars(cls)` what it was."""
+    current = vars(cls)
+    for name in current.keys() - attributes.keys():
+        type.__delattr__(cls, name)
+    for name, value in attributes.items():
+        if name not in current or current[name] is not value:
+            type.__setattr__(cls, name, value)

@@ -1,0 +1,90 @@
+"""A function that a worker has loaded, and the steps by which each task gets the state that was sent with it.
+
+The worker's classes and modules are shared by all its functions. So each function keeps its own class
+attributes and module globals, and puts them in place for its tasks. Native code takes the steps in this
+order: `begin`, `Loaded.__init__` and `finish_loading` if need be, `enter`, the loading of the call's own
+arguments, `before_inputs`, the loading of its inputs, `start`, the call, and `end`.
+"""
+
+from collections.abc import Callable
+
+from tenure import _classes, _globals
+
+
+class Loaded:
+    _function: Callable[..., object]
+
+    def __init__(self) -> None:
+        self._classes: dict[type, _classes.Attributes] = {}
+        self._overlays: list[_globals.Overlay] = []
+        self._time = 0
+        self._in_use: list[type] = []
+        """The classes that have this function's attributes, and not those of an argument."""
+        _globals.loading = {}
+
+    def finish_loading(self, function: Callable[..., object]) -> None:
+        assert _classes.running is not None and _globals.loading is not None
+        self._function = function
+        self._classes = {cls: dict(vars(cls)) for cls in _classes.running.settled}
+        overlays, _globals.loading = _globals.loading.values(), None
+        for overlay in overlays:
+            overlay.drop_unchanged()
+        self._overlays = [overlay for overlay in overlays if overlay.own]
+
+    def is_stale(self) -> bool:
+        return any(map(_classes.is_replaced, self._classes))
+
+    def enter(self, time: int) -> None:
+        """`time` is that of the function's pickle."""
+        global _entered
+        assert _classes.running is not None
+        _globals.note_imports()
+        _classes.running.settled.clear()
+        _classes.running.time = self._time = time
+        _entered, self._in_use = self, []
+        for cls, attributes in self._classes.items():
+            _classes.restore(cls, attributes)
+        for overlay in self._overlays:
+            overlay.apply()
+
+    def before_inputs(self) -> None:
+        if self._classes and (task := _classes.running) is not None:
+            task.settled = dict.fromkeys(self._classes, self._time) | task.settled
+
+    def start(self) -> Callable[..., object]:
+        task = _classes.running
+        assert task is not None
+        task.has_started = True
+        if self._classes:
+            self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
+        return self._function
+
+    def leave(self) -> None:
+        """The function's later tasks see what this one did to its classes, as they do with its globals."""
+        for cls in self._in_use:
+            self._classes[cls] = dict(vars(cls))
+        for overlay in self._overlays:
+            overlay.lift()
+
+
+_entered: Loaded | None = None
+
+is_worker = False
+
+at_end: list[Callable[[], object]] = []
+"""What to call when the running task ends."""
+
+
+def begin(lineage: int) -> None:
+    global is_worker
+    is_worker, _classes.running = True, _classes.Task(lineage)
+
+
+def end() -> None:
+    global _entered
+    loaded, _entered, _globals.loading, _classes.running = _entered, None, None, None
+    if loaded is not None:
+        loaded.leave()
+    _globals.note_imports()
+    while at_end:
+        at_end.pop()()
