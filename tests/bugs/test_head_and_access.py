@@ -88,7 +88,6 @@ def test_files_that_ended_jobs_left_in_their_working_dirs_do_not_fill_a_nodes_di
     assert site.watch(lambda: used_mib() < 2200, 35), f"{used_mib()} MiB are left of jobs that have ended"
 
 
-@pytest.mark.xfail(reason="H14")
 def test_a_node_drains_after_its_tasks_have_called_a_function_with_a_large_global(site):
     """A worker stores a function of over 256 KiB that it calls, and its cache of functions holds that value
     until the job ends. No program can drop it, so its memory is not reclaimed, the worker is not retired, and

@@ -218,7 +218,6 @@ def test_new_executor_works_in_the_directory_that_the_script_has_moved_to(site):
 # The job's modules
 
 
-@pytest.mark.xfail(reason="W7")
 def test_remote_function_of_a_module_shares_that_modules_globals(site):
     """At d808c23 a function that is decorated in a module runs with a copy of the driver's globals, while the
     functions beside it use the worker's module. So it does not see what one of them has just set.
@@ -280,7 +279,6 @@ def test_module_that_the_node_imports_at_startup_does_not_replace_the_drivers(si
 # Rebuilds
 
 
-@pytest.mark.xfail(reason="L9")
 def test_task_that_walks_a_set_with_none_in_it_is_rebuilt(site):
     """At d808c23 the rebuild raises NondeterministicTaskError. Before Python 3.12 the hash of None is its
     address, which differs from node to node, so `PYTHONHASHSEED=0` does not fix the order."""

@@ -9,7 +9,6 @@ import pytest
 # Functions and classes of the script
 
 
-@pytest.mark.xfail(reason="W3")
 def test_each_new_remote_function_starts_from_its_own_closure(site):
     """At d808c23 a worker gives all functions with equal pickles one shared closure. So the same seed gives
     three different prices, and each bump of a fresh curve is added to those before it. Ray gets both
@@ -45,7 +44,6 @@ def test_each_new_remote_function_starts_from_its_own_closure(site):
     ],
     ids=["random", "scipy"],
 )
-@pytest.mark.xfail(reason="W2")
 def test_task_that_seeds_the_global_generator_draws_from_it(site, how, imports, seed, draw):
     """At d808c23 a name such as `gauss` or `norm` takes a copy of the driver's global generator along. The
     task's seed is ignored, every worker draws the same numbers, and every call of an Executor does."""
@@ -66,7 +64,6 @@ def test_task_that_seeds_the_global_generator_draws_from_it(site, how, imports, 
     assert driver.read() == driver.read(), driver.output()
 
 
-@pytest.mark.xfail(reason="W6")
 def test_task_sees_the_class_attributes_that_were_sent_with_it(site):
     """At d808c23 a worker has one copy of a script's class, which each function that it loads overwrites. So
     after the stressed run, the base function that was sent before it prices with the stressed rate."""
@@ -86,7 +83,6 @@ def test_task_sees_the_class_attributes_that_were_sent_with_it(site):
     assert driver.read() == [0.05, 0.09, 0.05], driver.output()
 
 
-@pytest.mark.xfail(reason="W6")
 def test_reading_a_result_leaves_the_drivers_class_as_it_is(site):
     """At d808c23 `get` overwrites the script's class with the worker's copy. An attribute goes back to its
     old value, and the methods stop seeing the script's globals, so the driver's own arithmetic is wrong."""
@@ -106,7 +102,6 @@ def test_reading_a_result_leaves_the_drivers_class_as_it_is(site):
     assert driver.read() == ["EUR", 80.0], driver.output()
 
 
-@pytest.mark.xfail(reason="W8")
 def test_generator_task_returns_each_value_as_it_was_when_yielded(site):
     """At d808c23 nothing is stored until the generator ends, so a state that is updated in place gives the
     last step three times. Ray gives the three steps."""
@@ -124,7 +119,6 @@ def test_generator_task_returns_each_value_as_it_was_when_yielded(site):
     assert driver.read() == [1, 2, 3], driver.output()
 
 
-@pytest.mark.xfail(reason="P7")
 def test_tasks_memory_error_is_a_memory_error(site):
     """At d808c23 it arrives as a bare TaskError, so `except MemoryError` around `get` does not catch it."""
     site.add_nodes()
@@ -185,7 +179,6 @@ def test_two_joblib_runs_under_one_configuration_keep_their_own_initializers(sit
 # Rebuilds
 
 
-@pytest.mark.xfail(reason="W14")
 def test_class_that_a_task_made_is_the_same_class_after_a_rebuild(site):
     """At d808c23 the rebuild passes verification, but its class has a new identity. Two values that came from
     the one result, before and after its node died, then compare unequal."""
@@ -212,7 +205,6 @@ def test_class_that_a_task_made_is_the_same_class_after_a_rebuild(site):
 
 
 @pytest.mark.parametrize(("earlier", "make"), [("use_dask", "caught_error"), ("store_a_row", "row")])
-@pytest.mark.xfail(reason="L9")
 def test_rebuild_does_not_depend_on_what_the_first_worker_had_run_before(site, earlier, make):
     """At d808c23 the rebuild raises NondeterministicTaskError. Once a worker has imported Dask, a returned
     exception is pickled in another form. And a module's class that cannot be found by its name counts as made
@@ -248,7 +240,6 @@ def test_rebuild_does_not_depend_on_what_the_first_worker_had_run_before(site, e
     assert driver.read() == 2, driver.output()[:500]
 
 
-@pytest.mark.xfail(reason="L9")
 def test_polars_sum_is_rebuilt_where_machines_have_different_numbers_of_cores(site):
     """At d808c23 the rebuild raises NondeterministicTaskError, though a node like the first is there. Polars
     adds in an order that follows the machine's cores, which neither a worker limits nor a platform

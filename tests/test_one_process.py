@@ -1,0 +1,363 @@
+"""A program gives on a cluster what it gives in one process, also if a node dies under it.
+
+Each runs on one worker, so that whatever a task leaves behind is there for the next. `fault()` marks where
+the node is killed, and `large` keeps a result on its node, so that it has to be rebuilt.
+"""
+
+import json
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+# Stands in for the package: a call runs at once, and a handle is its value.
+IN_ONE_PROCESS = """
+    import types
+
+    def remote(function=None, num_returns=1, **options):
+        if function is None:
+            return lambda function: remote(function, num_returns)
+        def call(*args, **kwargs):
+            import copy
+            value = function(*args, **kwargs)
+            return value if num_returns == 1 else [copy.deepcopy(each) for each in value]
+        return types.SimpleNamespace(remote=call)
+
+    def put(value): return value
+    def get(value, timeout=None): return value
+"""
+
+START = """
+import dataclasses, enum, functools, json, random, tenure
+from tenure import put, remote
+def get(handles): return tenure.get(handles, timeout=60)
+def call(function, *args): return get(remote(function).remote(*args))
+def large(value): return value, bytes(100_000)
+first = remote(lambda pair: pair[0])
+seen = []
+see = seen.append
+"""
+
+MODULES = {
+    "market": """
+        CURVE = {"rate": 0.0}
+        def shift(rate): CURVE["rate"] = rate
+    """,
+    "pricing": """
+        import collections, dataclasses, enum, functools, os, tenure
+        from market import CURVE, shift
+
+        Row = collections.namedtuple("Record", "trade price")
+        Side = enum.Enum("Direction", "BUY SELL")
+        Trade = dataclasses.make_dataclass("Trade", ["size"])
+        def make_model(rate):
+            class Priced:
+                def rate(self): return rate
+            return Priced
+        Model = make_model(0.05)
+        MISSING, SPREAD, LIMITS, TABLE, IS_LOADED = object(), 0.0, {"desk": 1}, [], False
+        DESK = os.path.basename(os.getcwd()) if os.path.exists("only-the-driver-has-this") else "unknown"
+
+        def look_up(): return MISSING
+        def spread(): return SPREAD
+        def set_level(level):
+            global LEVEL
+            LEVEL = level
+        def load():
+            global IS_LOADED
+            if not IS_LOADED:
+                TABLE.append(7)
+                IS_LOADED = True
+        def logged(function):
+            return functools.wraps(function)(lambda *args: function(*args))
+
+        @tenure.remote
+        def shifted(rate, curve=CURVE):
+            shift(rate)
+            return [CURVE["rate"], curve["rate"], look_up() is MISSING]
+
+        @tenure.remote
+        @logged
+        def level(value):
+            set_level(value)
+            note(value)
+            return [LEVEL, NOTES[-1]]
+
+        @tenure.remote
+        def settings(): return [SPREAD, spread(), dict(LIMITS), DESK]
+
+        @tenure.remote
+        def through_a_child(): return tenure.get(settings.remote())
+
+        @tenure.remote
+        def total(): return load() or sum(TABLE)
+
+        @tenure.remote
+        def count(): return load() or len(TABLE)
+
+        @tenure.remote
+        def depth(left): return left and 1 + tenure.get(depth.remote(left - 1))
+
+        def pricer(factor):
+            return lambda rate: shift(rate) or note(rate) or factor * CURVE["rate"]
+
+        NOTES = []
+        def note(value): NOTES.append(value)
+    """,
+}
+
+PROGRAMS = {
+    "global generators, by any route": """
+        import numpy as np, pandas as pd, scipy.stats, sklearn.utils
+        from numpy.random import normal
+        from random import random as uniform, shuffle
+
+        frozen, state = scipy.stats.t(4), sklearn.utils.check_random_state(None)
+        class Model:
+            shock = scipy.stats.lognorm(0.2)
+        def simulate(seed, draw, stored):
+            random.seed(seed), np.random.seed(seed)
+            shuffle(order := list(range(5)))
+            draws = [normal(), uniform(), frozen.rvs(), state.rand(), Model.shock.rvs(), draw(), stored.rvs()]
+            return large([*map(float, draws), order, pd.Series(range(99)).sample(3).tolist()])
+
+        task, stored = remote(simulate), put(scipy.stats.gamma(2))
+        results = [task.remote(seed, random.random, stored) for seed in (1, 2, 1)]
+        see(get([first.remote(each) for each in results]))
+        fault()
+        see([value for value, _ in get(results)])
+    """,
+    "a generator of the program's own keeps its state": """
+        import numpy as np, scipy.stats
+        own, legacy, seeded = random.Random(3), np.random.RandomState(3), scipy.stats.norm()
+        seeded.random_state = 5
+        see(call(lambda: [own.random(), legacy.rand(), float(seeded.rvs())]))
+    """,
+    "equal functions have their own state": """
+        import numpy as np
+        def draw(rng): return float(rng.normal())
+        def from_a_global(): return draw(RNG)
+        def over(size):
+            totals = np.zeros(size)
+            def add():
+                totals[0] += 1
+                return totals[0]
+            return add
+        for _ in range(3):
+            RNG = np.random.default_rng(1)
+            see([call(from_a_global), call(functools.partial(draw, np.random.default_rng(2)))])
+            see([call(random.Random(3).random), call(over(1)), call(over(100_000))])
+            see(call(lambda: [call(over(1)), call(over(1))]))
+    """,
+    "one function keeps its globals and its classes": """
+        CALLS = []
+        class Cache: table = None
+        def load():
+            CALLS.append(1)
+            if len(CALLS) == 1: Cache.table = [5]
+            return [len(CALLS), Cache.table]
+        task, other = remote(load), remote(lambda: Cache.__name__)
+        for _ in range(3):
+            see([get(task.remote()), get(other.remote())])
+    """,
+    "class attributes are those of the call": """
+        class Market:
+            rate = 0.05
+            def level(self): return [self.rate, getattr(self, "shock", 0)]
+        def stress():
+            Market.shock = 1
+            return Market().level()
+        of_argument = remote(lambda market: [Market.rate, market.level()])
+        base = remote(lambda: Market().level())
+        old = put(Market())
+        see(get(base.remote()))
+        for Market.rate in (0.01, 0.02):
+            see(get(of_argument.remote(Market())))
+            see(get(of_argument.remote(put(Market()))))
+            see(get(of_argument.remote(first.remote([Market()]))))
+            see(call(lambda market: [Market.rate, market.level()], old))
+            see(call(lambda *markets: markets[0].level(), old, put(Market()), old))
+            see(call(lambda inside: [get(inside[0]).level(), Market.rate], [old]))
+        Market.rate = 0.05
+        see(call(stress))
+        if hasattr(Market, "shock"): del Market.shock
+        see([get(base.remote()), call(lambda: Market().level()), call(lambda market: market.level(), old)])
+    """,
+    "reading changes no class": """
+        PRODUCTS, RATE = {}, 0.0
+        class Product:
+            def __init_subclass__(cls): PRODUCTS[cls.__name__] = cls
+        @dataclasses.dataclass
+        class Bond(Product):
+            face: float = 100
+            def price(self): return self.face / (1 + RATE)
+        class Side(enum.Enum):
+            BUY = 1
+            def cost(self): return RATE
+        class Breach(Exception):
+            def limit(self): return RATE
+        def breach(): raise Breach()
+
+        results = [remote(lambda: (Bond(), Side.BUY)).remote(), put(Bond())]
+        RATE = 0.25
+        (bond, side), stored = get(results)
+        try:
+            call(breach)
+        except Breach as error:
+            RATE = 1.0
+            see(error.limit())
+        see([bond.price(), stored.price(), side.cost(), bond == Bond(), side is Side.BUY])
+        see([PRODUCTS["Bond"] is Bond, len(Product.__subclasses__())])
+    """,
+    "a task's own class outlasts what it reads": """
+        def parent():
+            class Limit: size = 1
+            child = remote(lambda: Limit()).remote()
+            Limit.size = 2
+            return [type(get(child)) is Limit, Limit.size]
+        see([call(parent), call(parent)])
+    """,
+    "a module's functions share its globals": """
+        import pricing
+        see(get([pricing.shifted.remote(rate) for rate in (0.1, 0.2)]))
+        see(get([pricing.level.remote(level) for level in (1, 2)]))
+        see([get(task.remote()) for task in (pricing.total, pricing.count, pricing.total)])
+        see([call(pricing.pricer(2), 0.3), get(pricing.depth.remote(3))])
+        see(call(lambda task: get(task.remote(0.4)), pricing.shifted))
+    """,
+    "what the driver gave a module travels, and does not stay": """
+        open("only-the-driver-has-this", "w").close()
+        import pricing
+        pricing.SPREAD, pricing.LIMITS["desk"] = 0.5, 9
+        see([get(task.remote()) for task in (pricing.settings, pricing.through_a_child)])
+        pricing.SPREAD = 0.0
+        see(call(pricing.spread))
+    """,
+    "a module's class with another name is itself": """
+        import pricing
+        result = remote(lambda: large((pricing.Row(1, 2), pricing.Side.BUY))).remote()
+        before = first.remote(result)
+        see(call(lambda values: [type(values[0]) is pricing.Row, values[1] is pricing.Side.BUY], before))
+        fault()
+        (row, side), _ = get(result)
+        see([type(row) is pricing.Row, side is pricing.Side.BUY, get(before)[1] is side])
+        see(call(lambda: pricing.Trade(1)) == pricing.Trade(1))
+        for rate in (0.01, 0.02):
+            pricing.Model = pricing.make_model(rate)
+            see(call(lambda model: model.rate(), pricing.Model()))
+    """,
+    "a generator's values are taken as it yields them": """
+        import numpy as np, pandas as pd
+        @remote(num_returns=3)
+        def walk():
+            frame, path, log = pd.DataFrame({"loss": np.zeros(50_000)}), np.zeros(50_000), []
+            for step in range(3):
+                frame.iloc[0, 0], path[0] = step, step
+                log.append(step)
+                yield frame, path, log
+            log.clear()
+        summary, steps = remote(lambda step: [step[0].loss.sum(), step[1].sum(), step[2]]), walk.remote()
+        see(get([summary.remote(step) for step in steps]))
+        fault()
+        see(get([summary.remote(step) for step in steps]))
+    """,
+    "classes that tasks made outlast a rebuild": """
+        def make():
+            @dataclasses.dataclass
+            class Trade:
+                size: int = 1
+                price: object = lambda: 0
+            return [enum.Enum("Side", "BUY").BUY, enum.Enum("Side", "BUY").BUY, Trade(price=2)]
+        makers = [
+            lambda: large(make()),
+            lambda: large(make()),
+            lambda: large(call(make)),
+            lambda: put(values := make()) and large(values),
+        ]
+        results = [remote(maker).remote() for maker in makers]
+        before = [first.remote(result) for result in results]
+        compare = remote(lambda old, new: [[a == b for a in old] for b in new])
+        def see_all():
+            see(get([compare.remote(old, first.remote(new)) for old in before for new in results]))
+            see([old == new[0] for old, new in zip(get(before), get(results))])
+        get(before)
+        fault()
+        see_all()
+    """,
+    "results do not depend on what was imported before": """
+        import numpy as np
+        def use_libraries(): import dask.bag, polars, scipy.stats, sklearn.ensemble
+        def fit():
+            import pandas as pd, polars as pl, sklearn.linear_model
+            x = np.random.default_rng(1).normal(size=(200, 3))
+            model = sklearn.linear_model.Ridge().fit(x, x.sum(axis=1))
+            errors = [KeyError("desk"), OSError(2, "gone"), np.linalg.LinAlgError("singular")]
+            return large([model, pd.DataFrame(x).cov(), pl.DataFrame(x).std(), errors])
+        def describe(result):
+            model, pandas, polars, errors = result[0]
+            numbers = [*model.coef_, pandas.sum().sum(), *polars.row(0)]
+            return [[round(float(number), 9) for number in numbers], repr(errors)]
+        call(use_libraries)
+        result = remote(fit).remote()
+        see(call(describe, result))
+        fault()
+        see(describe(get(result)))
+    """,
+}
+
+
+def in_one_process(site, program: str) -> object:
+    folder = site.write("alone/tenure.py", IN_ONE_PROCESS).parent / "job"
+    for name, source in MODULES.items():
+        site.write(f"alone/job/{name}.py", source)
+    script = f"import sys; sys.path.insert(0, '..')\ndef fault(): pass\n{program}\nprint(json.dumps(seen))"
+    return json.loads(subprocess.check_output([sys.executable, "-c", script], cwd=folder))
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_a_program_gives_what_it_gives_in_one_process(site, name):
+    program = START + textwrap.dedent(PROGRAMS[name])
+    for module, source in MODULES.items():
+        site.write(f"home/job/{module}.py", source)
+    (node,) = site.add_nodes()
+    driver = site.start(f"def fault(): report('fault'), pause()\n{program}\nreport(seen)")
+    if "fault()" in program:
+        assert driver.read() == "fault", driver.output()
+        node.kill()
+        site.add_nodes()
+        driver.go_on()
+    assert driver.read() == in_one_process(site, program), driver.output()
+
+
+def test_a_task_that_is_retried_starts_from_its_closure_as_it_was_sent(site):
+    site.add_nodes()
+    driver = site.start("""
+        import pathlib
+        def make(curve, flag):
+            def bump():
+                curve[0] += 1
+                if not flag.exists():
+                    flag.touch()
+                    raise OSError("passing")
+                return curve[0]
+            return bump
+        report(run(make([0], pathlib.Path(sys.argv[1], "tried")), retry_exceptions=True))
+        """)
+    assert driver.read() == 1, driver.output()
+
+
+def test_a_modules_function_runs_where_its_module_cannot_be_imported(site):
+    site.write("driver/site-packages/plotting.py")
+    site.write(
+        "home/job/pricing.py",
+        """
+        import plotting, tenure
+        RATE = 0.25
+        @tenure.remote
+        def price(): return 100 / (1 + RATE)
+        """,
+    )
+    site.add_nodes()
+    driver = site.start("import pricing; report(tenure.get(pricing.price.remote(), timeout=30))")
+    assert driver.read() == 80, driver.output()
