@@ -56,6 +56,7 @@ MODULES = {
                 def rate(self): return rate
             return Priced
         Model = make_model(0.05)
+        MODEL, HISTORY = make_model(0.05)(), tenure.put(0)
         MISSING, SPREAD, LIMITS, TABLE, IS_LOADED = object(), 0.0, {"desk": 1}, [], False
         DESK = os.path.basename(os.getcwd()) if os.path.exists("only-the-driver-has-this") else "unknown"
 
@@ -86,6 +87,9 @@ MODULES = {
 
         @tenure.remote
         def settings(): return [SPREAD, spread(), dict(LIMITS), DESK]
+
+        @tenure.remote
+        def inputs(): return [MODEL.rate(), tenure.get(HISTORY)]
 
         @tenure.remote
         def through_a_child(): return tenure.get(settings.remote())
@@ -231,6 +235,8 @@ PROGRAMS = {
         import pricing
         pricing.SPREAD, pricing.LIMITS["desk"] = 0.5, 9
         see([get(task.remote()) for task in (pricing.settings, pricing.through_a_child)])
+        pricing.MODEL, pricing.HISTORY = pricing.make_model(0.09)(), put(1)
+        see(get(pricing.inputs.remote()))
         pricing.SPREAD = 0.0
         see(call(pricing.spread))
     """,
@@ -347,12 +353,14 @@ def test_a_task_that_is_retried_starts_from_its_closure_as_it_was_sent(site):
     assert driver.read() == 1, driver.output()
 
 
-def test_a_modules_function_runs_where_its_module_cannot_be_imported(site):
+@pytest.mark.parametrize("line", ["import plotting", "__import__('sys').argv[1:] or exit(2)"])
+def test_a_modules_function_runs_where_its_module_cannot_be_imported(site, line):
     site.write("driver/site-packages/plotting.py")
     site.write(
         "home/job/pricing.py",
-        """
-        import plotting, tenure
+        f"""
+        import tenure
+        {line}
         RATE = 0.25
         @tenure.remote
         def price(): return 100 / (1 + RATE)

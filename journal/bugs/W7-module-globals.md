@@ -12,7 +12,7 @@ mentions. The helper is pickled by name, and uses the worker's module.
 ## Fix
 
 The worker gives such a function its module's namespace (`_globals.py`). The globals still travel, and each is compared,
-by its digest, with what importing the module gave on the worker. If they are equal, the worker's own object is used.
+by its digest, handles and classes, with what importing the module gave on the worker. If they are equal, the worker's own object is used.
 If not, the driver's value stands in while the function runs, for the helpers too, and what the task assigns in that
 module stays with the function. If the worker cannot import the module, the function runs on its copy, as before.
 

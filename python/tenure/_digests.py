@@ -48,6 +48,13 @@ def dump_result(value: object) -> DumpedResult:
     return DumpedResult(pickled, digest, notes.opaque_type)
 
 
+def fingerprint(value: object) -> object:
+    """The digest, with what it leaves out: which handles and which classes the value mentions."""
+    notes = _Notes()
+    *_, handles = dump_value(value, functools.partial(_ResultPickler, notes))
+    return _native.digest(value), [handle.hex() for handle in handles], set(notes.classes)
+
+
 def array_digester(array: object) -> Callable[[], int | None]:
     """Takes the digest of a plain array in Fortran order, which is stored without a pickle."""
     return functools.partial(_native.digest_array, array)

@@ -16,7 +16,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _native
+from tenure import _classes
 from tenure._code import local
 
 Namespace = dict[str, Any]
@@ -26,8 +26,8 @@ HOME = "__tenure_home__"
 
 _MISSING = object()
 
-_as_imported: dict[tuple[str, str], int | None] = {}
-"""The digests of this worker's globals, by module and name, from before its tasks changed them."""
+_as_imported: dict[tuple[str, str], object] = {}
+"""The fingerprints of this worker's globals, by module and name, from before its tasks changed them."""
 
 _decorated: list[FunctionType] = []
 """The functions that imports have made remote, and whose globals are yet to be noted there."""
@@ -92,19 +92,21 @@ def note_imports() -> None:
     while _decorated:
         function = _decorated.pop()
         for name in _data_names(function):
-            _digest_as_imported(function.__globals__, name)
+            _fingerprint_as_imported(function.__globals__, name)
 
 
-def _digest_as_imported(namespace: Namespace, name: str) -> int | None:
+def _fingerprint_as_imported(namespace: Namespace, name: str) -> object:
     key = namespace["__name__"], name
     if key not in _as_imported:
-        _as_imported[key] = _digest(namespace[name]) if name in namespace else None
+        _as_imported[key] = _fingerprint(namespace[name]) if name in namespace else None
     return _as_imported[key]
 
 
-def _digest(value: object) -> int | None:
+def _fingerprint(value: object) -> object:
+    from tenure._digests import fingerprint  # That module needs this one.
+
     with contextlib.suppress(Exception):
-        return _native.digest(value)
+        return fingerprint(value)
     return None
 
 
@@ -135,8 +137,8 @@ class Overlay:
         if current is _MISSING or _is_remote(value):  # The copy is pickled afresh, with the caller's values.
             return False
         if _is_code(value):
-            return value is current or _is_equal(value, _digest(current))
-        return _is_equal(value, _digest_as_imported(self.namespace, name))
+            return value is current or _is_equal(value, _fingerprint(current))
+        return _is_equal(value, _fingerprint_as_imported(self.namespace, name))
 
     def _is_object(self, name: str) -> bool:
         """Equal numbers and strings may be one object by chance."""
@@ -162,8 +164,8 @@ class Overlay:
         self.namespace.update({name: covered[name] for name in self.own if name in covered})
 
 
-def _is_equal(value: object, digest: int | None) -> bool:
-    return digest is not None and _digest(value) == digest
+def _is_equal(value: object, fingerprint: object) -> bool:
+    return fingerprint is not None and _fingerprint(value) == fingerprint
 
 
 def _replace_in(function: FunctionType, originals: dict[int, object]) -> None:
@@ -185,7 +187,7 @@ def make_function(home: str, code: Any, copy: Namespace, *rest: Any) -> Any:
     if loading is not None and HOME not in copy:
         try:
             namespace = vars(importlib.import_module(home))
-        except Exception:  # Then no code here shares the globals, and the function may well do without it.
+        except (Exception, SystemExit):  # Then no code here shares the globals, so a copy will do.
             copy[HOME] = home
         else:
             loading.setdefault(id(namespace), Overlay(namespace))
