@@ -42,7 +42,6 @@ def members(cluster):
     return [row for row in json.loads(subprocess.check_output(command, timeout=20))["nodes"] if row["alive"]]
 
 
-@pytest.mark.xfail(reason="L6")
 def test_a_name_loads_right_in_a_driver_that_has_missed_its_owners_absence(sandboxed):
     """The owner is alive, and a member again, before the name is loaded. But the reader catches up with the
     old verdict first, and its handle raises OwnerLostError for ever."""
@@ -142,7 +141,6 @@ def driver_is_cut_off_briefly(is_bystander_paused, is_cut):
         )
 
 
-@pytest.mark.xfail(reason="P8")
 def test_status_does_not_go_back_to_figures_from_before_a_cut(sandboxed):
     """The connection that a member gave up during a cut delivers its heartbeats long afterwards, and the head
     takes them for new. So `status` shows, for a moment, memory that was freed many seconds before."""

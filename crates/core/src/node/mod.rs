@@ -154,7 +154,7 @@ impl Node {
             Event::Progressed(transfer, filled) => store.on_progressed(transfer, filled, cx),
             Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),
             Event::UploadWanted(transfer, wanted) => store.on_upload_wanted(transfer, wanted, cx),
-            Event::Uploaded(transfer) => store.on_uploaded(transfer),
+            Event::Uploaded(transfer) => store.on_uploaded(transfer, cx),
             Event::Read(copy, extent, bytes) => {
                 store.unpin(extent);
                 self.on_pack_read(copy, bytes);
@@ -276,12 +276,13 @@ impl Node {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
     }
 
-    /// Whether this node still serves the table of a worker that it killed to stop one task.
+    /// Whether this node still serves the table of a worker that it has killed.
     pub fn has_inherited(&self, owner: OwnerId) -> bool {
         self.owners.get(owner).is_some_and(|owner| owner.is_inherited())
     }
 
-    /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them.
+    /// Whether this node is the task's owner's, and has yet to get the task's results or to rebuild them. A task that
+    /// sleeps until its driver is back holds nothing, and does not count.
     pub fn is_pending(&self, task: TaskId) -> bool {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
     }
@@ -355,7 +356,7 @@ impl Node {
         let placing = self.place_tasks();
         let report = self.services.placement.report_demand(&self.membership, &mut self.services.cx);
         let recall = self.services.placement.rebalance(&mut self.services.cx);
-        let expiry = self.reads.poll(&mut self.services);
+        let expiry = self.reads.poll(requests::known_to(&mut self.owners), &mut self.services);
         self.services.store.poll(&mut self.services.cx);
         self.route_signals();
         let dispatch = self.runner.poll(&mut self.services);
@@ -365,7 +366,7 @@ impl Node {
             && self.owners.is_empty();
         let has_signals = !self.services.cx.signals.is_empty();
         self.route_signals();
-        if has_signals || !self.owners.is_idle() {
+        if has_signals || !self.owners.is_idle() || !self.reads.is_idle() {
             return now;
         }
         // A tick that can wait comes with the next heartbeat, and so needs no waking of its own.
@@ -408,8 +409,9 @@ impl Node {
         }
         self.park_for_silent_peers();
         self.owners.tick(&mut self.services);
-        let Services { cx, borrows, placement, store, trees, .. } = &mut self.services;
+        let Services { cx, borrows, locator, placement, store, trees, .. } = &mut self.services;
         borrows.flush(cx);
+        locator.tick(cx);
         trees.tick(now);
         store.tick(cx);
         if !self.runner.is_withholding() {

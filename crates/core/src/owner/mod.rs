@@ -1,7 +1,7 @@
 //! The owners on this node. Each process's table is kept here under its name, and goes when it dies.
 //!
-//! The exception is a worker that is killed to stop one task. The node *inherits* its table, and serves it until it
-//! is empty or its job ends.
+//! The exception is a worker that the node itself kills. The node *inherits* its table, and serves it until it is empty
+//! or its job ends.
 //!
 //! | File | Subject |
 //! |---|---|
@@ -18,12 +18,14 @@
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
+//! | `pacing`, `nested_reads` | when each rebuild starts, and what it waits for besides its inputs |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
 //! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
 //! | `stand_ins`, `lineage`, `packs` | what is kept so that recipes need no other owner, and stay within a budget |
+//! | `suspension`, `disowning` | inherited tables whose driver is away, or whose worker had a freed handle |
 //! | `estates` | what outlasts a dead owner |
 //! | `unread` | failures that nobody reads |
 //! | `views` | what inquirers are told |
@@ -33,6 +35,7 @@ mod books;
 mod copies;
 mod creator;
 mod critical;
+mod disowning;
 mod ending;
 mod entry;
 mod estates;
@@ -42,6 +45,8 @@ mod hedging;
 mod hints;
 mod holders;
 mod lineage;
+mod nested_reads;
+mod pacing;
 mod packs;
 mod parking;
 mod poison;
@@ -53,6 +58,7 @@ mod securing;
 mod seq_map;
 mod stand_ins;
 mod starting;
+mod suspension;
 mod table;
 mod tasks;
 mod timers;
@@ -121,11 +127,20 @@ impl Owners {
         self.of(process).filter(|owner| !owner.is_inherited())
     }
 
-    /// Takes over the table of a worker that is about to be killed to stop one task.
+    /// Takes over the table of a worker that is about to be killed.
     pub fn inherit(&mut self, process: ProcessId) {
         if let Some(owner) = self.of(process) {
             owner.inherit();
         }
+    }
+
+    /// The job's driver has been declared dead, and may return. Call it once the job's workers have been killed.
+    pub fn suspend(&mut self, job: JobId, services: &mut Services) {
+        self.each().filter(|owner| owner.job() == job).for_each(|owner| owner.suspend(services));
+    }
+
+    pub fn resume(&mut self, job: JobId, services: &mut Services) {
+        self.each().filter(|owner| owner.job() == job).for_each(|owner| owner.resume(services));
     }
 
     /// Reports the unread failures of a job's workers.
@@ -149,6 +164,11 @@ impl Owners {
         let Some(owner) = self.living.remove(&process) else { return };
         self.tally_of_dead += owner.tally();
         self.estates.open(process, owner.die(services));
+    }
+
+    /// The inputs of a task of an owner here.
+    pub fn inputs_of(&self, task: TaskId) -> &[ResultId] {
+        self.get(task.owner).map_or(&[], |owner| owner.inputs_of(task.seq))
     }
 
     pub fn on_ended(&mut self, runner: NodeId, ended: Ended, outcome: Outcome, services: &mut Services) {
@@ -175,8 +195,7 @@ impl Owners {
     /// all that it owns.
     pub fn withdraw_attempts_with_lost_inputs(&self, services: &mut Services) {
         for (node, attempt, task) in services.placement.attempts() {
-            let inputs = self.get(task.owner).map_or(&[][..], |owner| owner.inputs_of(task.seq));
-            if inputs.iter().any(|&input| services.borrows.is_owner_lost(input)) {
+            if self.inputs_of(task).iter().any(|&input| services.borrows.is_owner_lost(input)) {
                 services.cx.send(node, Message::Stop { attempt, how: Stop::IfQueued });
             }
         }
@@ -224,7 +243,8 @@ impl Owners {
 
     pub fn tick(&mut self, services: &mut Services) {
         self.each().for_each(|owner| owner.tick(services));
-        self.close_inherited(Owner::is_empty, services);
+        let now = services.cx.now;
+        self.close_inherited(|owner| owner.is_empty() || owner.has_expired(now), services);
         self.estates.tick(services);
     }
 

@@ -4,6 +4,7 @@
 //! all that it was given, for as long as it has a run or any attempt of it is outstanding, even an
 //! abandoned one, and for the slack after one has died with its node: that hold is the cover for whoever
 //! the attempt hands them to. It is remembered while it holds them, and while any result depends on it.
+//! The exception is a task that sleeps while its driver is away (`suspension.rs`), which holds nothing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::critical::Urgency;
 use super::entry::Entry;
+use super::pacing::{FirstRun, Turn};
 use super::packs::is_pack;
 use super::results::Results;
 use super::retries::Setbacks;
@@ -28,7 +30,7 @@ use crate::{
 const HEAD_START_LIMIT: u64 = 1 << 22;
 
 /// About what a task and the entry of one result take, besides its arguments and handles.
-const OVERHEAD_BYTES: u64 = 280;
+const OVERHEAD_BYTES: u64 = 300;
 
 /// Code is counted in these, so that a task needs only 16 bits for it. Larger code than that allows is not in a template.
 const CODE_UNIT_BYTES: usize = 16;
@@ -42,6 +44,8 @@ pub(super) struct Tasks {
     new_code_units: u16,
     /// How many of them are covering.
     covering: usize,
+    /// How many of those are asleep.
+    asleep: usize,
     /// The covers of attempts that died with their node, and when each ends.
     prolonged: VecDeque<(Time, TaskSeq)>,
 }
@@ -55,8 +59,13 @@ pub(super) struct Task {
     /// The inputs, and then the carried handles. A borrowed input with a stand-in counts as carried.
     handles: Box<[ResultId]>,
     inputs: u32,
+    /// So many of the first carried handles were read by its first run. They are in its pack, if it has one.
+    nested_reads: u32,
+    pub first_run: FirstRun,
     /// The run, if there is one, each outstanding attempt, and each prolonged cover.
     covers: u32,
+    /// Its only cover is its run, and it has let go of its handles.
+    is_asleep: bool,
     /// The results that depend on it.
     dependents: u32,
     /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
@@ -75,6 +84,7 @@ pub(super) struct Task {
 pub(super) struct Run {
     pub phase: Phase,
     pub is_rebuild: bool,
+    pub turn: Turn,
     /// Whether the task had any handle of another owner's when the run began.
     pub has_borrowed_handles: bool,
     /// The highest rank that blocked tasks which wait for it have passed on.
@@ -109,7 +119,8 @@ pub(super) struct Run {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
-    /// For this input. Those before it were available when last looked at.
+    /// For this one of [`Task::needed`], or for its turn if there is no such. Those before it were available when last
+    /// looked at.
     Waiting {
         input: u32,
     },
@@ -138,14 +149,58 @@ impl Task {
         &self.handles[..self.inputs as usize]
     }
 
+    /// What must be readable before it runs: its inputs, and then what its first run read through carried handles.
+    pub fn needed(&self) -> &[ResultId] {
+        if self.is_packed() {
+            self.inputs()
+        } else {
+            &self.handles[..(self.inputs + self.nested_reads) as usize]
+        }
+    }
+
+    pub fn nested_reads(&self) -> u32 {
+        self.nested_reads
+    }
+
     pub fn handles(&self) -> &[ResultId] {
         &self.handles
     }
 
     /// The handles that it holds while it is covering. A packed task only retains its frontier, since a failing disk may
     /// keep it waiting for its pack for longer than those values may stay in memory.
-    fn held(&self) -> &[ResultId] {
+    pub fn held(&self) -> &[ResultId] {
+        if self.is_asleep {
+            return &[];
+        }
         if self.is_packed() { self.inputs() } else { &self.handles }
+    }
+
+    fn take_holds(&self, results: &mut Results, services: &mut Services) {
+        for &handle in self.held() {
+            match results.own(handle) {
+                Some(_) => results.hold_for_task(handle.seq),
+                None => services.borrows.hold(handle, &services.cx),
+            }
+        }
+    }
+
+    fn end_holds(&self, results: &mut Results, services: &mut Services) {
+        for &handle in self.held() {
+            match results.own(handle) {
+                Some(_) => results.release_for_task(handle.seq),
+                None => services.borrows.release(handle, &mut services.cx),
+            }
+        }
+    }
+
+    pub fn is_asleep(&self) -> bool {
+        self.is_asleep
+    }
+
+    /// Whether it holds its handles only for an attempt that has yet to be sent.
+    pub fn may_sleep(&self) -> bool {
+        let is_idle = |phase| !matches!(phase, Phase::Placed(..) | Phase::Securing { .. });
+        !self.is_asleep && self.covers == 1 && self.phase().is_some_and(is_idle)
     }
 
     fn is_shielded(&self) -> bool {
@@ -169,7 +224,7 @@ impl Task {
 
     pub fn bytes(&self) -> u64 {
         OVERHEAD_BYTES
-            + (usize::from(self.code_units) * CODE_UNIT_BYTES + self.args.len() + size_of_val(self.inputs()))
+            + (usize::from(self.code_units) * CODE_UNIT_BYTES + self.args.len() + size_of_val(self.needed()))
                 as u64
     }
 
@@ -247,7 +302,10 @@ impl Tasks {
                 code_units: std::mem::take(&mut self.new_code_units),
                 handles,
                 inputs,
+                nested_reads: 0,
+                first_run: FirstRun::default(),
                 covers: 0,
+                is_asleep: false,
                 dependents,
                 safe_outputs: 0,
                 depth,
@@ -304,6 +362,12 @@ impl Tasks {
         self.bytes = self.bytes + bytes - bytes_before;
     }
 
+    pub fn set_nested_reads(&mut self, seq: TaskSeq, count: u32) {
+        self.bytes -= self.task(seq).bytes();
+        self.task(seq).nested_reads = count;
+        self.bytes += self.task(seq).bytes();
+    }
+
     pub fn mean_bytes(&self) -> u64 {
         self.bytes / self.all.len().max(1) as u64
     }
@@ -330,6 +394,7 @@ impl Tasks {
         let run = Run {
             phase: Phase::Waiting { input: 0 },
             is_rebuild: kind == RunKind::Rebuild,
+            turn: if kind == RunKind::Rebuild { Turn::Awaited } else { Turn::Wanted },
             has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
             inherited: Rank::default(),
             chain_length: 0,
@@ -360,11 +425,8 @@ impl Tasks {
         let task = self.task(seq);
         task.covers += 1;
         let is_first = task.covers == 1;
-        for &handle in task.held().iter().filter(|_| is_first) {
-            match results.own(handle) {
-                Some(_) => results.hold_for_task(handle.seq),
-                None => services.borrows.hold(handle, &services.cx),
-            }
+        if is_first {
+            task.take_holds(results, services);
         }
         self.covering += usize::from(is_first);
     }
@@ -373,12 +435,10 @@ impl Tasks {
         let task = self.task(seq);
         task.covers -= 1;
         let is_last = task.covers == 0;
-        for &handle in task.held().iter().filter(|_| is_last) {
-            match results.own(handle) {
-                Some(_) => results.release_for_task(handle.seq),
-                None => services.borrows.release(handle, &mut services.cx),
-            }
+        if is_last {
+            task.end_holds(results, services);
         }
+        let was_asleep = std::mem::take(&mut task.is_asleep);
         // A recipe never names another owner's result.
         let is_own = |handle: &ResultId| results.own(*handle).is_some();
         if is_last && task.dependents > 0 && !task.handles.iter().all(is_own) {
@@ -386,7 +446,27 @@ impl Tasks {
             task.handles = task.handles.iter().copied().filter(is_own).collect();
         }
         self.covering -= usize::from(is_last);
+        self.asleep -= usize::from(was_asleep);
         self.forget_if_unneeded(seq, results);
+    }
+
+    pub fn sleep(&mut self, seq: TaskSeq, results: &mut Results, services: &mut Services) {
+        let task = self.task(seq);
+        task.end_holds(results, services);
+        task.is_asleep = true;
+        self.asleep += 1;
+    }
+
+    pub fn wake(&mut self, seq: TaskSeq, results: &mut Results, services: &mut Services) {
+        let task = self.task(seq);
+        if std::mem::take(&mut task.is_asleep) {
+            task.take_holds(results, services);
+            self.asleep -= 1;
+        }
+    }
+
+    pub fn is_any_awake(&self) -> bool {
+        self.covering > self.asleep
     }
 
     /// Covers a task for the slack, if it was given any handle that it could hand on.
@@ -463,7 +543,7 @@ impl Tasks {
     /// Every hold that tasks have on other owners' results.
     pub fn borrowed<'a>(&'a self, results: &'a Results) -> impl Iterator<Item = ResultId> {
         let holding = self.all.iter().filter(|(_, task)| task.is_covering());
-        holding.flat_map(|(_, task)| &task.handles).copied().filter(|&handle| results.own(handle).is_none())
+        holding.flat_map(|(_, task)| task.held()).copied().filter(|&handle| results.own(handle).is_none())
     }
 
     /// The lowest first output of any task, from this number on.
