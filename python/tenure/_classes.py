@@ -6,6 +6,7 @@ in its function and its inputs. A class that is in use keeps its attributes, wha
 changes no class, and a task sees nothing that another left in one.
 """
 
+import abc
 import contextlib
 import enum
 import functools
@@ -86,6 +87,9 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if reduced is NotImplemented or len(reduced) == 2:
         return reduced
     make, arguments, (body, _), *_ = reduced
+    if type(cls) in (type, abc.ABCMeta) and body.get("__slots__") and "__dict__" not in vars(cls):
+        # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
+        arguments[3]["__slots__"] = body["__slots__"]
     state = body, {"time": now()} if is_dated else {}
     return find_or_make, (make, *arguments), state, None, None, set_state
 
