@@ -46,4 +46,14 @@ setting of that last case takes an innocent task for a poison one in 2 seeds of 
 The default of `backup` has changed, and so has the protocol. A task that hangs is rescued after 22 to 26 s instead of 1 or 2, and
 not at all if it spins, if another of its threads keeps waking, or if there is one node. `node_hangs_every_task` took 27.6 s.
 
-BENCH
+`acceptance/laggards.py none cpu stutter link --shape SHAPE`, in seconds, with the extra runs in brackets. These are single runs, three at a
+time, on a machine that was shared and heavily loaded, so differences under a second mean nothing. "Before" is d808c23.
+
+| One node of five | chains, before | default | `--backup` | stencil, before | default | `--backup` |
+|---|---|---|---|---|---|---|
+| Well | 5.05 (0) | 5.03 (0) | 4.98 (0) | 5.17 (0) | 5.15 (0) | 5.22 (0) |
+| CPU 10 times slower | 6.61 (1) | 6.26 (0) | 6.55 (1) | 6.37 (2) | 6.87 (0) | 6.55 (4) |
+| Stops and starts | 6.22 (1) | 6.15 (0) | 6.68 (2) | 6.40 (3) | 6.39 (0) | 6.54 (3) |
+| Link of 1 MB/s | 6.26 (83) | **19.0** (0) | 6.48 (78) | 6.40 (12) | **10.71** (0) | 6.46 (8) |
+
+A slower CPU costs more, since what it has begun is waited for: in the simulator, a job of 3 s beside a node that was 300 times slower took 16 s.

@@ -7,12 +7,13 @@ use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tenure_core::timing::STALL_CHECK_EVERY;
 use tenure_core::{Event, ProcessId};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::sync::oneshot;
 
 use super::usage;
 
@@ -22,7 +23,7 @@ pub struct StallWatch {
     next_check: Instant,
     readings: Readings,
     /// On another thread, so that it delays no heartbeat.
-    reading: Option<JoinHandle<Readings>>,
+    reading: Option<oneshot::Receiver<Readings>>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +57,12 @@ impl StallWatch {
             self.next_check = now + STALL_CHECK_EVERY;
             let (watched, before): (Vec<_>, _) = (watched.collect(), std::mem::take(&mut self.readings));
             if self.reading.is_none() && !watched.is_empty() {
-                self.reading = Some(spawn_blocking(move || read(&watched, &before)));
+                let (done, reading) = oneshot::channel();
+                // If no thread can be started, this check is skipped and the count starts again.
+                let _ = thread::Builder::new()
+                    .name("tenure-stalls".into())
+                    .spawn(move || done.send(read(&watched, &before)));
+                self.reading = Some(reading);
             }
         }
         let Some(Poll::Ready(readings)) = self.reading.as_mut().map(|it| Pin::new(it).poll(cx)) else {
