@@ -33,7 +33,7 @@ impl Runner {
             worker.children.push(task);
         }
         let parent = &self.slots.slot(parent).attempt;
-        (parent.rank.depth.saturating_add(1), ancestry_of_child(parent, cx.me.node))
+        (parent.rank.depth.saturating_add(1), ancestry_of_child(parent, caller, cx.me.node))
     }
 
     /// The running task may have read a value that was made on another kind of platform.
@@ -111,11 +111,17 @@ impl Runner {
 }
 
 /// Most tasks have nothing to pass on, and then nothing is allocated.
-fn ancestry_of_child(parent: &Attempt, me: NodeId) -> Option<Arc<Ancestry>> {
+fn ancestry_of_child(parent: &Attempt, caller: Caller, me: NodeId) -> Option<Arc<Ancestry>> {
     let (mut ancestry, owner) = (parent.ancestry.clone(), parent.task.owner);
     let has_room = |it: &Ancestry| it.nodes.len() < Ancestry::MOST_NODES && !it.nodes.contains(&owner.node);
     if owner.process != ProcessId::DRIVER && owner.node != me && ancestry.as_deref().is_none_or(has_room) {
         Arc::make_mut(ancestry.get_or_insert_default()).nodes.push(owner.node);
+    }
+    // A thread that an earlier task left running is not to blame for the nodes that have failed under this one.
+    if let Some(ancestry) =
+        ancestry.as_mut().filter(|it| caller == Caller::Other && !it.lost_nodes.is_empty())
+    {
+        Arc::make_mut(ancestry).lost_nodes.clear();
     }
     if parent.rank.rebuild {
         Arc::make_mut(ancestry.get_or_insert_default()).is_rebuild = true;
