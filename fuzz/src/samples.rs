@@ -130,6 +130,7 @@ fn template() -> Arc<Template> {
         code: blob(),
         returns: 1,
         needs: resources(),
+        group: None,
         max_retries: Some(3),
         spread: false,
         verify: true,

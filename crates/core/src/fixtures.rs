@@ -30,6 +30,7 @@ pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Templa
         code: Blob::from([]),
         returns: 1,
         needs,
+        group: None,
         max_retries: None,
         spread: false,
         verify: true,

@@ -152,7 +152,8 @@ impl Lanes {
         self.attempts.get(&leader).is_some_and(|placed| {
             let lane = &self.lanes[&placed.lane];
             let has_room = placed.follower.is_none() && lane.len < LANE_LIMIT;
-            has_room && !placed.is_void && !lane.is_abandoned && lane.template.needs == template.needs
+            let is_alike = lane.template.needs == template.needs && lane.template.group == template.group;
+            has_room && !placed.is_void && !lane.is_abandoned && is_alike
         })
     }
 

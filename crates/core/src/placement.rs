@@ -15,7 +15,7 @@ use crate::policy::{
 use crate::supervised::Supervised;
 use crate::{
     Attempt, AttemptId, Defined, Definition, Effect, Map, Message, NodeId, Outcome, OwnerId, Profile,
-    RunState, Set, Sizes, Stop, Symptom, TaskId, Template, Time, ToHead, Warning,
+    RunState, Set, Sizes, Stop, Symptom, TaskId, Template, Time, ToHead, Warning, WorkerGroup,
 };
 
 #[derive(Clone, Debug)]
@@ -69,6 +69,11 @@ impl Placement {
             self.supervised.on_sent(node, attempt.id, supervision);
         }
         cx.send(node, Message::Run(attempt));
+    }
+
+    /// Tells every node that may have some of the group's workers.
+    pub fn end_group(&self, group: WorkerGroup, cx: &mut Context) {
+        self.defined.keys().for_each(|&node| cx.send(node, Message::EndGroup(group)));
     }
 
     /// `None` unless the attempt is outstanding on that node.

@@ -210,6 +210,7 @@ impl Scenario {
             code: Blob::default(),
             returns: 1,
             needs: Resources { cpu: UNIT, named: [(name.into(), UNIT)].into() },
+            group: None,
             max_retries: None,
             spread: false,
             verify: true,

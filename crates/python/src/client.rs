@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
-use tenure_core::{Cancellation, Cover, Reply, Request, RequestId};
+use tenure_core::{Cancellation, Cover, Reply, Request, RequestId, WorkerGroup};
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
 use tenure_node::wire::Pass;
@@ -164,6 +164,13 @@ impl Client {
     /// Whether the template is this client's, and not an earlier one's.
     fn defined(&self, template: &Template) -> bool {
         template.is_defined_in(&self.session)
+    }
+
+    /// Lets the workers of a stateful group go. It does nothing once the session is over.
+    fn end_group(&self, id: u64) {
+        if self.is_open() {
+            self.session.channel.post(Request::EndGroup(WorkerGroup { id, is_stateful: true }));
+        }
     }
 
     fn submit<'py>(

@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 use rustc_hash::FxHashMap;
 use tenure_codec::{FunctionPickle, Program};
-use tenure_core::{Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId};
+use tenure_core::{Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId, WorkerGroup};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::channel::Channel;
@@ -65,6 +65,7 @@ pub struct Options<'py> {
     verify: bool,
     backup: bool,
     timeout: Option<f64>,
+    group: Option<(u64, bool)>,
 }
 
 /// A function with its options, ready to be submitted.
@@ -127,6 +128,7 @@ impl Template {
             code: postcard::to_stdvec(&program).expect("a Vec takes any program").into(),
             returns: program.num_returns.max(1),
             needs: resources::from_amounts(options.num_cpus, options.memory, options.resources),
+            group: options.group.map(|(id, is_stateful)| WorkerGroup { id, is_stateful }),
             max_retries: options.max_retries.try_into().ok(),
             spread: options.scheduling_strategy == "SPREAD",
             verify: options.verify,

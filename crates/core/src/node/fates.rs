@@ -292,7 +292,10 @@ impl Node {
     }
 
     pub(super) fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
-        if self.owners.of_running(process).is_some() {
+        if self.runner.leaves_its_table(process) {
+            self.reads.forget(process, &mut self.services);
+            self.owners.inherit(process);
+        } else if self.owners.of_running(process).is_some() {
             self.dispossess(process);
         }
         let Services { cx, borrows, processes, store, .. } = &mut self.services;

@@ -85,6 +85,7 @@ impl Node {
             // Attempts
             Message::Define(template) => self.runner.define(from, template),
             Message::UndefineAll => self.runner.undefine_all(from),
+            Message::EndGroup(group) => self.runner.end_group(group),
             Message::Run(attempt) => self.runner.on_run(from, attempt, services),
             Message::Ended { attempt, outcome } => self.on_ended(from, attempt, outcome),
             Message::Settled(attempt) => self.runner.on_settled(slot(attempt), services),

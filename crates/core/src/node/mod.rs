@@ -423,6 +423,7 @@ impl Node {
                 .for_each(|result| cx.send(result.owner.node, Message::Hurry { result, rank }));
         }
         self.runner.enforce_time_limits(gap, cx);
+        self.runner.retire_dismissed(&mut self.services.cx);
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());
             if owns_nothing && self.services.processes.account(process).holds.is_empty() {

@@ -27,6 +27,7 @@ impl Node {
             Request::Undefine(template) => {
                 account.templates.remove(&template);
             }
+            Request::EndGroup(group) => services.placement.end_group(group, &mut services.cx),
             Request::Site(site) => owner.add_site(site),
             Request::Submit(call, caller) => {
                 let template =

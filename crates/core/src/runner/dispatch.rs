@@ -135,7 +135,7 @@ impl Dispatch {
             if has_reserved && self.reservation.as_ref().is_some_and(|it| it.excludes(needs, pool)) {
                 continue;
             }
-            if let Some(process) = pool.take_idle(template.job.id, now) {
+            if let Some(process) = pool.take_idle(&template, now) {
                 pool.grant(process, &template, &mut slots.queue, now);
                 assign(place.slot, process, slots, pool, services);
             } else if !is_only_briefly_free(rank, needs, slots, pool, now)
@@ -222,7 +222,8 @@ fn next_in_line(
     let Some(id) = last.follower else {
         let is_short = worker.backlog() < BACKLOG && services.cx.now - worker.since < LONG;
         let (needs, place) = head.filter(|_| is_short && last.covered.is_empty())?;
-        return (*needs == last.template.needs).then_some(place.slot);
+        let is_alike = *needs == last.template.needs && slots.get(place.slot)?.template.group == worker.group;
+        return is_alike.then_some(place.slot);
     };
     let is_outranked = head.is_some_and(|(_, place)| place.rank.0 > last.attempt.rank);
     let has_enough = worker.line.len() > 1 && worker.backlog() >= CHAIN_BACKLOG;

@@ -166,6 +166,19 @@ impl Runner {
         cx.reply(process, Reply::Retire);
     }
 
+    /// Retires the idle workers of groups that have ended, whatever they own or hold.
+    pub fn retire_dismissed(&mut self, cx: &mut Context) {
+        let dismissed = self.pool.iter().filter(|worker| worker.is_dismissed && worker.state == State::Idle);
+        for process in dismissed.map(|worker| worker.id).collect::<Vec<_>>() {
+            self.retire(process, cx);
+        }
+    }
+
+    /// Whether a worker that has exited was asked to, though it may own results. The node then inherits its table.
+    pub fn leaves_its_table(&self, process: ProcessId) -> bool {
+        self.pool.get(process).is_some_and(|worker| worker.is_stateful() && worker.state == State::Retiring)
+    }
+
     pub fn on_stay(&mut self, process: ProcessId, cx: &Context) {
         let worker = self.pool.worker(process);
         if worker.state == State::Retiring {

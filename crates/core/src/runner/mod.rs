@@ -60,7 +60,7 @@ use crate::store::Unavailable;
 use crate::vocabulary::require;
 use crate::{
     Attempt, CopyId, Extent, JobId, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId,
-    Sizes, TaskId, Template, TemplateId, Time, Usage, Violation,
+    Sizes, TaskId, Template, TemplateId, Time, Usage, Violation, WorkerGroup,
 };
 
 #[derive(Clone, Debug)]
@@ -93,6 +93,10 @@ impl Runner {
 
     pub fn undefine_all(&mut self, submitter: NodeId) {
         self.templates.remove(&submitter);
+    }
+
+    pub fn end_group(&mut self, group: WorkerGroup) {
+        self.pool.iter_mut().filter(|it| it.group == Some(group)).for_each(|it| it.is_dismissed = true);
     }
 
     /// Whether `on_run` may be given this attempt.

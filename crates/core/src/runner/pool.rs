@@ -127,7 +127,7 @@ impl Pool {
 
     pub fn spawn(&mut self, first: SlotId, template: &Template, cx: &mut Context) -> ProcessId {
         self.last_id.0 += 1;
-        self.workers.insert(self.last_id, Worker::new(self.last_id, template.job.clone(), first, cx.now));
+        self.workers.insert(self.last_id, Worker::new(self.last_id, template, first, cx.now));
         cx.effects.push(Effect::Spawn(self.last_id, template.job.clone()));
         self.last_id
     }
@@ -147,8 +147,9 @@ impl Pool {
         }
     }
 
-    pub fn take_idle(&mut self, job: JobId, now: Time) -> Option<ProcessId> {
-        let id = *self.idle.get(&job)?.last()?;
+    pub fn take_idle(&mut self, template: &Template, now: Time) -> Option<ProcessId> {
+        let idle = self.idle.get(&template.job.id)?;
+        let id = *idle.iter().rfind(|id| self.workers[id].group == template.group)?;
         self.set_state(id, State::Busy, now);
         Some(id)
     }
@@ -226,8 +227,8 @@ impl Pool {
         let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
         let long = |state| self.iter().filter(move |it| it.state == state && now - it.since >= patience);
         let is_kept = |it: &Worker| is_waiting(it.job.id) && self.idle[&it.job.id].last() == Some(&it.id);
-        let mut stale: Vec<_> =
-            long(State::Idle).filter(|it| !is_kept(it)).map(|it| (it.since, it.id)).collect();
+        let may_go = |it: &&Worker| !is_kept(it) && (!it.is_stateful() || self.is_crowded());
+        let mut stale: Vec<_> = long(State::Idle).filter(may_go).map(|it| (it.since, it.id)).collect();
         stale.sort_unstable();
         let unused = stale.partition_point(|(since, _)| now - *since >= UNUSED_AFTER);
         let idle = stale.into_iter().take(excess.max(unused)).map(|(_, id)| id);

@@ -102,7 +102,8 @@ impl Slot {
     pub fn check_follower(&self, template: &Template) -> Result<(), Violation> {
         require(self.follower.is_none(), "a second follower of one attempt")?;
         let is_alike = template.job.id == self.template.job.id && template.needs == self.template.needs;
-        require(is_alike, "a follower of another job, or with other needs")
+        require(is_alike, "a follower of another job, or with other needs")?;
+        require(template.group == self.template.group, "a follower for another group of workers")
     }
 
     pub fn place(&self, slot: SlotId) -> Place {

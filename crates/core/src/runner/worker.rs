@@ -15,7 +15,7 @@ use crate::context::{Context, Services};
 use crate::timing::HICCUP;
 use crate::{
     Argument, Assignment, Defined, Definition, Effect, Extent, Input, Job, NodeId, Payload, ProcessId, Reply,
-    RequestId, ResultId, Sealed, TaskSeq, Template, Time,
+    RequestId, ResultId, Sealed, TaskSeq, Template, Time, WorkerGroup,
 };
 
 /// A new worker's tasks are taken to be this long, and no longer task counts for more than ten times it.
@@ -25,6 +25,9 @@ const FIRST_PACE_US: u64 = 2_000;
 pub(super) struct Worker {
     pub id: ProcessId,
     pub job: Arc<Job>,
+    pub group: Option<WorkerGroup>,
+    /// Its group has ended.
+    pub is_dismissed: bool,
     pub state: State,
     /// When it entered that state, or began its running task.
     pub since: Time,
@@ -104,10 +107,12 @@ pub(super) struct Turn {
 }
 
 impl Worker {
-    pub fn new(id: ProcessId, job: Arc<Job>, first: SlotId, now: Time) -> Self {
+    pub fn new(id: ProcessId, template: &Template, first: SlotId, now: Time) -> Self {
         Self {
             id,
-            job,
+            job: template.job.clone(),
+            group: template.group,
+            is_dismissed: false,
             state: State::Starting(first),
             since: now,
             imports: ImportClock::default(),
@@ -157,6 +162,10 @@ impl Worker {
             State::Starting(_) => Duration::ZERO,
             _ => (now - self.since).saturating_sub(self.imports.elapsed(now)),
         }
+    }
+
+    pub fn is_stateful(&self) -> bool {
+        self.group.is_some_and(|group| group.is_stateful)
     }
 
     pub fn is_new(&self) -> bool {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Cancellation, CopyId, Extent, Failure, FilesChanged, Job, NodeId, OwnerId, ProcessId, Refusal,
     RequestId, ResultId, Sealed, Seq, Site, SiteId, StoreFull, TaskId, TaskSeq, Template, TemplateId, View,
-    Warning,
+    Warning, WorkerGroup,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub enum Request {
     Define(Arc<Template>),
     /// The process will define it again if it needs it again.
     Undefine(TemplateId),
+    /// The process has no more tasks for these workers.
+    EndGroup(WorkerGroup),
     /// Gives a site the next [`SiteId`].
     Site(Arc<Site>),
     Submit(Call, Caller),

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Location, NodeId, OwnerId, Peer, Printed,
-    ProbeStamp, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Wanter, Warning,
+    ProbeStamp, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Wanter, Warning, WorkerGroup,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,6 +45,8 @@ pub enum Message {
     // An owner and a runner
     Define(Arc<Template>),
     UndefineAll,
+    /// The group's workers may go once they are idle. If it is lost, they only stay for longer.
+    EndGroup(WorkerGroup),
     /// Each is answered by exactly one `Ended`.
     Run(Attempt),
     Ended {

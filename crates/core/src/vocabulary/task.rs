@@ -30,6 +30,8 @@ pub struct Template {
     /// At least 1. A task that returns nothing has one result, which nobody holds.
     pub returns: u32,
     pub needs: Resources,
+    /// `None` is the job's ordinary workers.
+    pub group: Option<WorkerGroup>,
     /// `None` is no limit.
     pub max_retries: Option<u32>,
     /// How long an attempt may run, unless it is a rebuild.
@@ -38,6 +40,15 @@ pub struct Template {
     pub verify: bool,
     /// Whether an attempt that runs far longer than usual may get a second.
     pub backup: bool,
+}
+
+/// Some of a job's workers, which run no other tasks. What a process pool's calls leave in a worker, such as its
+/// environment and directory, must not reach the rest of the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WorkerGroup {
+    pub id: u64,
+    /// Its workers keep state between tasks. So they stay until the group is ended, unless their node is crowded.
+    pub is_stateful: bool,
 }
 
 /// One whole CPU, or one of any other resource. Amounts are integers so that they add up exactly.

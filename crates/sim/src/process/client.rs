@@ -137,6 +137,7 @@ impl Client {
                 code: Blob::default(),
                 returns: task.outputs.len() as u32,
                 needs: task.needs.clone(),
+                group: None,
                 max_retries: task.max_retries,
                 spread: task.spread,
                 verify: task.verify,

@@ -44,6 +44,7 @@ impl Driver {
             code: Blob::default(),
             returns: 1,
             needs: Resources::cpus(1),
+            group: None,
             max_retries: None,
             spread: false,
             verify: true,

@@ -327,6 +327,7 @@ fn define(function: Function, driver: NodeId) -> Request {
         code: Blob::default(),
         returns: 1,
         needs: Resources::cpus(1),
+        group: None,
         max_retries: None,
         spread: false,
         verify: true,

@@ -49,6 +49,7 @@ impl Caller {
             code: Blob::default(),
             returns: 1,
             needs,
+            group: None,
             max_retries: None,
             spread: true,
             verify: true,
