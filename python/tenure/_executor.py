@@ -1,6 +1,8 @@
 """`tenure.Executor`: the cluster behind the interface of `concurrent.futures`.
 
-A call waits here, where it can still be cancelled, until fewer than `max_workers` are running.
+A call waits here, where it can still be cancelled, until fewer than `max_workers` are running. Each
+executor has a thread that starts calls and settles their futures. So a callback that blocks holds up only its
+own executor, and Ctrl-C, which only the main thread gets, cannot leave a call half started.
 """
 
 import atexit
@@ -14,15 +16,16 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from concurrent.futures.process import BrokenProcessPool
+from queue import SimpleQueue
 from typing import Any, ParamSpec, TypeVar, Unpack
 from weakref import WeakSet
 
-from tenure import _pool, _session, _task_errors
-from tenure._cluster import cluster_resources
+from tenure import _futures, _pool, _session, _task_errors
 from tenure._native import ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import remote
-from tenure._writable import Deferred, Writable
+from tenure._script_copy import State
+from tenure._writable import Writable
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -33,7 +36,7 @@ class _ExitError(Exception):
 
 
 class Executor(concurrent.futures.Executor):
-    """Runs calls as tasks. As in a process pool, arguments and results are private, writable copies.
+    """Runs calls as tasks, in workers of its own. As in a process pool, arguments and results are copies.
 
     Args:
         max_workers: How many calls may be in the cluster at once. The default is twice its CPUs now.
@@ -58,26 +61,32 @@ class Executor(concurrent.futures.Executor):
         self._task = remote(backup=False)(_run).options(**options).options(verify=False)
         self._name = options.get("name")
         self._client = _session.client()
-        self._max_workers = max_workers or 2 * int(
-            max(cluster_resources().get("CPU", 0), os.cpu_count() or 1)
-        )
-        self._pool = _pool.Pool(initializer, initargs)
-        self._changed = threading.Condition()
-        self._queued: deque[tuple[Future[Any], functools.partial[Any]]] = deque()
-        self._running: dict[Future[Any], ObjectRef[Any] | None] = {}
+        self._max_workers = max_workers or 2 * max(_pool.count_cpus(), os.cpu_count() or 1)
+        self._pool = _pool.Pool(initializer, initargs, is_stateful=True)
+        self._lock = threading.Lock()
+        self._queued: deque[tuple[Future[Any], _pool.Call, str]] = deque()
+        self._running: dict[Future[Any], ObjectRef[Any]] = {}
+        # The calls that have ended, each with its outcome. `None` says that another is queued.
+        self._events: SimpleQueue[tuple[Future[Any], Future[Any]] | None] = SimpleQueue()
+        self._thread = _futures.OnDemandThread("tenure-executor")
         self._is_shut_down = False
         self._broken: str | None = None
         _executors.add(self)
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
-        future: Future[T] = Future()
-        with self._changed:
-            if self._broken is not None:
-                raise BrokenProcessPool(self._broken)
-            if self._is_shut_down:
-                raise RuntimeError("cannot schedule new futures after shutdown")
-            self._queued.append((future, functools.partial(fn, *args, **kwargs)))
-        self._start_queued()
+        self._check_open()
+        future: Future[T] = _futures.interruptible(Future())
+        try:
+            self._check_session()
+            call = self._pack(functools.partial(fn, *args, **kwargs))
+            call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
+        except Exception as error:
+            future.set_exception(error)
+            return future
+        with self._lock:
+            self._check_open()
+            self._queued.append((future, call, self._name or getattr(fn, "__name__", type(fn).__name__)))
+        self._wake()
         return future
 
     def map(
@@ -94,75 +103,94 @@ class Executor(concurrent.futures.Executor):
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """The session goes on. `tenure.shutdown()` ends that."""
-        with self._changed:
+        with self._lock:
             self._is_shut_down = True
-            unwanted = [future for future, _ in self._queued] if cancel_futures else []
-        for future in unwanted:
+        for future, *_ in list(self._queued) if cancel_futures else []:
             future.cancel()
-        if wait and self._client.is_open:
-            with self._changed:
-                self._changed.wait_for(lambda: not self._queued and not self._running)
+        while wait and self._client.is_open and self._has_work():
+            self._wake()
+            self._thread.wait()
+        if not self._has_work():
+            self._end_pool()
 
-    def _start_queued(self) -> None:
-        while True:
-            with self._changed:
-                if not self._queued or len(self._running) >= self._max_workers:
-                    self._changed.notify_all()
-                    return
-                future, call = self._queued.popleft()
-                if not future.set_running_or_notify_cancel():
-                    continue
-                self._running[future] = None
-            try:
-                self._start(future, call)
-            except BaseException as error:
-                self._settle(future, error)
-                if not isinstance(error, Exception):
-                    raise
+    def _check_open(self) -> None:
+        if self._broken is not None:
+            raise BrokenProcessPool(self._broken)
+        if self._is_shut_down:
+            raise RuntimeError("cannot schedule new futures after shutdown")
 
-    def _start(self, future: Future[Any], call: functools.partial[Any]) -> None:
-        if self._broken is not None or not self._client.is_open:
-            raise BrokenProcessPool(self._broken or "The session that this executor belongs to has ended.")
-        name = self._name or getattr(call.func, "__name__", type(call.func).__name__)
-        handle = self._running[future] = self._task.options(name=name).remote(
-            self._pool.initializer, self._pack(call)
-        )
-        handle.future().add_done_callback(functools.partial(self._on_done, future))
+    def _check_session(self) -> None:
+        if not self._client.is_open:
+            raise BrokenProcessPool("The session that this executor belongs to has ended.")
 
-    def _pack(self, call: Callable[[], object]) -> Deferred:
+    def _pack(self, call: Callable[[], object]) -> _pool.Call:
         return self._pool.pack(call)
 
+    def _end_pool(self) -> None:
+        self._pool.end()
+
+    def _has_work(self) -> bool:
+        return bool(self._queued or self._running)
+
+    def _wake(self) -> None:
+        self._events.put(None)
+        self._thread.start(self._step, self._has_work)
+
+    # The rest runs on the executor's own thread.
+
+    def _step(self) -> None:
+        while self._queued and len(self._running) < self._max_workers:
+            self._start_next()
+        if self._running and (event := self._events.get()) is not None:
+            self._on_done(*event)
+        if self._is_shut_down and not self._has_work():
+            self._end_pool()
+
+    def _start_next(self) -> None:
+        future, call, name = self._queued[0]  # It stays there meanwhile, for `shutdown` to wait for.
+        try:
+            if future.set_running_or_notify_cancel():
+                self._start(future, call, name)
+        except BaseException as error:
+            future.set_exception(error)
+        finally:
+            self._queued.popleft()
+
+    def _start(self, future: Future[Any], call: _pool.Call, name: str) -> None:
+        if self._broken is not None:
+            raise BrokenProcessPool(self._broken)
+        self._check_session()
+        handle = call.submit(self._task.options(name=name))
+        events = self._events
+        handle.future().add_done_callback(lambda outcome: events.put((future, outcome)))
+        self._running[future] = handle
+
     def _on_done(self, future: Future[Any], outcome: Future[Any]) -> None:
-        error = outcome.exception()
+        try:
+            if (error := outcome.exception()) is None:
+                future.set_result(outcome.result())
+            else:
+                future.set_exception(self._as_raised(error))
+        finally:
+            del self._running[future]
+
+    def _as_raised(self, error: BaseException) -> BaseException:
         if isinstance(error, _pool.InitializerError):
             logging.getLogger("concurrent.futures").critical("Exception in initializer: %s", error)
             self._broken = f"An initializer failed, so this executor cannot be used. {error}"
-            error = BrokenProcessPool(self._broken)
-        elif isinstance(error, _ExitError):
-            error = SystemExit(*error.args)
-        elif error is not None:
-            error = _task_errors.as_raised(error)
-        self._settle(future, error, outcome.result() if error is None else None)
-        self._start_queued()
-
-    def _settle(self, future: Future[Any], error: BaseException | None, value: object = None) -> None:
-        if error is None:
-            future.set_result(value)
-        else:
-            future.set_exception(error)
-        with self._changed:
-            del self._running[future]
+            return BrokenProcessPool(self._broken)
+        return SystemExit(*error.args) if isinstance(error, _ExitError) else _task_errors.as_raised(error)
 
 
 _executors: WeakSet[Executor] = WeakSet()
 
 
-def _run(initializer: _pool.PackedInitializer | None, load: Callable[[], Callable[[], object]]) -> Writable:
-    with _pool.calling(initializer):
-        try:
-            return _pool.pack_result(load()())
-        except SystemExit as request:  # It would end the worker, and the call would be tried again.
-            raise _ExitError(request.code) from request
+def _run(start: _pool.Start, state: State | None, load: Callable[[], Callable[[], object]]) -> Writable:
+    _pool.prepare(start, state)
+    try:
+        return _pool.pack_result(load()())
+    except SystemExit as request:  # It would end the worker, and the call would be tried again.
+        raise _ExitError(request.code) from request
 
 
 def _chunk(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:

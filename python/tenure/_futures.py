@@ -1,9 +1,11 @@
 """Handles as futures. However many there are, one thread resolves them, and it ends with the last."""
 
+import _thread
 import contextlib
 import logging
 import threading
-from collections.abc import Generator
+from collections import deque
+from collections.abc import Callable, Generator
 from concurrent.futures import Future, InvalidStateError
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
@@ -14,35 +16,68 @@ from tenure._native import Client, ObjectRef
 T = TypeVar("T")
 
 
+class _Condition(_thread.RLock):  # type: ignore[misc]
+    """`threading.Condition` takes its lock in Python code, so an interrupt there leaves it taken for good."""
+
+    def __init__(self) -> None:
+        self._waiters: deque[object] = deque()
+
+    wait = threading.Condition.wait
+    notify = threading.Condition.notify
+    notify_all = threading.Condition.notify_all
+
+
+def interruptible(future: Future[T]) -> Future[T]:
+    """Makes sure that an interrupt in one of its methods does not block the thread that will settle it."""
+    future._condition = _Condition()  # type: ignore[assignment]
+    return future
+
+
+class OnDemandThread:
+    """A thread that exists only while there is work. Its users may be interrupted at any point."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._working = threading.Lock()
+
+    def start(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
+        """Call it after adding work. A thread too many ends at once."""
+        if not self._working.locked():
+            threading.Thread(target=self._run, args=(step, has_work), name=self._name, daemon=True).start()
+
+    def wait(self) -> None:
+        """Until the thread has no work, if it has begun. Nobody may add any meanwhile."""
+        with self._working:
+            pass
+
+    def _run(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
+        # Work that is added just before the release starts no thread, so this one looks again after it.
+        while has_work() and self._working.acquire(blocking=False):
+            while has_work():
+                try:
+                    step()
+                except BaseException:  # A future lets `SystemExit` out of its callbacks, and others wait.
+                    logging.getLogger("concurrent.futures").exception("exception calling a future's callback")
+            self._working.release()
+
+
 class _Resolver:
     def __init__(self, client: Client) -> None:
         self.client = client
         self._lock = threading.Lock()
-        self._is_running = False
+        self._thread = OnDemandThread("tenure-futures")
         self._pending: dict[int, tuple[ObjectRef[Any], Future[Any]]] = {}
 
     def watch(self, ref: ObjectRef[T]) -> Future[T]:
-        future: Future[T] = Future()
+        future: Future[T] = interruptible(Future())
         with self._lock:
-            request = self.client.watch(ref)
-            if not self._is_running:
-                threading.Thread(target=self._run, name="tenure-futures", daemon=True).start()
-                self._is_running = True
-            self._pending[request] = ref, future
+            # One native call does both, so that no interrupt can come between the request and its entry.
+            self._pending.update(zip(map(self.client.watch, [ref]), [(ref, future)], strict=True))
+            request = next(reversed(self._pending))
+        self._thread.start(self._resolve_next, self._pending.__len__)
         # A cancelled future must stop holding its handle.
         future.add_done_callback(lambda done: self.client.expire(request) if done.cancelled() else None)
         return future
-
-    def _run(self) -> None:
-        while True:
-            try:
-                self._resolve_next()
-            except BaseException:  # A future lets `SystemExit` out of its callbacks, and others still wait.
-                logging.getLogger("concurrent.futures").exception("exception calling a future's callback")
-            with self._lock:  # Only now, since a future's callback may well have made another.
-                if not self._pending:
-                    self._is_running = False
-                    return
 
     def _resolve_next(self) -> None:
         request = self.client.next_watched()

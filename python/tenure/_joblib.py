@@ -1,6 +1,7 @@
 """The joblib backend "tenure". This module imports joblib, so nothing imports it before the user has."""
 
 import contextlib
+import copy
 import functools
 import sys
 import weakref
@@ -12,11 +13,10 @@ import joblib
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from tenure import _pool
-from tenure._cluster import cluster_resources
 from tenure._executor import Executor
 from tenure._native import ObjectRef
 from tenure._results import cancel, get, put
-from tenure._writable import Deferred
+from tenure._writable import read_only, writes_to_shared_memory
 from tenure.exceptions import TenureError
 
 _SHARED_FROM_BYTES = 1 << 20
@@ -26,42 +26,18 @@ _Shared = dict[int, tuple[weakref.ref[Any], ObjectRef[Any]]]
 """The large arrays that have been put, by `id`. An entry goes with its array."""
 
 
-class _SharingPickler(_pool.CallPickler):
+def _reduce_large_array(shared: _Shared, obj: Any) -> Any:
     """A search gives one training set to every fit. It is stored once, and sent once to each node."""
-
-    def __init__(self, shared: _Shared, *args: Any, **kwargs: Any) -> None:
-        super().__init__(*args, **kwargs)
-        self._shared = shared
-
-    def reducer_override(self, obj: Any) -> Any:
-        numpy = sys.modules.get("numpy")
-        if numpy is None or type(obj) not in (numpy.ndarray, numpy.memmap):
-            return super().reducer_override(obj)
-        # joblib's own backend lets calls fill in a mapped file. Writes to a copy would be lost unnoticed.
-        writes_to_file = _writes_to_file(obj, numpy)
-        if obj.nbytes < _SHARED_FROM_BYTES:
-            return (_read_only, (numpy.array(obj),)) if writes_to_file else super().reducer_override(obj)
-        shared, key = self._shared, id(obj)
-        if key not in shared:
-            shared[key] = weakref.ref(obj, lambda _: shared.pop(key, None)), put(numpy.asarray(obj))
-        return _view_of if writes_to_file else _copy_of, (shared[key][1],)
-
-
-def _writes_to_file(array: Any, numpy: Any) -> bool:
-    while isinstance(array, numpy.ndarray):
-        if isinstance(array, numpy.memmap) and array.mode in ("r+", "w+"):
-            return True
-        array = array.base
-    return False
-
-
-def _read_only(array: Any) -> Any:
-    array.flags.writeable = False
-    return array
+    numpy = sys.modules.get("numpy")
+    if numpy is None or type(obj) not in (numpy.ndarray, numpy.memmap) or obj.nbytes < _SHARED_FROM_BYTES:
+        return None
+    if (key := id(obj)) not in shared:
+        shared[key] = weakref.ref(obj, lambda _: shared.pop(key, None)), put(numpy.asarray(obj))
+    return _view_of if writes_to_shared_memory(obj) else _copy_of, (shared[key][1],)
 
 
 def _view_of(array: ObjectRef[Any]) -> Any:
-    return _read_only(get(array))
+    return read_only(get(array))
 
 
 def _copy_of(array: ObjectRef[Any]) -> Any:
@@ -69,18 +45,33 @@ def _copy_of(array: ObjectRef[Any]) -> Any:
 
 
 class _Batches(Executor):
+    """One call of a `Parallel`. Its pool may serve the next too."""
+
     def __init__(self, max_workers: int | None, pool: _pool.Pool, **options: Any) -> None:
         super().__init__(max_workers, **{"name": "joblib", **options})
         self._pool = pool
+        self._is_aborted = False
         self.shared: _Shared = {}
 
-    def _pack(self, call: Callable[[], object]) -> Deferred:
-        return self._pool.pack(call, functools.partial(_SharingPickler, self.shared))
+    def _pack(self, call: Callable[[], object]) -> _pool.Call:
+        return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared))
+
+    def _start(self, future: Future[Any], call: _pool.Call, name: str) -> None:
+        super()._start(future, call, name)
+        if self._is_aborted:
+            self._cancel_running()
+
+    def _end_pool(self) -> None:
+        """The backend does."""
 
     def abort(self) -> None:
+        self._is_aborted = True
         self.shutdown(wait=False, cancel_futures=True)
+        self._cancel_running()
+
+    def _cancel_running(self) -> None:
         with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
-            for handle in filter(None, list(self._running.values())):
+            for handle in list(self._running.values()):
                 cancel(handle)
 
 
@@ -103,14 +94,17 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
         if n_jobs == 0:
             raise ValueError("n_jobs == 0 in Parallel has no meaning")
         # With 1, joblib would run the calls in this process.
-        return n_jobs if n_jobs > 0 else max(int(cluster_resources().get("CPU", 0)) + 1 + n_jobs, 2)
+        return n_jobs if n_jobs > 0 else max(_pool.count_cpus() + 1 + n_jobs, 2)
 
-    def configure(self, n_jobs: int | None = -1, parallel: object = None, **options: Any) -> int:
+    def configure(self, n_jobs: int | None = -1, parallel: Any = None, **options: Any) -> int:
         """The options are those of `Parallel`. All but the initializer concern joblib's own processes."""
         given = {name: options[name] for name in options.keys() & _INITIALIZER_OPTIONS}
-        self._pool = _pool.Pool(**self._initializer | given)
-        self.parallel, effective = parallel, self.effective_n_jobs(n_jobs)
-        self._max_workers = None if n_jobs in (None, -1) else effective
+        effective = self.effective_n_jobs(n_jobs)
+        # joblib gives one backend to every `Parallel` under a configuration, and they may run at once.
+        own = parallel._backend = copy.copy(self)
+        own.parallel, own._batches = parallel, None
+        own._pool = _pool.Pool(**self._initializer | given)
+        own._max_workers = None if n_jobs in (None, -1) else effective
         return effective
 
     def start_call(self) -> None:
@@ -137,6 +131,8 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
 
     def terminate(self) -> None:
         self.reset_batch_stats()
+        if self._pool is not None:
+            self._pool.end()
 
 
 joblib.register_parallel_backend("tenure", TenureBackend)

@@ -1,142 +1,193 @@
-"""What a process pool's workers keep between calls: the globals and class attributes that an initializer set.
+"""What the Executor, the joblib backend and the Dask scheduler share: which workers run a call, and their state.
 
-A script's functions and classes are pickled by value. Each copy of a function comes with its own globals, and
-each copy of a class overwrites that class's attributes. So that a call still sees what the initializer did,
-each module of the initializer's has one namespace in a worker, and no call overwrites its classes.
+A *stateful* pool has workers of its own, which are retired with it. They run its initializer once, and keep
+a copy of the script's state (`_script`). Every Executor is stateful, as a `ProcessPoolExecutor` is. The other
+two are only if they have an initializer. Otherwise each call brings its own globals, as with loky and Dask's
+processes, to workers that all pools with the same directory and variables (`_surroundings`) share.
 """
 
 import contextlib
 import functools
 import os
-from collections.abc import Callable, Iterable, Iterator
-from types import FunctionType
+import sys
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
-from weakref import WeakSet
 
+from tenure import _classes, _native, _script, _script_copy, _session
+from tenure._cluster import cluster_resources
+from tenure._native import ObjectRef
+from tenure._remote import RemoteFunction
 from tenure._results import put
-from tenure._writable import Deferred, Writable, WritablePickler
+from tenure._script_copy import State
+from tenure._surroundings import Changes
+from tenure._writable import CallPickler, Deferred, Reducer, Writable, WritablePickler
+from tenure.exceptions import ClusterConnectionError
 
-_Namespace = dict[str, Any]
-_Setter = Callable[[Any, Any], object]
+_HEAD_PATIENCE_S = 10.0
+_HEAD_POLL_S = 0.25
 
 
 class InitializerError(Exception):
     """Its cause is what the initializer raised."""
 
 
-class PackedInitializer(NamedTuple):
-    token: bytes
-    load: Any
-    """A `Deferred`, and so a function once it has arrived."""
+class Start(NamedTuple):
+    """What a worker does before a pool's first call there."""
+
+    changes: Changes
+    is_stateful: bool
+    load_initializer: Any = None
+    """A `Deferred`, and so a function once it has arrived. It gives two states and the initializer's piece."""
+
+
+# The caller's side
 
 
 class Pool:
-    """The caller's side. Give each task `initializer` and a packed call, to load inside `calling`."""
+    """It takes the initializer, the directory and the variables as they are at its first call, as a fork would."""
 
     def __init__(
-        self, initializer: Callable[..., object] | None = None, initargs: Iterable[Any] = ()
+        self,
+        initializer: Callable[..., object] | None = None,
+        initargs: Iterable[Any] = (),
+        *,
+        is_stateful: bool = False,
     ) -> None:
         if initializer is not None and not callable(initializer):
             raise TypeError("initializer must be a callable")
-        initargs = tuple(initargs)
-        # The classes that were sent by value. Results refer to them, so they must stay alive.
-        self.classes: set[type] = set()
-        # The globals of the initializer's functions, by `id`.
-        self.namespaces: dict[int, _Namespace] = {}
-        self.initializer = None
-        if initializer is not None:
-            call = self.pack(functools.partial(initializer, *initargs), _InitializerPickler)
-            self.initializer = put(PackedInitializer(os.urandom(16), call))
+        self._initializer = None if initializer is None else functools.partial(initializer, *initargs)
+        self._script = _script.Script() if is_stateful or initializer is not None else None
+        self._lock = threading.RLock()
+        self._end: Callable[[], object] = lambda: None
+        self.start: Start | ObjectRef[Start] | None = None
+        self.group: tuple[int, bool] | None = None
 
-    def pack(self, call: object, pickler: Callable[..., "CallPickler"] | None = None) -> Deferred:
-        return Deferred(call, functools.partial(pickler or CallPickler, self))
+    def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
+        script, mentions = self._script, _script.Mentions({}, [])
+        if script is None:
+            pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reducer)
+        else:
+            pickler = functools.partial(_script.ArgumentPickler, script, mentions, reducer=reducer)
+        with self._lock:
+            # First, so that the closures that share its cells are known.
+            initializer = self._describe_initializer() if self.start is None else None
+            packed = Deferred(call, pickler)
+            state = None if script is None else script.describe(mentions)
+            if self.start is None:
+                self._begin(None if initializer is None else Deferred((state, *initializer)))
+        return Call(self, state, packed, functools.partial(self.pack, call, reducer))
 
+    def end(self) -> None:
+        """Its workers go once they are idle, and their nodes keep the results that they own."""
+        self._end()
+        self._initializer = self._script = self.start = None
 
-class CallPickler(WritablePickler):
-    """Changes how cloudpickle's functions and classes are loaded, but not what is sent of them."""
+    def _describe_initializer(self) -> tuple[State, int] | None:
+        if self._script is None or self._initializer is None:
+            return None
+        return self._script.describe_initializer(self._initializer)
 
-    def __init__(self, pool: Pool, *args: Any, **kwargs: Any) -> None:
-        super().__init__(*args, **kwargs)
-        self.pool = pool
-
-    def reducer_override(self, obj: Any) -> Any:
-        reduced = super().reducer_override(obj)
-        if not _is_by_value(obj, reduced):
-            return reduced
-        make, args, *state, set_state = reduced
-        if isinstance(obj, type):
-            self.pool.classes.add(obj)
-            return make, args, *state, functools.partial(_set_class_state, set_state)
-        if self.is_shared(obj.__globals__):
-            make = functools.partial(_make_function, make, id(obj.__globals__))
-            return make, args, *state, functools.partial(_set_function_state, set_state)
-        return reduced
-
-    def is_shared(self, namespace: _Namespace) -> bool:
-        return id(namespace) in self.pool.namespaces
-
-
-class _InitializerPickler(CallPickler):
-    def is_shared(self, namespace: _Namespace) -> bool:
-        self.pool.namespaces[id(namespace)] = namespace
-        return True
+    def _begin(self, initializer: Deferred | None) -> None:
+        start = Start(Changes.of_this_process(), self._script is not None, initializer)
+        if start.is_stateful:
+            self.group = int.from_bytes(os.urandom(8)), True
+            self._end = weakref.finalize(self, _end_group, weakref.ref(_session.client()), self.group[0])
+        elif start.changes != Changes():
+            self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
+        self.start = start if initializer is None else put(start)
 
 
-def _is_by_value(obj: object, reduced: Any) -> bool:
-    """Only then does cloudpickle add the sixth item, a function that sets the state."""
-    return isinstance(obj, type | FunctionType) and isinstance(reduced, tuple) and len(reduced) == 6
+def _end_group(client: "weakref.ref[_native.Client]", group: int) -> None:
+    if (alive := client()) is not None:
+        alive.end_group(group)
 
 
-class _WorkerState:
-    """What a worker keeps for one pool. Without an initializer, it lasts for one call."""
+class Call:
+    """A packed call, with the script's state as it was then."""
 
-    def __init__(self, token: bytes | None = None) -> None:
-        self.token = token
-        self.namespaces: dict[int, _Namespace] = {}
-        # The globals that calls have brought, by namespace and name. Until this worker assigns to one, the
-        # next call may replace it.
-        self.brought: dict[tuple[int, str], object] = {}
-        self.loaded_classes: WeakSet[type] = WeakSet()
-        # The initializer's classes, with their attributes as of the last call.
-        self.kept_classes: dict[type, _Namespace] = {}
+    def __init__(self, pool: Pool, state: State | None, packed: Deferred, pack: Callable[[], "Call"]) -> None:
+        self._start, self._group, self._state, self._pack = pool.start, pool.group, state, pack
+        self._packed: Deferred | ObjectRef[Deferred] | None = packed
 
-    def keep_classes(self, classes: Iterable[type]) -> None:
-        self.kept_classes = {kind: dict(vars(kind)) for kind in classes}
+    def hold(self, is_next: bool) -> None:
+        """For a call that is submitted later. A long queue of large ones would fill the memory."""
+        assert isinstance(self._packed, Deferred)
+        if not self._packed.detach_if_small():
+            self._packed = put(self._packed) if is_next else None
 
-    def restore_classes(self) -> None:
-        """Any other task that was sent one of them has overwritten it."""
-        for kind, attributes in self.kept_classes.items():
-            for name, value in attributes.items():
-                if vars(kind).get(name) is not value:
-                    setattr(kind, name, value)
-
-
-_current = _WorkerState()
-_initialized = _WorkerState()  # Of the last initializer to run here. Several pools may share a worker.
+    def submit(self, task: RemoteFunction[Any], *args: object) -> Any:
+        """The task is given a `Start` and a state for `prepare`, a function that loads the call, and `args`."""
+        state, packed = self._state, self._packed
+        if packed is None:
+            again = self._pack()
+            state, packed = state and state.completed_by(again._state or state), again._packed
+        grouped: RemoteFunction[Any] = RemoteFunction(task._function, task._options._replace(group=self._group))
+        return grouped.remote(self._start, state, packed, *args)
 
 
-@contextlib.contextmanager
-def calling(initializer: PackedInitializer | None) -> Iterator[None]:
-    """The worker's side: the context in which to load a pool's call, run it, and pack its result."""
-    global _current, _initialized
-    if initializer is None:
-        _current = _WorkerState()
-    elif initializer.token == _initialized.token:
-        _current = _initialized
-        _current.restore_classes()
-    else:
-        _current, _initialized = _WorkerState(initializer.token), _WorkerState()
+_cpus: dict[str, int] = {}
+"""The last count, by job."""
+
+
+def count_cpus() -> int:
+    """The cluster's. Only the head knows, and a pool must not fail because that is restarting."""
+    job, deadline = _session.client().job_id, time.monotonic() + _HEAD_PATIENCE_S
+    while True:
         try:
-            initializer.load()()
-        except (Exception, SystemExit) as error:
-            raise InitializerError from error
-        _current.brought.clear()
-        _current.keep_classes(_current.loaded_classes)
-        _initialized = _current
+            _cpus[job] = int(cluster_resources().get("CPU", 0))
+        except ClusterConnectionError:
+            if job not in _cpus and time.monotonic() < deadline:
+                time.sleep(_HEAD_POLL_S)
+                continue
+        return _cpus.setdefault(job, os.cpu_count() or 1)
+
+
+# The worker's side
+
+_started: Start | None = None
+_initializer: object = None
+"""Its piece, whose objects later calls may refer to."""
+
+
+def prepare(start: Start, state: State | None) -> None:
+    """Call it before loading a call."""
+    global _started
+    if _started is None:
+        start.changes.apply()
+        _started = start._replace(load_initializer=None)
+    if start.load_initializer is not None and _initializer is None:
+        _initialize(*start.load_initializer())
+    if state is not None:
+        _script_copy.current.update(state)
+        _script_copy.current.has_run_code = True
+
+
+def _initialize(of_first_call: State, state: State, number: int) -> None:
+    global _initializer
     try:
-        yield
-    finally:
-        _current.keep_classes(_current.kept_classes)
+        piece = _script_copy.current.update(state, number)
+        with contextlib.suppress(Exception):  # If that call's state cannot be loaded, it alone fails.
+            _script_copy.current.update(of_first_call)
+        _script_copy.current.has_run_code = True
+        piece.value()
+    except (Exception, SystemExit) as error:
+        raise InitializerError from error
+    _initializer = piece
+
+
+def has_this_worker() -> bool:
+    return _started is not None and _started.is_stateful
+
+
+def finish() -> None:
+    """A pool's own worker ends as a process pool's does: after its finalizers, and its threads but daemons."""
+    if has_this_worker():
+        if (util := sys.modules.get("multiprocessing.util")) is not None:
+            util._exit_function()
+        threading._shutdown()  # type: ignore[attr-defined]
 
 
 def pack_result(value: object) -> Writable:
@@ -144,31 +195,8 @@ def pack_result(value: object) -> Writable:
 
 
 class _ResultPickler(WritablePickler):
-    """Sends the caller's own classes back without their state, which would overwrite the caller's."""
+    """Sends the script's classes back without their attributes. An initializer may have put a lock there."""
 
     def reducer_override(self, obj: Any) -> Any:
         reduced = super().reducer_override(obj)
-        return reduced[:2] if _is_by_value(obj, reduced) and obj in _current.loaded_classes else reduced
-
-
-def _make_function(
-    make: Callable[..., object], key: int, code: object, own: _Namespace, *rest: object
-) -> object:
-    return make(code, _current.namespaces.setdefault(key, own), *rest)
-
-
-def _set_function_state(set_state: _Setter, function: FunctionType, state: Any) -> None:
-    namespace, carried, brought = function.__globals__, state[1]["__globals__"], _current.brought
-    for name in list(carried):
-        key = id(namespace), name
-        if name not in namespace or (key in brought and brought[key] is namespace[name]):
-            brought[key] = carried[name]
-        else:
-            del carried[name]
-    set_state(function, state)
-
-
-def _set_class_state(set_state: _Setter, kind: type, state: Any) -> None:
-    if kind not in _current.kept_classes:
-        _current.loaded_classes.add(kind)
-        set_state(kind, state)
+        return reduced[:2] if isinstance(obj, type) and _classes.is_kept(obj) else reduced

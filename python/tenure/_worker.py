@@ -14,7 +14,7 @@ import traceback
 from types import FrameType
 from typing import NoReturn
 
-from tenure import _companions, _digests, _output, _session  # noqa: F401 (the pickler is loaded before the fork)
+from tenure import _companions, _digests, _output, _pool, _session, _surroundings  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._native import Newborn, Worker
 from tenure._preload import LoadedFiles, Preloaded
 from tenure._setup import Setup
@@ -52,6 +52,7 @@ def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
         files = setup.apply(worker.client, own_modules)
         _prepare(worker, setup)
         worker.serve(_has_user_threads, files)
+        _pool.finish()
         code = 0
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
@@ -67,6 +68,7 @@ def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
 
 def _prepare(worker: Worker, setup: Setup) -> None:
     _session.current = worker.client
+    _surroundings.note_start_of_worker(setup.working_dir is not None)
     _companions.introduce()
     worker.forward_descriptors(setup.log_to_driver)
     _output.forward_streams(worker.client)
@@ -121,7 +123,8 @@ def _interrupt_soon(thread: int) -> None:
 
 
 def _has_user_threads() -> bool:
-    return any(
+    """A worker with any is not retired, unless it is a pool's own. That waits for them as it exits."""
+    return not _pool.has_this_worker() and any(
         thread is not threading.main_thread() and not thread.name.startswith("tenure-")
         for thread in threading.enumerate()
     )

@@ -2,14 +2,22 @@
 
 import functools
 import io
+import mmap
 import pickle
 import sys
+from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 from tenure import _native, _pickling
 from tenure._native import ObjectRef
 
 T = TypeVar("T")
+
+Reducer = Callable[[Any], Any]
+"""Is shown the objects of a call, as `reducer_override` is. `None` leaves one to be pickled as usual."""
+
+SMALL_BYTES = 64 << 10
+"""A pickle of this size is cheap to keep, or to send with every call."""
 
 
 class WritablePickler(_pickling.FunctionPickler):
@@ -25,6 +33,38 @@ class WritablePickler(_pickling.FunctionPickler):
         return super().reducer_override(obj)
 
 
+class CallPickler(WritablePickler):
+    """A process pool's calls can fill in shared memory. Writes to a copy would be lost unnoticed, so they raise."""
+
+    def __init__(self, *args: Any, reducer: Reducer | None = None, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._reducer = reducer
+
+    def reducer_override(self, obj: Any) -> Any:
+        if self._reducer is not None and (reduced := self._reducer(obj)) is not None:
+            return reduced
+        if writes_to_shared_memory(obj):
+            return read_only, (sys.modules["numpy"].array(obj),)
+        return super().reducer_override(obj)
+
+
+def writes_to_shared_memory(value: Any) -> bool:
+    """Whether it is an array over a mapped file, `SharedMemory` or a `multiprocessing.Array`."""
+    numpy = sys.modules.get("numpy")
+    if numpy is None or type(value) not in (numpy.ndarray, numpy.memmap) or not value.flags.writeable:
+        return False
+    while isinstance(value, numpy.ndarray | memoryview):
+        if isinstance(value, numpy.memmap) and value.mode == "c":
+            return False
+        value = value.obj if isinstance(value, memoryview) else value.base
+    return isinstance(value, mmap.mmap) or hasattr(value, "_wrapper")
+
+
+def read_only(array: Any) -> Any:
+    array.flags.writeable = False
+    return array
+
+
 class Writable:
     """Is pickled as its value, whose buffers are copied out of shared memory when it is loaded.
 
@@ -33,6 +73,14 @@ class Writable:
 
     def __init__(self, value: object, pickler: _pickling.MakePickler = WritablePickler) -> None:
         self._parts = _pickling.dump_value(value, pickler)
+
+    def detach_if_small(self) -> bool:
+        """Copies its buffers, which until then are those of the value's own arrays."""
+        data, buffers, handles = self._parts
+        if len(data) + sum(map(len, buffers)) > SMALL_BYTES:
+            return False
+        self._parts = data, [memoryview(bytes(buffer)) for buffer in buffers], handles
+        return True
 
     def __reduce__(self) -> tuple[Any, ...]:
         data, buffers, handles = self._parts

@@ -12,17 +12,18 @@ from collections.abc import Callable, Hashable, Iterator, Mapping
 from typing import Any
 
 import dask.config
-from dask._task_spec import Alias, DataNode, convert_legacy_graph, cull
+from dask._task_spec import Alias, DataNode, Task, convert_legacy_graph, cull
 from dask.core import flatten
 from dask.local import nested_get
 from dask.order import order
-from dask.utils import key_split
+from dask.utils import SerializableLock, key_split
 
 from tenure import _pool, _results, _session, _task_errors
 from tenure._native import Completions, ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import RemoteFunction, remote
-from tenure._writable import writable
+from tenure._script_copy import State
+from tenure._writable import writable, writes_to_shared_memory
 from tenure.exceptions import TaskError, TenureError
 
 __all__ = ["get"]
@@ -31,6 +32,9 @@ if dask.config.get("dataframe.shuffle.method", None) is None:
     dask.config.set({"dataframe.shuffle.method": "tasks"})
 
 _Graph = dict[Any, Any]
+
+_LOCKED_WRITERS = {"load_store_chunk", "_pd_to_hdf"}
+"""The tasks of `dask.array.store` and of `to_hdf`."""
 
 
 def get(graph: Any, keys: Any, /, **options: Any) -> Any:
@@ -59,12 +63,15 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
         if not isinstance(error, TaskError):
             raise
         failure = _task_errors.as_raised(error)
+    finally:
+        pool.end()
     raise failure
 
 
 @remote(num_returns=2)
 def _run(
-    initializer: _pool.PackedInitializer | None,
+    start: _pool.Start,
+    state: State | None,
     load: Callable[[], Any],
     keys: list[Hashable],
     /,
@@ -72,8 +79,9 @@ def _run(
 ) -> tuple[object, None]:
     """The second result is a receipt. It shows how the task ended, and neither holds nor moves the first."""
     try:
-        with _pool.calling(initializer):
-            return load()(dict(zip(keys, writable(values), strict=True))), None
+        _pool.prepare(start, state)
+        node, mapped = load()
+        return node(dict(zip(keys, writable(values), strict=True)) | mapped), None
     finally:
         del values  # A module that is imported meanwhile may keep a traceback, and with that this frame.
 
@@ -95,9 +103,10 @@ def _submit(
         elif isinstance(node, DataNode):
             handles[key] = _results.put(node.value)
         else:
-            named = task.options(name=key_split(key))
-            handles[key], receipt = named.remote(
-                pool.initializer, pool.pack(node), inputs, *(handles[read] for read in inputs)
+            mapped = _mapped_inputs(nodes, inputs)
+            stored = [read for read in inputs if read not in mapped]
+            handles[key], receipt = pool.pack((node, mapped), _refuse_locked_writes).submit(
+                task.options(name=key_split(key)), stored, *(handles[read] for read in stored)
             )
             unfinished.add(receipt)
         for read in inputs:
@@ -106,6 +115,12 @@ def _submit(
                 del handles[read]
         _check_finished(unfinished, timeout=0)
     return handles
+
+
+def _mapped_inputs(nodes: _Graph, inputs: list[Hashable]) -> dict[Hashable, object]:
+    """Arrays over a mapped file travel with the call, which makes them read-only, and not by their handles."""
+    values = {read: nodes[read].value for read in inputs if isinstance(nodes[read], DataNode)}
+    return {read: value for read, value in values.items() if writes_to_shared_memory(value)}
 
 
 def _check_finished(unfinished: Completions, timeout: float | None) -> None:
@@ -134,3 +149,15 @@ def _refuse_disk_shuffles(nodes: _Graph) -> None:
             "This graph shuffles through one machine's disk, which cannot work on a cluster. Import "
             "tenure.dask before building it, or ask for the shuffle method 'tasks'."
         )
+
+
+def _refuse_locked_writes(part: object) -> None:
+    """Dask gives a scheduler that it does not know a lock that holds only within one process."""
+    if isinstance(part, Task) and getattr(part.func, "__name__", None) in _LOCKED_WRITERS:
+        arguments = (*part.args, *part.kwargs.values())
+        if any(isinstance(it.value if isinstance(it, DataNode) else it, SerializableLock) for it in arguments):
+            raise ValueError(
+                "This graph writes under a lock that holds only within one process, so on a cluster its "
+                "writes could overwrite each other. If no two chunks share a block of the target, pass "
+                "lock=False. Otherwise pass a lock that holds between machines, or use another scheduler."
+            )

@@ -1,0 +1,309 @@
+"""A copy of a script's state in each of a pool's workers, which lasts from call to call.
+
+A script's functions and classes are pickled by value, so ordinarily each call would come with new copies of
+them and of all that they refer to. Here each is made once in a worker, as are its namespace and its closure's
+cells. These are the *holders*, and each has *variables*: globals, attributes, defaults or contents.
+
+The value of a variable is pickled once, as a *piece*. An object that an earlier piece has is pickled as a
+reference to it, so that it is one object in the worker too, by whichever name it is reached. A call carries
+every variable that it can reach, and a worker loads only the pieces that are new to it.
+
+This is the caller's side, and `_script_copy` is the worker's.
+"""
+
+import contextlib
+import enum
+import functools
+import itertools
+import logging
+import pickle
+import sys
+from collections.abc import Iterator
+from types import BuiltinFunctionType, CellType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
+
+from cloudpickle import cloudpickle
+
+from tenure import _classes, _pickling, _script_copy
+from tenure._code import local
+from tenure._results import put
+from tenure._script_copy import Parcel, State, fingerprint
+from tenure._writable import SMALL_BYTES, CallPickler
+
+_DEFINITIONS = (type, FunctionType)
+_ATOMS = {str, bytes, int, float, complex, bool, type(None)}
+_CONSTANTS = (*_DEFINITIONS, BuiltinFunctionType, ModuleType, classmethod, staticmethod, property)
+_FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
+_MODULE_ATTRIBUTES = ("__package__", "__name__", "__path__", "__file__")
+_WITHOUT_IDENTITY = (*_CONSTANTS, tuple, enum.Enum, logging.Logger, pickle.PickleBuffer)
+_WITH_IMMUTABLE_VALUES = sys.stdlib_module_names | {"numpy", "pandas", "tenure"}
+
+
+class _Piece:
+    def __init__(self, script: "Script", number: int, value: object) -> None:
+        self.number, self.value = number, value
+        self.mentions: dict[int, object] = {}
+        """The holders that it refers to."""
+        self.needs: dict[int, _Piece] = {}
+        self.objects: list[object] = []
+        """Those that later pieces may refer to."""
+        self.positions: dict[int, int] = {}
+        self.origins: set[int] = set()
+        self.is_stale = False
+        self.is_constant = type(value) in _ATOMS or isinstance(value, (*_CONSTANTS, _Recipe))
+        self.fingerprint = None if self.is_constant else fingerprint(value)
+        # The list is filled while the value is pickled, and is pickled after it.
+        pickler = functools.partial(_PiecePickler, script, self)
+        data, buffers, handles = _pickling.dump_value((value, self.objects), pickler)
+        pickled: object = data, [bytes(buffer) for buffer in buffers]
+        if len(data) + sum(map(len, buffers)) > SMALL_BYTES:
+            pickled = put(pickled)
+        homes = _homes_of(value) if not self.is_constant and id(value) in self.positions else []
+        origins = frozenset(self.origins or [number])
+        self.parcel = Parcel(pickled, handles, list(self.needs), origins, homes)
+
+
+class Script:
+    """What one pool has sent. Only one thread may use it at a time."""
+
+    def __init__(self) -> None:
+        self._numbers = itertools.count()
+        self._holders: dict[int, tuple[object, _Piece]] = {}
+        self._variables: dict[tuple[int, str], tuple[_Piece, int]] = {}
+        self._owners: WeakValueDictionary[int, _Piece] = WeakValueDictionary()
+        self._initializer: list[_Piece] = []
+        self._checked: set[int] = set()
+        """The pieces that have been compared with their values for this call."""
+
+    def describe(self, mentions: "Mentions") -> State:
+        """The state now of what a call mentions, and of all that it leads to."""
+        self._checked = set()
+        walk = _Walk(self)
+        for holder in mentions.holders.values():
+            walk.visit_holder(holder)
+        for namespace, name in mentions.globals_:
+            walk.visit_variable(namespace, name, namespace[name])
+        return walk.state()
+
+    def describe_initializer(self, call: functools.partial[Any]) -> tuple[State, int]:
+        """Also returns its piece. As after a fork, an argument that is a global too is one object."""
+        self._checked = set()
+        self._initializer = [self._new_piece(value) for value in (*call.args, call)]
+        walk = _Walk(self)
+        walk.visit_piece(self._initializer[-1])
+        return walk.state(), self._initializer[-1].number
+
+    def is_kept(self, function: FunctionType) -> bool:
+        """Otherwise it is a lambda or a closure, which a program may make anew for every call."""
+        if any(id(holder) in self._holders for holder in (function, *(function.__closure__ or ()))):
+            return True
+        first, *rest = function.__qualname__.split(".")
+        found = function.__globals__.get(first)
+        return functools.reduce(lambda it, name: getattr(it, name, None), rest, found) is function
+
+    def recipe_for(self, holder: object) -> _Piece:
+        if id(holder) not in self._holders:
+            self._holders[id(holder)] = holder, _Piece(self, next(self._numbers), _Recipe(holder))
+        return self._holders[id(holder)][1]
+
+    def piece_for(self, holder: object, name: str, value: object) -> tuple[_Piece, int]:
+        piece, assignments = self._variables.get((id(holder), name), (None, 0))
+        if piece is None or piece.value is not value:
+            piece, assignments = self._new_piece(value), assignments + 1
+        elif not self.is_current(piece):
+            piece = self._new_piece(value)
+        self._variables[id(holder), name] = piece, assignments
+        return piece, assignments
+
+    def owner_of(self, value: object) -> _Piece | None:
+        return self._owners.get(id(value))
+
+    def is_current(self, piece: _Piece) -> bool:
+        if not piece.is_stale and not piece.is_constant and piece.number not in self._checked:
+            is_same = fingerprint(piece.value) == piece.fingerprint
+            piece.is_stale = not (is_same and all(map(self.is_current, piece.needs.values())))
+            self._checked.add(piece.number)
+        return not piece.is_stale
+
+    def _new_piece(self, value: object) -> _Piece:
+        piece = _Piece(self, next(self._numbers), value)
+        self._checked.add(piece.number)
+        if not piece.is_constant:
+            self._owners.update(dict.fromkeys(piece.positions, piece))
+        return piece
+
+
+class _Walk:
+    """Lists variables depth first, so that a class is whole before an instance of it is loaded."""
+
+    def __init__(self, script: Script) -> None:
+        self._script = script
+        self._state = State({}, {}, [], [])
+        self._seen: set[tuple[int, str]] = set()
+        self._constants: list[tuple[int, str, int, int]] = []
+
+    def state(self) -> State:
+        # Code comes before all data, because data and code may refer to each other.
+        return self._state._replace(variables=self._constants + self._state.variables)
+
+    def visit_holder(self, holder: object) -> None:
+        if id(holder) not in self._state.holders:
+            recipe = self._script.recipe_for(holder)
+            self._state.holders[id(holder)] = recipe.number
+            self.visit_piece(recipe)
+            if isinstance(holder, type) and not isinstance(holder, enum.EnumType):
+                self._state.classes.append(id(holder))
+            for variable in list(_variables_of(holder)):
+                self.visit_variable(*variable)
+
+    def visit_variable(self, holder: object, name: str, value: object) -> None:
+        if (id(holder), name) not in self._seen:
+            self._seen.add((id(holder), name))
+            self.visit_holder(holder)
+            piece, assignments = self._script.piece_for(holder, name, value)
+            self.visit_piece(piece)
+            # An enum is made with its members, whose values are data.
+            is_code = piece.is_constant and not any(isinstance(it, enum.EnumType) for it in (holder, value))
+            variable = id(holder), name, piece.number, assignments
+            (self._constants if is_code else self._state.variables).append(variable)
+
+    def visit_piece(self, piece: _Piece) -> None:
+        if piece.number not in self._state.pieces:
+            self._state.pieces[piece.number] = piece.parcel
+            for needed in piece.needs.values():
+                self.visit_piece(needed)
+            for holder in piece.mentions.values():
+                self.visit_holder(holder)
+
+
+def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
+    """Those that code can reach through it. A namespace leads to none, since most of its names are unused."""
+    if isinstance(holder, FunctionType):
+        yield from ((holder.__globals__, name, holder.__globals__[name]) for name in _globals_of(holder))
+        yield from ((holder, name, value) for name in _FUNCTION_SLOTS if (value := getattr(holder, name)))
+        yield from ((holder, name, value) for name, value in vars(holder).items())
+    elif isinstance(holder, CellType):
+        with contextlib.suppress(ValueError):  # It is empty.
+            yield holder, "cell_contents", holder.cell_contents
+    elif isinstance(holder, type):
+        attributes = _classes.reduce(holder)[2][0]
+        yield from ((holder, name, value) for name, value in attributes.items() if name != "__slotnames__")
+
+
+def _globals_of(function: FunctionType) -> list[str]:
+    return [name for name in cloudpickle._extract_code_globals(function.__code__) if name in function.__globals__]
+
+
+def _is_by_value(obj: object) -> bool:
+    if isinstance(obj, type):
+        return isinstance(reduced := _classes.reduce(obj), tuple) and len(reduced) > 2
+    return isinstance(obj, FunctionType) and not cloudpickle._should_pickle_by_reference(obj)
+
+
+class _Reference(NamedTuple):
+    """Is loaded as the worker's copy of a holder."""
+
+    holder: object
+
+
+class _Recipe:
+    """Is loaded as a new holder that has no variables yet."""
+
+    def __init__(self, holder: Any) -> None:
+        self._holder = holder
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        holder = self._holder
+        if isinstance(holder, dict):
+            return dict, ([(name, holder[name]) for name in _MODULE_ATTRIBUTES if name in holder],)
+        if isinstance(holder, CellType):
+            return _script_copy.make_cell, ()
+        if isinstance(holder, type):
+            return _script_copy.make_class, _classes.reduce(holder)[:2]
+        cells = tuple(map(_Reference, holder.__closure__ or ()))
+        names = {name: getattr(holder, name) for name in ("__name__", "__qualname__", "__module__", "__doc__")}
+        submodules = cloudpickle._function_getstate(holder)[1]["_cloudpickle_submodules"]
+        return _script_copy.make_function, (holder.__code__, _Reference(holder.__globals__), cells, names, submodules)
+
+
+class _HolderPickler(CallPickler):
+    """Pickles holders as references, and notes them."""
+
+    mentions: dict[int, object]
+
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is _Reference:
+            return self._refer_to(obj.holder)
+        if isinstance(obj, _DEFINITIONS) and _is_by_value(obj):
+            return self._refer_to(obj)
+        return super().reducer_override(obj)
+
+    def _refer_to(self, holder: object) -> Any:
+        self.mentions[id(holder)] = holder
+        return _script_copy.find_holder, (id(holder),)
+
+
+class Mentions(NamedTuple):
+    """The holders that a call refers to, and the globals that its lambdas and closures use."""
+
+    holders: dict[int, object]
+    globals_: list[tuple[Any, str]]
+
+
+class ArgumentPickler(_HolderPickler):
+    """For a call. Its arguments are copies, as in a process pool, and so are its lambdas and closures."""
+
+    def __init__(self, script: Script, mentions: Mentions, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._script, self.mentions, self._globals = script, mentions.holders, mentions.globals_
+
+    def reducer_override(self, obj: Any) -> Any:
+        if not isinstance(obj, FunctionType) or not _is_by_value(obj) or self._script.is_kept(obj):
+            return super().reducer_override(obj)
+        make, (code, _, *rest), (attributes, slots), *setter = CallPickler.reducer_override(self, obj)
+        self._globals += ((obj.__globals__, name) for name in slots["__globals__"])
+        state = attributes, {**slots, "__globals__": {}}
+        return make, (code, _Reference(obj.__globals__), *rest), state, *setter
+
+
+class _PiecePickler(_HolderPickler):
+    def __init__(self, script: Script, piece: _Piece, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._script, self._piece, self.mentions = script, piece, piece.mentions
+
+    def persistent_id(self, obj: object) -> tuple[int, int] | None:
+        """Unlike `reducer_override`, this is shown dicts and lists too."""
+        piece, key = self._piece, id(obj)
+        if type(obj) in _ATOMS or key in piece.positions or obj is piece.objects or not _has_identity(obj):
+            return None
+        if (owner := self._script.owner_of(obj)) is not None:
+            if self._script.is_current(owner):
+                piece.needs[owner.number] = owner
+                return owner.number, owner.positions[key]
+            piece.origins |= owner.parcel.origins
+        piece.positions[key] = len(piece.objects)
+        piece.objects.append(obj)
+        return None
+
+
+def _has_identity(obj: object) -> bool:
+    """Whether it can matter that two names refer to it. Unrelated values often share a dtype or a logger."""
+    kind = type(obj)
+    if issubclass(kind, _WITHOUT_IDENTITY):
+        return False
+    is_hashed_by_value = kind.__hash__ not in (None, object.__hash__)
+    return not (is_hashed_by_value and str(kind.__module__).partition(".")[0] in _WITH_IMMUTABLE_VALUES)
+
+
+def _homes_of(value: object) -> list[tuple[str, str]]:
+    """The names that it has in the user's own modules, as after `from market import RATES`."""
+    modules = ((name, module) for name, module in sys.modules.copy().items() if _is_users(name))
+    return [(name, key) for name, module in modules for key, it in vars(module).copy().items() if it is value]
+
+
+@functools.cache
+def _is_users(name: str) -> bool:
+    spec = local.spec_of(name)
+    is_local = spec is not None and bool(local.locations(spec))
+    return is_local and name.partition(".")[0] != "tenure" and _classes.is_importable(sys.modules[name])

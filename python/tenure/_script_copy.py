@@ -1,0 +1,269 @@
+"""A pool's worker's copy of the script's state. `_script` explains holders, variables and pieces.
+
+**A variable here changes only if this worker changes it, or the caller has changed its own.** If both have,
+the worker's stands, as in a process pool. Where that would hide an assignment of the caller's, or split one
+object in two, the call raises.
+"""
+
+import builtins
+import contextlib
+import functools
+import importlib
+import io
+import pickle
+import sys
+import zlib
+from collections.abc import Callable, Container
+from types import CellType, CodeType, FunctionType
+from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
+
+from cloudpickle import cloudpickle
+
+from tenure import _classes, _native, _pickling
+from tenure._native import ObjectRef
+from tenure._results import get
+
+_MISSING: Any = object()
+
+
+class Parcel(NamedTuple):
+    """What a worker needs to load a piece."""
+
+    pickled: Any
+    """The pickle and its buffers, or a handle to them."""
+    handles: list[ObjectRef[Any]]
+    needs: list[int]
+    """The pieces that it refers to."""
+    origins: frozenset[int]
+    """The first pieces to have had its objects: itself, or those that the caller's changes made stale."""
+    homes: list[tuple[str, str]]
+    """The importable modules that have its value too, each with its name there."""
+
+
+class State(NamedTuple):
+    """What a call can reach. Holders are named by their `id` in the caller, and pieces by number."""
+
+    pieces: dict[int, Parcel]
+    holders: dict[int, int]
+    """The piece that makes each."""
+    classes: list[int]
+    """The holders to make first, while no base has an `__init_subclass__` to run a second time."""
+    variables: list[tuple[int, str, int, int]]
+    """Holder, name, piece, and how often the caller has assigned to it. In the order to set them in."""
+
+    def completed_by(self, later: "State") -> "State":
+        known = {variable[:2] for variable in self.variables}
+        variables = self.variables + [each for each in later.variables if each[:2] not in known]
+        return State(later.pieces | self.pieces, later.holders | self.holders, later.classes, variables)
+
+
+class _Piece:
+    def __init__(self, value: Any, objects: list[object], needs: "list[_Piece]", origins: frozenset[int]):
+        self.value, self.objects, self.needs, self.origins = value, objects, needs, origins
+        self.as_loaded: object = None
+
+    def fingerprint(self) -> object:
+        """Of its own objects only."""
+        with contextlib.suppress(Exception):  # It has been given a lock, say.
+            borrowed = {id(each) for piece in self.needs for each in piece.objects}
+            return fingerprint(self.value, borrowed) if self.objects else None
+        return _MISSING
+
+    def is_changed(self) -> bool:
+        return self.as_loaded is not None and self.fingerprint() != self.as_loaded
+
+    def has_any_change(self) -> bool:
+        return self.is_changed() or any(piece.has_any_change() for piece in self.needs)
+
+
+class _Variable(NamedTuple):
+    number: int
+    assignments: int
+    piece: _Piece | None
+    value: object
+    """What it was last set to for the caller."""
+
+
+class Copy:
+    def __init__(self) -> None:
+        self.has_run_code = False
+        self._holders: dict[int, Any] = {}
+        self._filled: set[int] = set()
+        """The holders that have been given their variables."""
+        self._variables: dict[tuple[int, str], _Variable] = {}
+        self._pieces: WeakValueDictionary[int, _Piece] = WeakValueDictionary()
+        self._state = State({}, {}, [], [])
+        self._new_pieces: list[_Piece] = []
+        self._used_modules: Container[str] = ()
+
+    def update(self, state: State, wanted: int | None = None) -> Any:
+        """Brings in what a call can reach. Returns the wanted piece, which lasts while it is referred to."""
+        self._state = state
+        self._used_modules = set(sys.modules) if self.has_run_code and self._has_new_homes() else ()
+        try:
+            for key in state.classes:
+                self.holder(key)
+            for variable in state.variables:
+                self._update_variable(*variable)
+            for key in state.holders.keys() - self._filled:
+                self.holder(key)
+                self._filled.add(key)
+            return None if wanted is None else self._piece(wanted)
+        finally:
+            self._state = State({}, {}, [], [])
+            while self._new_pieces:  # Only now are their classes whole.
+                piece = self._new_pieces.pop()
+                piece.as_loaded = piece.fingerprint()
+
+    def holder(self, key: int) -> Any:
+        if key not in self._holders:
+            self._holders[key] = self._piece(self._state.holders[key]).value
+        return self._holders[key]
+
+    def _update_variable(self, key: int, name: str, number: int, assignments: int) -> None:
+        last = self._variables.get((key, name))
+        if last is not None and last.number == number:
+            return
+        holder = self.holder(key)
+        if last is None:
+            last = _Variable(number, assignments, None, _MISSING if key in self._filled else _read(holder, name))
+        if _is_workers(holder, name, last, assignments):
+            self._variables[key, name] = last._replace(number=number, assignments=assignments)
+        else:
+            piece = self._piece(number)
+            _write(holder, name, piece.value)
+            self._variables[key, name] = _Variable(number, assignments, piece, _read(holder, name))
+
+    def _piece(self, number: int) -> _Piece:
+        if (piece := self._pieces.get(number)) is not None:
+            return piece
+        parcel = self._state.pieces[number]
+        older = [] if number in parcel.origins else [*self._pieces.values()]
+        older = [each for each in older if each.origins & parcel.origins]
+        if any(each.is_changed() for each in older):
+            raise _conflict("an object that several of the script's variables share")
+        needs = {needed: self._piece(needed) for needed in parcel.needs}
+        value, objects = _Unpickler(parcel, needs).load()
+        if parcel.homes:
+            value = objects[0] = self._unite(value, parcel.homes, is_newer=bool(older))
+        piece = self._pieces[number] = _Piece(value, objects, list(needs.values()), parcel.origins)
+        self._new_pieces.append(piece)
+        return piece
+
+    def _has_new_homes(self) -> bool:
+        return any(it.homes and number not in self._pieces for number, it in self._state.pieces.items())
+
+    def _unite(self, value: object, homes: list[tuple[str, str]], is_newer: bool) -> object:
+        """The script and its modules must have one object, or what either does to it is lost on the other."""
+        modules = [(importlib.import_module(module), name) for module, name in homes]
+        theirs = [getattr(module, name) for module, name in modules if hasattr(module, name)]
+        if theirs and not is_newer:
+            if _native.digest(theirs[0]) == _native.digest(value):
+                return theirs[0]
+            if any(module in self._used_modules for module, _ in homes):
+                raise RuntimeError(
+                    f"The script has its own name for {'.'.join(homes[0])}, which this worker's copy of that "
+                    "module no longer agrees with. Refer to it through the module, and set it up in the "
+                    "pool's initializer."
+                )
+        for module, name in modules:
+            setattr(module, name, value)
+        return value
+
+
+def _is_workers(holder: object, name: str, last: _Variable, assignments: int) -> bool:
+    """Whether this worker's value stands, though the caller has another."""
+    if _read(holder, name) is not last.value:
+        return True
+    if last.piece is None:
+        return False
+    if assignments == last.assignments:
+        return last.piece.has_any_change()
+    if last.piece.is_changed():
+        raise _conflict(f"the script's {name!r}")
+    return False
+
+
+def _conflict(what: str) -> RuntimeError:
+    return RuntimeError(
+        f"Both this worker and the pool's caller have changed {what}, so neither has the right value. Pass it "
+        "to the calls as an argument, or make a new pool after changing it."
+    )
+
+
+def _read(holder: Any, name: str) -> object:
+    if isinstance(holder, dict | type):
+        return (holder if isinstance(holder, dict) else vars(holder)).get(name, _MISSING)
+    with contextlib.suppress(AttributeError, ValueError):  # The latter is for an empty cell.
+        return getattr(holder, name)
+    return _MISSING
+
+
+def _write(holder: Any, name: str, value: object) -> None:
+    if isinstance(holder, dict):
+        holder[name] = value
+    elif isinstance(holder, type):
+        cloudpickle._class_setstate(holder, ({name: value}, {}))
+    else:
+        setattr(holder, name, value)
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, parcel: Parcel, needs: dict[int, _Piece]) -> None:
+        data, buffers = get(parcel.pickled) if isinstance(parcel.pickled, ObjectRef) else parcel.pickled
+        super().__init__(io.BytesIO(data), buffers=[bytearray(buffer) for buffer in buffers])
+        self._handles, self._needs = parcel.handles, needs
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return self._handles.__getitem__ if found is _native.handle_at else found
+
+    def persistent_load(self, place: tuple[int, int]) -> object:
+        return self._needs[place[0]].objects[place[1]]
+
+
+class _FingerprintPickler(_pickling.ValuePickler):
+    def __init__(self, left_out: Container[int], *args: Any, **kwargs: Any) -> None:
+        if left_out:  # It is called for every object, which is slow.
+            self.persistent_id = lambda obj: id(obj) if id(obj) in left_out else None
+        super().__init__(*args, **kwargs)
+
+    def reducer_override(self, obj: Any) -> Any:
+        return (id, (id(obj),)) if isinstance(obj, type | FunctionType) else super().reducer_override(obj)
+
+
+def fingerprint(value: object, left_out: Container[int] = ()) -> object:
+    """Changes when the value does, apart from its functions and classes. It means nothing elsewhere."""
+    data, buffers, handles = _pickling.dump_value(value, functools.partial(_FingerprintPickler, left_out))
+    return _native.checksum(data), [zlib.crc32(each) for each in buffers], [each.hex() for each in handles]
+
+
+current = Copy()
+"""A worker serves one pool."""
+
+
+# What the pickles call
+
+
+def find_holder(key: int) -> Any:
+    return current.holder(key)
+
+
+def make_cell() -> CellType:
+    return CellType()
+
+
+def make_class(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
+    return _classes.keep(make(*arguments))
+
+
+def make_function(
+    code: CodeType, namespace: dict[str, Any], cells: tuple[CellType, ...], names: dict[str, Any], _: object
+) -> FunctionType:
+    """The last argument has the submodules that it uses, which are imported by being loaded."""
+    namespace.setdefault("__builtins__", vars(builtins))
+    function = FunctionType(code, namespace, None, None, cells)
+    for name, value in names.items():
+        setattr(function, name, value)
+    return function

@@ -1,0 +1,97 @@
+"""The directory and the environment variables that a new process would inherit from this one.
+
+A job's workers start from their node's variables, and in the directory that the driver had at `init`. A
+pool's workers also get what the program has changed since, as those of a process pool do.
+"""
+
+import contextlib
+import os
+import time
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from tenure._code import folders
+
+
+class _Start(NamedTuple):
+    """This process, when it joined its job."""
+
+    variables: dict[str, str]
+    set_earlier: set[str]
+    """The variables that the program had set or deleted by then."""
+    folder: folders.Current | None
+    working_dir: str | None
+
+
+_start = _Start({}, set(), None, None)
+
+
+def note_start_of_driver(working_dir: str | None, env_vars: Iterable[str]) -> None:
+    global _start
+    set_earlier = _differences(_inherited_variables()) - set(env_vars)
+    _start = _Start(dict(os.environ), set_earlier, folders.current(), working_dir)
+
+
+def note_start_of_worker(has_working_dir: bool) -> None:
+    global _start
+    _start = _Start(dict(os.environ), set(), folders.current(), os.getcwd() if has_working_dir else None)
+
+
+def _inherited_variables() -> dict[str, str]:
+    with contextlib.suppress(OSError), open("/proc/self/environ", "rb") as file:
+        entries = [os.fsdecode(entry).partition("=") for entry in file.read().split(b"\0")]
+        # Setting the process's title overwrites them. This machine's own variables must not pass for new.
+        if inherited := {name: value for name, equals, value in reversed(entries) if equals}:
+            return inherited
+    return dict(os.environ)
+
+
+def _differences(variables: dict[str, str]) -> set[str]:
+    return {name for name, _ in variables.items() ^ dict(os.environ).items()}
+
+
+class Changes(NamedTuple):
+    variables: tuple[tuple[str, str | None], ...] = ()
+    """`None` deletes one."""
+    folder: folders.Current | str | None = None
+    """A string is a path within the job's working directory."""
+
+    @classmethod
+    def of_this_process(cls) -> "Changes":
+        names = sorted(_start.set_earlier | _differences(_start.variables))
+        variables = ((name, os.environ.get(name)) for name in names if not name.startswith("TENURE_"))
+        return cls(tuple(variables), _new_folder())
+
+    def apply(self) -> None:
+        """In a new worker."""
+        if isinstance(self.folder, str):
+            os.chdir(os.path.join(_start.working_dir or "", self.folder))
+        elif self.folder is not None:
+            _enter(self.folder)
+        for name, value in self.variables:
+            if value is None:
+                os.environ.pop(name, None)
+            else:
+                os.environ[name] = value
+        time.tzset()
+
+
+def _new_folder() -> folders.Current | str | None:
+    folder, working_dir = folders.current(), _start.working_dir
+    if folder is None or folder == _start.folder:
+        return None
+    if working_dir is not None:
+        path = os.path.relpath(folder[0], os.path.realpath(working_dir))
+        if path.partition(os.sep)[0] != os.pardir:
+            return path
+    return folder
+
+
+def _enter(folder: folders.Current) -> None:
+    folders.enter(folder)
+    if not os.path.isdir(folder[0]) or not os.path.samefile(".", folder[0]):
+        raise FileNotFoundError(
+            f"The program has moved to {folder[0]}, and {os.uname().nodename} does not have that directory, "
+            "so its calls would read other files there. Put it on a shared file system or inside "
+            "runtime_env['working_dir'], or move back before you use the pool."
+        )
