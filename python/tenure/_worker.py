@@ -56,6 +56,8 @@ def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
         code = 0
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
+        if not isinstance(request.code, int | None):
+            print(request.code, file=sys.stderr)
     except BaseException:
         traceback.print_exc(file=crash_log)
     finally:

@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::fd::{AsFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -120,6 +120,7 @@ impl Newborn {
         Ok(Worker {
             client: Py::new(py, Client::for_worker(session, Pass::read(pass)?))?,
             turnstile: Turnstile::open(turnstile)?,
+            pipes: OnceLock::new(),
         })
     }
 }

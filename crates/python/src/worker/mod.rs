@@ -12,6 +12,7 @@ mod performer;
 mod process;
 
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -21,6 +22,7 @@ use tenure_store::Turnstile;
 
 pub use self::activity::Activity;
 pub use self::birth::{Newborn, die_with_node, fork_workers};
+use self::descriptors::Pipes;
 pub use self::folder_watch::FolderWatch;
 use self::function::Functions;
 pub use self::none_hash::{NONE_HASH, fix_hash_of_none, refill_set};
@@ -41,6 +43,7 @@ pub struct Worker {
     #[pyo3(get)]
     client: Py<Client>,
     turnstile: Turnstile,
+    pipes: OnceLock<Arc<Pipes>>,
 }
 
 #[pymethods]
@@ -50,7 +53,9 @@ impl Worker {
     fn forward_descriptors(&self, to_driver: bool) -> io::Result<()> {
         let Client { session, activity, .. } = self.client.get();
         activity.is_shown.store(to_driver, Ordering::Relaxed);
-        descriptors::forward(&session.channel, activity)
+        let pipes = Pipes::open(&session.channel, activity)?;
+        self.pipes.get_or_init(|| pipes);
+        Ok(())
     }
 
     /// Runs tasks, and returns when it is retired. A task's `SystemExit` passes through.
@@ -62,7 +67,8 @@ impl Worker {
     ) -> PyResult<()> {
         let session = &self.client.get().session;
         let (channel, mut numbered) = (&session.channel, session.number(0));
-        let mut performer = Performer::new(self.client.get(), files);
+        let pipes = self.pipes.get().expect("its output is forwarded first");
+        let mut performer = Performer::new(self.client.get(), files, pipes);
         let mut functions = Functions::default();
         let mut collect_at = None;
         imports::report(py, channel.clone())?;

@@ -16,6 +16,7 @@ use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Request, St
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FolderWatch;
+use super::descriptors::Pipes;
 use super::function::{Function, LargeFunctions};
 use crate::arguments::{self, Decoded};
 use crate::channel::{Channel, Topic};
@@ -28,6 +29,7 @@ use crate::value::{Encoded, Source};
 pub struct Performer<'a> {
     client: &'a Client,
     files: &'a FolderWatch,
+    pipes: &'a Pipes,
     previous: Option<Previous>,
     large_functions: LargeFunctions,
 }
@@ -44,8 +46,8 @@ type Litter<'py> = SmallVec<[Bound<'py, PyAny>; 4]>;
 type Outputs = Result<SmallVec<[Unsent; 1]>, StoreFull>;
 
 impl<'a> Performer<'a> {
-    pub fn new(client: &'a Client, files: &'a FolderWatch) -> Self {
-        Self { client, files, previous: None, large_functions: LargeFunctions::default() }
+    pub fn new(client: &'a Client, files: &'a FolderWatch, pipes: &'a Pipes) -> Self {
+        Self { client, files, pipes, previous: None, large_functions: LargeFunctions::default() }
     }
 
     /// Leaves the channel corked. An error ends the worker: the task called exit, or its files cannot be repaired.
@@ -71,6 +73,9 @@ impl<'a> Performer<'a> {
         let outcome = loaded
             .and_then(|(loaded, inputs)| execute(session, function, loaded, &args, inputs, &mut litter));
         let ran_us = began.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
+        if session.channel.is_open() {
+            self.pipes.finish();
+        }
         // From here on no interrupt is raised, which would otherwise end the worker in the middle of the check.
         let ran = activity.end();
         let files_changed = if session.channel.is_open() { self.files.check_after_task(py)? } else { None };

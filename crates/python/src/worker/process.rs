@@ -24,3 +24,18 @@ pub fn keep_freed_memory() {
         libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
     }
 }
+
+unsafe extern "C" {
+    static stdout: *mut libc::FILE;
+}
+
+/// C buffers a pipe by the block, and a worker that crashes or is killed would lose that.
+pub fn buffer_c_output_by_line() {
+    // SAFETY: the C library opens `stdout` before any code runs, and makes the buffer itself.
+    unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0) };
+}
+
+pub fn flush_c_output() {
+    // SAFETY: as above.
+    unsafe { libc::fflush(stdout) };
+}
