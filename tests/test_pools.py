@@ -1,0 +1,414 @@
+"""The same program prints the same with a standard pool and with tenure's.
+
+Each program runs twice, in processes of its own. `Pool`, `parallel` and `scheduler` are the standard ones in
+the first run, and tenure's in the second.
+"""
+
+import os
+import textwrap
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import tenure
+from support import PATIENCE_S
+from support.trace import eventually
+
+PRELUDE = """
+import abc, concurrent.futures, dataclasses, enum, functools, multiprocessing, os, random, sys, threading, time
+import typing
+import numpy as np
+import tenure
+
+IS_STANDARD = os.environ["POOLS"] == "standard"
+FOLDER = os.environ["FOLDER"]
+sys.path.insert(0, FOLDER)
+BACKEND, SCHEDULER = ("loky", "processes") if IS_STANDARD else ("tenure", lambda *a, **k: tenure.dask.get(*a, **k))
+
+def Pool(workers=1, **options):
+    make = concurrent.futures.ProcessPoolExecutor if IS_STANDARD else tenure.Executor
+    return make(workers, mp_context=multiprocessing.get_context("fork"), **options)
+
+def start():
+    if not IS_STANDARD:
+        tenure.init(**{} if "TENURE_ADDRESS" in os.environ else {"num_cpus": 1})
+"""
+
+MARKET = """
+import functools, pathlib
+RATES, LIMITS = {}, {"desk": 5}
+def load(rate): RATES["USD"] = rate
+def limit(): return LIMITS["desk"]
+@functools.cache
+def positions(): return pathlib.Path("positions").read_text()
+"""
+
+PROGRAMS = {
+    "a global generator goes on from call to call": """
+        GENERATOR = np.random.default_rng(7)
+        def draw(_): return GENERATOR.normal()
+        def skip(_): return GENERATOR.uniform()
+        start()
+        with Pool() as pool:
+            print([list(pool.map(function, range(3))) for function in (draw, skip, draw)])
+        """,
+    "two pools seed their generators once": """
+        def draw(): return random.random(), np.random.random()
+        def seed(number): random.seed(number), np.random.seed(number)
+        start()
+        with Pool(initializer=seed, initargs=[1]) as one, Pool(initializer=seed, initargs=[2]) as other:
+            print([pool.submit(draw).result() for pool in (one, other) * 3])
+        """,
+    "what a call leaves does not reach the next pool": """
+        import decimal
+        def stress(): decimal.getcontext().prec, os.environ["SHOCK"] = 2, "1"
+        def price(): return decimal.Decimal("100.5") * 1, os.getenv("SHOCK")
+        start()
+        for first in (stress, price):
+            with Pool() as pool:
+                print(pool.submit(first).result(), pool.submit(price).result())
+        """,
+    "each pool has the directory and the variables of its first call": """
+        import market
+        def read(): return market.positions(), os.getenv("DAY"), os.getenv("EARLY"), "GIVEN" in os.environ
+        os.environ["EARLY"] = "set before the session"
+        start()
+        for day in ("monday", "tuesday"):
+            with Pool() as pool:
+                os.makedirs(f"{FOLDER}/{day}", exist_ok=True)
+                os.chdir(f"{FOLDER}/{day}")
+                with open("positions", "w") as file: file.write(day)
+                os.environ["DAY"] = day
+                print(pool.submit(read).result())
+            del os.environ["EARLY" if day == "monday" else "DAY"]
+            os.environ.pop("GIVEN", None)
+        """,
+    "an object is one, by whichever name and however late it is reached": """
+        CURVE = np.zeros(50_000)
+        BOOK = {"curves": [CURVE], "trades": []}
+        class Desk:
+            book = BOOK
+        def make_reader(trades): return lambda: list(trades)
+        read_trades = make_reader(BOOK["trades"])
+        def set_up(curve): curve += 1
+        def trade(): Desk.book["trades"].append("swap")
+        def total(*, curves=BOOK["curves"]): return curves[0].sum(), read_trades()
+        start()
+        with Pool(initializer=set_up, initargs=[CURVE]) as pool:
+            print(pool.submit(trade).result(), pool.submit(total).result(), CURVE.sum())
+        """,
+    "an argument is a copy, though it is a global too": """
+        MARKET = {"rate": 0}
+        def set_up(): MARKET["rate"] = 1
+        def bump(market):
+            market["rate"] += 10
+            return market, MARKET
+        start()
+        with Pool(initializer=set_up) as pool:
+            print(list(pool.map(bump, [MARKET] * 2)))
+        """,
+    "the caller fills its own cache meanwhile": """
+        CACHE, MISSES = {}, 0
+        def square(x):
+            global MISSES
+            if x not in CACHE:
+                CACHE[x], MISSES = x * x, MISSES + 1
+            return CACHE[x], len(CACHE), MISSES
+        start()
+        with Pool() as pool:
+            print([(pool.submit(square, x % 3).result(), square(10 + x)) for x in range(6)])
+        """,
+    "a name that the script imported is the module's object": """
+        import market
+        from market import LIMITS, RATES
+        def rate(): return RATES.get("USD")
+        def tighten():
+            LIMITS["desk"] -= 1
+            return market.limit()
+        start()
+        with Pool(initializer=market.load, initargs=[0.05]) as pool:
+            print(pool.submit(rate).result(), pool.submit(tighten).result())
+        LIMITS["desk"] = 50
+        with Pool() as pool:
+            print(pool.submit(tighten).result(), pool.submit(tighten).result())
+        """,
+    "classes of every kind keep their state": """
+        REGISTRY = {}
+        class Product(abc.ABC):
+            made = 0
+            def __init_subclass__(cls): REGISTRY[cls.__name__] = cls
+            def __init__(self): Product.made += 1
+            @abc.abstractmethod
+            def price(self): ...
+            @classmethod
+            def named(cls, name): return REGISTRY[name]()
+        class Swap(Product):
+            def __init__(self): super().__init__()
+            @property
+            def price(self): return PRICES[Key("swap")] * Tenor(Period(3)).value.months
+        @dataclasses.dataclass(frozen=True)
+        class Key:
+            name: str
+        class Period(typing.NamedTuple):
+            months: int
+        class Tenor(enum.Enum):
+            SHORT = Period(3)
+            def describe(self): return self.name.lower()
+        class Refused(Exception): pass
+        PRICES = {Key("swap"): 2}
+        def price(tenor):
+            product = Product.named("Swap")
+            return product.price, Product.made, list(REGISTRY), tenor.describe(), tenor, Key("a"), Period(1)
+        def refuse(): raise Refused(Key("b"))
+        start()
+        with Pool() as pool:
+            print(list(pool.map(price, [Tenor.SHORT] * 2)), Product.made)
+            print(isinstance(error := pool.submit(refuse).exception(), Refused), error.args == (Key("b"),))
+        """,
+    "decorated functions keep their state": """
+        def counted(function):
+            calls = 0
+            @functools.wraps(function)
+            def wrapper(*args):
+                nonlocal calls
+                calls += 1
+                return calls, function(*args)
+            return wrapper
+        @counted
+        def remember(item, seen=[]):
+            seen.append(item)
+            return list(seen)
+        start()
+        with Pool() as pool:
+            print(list(pool.map(remember, "abc")), list(pool.map(remember, "def", chunksize=2)))
+        """,
+    "an initializer opens a database and fits a model": """
+        import sqlite3, pandas as pd
+        from sklearn.linear_model import LinearRegression
+        TRADES, MODEL = pd.DataFrame({"size": [1.0, 2, 3], "loss": [2.0, 4, 6]}), LinearRegression()
+        def set_up():
+            global DATABASE
+            TRADES["loss"] *= 10
+            MODEL.fit(TRADES[["size"]], TRADES["loss"])
+            TRADES.to_sql("trades", DATABASE := sqlite3.connect(":memory:"))
+        def loss(size):
+            [[total]] = DATABASE.execute("select sum(loss) from trades")
+            return total, TRADES.loss.max(), MODEL.predict(pd.DataFrame({"size": [size]})).round(6)
+        start()
+        with Pool(2, initializer=set_up) as pool:
+            print(list(pool.map(loss, range(4))))
+        """,
+    "joblib and Dask start where the script is": """
+        import dask, joblib, pathlib
+        def read(): return pathlib.Path("positions").read_text(), os.getenv("DAY")
+        def choose(day): os.environ["CHOSEN"] = day
+        if __name__ == "__main__":
+            start()
+            for day in ("monday", "tuesday"):
+                os.makedirs(f"{FOLDER}/{day}", exist_ok=True)
+                os.chdir(f"{FOLDER}/{day}")
+                pathlib.Path("positions").write_text(os.environ.update(DAY=day) or day)
+                print(dask.delayed(read)().compute(scheduler=SCHEDULER))
+                parallel = joblib.Parallel(2, backend=BACKEND, initializer=choose, initargs=(day,))
+                print(parallel([joblib.delayed(read)(), joblib.delayed(os.getenv)("CHOSEN")]))
+            chosen = dask.delayed(os.getenv)("CHOSEN")
+            print(chosen.compute(scheduler=SCHEDULER, initializer=functools.partial(choose, "friday")))
+            print(chosen.compute(scheduler=SCHEDULER))
+        """,
+}
+
+# `stop` is where the test kills a node.
+THROUGH_A_FAULT = """
+    import dask.array as da, joblib, pathlib
+    from scipy.stats import norm
+    TABLE, IS_LOADED = {}, False
+    def set_up(shock): os.environ["SHOCK"] = str(shock)
+    def stop(index):
+        if index == 5 and not IS_STANDARD:
+            pathlib.Path(FOLDER, "stopped").write_text(os.environ["SHOCK"])
+            while not os.path.exists(f"{FOLDER}/go"): time.sleep(0.02)
+    def loss(index):
+        global IS_LOADED
+        if not IS_LOADED:
+            TABLE["rate"], IS_LOADED = float(os.environ["SHOCK"]), True
+        stop(index)
+        return float(norm.rvs(size=10, random_state=index).sum() * TABLE["rate"])
+    def losses(block): return np.array([loss(int(index)) for index in block])
+
+    def executor(shock):
+        with Pool(4, initializer=set_up, initargs=[shock]) as pool:
+            return list(pool.map(loss, range(12)))
+    def parallel(shock):
+        calls = (joblib.delayed(loss)(index) for index in range(12))
+        return joblib.Parallel(2, backend=BACKEND, initializer=set_up, initargs=(shock,))(calls)
+    def graph(shock):
+        array = da.arange(12, chunks=2).map_blocks(losses, meta=np.empty(0)).cumsum()
+        return array.compute(scheduler=SCHEDULER, initializer=functools.partial(set_up, shock)).tolist()
+
+    if __name__ == "__main__":
+        start()
+        print([globals()[os.environ["LIBRARY"]](shock) for shock in (2, 3)])
+    """
+
+
+@pytest.fixture
+def run(script, tmp_path):
+    """Starts a program with the "standard" pools or with those of "tenure"."""
+    (tmp_path / "market.py").write_text(MARKET)
+
+    def start(program: str, pools: str, **environment: str):
+        environment |= {"POOLS": pools, "FOLDER": str(tmp_path), "GIVEN": "1", "DASK_NUM_WORKERS": "2"}
+        return script(PRELUDE + textwrap.dedent(program), **environment)
+
+    return start
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_a_program_prints_what_it_does_with_the_standard_pools(run, name):
+    expected = run(PROGRAMS[name], "standard").succeed(within_s=90)
+    assert run(PROGRAMS[name], "tenure").succeed(within_s=90) == expected != ""
+
+
+@pytest.mark.parametrize("library", ["executor", "parallel", "graph"])
+def test_it_does_so_too_if_a_node_is_killed(cluster, run, tmp_path, library):
+    [first] = cluster.add_nodes(1, cpus=2)
+    expected = run(THROUGH_A_FAULT, "standard", LIBRARY=library).succeed(within_s=90)
+    program = run(THROUGH_A_FAULT, "tenure", LIBRARY=library, TENURE_ADDRESS=cluster.address)
+    eventually((tmp_path / "stopped").exists, "the job to be under way")
+    first.kill()
+    cluster.add_nodes(1, cpus=2)
+    (tmp_path / "go").touch()
+    assert program.succeed(within_s=90) == expected
+
+
+def test_a_call_has_the_globals_that_the_caller_had_when_it_was_submitted(run):
+    program = """
+        import pandas as pd
+        SHOCKS = {"rate": 0}
+        def read(padding): return DAY, SHOCKS["rate"], int(FRAME.groupby("desk").loss.sum().max())
+        start()
+        with Pool() as pool:
+            futures = []
+            for DAY in range(6):
+                SHOCKS["rate"], FRAME = DAY, pd.DataFrame({"desk": ["a", "b"], "loss": [DAY, 0]})
+                futures.append(pool.submit(read, bytes(DAY % 2 << 20)))
+        assert [future.result() for future in futures] == [(day, day, day) for day in range(6)]
+        """
+    run(program, "tenure").succeed()
+
+
+def test_a_closure_shares_its_cells_with_the_initializer(local):
+    rates = {}
+    with tenure.Executor(1, lambda: rates.update(USD=0.05)) as pool:
+        assert pool.submit(lambda: rates).result(PATIENCE_S) == {"USD": 0.05}
+
+
+@pytest.mark.parametrize("change", ["MARKET = {}; later = read", "MARKET['day'] = 2; later = read_today"])
+def test_a_call_raises_if_neither_its_workers_value_nor_its_callers_is_right(run, change):
+    program = f"""
+        MARKET = TODAY = {{}}
+        def read(): return MARKET
+        def read_today(): return TODAY
+        start()
+        with Pool(initializer=lambda: MARKET.update(rate=1)) as pool:
+            assert pool.submit(read).result() == {{"rate": 1}}
+            {change}
+            assert "have changed" in str(pool.submit(later).exception())
+        """
+    run(program, "tenure").succeed()
+
+
+def test_a_directory_that_a_node_lacks_fails_the_call(site):
+    site.write("home/monday/positions")
+    site.add_nodes()
+    driver = site.start("""
+        tenure.init()
+        os.chdir("../monday")
+        report(str(tenure.Executor().submit(os.path.exists, "positions").exception()))
+        """)
+    assert "does not have that directory" in driver.read()
+
+
+def test_a_pool_follows_the_script_into_a_folder_of_the_working_dir(site):
+    site.write("home/job/monday/positions", "swap")
+    site.add_nodes()
+    driver = site.start("""
+        tenure.init(runtime_env={"working_dir": "."})
+        os.chdir("monday")
+        report(tenure.Executor().submit(lambda: open("positions").read()).result())
+        """)
+    assert driver.read() == "swap"
+
+
+def test_a_pools_workers_run_no_other_task(local):
+    desk = tenure.remote(os.getenv)
+    with tenure.Executor(2, lambda: os.environ.update(DESK="rates")) as pool:
+        mixed = [(pool.submit(os.getenv, "DESK"), desk.remote("DESK")) for _ in range(500)]
+        assert {(own.result(PATIENCE_S), tenure.get(other)) for own, other in mixed} == {("rates", None)}
+
+
+def test_a_pools_worker_ends_with_it_after_its_threads_and_leaves_its_results(local, trace):
+    def leave_things_behind():
+        global KEPT
+        KEPT = ThreadPoolExecutor(1), tenure.put("held")
+        KEPT[0].submit(lambda: (trace.stop_at("gate"), trace.note("written")))
+        return os.getpid(), tenure.put(np.ones(1 << 18)), tenure.remote(abs).remote(-7)
+
+    with tenure.Executor(1) as pool:
+        pid, stored, computed = pool.submit(leave_things_behind).result(PATIENCE_S)
+    trace.open("gate")
+    eventually(lambda: not os.path.exists(f"/proc/{pid}"), "the worker to exit")
+    assert trace.count("written") == 1
+    assert (tenure.get(stored).sum(), tenure.get(computed)) == (1 << 18, 7)
+
+
+SHARED_MEMORY = {
+    "a file": "np.memmap(FOLDER + '/losses', float, 'w+', shape=4)",
+    "a ctypes array": "np.frombuffer(multiprocessing.RawArray('d', 4))",
+    "a mapping": "np.ndarray(4, buffer=memoryview(__import__('mmap').mmap(-1, 32)))",
+}
+
+
+@pytest.mark.parametrize("memory", SHARED_MEMORY)
+def test_a_write_to_shared_memory_raises_rather_than_get_lost(run, memory):
+    program = f"""
+        import dask, dask.array as da, joblib, pytest
+        LOSSES = {SHARED_MEMORY[memory]}
+        def fill(losses=None): (LOSSES if losses is None else losses)[:] = 1
+        start()
+        for write in (
+            lambda: Pool().submit(fill).result(),
+            lambda: joblib.Parallel(backend=BACKEND)([joblib.delayed(fill)()]),
+            lambda: da.store(da.ones(4, chunks=2), LOSSES, lock=False, scheduler=SCHEDULER),
+            lambda: dask.delayed(fill)(dask.delayed(LOSSES)).compute(scheduler=SCHEDULER),
+        ):
+            with pytest.raises(ValueError, match="read-only"):
+                write()
+        """
+    run(program, "tenure").succeed()
+
+
+def test_dask_refuses_a_lock_only_for_writing(local, tmp_path):
+    import dask.array as da
+
+    class Files:
+        def __setitem__(self, where, values):
+            (tmp_path / f"from {where[0].start}").write_bytes(values.tobytes())
+
+    source = da.from_array(np.ones(4), chunks=2, lock=True) + 1
+    for optimize in (True, False):
+        with pytest.raises(ValueError, match="lock=False"):
+            da.store(source, Files(), scheduler=tenure.dask.get, optimize_graph=optimize)
+    assert not list(tmp_path.glob("from *"))
+    da.store(source, Files(), lock=False, scheduler=tenure.dask.get)
+    assert len(list(tmp_path.glob("from *"))) == 2
+
+
+def test_a_callback_that_blocks_holds_up_no_other_future(local, trace):
+    with tenure.Executor(1) as blocked, tenure.Executor(1) as other:
+        blocked.submit(trace.stop_at, "call").add_done_callback(lambda _: trace.stop_at("callback"))
+        trace.open("call")
+        trace.wait_for("callback")
+        assert other.submit(abs, -1).result(PATIENCE_S) == tenure.put(1).future().result(PATIENCE_S)
+        trace.open("callback")
