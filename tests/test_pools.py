@@ -16,15 +16,15 @@ from support import PATIENCE_S
 from support.trace import eventually
 
 PRELUDE = """
-import abc, concurrent.futures, dataclasses, enum, functools, multiprocessing, os, random, sys, threading, time
-import typing
+import abc, concurrent.futures, dataclasses, enum, functools, multiprocessing, os, random, sys, time, typing
 import numpy as np
 import tenure
 
 IS_STANDARD = os.environ["POOLS"] == "standard"
 FOLDER = os.environ["FOLDER"]
 sys.path.insert(0, FOLDER)
-BACKEND, SCHEDULER = ("loky", "processes") if IS_STANDARD else ("tenure", lambda *a, **k: tenure.dask.get(*a, **k))
+BACKEND = "loky" if IS_STANDARD else "tenure"
+SCHEDULER = "processes" if IS_STANDARD else lambda *args, **options: tenure.dask.get(*args, **options)
 
 def Pool(workers=1, **options):
     make = concurrent.futures.ProcessPoolExecutor if IS_STANDARD else tenure.Executor
@@ -36,7 +36,9 @@ def start():
 """
 
 MARKET = """
-import functools, pathlib
+import collections, functools, pathlib
+from scipy.stats import norm
+Row = collections.namedtuple("Record", "rate")
 RATES, LIMITS = {}, {"desk": 5}
 def load(rate): RATES["USD"] = rate
 def limit(): return LIMITS["desk"]
@@ -98,6 +100,32 @@ PROGRAMS = {
         with Pool(initializer=set_up, initargs=[CURVE]) as pool:
             print(pool.submit(trade).result(), pool.submit(total).result(), CURVE.sum())
         """,
+    "a slice is a view, but a frame's shallow copy is not": """
+        import pandas as pd
+        GRID = np.arange(12.0).reshape(3, 4)
+        COLUMN, PARTS = GRID[::-1, 1], {"row": GRID[2]}
+        BASE = pd.DataFrame({"loss": [1.0, 2], "desk": ["a", "b"]})
+        STRESSED, LOSSES = BASE.copy(deep=False), BASE["loss"]
+        def set_up(): COLUMN[:], STRESSED.iloc[0, 0] = [-1, -2, -3], 100
+        def read(): return GRID.tolist(), PARTS, BASE.loss.sum(), STRESSED.loss.sum(), LOSSES.sum()
+        start()
+        with Pool(initializer=set_up) as pool:
+            print(pool.submit(read).result())
+        """,
+    "a call makes a pool of its own": """
+        SEEN = []
+        def set_up(desk): os.environ["DESK"] = desk
+        def inner(trade):
+            SEEN.append(trade)
+            return os.environ["DESK"], list(SEEN)
+        def outer(book):
+            SEEN.append(book)
+            with Pool() as pool:
+                return list(pool.map(inner, range(2))), SEEN
+        start()
+        with Pool(initializer=set_up, initargs=["rates"]) as pool:
+            print(list(pool.map(outer, "ab")))
+        """,
     "an argument is a copy, though it is a global too": """
         MARKET = {"rate": 0}
         def set_up(): MARKET["rate"] = 1
@@ -121,11 +149,11 @@ PROGRAMS = {
         """,
     "a name that the script imported is the module's object": """
         import market
-        from market import LIMITS, RATES
-        def rate(): return RATES.get("USD")
+        from market import LIMITS, RATES, Row, norm
+        def rate(): return Row(RATES.get("USD")).rate, Row is market.Row
         def tighten():
             LIMITS["desk"] -= 1
-            return market.limit()
+            return market.limit(), norm.cdf(0)
         start()
         with Pool(initializer=market.load, initargs=[0.05]) as pool:
             print(pool.submit(rate).result(), pool.submit(tighten).result())
@@ -243,7 +271,7 @@ THROUGH_A_FAULT = """
         calls = (joblib.delayed(loss)(index) for index in range(12))
         return joblib.Parallel(2, backend=BACKEND, initializer=set_up, initargs=(shock,))(calls)
     def graph(shock):
-        array = da.arange(12, chunks=2).map_blocks(losses, meta=np.empty(0)).cumsum()
+        array = da.arange(12, chunks=2).map_blocks(losses, meta=np.empty(0)).cumsum(0)
         return array.compute(scheduler=SCHEDULER, initializer=functools.partial(set_up, shock)).tolist()
 
     if __name__ == "__main__":

@@ -41,6 +41,9 @@ _empty: WeakSet[type] = WeakSet()
 _of_modules: WeakSet[type] = WeakSet()
 """Those that this process's own modules hold. Like any other class of a module, no pickle changes them."""
 
+_kept: WeakSet[type] = WeakSet()
+"""Those of a pool's worker's copy of the script, which alone sets their attributes."""
+
 
 class Task:
     """What the running task has done with classes."""
@@ -191,8 +194,22 @@ def set_state(cls: type, state: tuple[Attributes, dict[str, int]]) -> None:
         task.settled[cls], task.time = time, max(task.time, time)
 
 
+def keep(cls: type) -> type:
+    _empty.discard(cls)
+    _kept.add(cls)
+    return cls
+
+
+def is_kept(cls: type) -> bool:
+    return cls in _kept
+
+
+def is_of_a_module(cls: type) -> bool:
+    return cls in _of_modules
+
+
 def _may_replace(task: Task, cls: type, time: int) -> bool:
-    if cls in _of_modules:
+    if cls in _of_modules or cls in _kept:
         return False
     return cls not in task.settled or (not task.has_started and time > task.settled[cls])
 

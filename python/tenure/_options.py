@@ -39,14 +39,17 @@ class Options(NamedTuple):
     verify: bool = True
     backup: bool = True
     timeout: float | None = None
-    group: tuple[int, bool] | None = None
-    """Not for users: the id of a pool's workers, and whether they keep state. See `_pool`."""
+
+    @property
+    def group(self) -> tuple[int, bool] | None:
+        """The id of the workers that run it, and whether they keep state. Only a pool's calls have one."""
+        return None
 
     def updated(self, changes: Mapping[str, object]) -> "Options":
         checked = {}
         for option, value in changes.items():
             if option not in _CHECKS:
-                why = _lacking.OPTIONS.get(option) or f"The options are: {', '.join(_CHECKS)}."
+                why = _lacking.OPTIONS.get(option) or f"The options are: {', '.join(self._fields)}."
                 raise ValueError(f"Unknown option {option!r}. {why}")
             checked[option] = (
                 self._field_defaults[option] if value is None else _CHECKS[option](option, value)

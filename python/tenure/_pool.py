@@ -1,4 +1,4 @@
-"""What the Executor, the joblib backend and the Dask scheduler share: which workers run a call, and their state.
+"""What the Executor, joblib and Dask share: which workers run a call, and what those keep.
 
 A *stateful* pool has workers of its own, which are retired with it. They run its initializer once, and keep
 a copy of the script's state (`_script`). Every Executor is stateful, as a `ProcessPoolExecutor` is. The other
@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 from tenure import _classes, _native, _script, _script_copy, _session
 from tenure._cluster import cluster_resources
 from tenure._native import ObjectRef
+from tenure._options import Options
 from tenure._remote import RemoteFunction
 from tenure._results import put
 from tenure._script_copy import State
@@ -40,14 +41,14 @@ class Start(NamedTuple):
     changes: Changes
     is_stateful: bool
     load_initializer: Any = None
-    """A `Deferred`, and so a function once it has arrived. It gives two states and the initializer's piece."""
+    """A `Deferred` of the first call's state, the initializer's state, and the initializer's piece."""
 
 
 # The caller's side
 
 
 class Pool:
-    """It takes the initializer, the directory and the variables as they are at its first call, as a fork would."""
+    """As a fork would, it takes the initializer, directory and variables as they are at its first call."""
 
     def __init__(
         self,
@@ -94,15 +95,25 @@ class Pool:
         start = Start(Changes.of_this_process(), self._script is not None, initializer)
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
-            self._end = weakref.finalize(self, _end_group, weakref.ref(_session.client()), self.group[0])
+            self._end = weakref.finalize(self, _end_group, self.group[0])
         elif start.changes != Changes():
             self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
         self.start = start if initializer is None else put(start)
 
 
-def _end_group(client: "weakref.ref[_native.Client]", group: int) -> None:
-    if (alive := client()) is not None:
-        alive.end_group(group)
+def _end_group(group: int) -> None:
+    if (client := _session.current) is not None:
+        client.end_group(group)
+
+
+class _GroupedOptions(Options):
+    group: tuple[int, bool] | None = None
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Options) and (*self, self.group) == (*other, other.group)
+
+    def __hash__(self) -> int:
+        return hash((*self, self.group))
 
 
 class Call:
@@ -119,13 +130,14 @@ class Call:
             self._packed = put(self._packed) if is_next else None
 
     def submit(self, task: RemoteFunction[Any], *args: object) -> Any:
-        """The task is given a `Start` and a state for `prepare`, a function that loads the call, and `args`."""
+        """The task is given the arguments of `prepare`, a function that loads the call, and `args`."""
         state, packed = self._state, self._packed
         if packed is None:
             again = self._pack()
             state, packed = state and state.completed_by(again._state or state), again._packed
-        grouped: RemoteFunction[Any] = RemoteFunction(task._function, task._options._replace(group=self._group))
-        return grouped.remote(self._start, state, packed, *args)
+        options = _GroupedOptions(*task._options)
+        options.group = self._group
+        return RemoteFunction(task._function, options).remote(self._start, state, packed, *args)
 
 
 _cpus: dict[str, int] = {}
@@ -183,7 +195,7 @@ def has_this_worker() -> bool:
 
 
 def finish() -> None:
-    """A pool's own worker ends as a process pool's does: after its finalizers, and its threads but daemons."""
+    """A pool's own worker ends as a process pool's does, after its finalizers and its threads."""
     if has_this_worker():
         if (util := sys.modules.get("multiprocessing.util")) is not None:
             util._exit_function()

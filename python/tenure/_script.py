@@ -29,7 +29,9 @@ from tenure import _classes, _pickling, _script_copy
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
-from tenure._writable import SMALL_BYTES, CallPickler
+from tenure._writable import SMALL_BYTES, CallPickler, writes_to_shared_memory
+
+_LARGEST_BASE_BYTES = 16 << 20
 
 _DEFINITIONS = (type, FunctionType)
 _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
@@ -89,7 +91,7 @@ class Script:
     def describe_initializer(self, call: functools.partial[Any]) -> tuple[State, int]:
         """Also returns its piece. As after a fork, an argument that is a global too is one object."""
         self._checked = set()
-        self._initializer = [self._new_piece(value) for value in (*call.args, call)]
+        self._initializer = [self.new_piece(value) for value in (*call.args, call)]
         walk = _Walk(self)
         walk.visit_piece(self._initializer[-1])
         return walk.state(), self._initializer[-1].number
@@ -110,9 +112,9 @@ class Script:
     def piece_for(self, holder: object, name: str, value: object) -> tuple[_Piece, int]:
         piece, assignments = self._variables.get((id(holder), name), (None, 0))
         if piece is None or piece.value is not value:
-            piece, assignments = self._new_piece(value), assignments + 1
+            piece, assignments = self.new_piece(value), assignments + 1
         elif not self.is_current(piece):
-            piece = self._new_piece(value)
+            piece = self.new_piece(value)
         self._variables[id(holder), name] = piece, assignments
         return piece, assignments
 
@@ -126,7 +128,7 @@ class Script:
             self._checked.add(piece.number)
         return not piece.is_stale
 
-    def _new_piece(self, value: object) -> _Piece:
+    def new_piece(self, value: object) -> _Piece:
         piece = _Piece(self, next(self._numbers), value)
         self._checked.add(piece.number)
         if not piece.is_constant:
@@ -187,17 +189,20 @@ def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
         with contextlib.suppress(ValueError):  # It is empty.
             yield holder, "cell_contents", holder.cell_contents
     elif isinstance(holder, type):
-        attributes = _classes.reduce(holder)[2][0]
+        attributes = _classes.reduce(holder, False)[2][0]
         yield from ((holder, name, value) for name, value in attributes.items() if name != "__slotnames__")
 
 
 def _globals_of(function: FunctionType) -> list[str]:
-    return [name for name in cloudpickle._extract_code_globals(function.__code__) if name in function.__globals__]
+    return [
+        name for name in cloudpickle._extract_code_globals(function.__code__) if name in function.__globals__
+    ]
 
 
 def _is_by_value(obj: object) -> bool:
     if isinstance(obj, type):
-        return isinstance(reduced := _classes.reduce(obj), tuple) and len(reduced) > 2
+        reduced = _classes.reduce(obj, False)
+        return isinstance(reduced, tuple) and len(reduced) > 2 and not _classes.is_of_a_module(obj)
     return isinstance(obj, FunctionType) and not cloudpickle._should_pickle_by_reference(obj)
 
 
@@ -220,11 +225,19 @@ class _Recipe:
         if isinstance(holder, CellType):
             return _script_copy.make_cell, ()
         if isinstance(holder, type):
-            return _script_copy.make_class, _classes.reduce(holder)[:2]
+            return _script_copy.make_class, _classes.reduce(holder, False)[:2]
         cells = tuple(map(_Reference, holder.__closure__ or ()))
-        names = {name: getattr(holder, name) for name in ("__name__", "__qualname__", "__module__", "__doc__")}
+        names = {
+            name: getattr(holder, name) for name in ("__name__", "__qualname__", "__module__", "__doc__")
+        }
         submodules = cloudpickle._function_getstate(holder)[1]["_cloudpickle_submodules"]
-        return _script_copy.make_function, (holder.__code__, _Reference(holder.__globals__), cells, names, submodules)
+        return _script_copy.make_function, (
+            holder.__code__,
+            _Reference(holder.__globals__),
+            cells,
+            names,
+            submodules,
+        )
 
 
 class _HolderPickler(CallPickler):
@@ -272,6 +285,32 @@ class _PiecePickler(_HolderPickler):
         super().__init__(*args, **kwargs)
         self._script, self._piece, self.mentions = script, piece, piece.mentions
 
+    def reducer_override(self, obj: Any) -> Any:
+        numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
+        if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
+            # Two frames may share arrays until either is written to, and loaded ones would not know that.
+            return obj.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+        if numpy is not None and type(obj) is numpy.ndarray and (view := self._reduce_view(obj)) is not None:
+            return view
+        return super().reducer_override(obj)
+
+    def _reduce_view(self, view: Any) -> Any:
+        """A slice stays a view of its array. A large array is not sent only for the sake of a slice."""
+        base = view.base
+        if type(base) is not type(view) or not base.flags.forc or base.dtype.hasobject:
+            return None
+        if writes_to_shared_memory(base) or not view.size:
+            return None
+        if id(base) not in self._piece.positions:
+            owner = self._script.owner_of(base)
+            if owner is None and (view is not self._piece.value or base.nbytes > _LARGEST_BASE_BYTES):
+                return None
+            if owner is None or not self._script.is_current(owner):
+                owner = self._script.new_piece(base)
+            self._piece.needs[owner.number] = owner
+        offset = view.ctypes.data - base.ctypes.data
+        return type(view), (view.shape, view.dtype, base, offset, view.strides)
+
     def persistent_id(self, obj: object) -> tuple[int, int] | None:
         """Unlike `reducer_override`, this is shown dicts and lists too."""
         piece, key = self._piece, id(obj)
@@ -298,6 +337,10 @@ def _has_identity(obj: object) -> bool:
 
 def _homes_of(value: object) -> list[tuple[str, str]]:
     """The names that it has in the user's own modules, as after `from market import RATES`."""
+    maker = type(value).__module__
+    beside_its_class = list(getattr(sys.modules.get(maker), "__dict__", {}).values())
+    if any(it is value for it in beside_its_class) and maker != "__main__" and not _is_users(maker):
+        return []  # It is a library's, as `scipy.stats.norm` is.
     modules = ((name, module) for name, module in sys.modules.copy().items() if _is_users(name))
     return [(name, key) for name, module in modules for key, it in vars(module).copy().items() if it is value]
 

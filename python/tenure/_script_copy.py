@@ -127,7 +127,9 @@ class Copy:
             return
         holder = self.holder(key)
         if last is None:
-            last = _Variable(number, assignments, None, _MISSING if key in self._filled else _read(holder, name))
+            last = _Variable(
+                number, assignments, None, _MISSING if key in self._filled else _read(holder, name)
+            )
         if _is_workers(holder, name, last, assignments):
             self._variables[key, name] = last._replace(number=number, assignments=assignments)
         else:
@@ -156,7 +158,10 @@ class Copy:
 
     def _unite(self, value: object, homes: list[tuple[str, str]], is_newer: bool) -> object:
         """The script and its modules must have one object, or what either does to it is lost on the other."""
-        modules = [(importlib.import_module(module), name) for module, name in homes]
+        modules = []
+        for home, name in homes:
+            with contextlib.suppress(ImportError):  # Then no call can use it either.
+                modules.append((importlib.import_module(home), name))
         theirs = [getattr(module, name) for module, name in modules if hasattr(module, name)]
         if theirs and not is_newer:
             if _native.digest(theirs[0]) == _native.digest(value):
@@ -187,8 +192,8 @@ def _is_workers(holder: object, name: str, last: _Variable, assignments: int) ->
 
 def _conflict(what: str) -> RuntimeError:
     return RuntimeError(
-        f"Both this worker and the pool's caller have changed {what}, so neither has the right value. Pass it "
-        "to the calls as an argument, or make a new pool after changing it."
+        f"Both this worker and the pool's caller have changed {what}, so neither has the right value. "
+        "Pass it to the calls as an argument, or make a new pool after changing it."
     )
 
 

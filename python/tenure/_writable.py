@@ -34,7 +34,7 @@ class WritablePickler(_pickling.FunctionPickler):
 
 
 class CallPickler(WritablePickler):
-    """A process pool's calls can fill in shared memory. Writes to a copy would be lost unnoticed, so they raise."""
+    """A process pool's calls can fill in shared memory. Writes to a copy would be lost, so they raise."""
 
     def __init__(self, *args: Any, reducer: Reducer | None = None, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)

@@ -118,7 +118,7 @@ def _submit(
 
 
 def _mapped_inputs(nodes: _Graph, inputs: list[Hashable]) -> dict[Hashable, object]:
-    """Arrays over a mapped file travel with the call, which makes them read-only, and not by their handles."""
+    """Arrays over a mapped file travel with the call and not by handle, so that they arrive read-only."""
     values = {read: nodes[read].value for read in inputs if isinstance(nodes[read], DataNode)}
     return {read: value for read, value in values.items() if writes_to_shared_memory(value)}
 
@@ -155,7 +155,9 @@ def _refuse_locked_writes(part: object) -> None:
     """Dask gives a scheduler that it does not know a lock that holds only within one process."""
     if isinstance(part, Task) and getattr(part.func, "__name__", None) in _LOCKED_WRITERS:
         arguments = (*part.args, *part.kwargs.values())
-        if any(isinstance(it.value if isinstance(it, DataNode) else it, SerializableLock) for it in arguments):
+        if any(
+            isinstance(it.value if isinstance(it, DataNode) else it, SerializableLock) for it in arguments
+        ):
             raise ValueError(
                 "This graph writes under a lock that holds only within one process, so on a cluster its "
                 "writes could overwrite each other. If no two chunks share a block of the target, pass "

@@ -233,7 +233,6 @@ PRINTS = {
 
 
 @pytest.mark.parametrize("how", PRINTS)
-@pytest.mark.xfail(reason="P5")
 def test_what_a_task_prints_is_shown(site, how):
     """The text reaches neither the driver nor `tenure logs`, even after the job has ended."""
     add_node(site, 1, prefix=["env", "-u", "PYTHONUNBUFFERED"])

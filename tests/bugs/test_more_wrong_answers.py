@@ -67,7 +67,6 @@ def test_file_of_a_job_that_succeeded_is_whole_though_a_node_paused_briefly(site
     assert rows_in(driver.folder / "out") == 60_000
 
 
-@pytest.mark.xfail(reason="W13")
 def test_dask_store_with_a_lock_loses_no_chunk(site):
     """At d808c23 `lock=True` locks nothing between workers, so chunks that share a file overwrite each other.
     Dask's threads and processes both get it right. Refusing the graph will do."""
@@ -92,7 +91,6 @@ def test_dask_store_with_a_lock_loses_no_chunk(site):
     assert driver.read() in (40, "error"), driver.output()
 
 
-@pytest.mark.xfail(reason="W13")
 def test_executor_does_not_silently_drop_writes_to_a_mapped_file(site):
     """At d808c23 each call fills in a copy, and the file stays empty. With `ProcessPoolExecutor` it is
     filled, and with the joblib backend the write raises."""
@@ -112,7 +110,6 @@ def test_executor_does_not_silently_drop_writes_to_a_mapped_file(site):
 # What a pool's workers keep between calls. `ProcessPoolExecutor` gets all of these right.
 
 
-@pytest.mark.xfail(reason="W5")
 def test_call_that_loads_a_table_once_finds_it_in_later_calls(site):
     """At d808c23, if the executor has an initializer, a worker keeps the flag that a call assigned, but
     replaces the dict that it filled with the driver's empty one. So every call but the first prices with no
@@ -133,7 +130,6 @@ def test_call_that_loads_a_table_once_finds_it_in_later_calls(site):
     assert driver.read() == [0.05] * 3, driver.output()
 
 
-@pytest.mark.xfail(reason="W5")
 def test_calls_see_what_the_initializer_changed_by_whichever_name(site):
     """At d808c23 a call sees the change only through the very global that the initializer used. Through an
     object, a default argument or a second name it gets the driver's unchanged dict."""
@@ -153,7 +149,6 @@ def test_calls_see_what_the_initializer_changed_by_whichever_name(site):
 
 
 @pytest.mark.parametrize("library", ["executor", "joblib"])
-@pytest.mark.xfail(reason="W4")
 def test_pool_is_not_affected_by_the_initializer_of_one_that_has_ended(site, library):
     """At d808c23 the base run, which comes second and has no initializer, runs in workers that are still set
     up for the stressed one. loky gets it right too."""
@@ -176,7 +171,6 @@ def test_pool_is_not_affected_by_the_initializer_of_one_that_has_ended(site, lib
     assert driver.read() == [["stressed", 100], ["base", 100.5]], driver.output()
 
 
-@pytest.mark.xfail(reason="W4")
 def test_initializer_runs_once_in_a_worker_though_two_executors_take_turns(site):
     """At d808c23 it runs again whenever the other executor's has run. That seeds the generator again, so
     every simulated path is the same. An initializer that opens a file for its worker's output empties it."""
@@ -197,7 +191,6 @@ def test_initializer_runs_once_in_a_worker_though_two_executors_take_turns(site)
     assert driver.read() in (10, "error"), driver.output()
 
 
-@pytest.mark.xfail(reason="W10")
 def test_new_executor_works_in_the_directory_that_the_script_has_moved_to(site):
     """At d808c23 every executor works where the script was at `init`, which the first one calls. So each
     day's run reads the first day's file."""

@@ -122,7 +122,6 @@ def test_cancel_interrupts_a_blocked_task_in_a_worker_that_has_imported_polars(s
     assert driver.read() == 7
 
 
-@pytest.mark.xfail(reason="H7")
 def test_futures_work_in_a_worker_after_one_of_its_tasks_was_cancelled(site):
     """At d808c23 an interrupt inside `future()` can leave that future locked. The one thread that resolves
     futures then blocks on it, and those of all later tasks on that worker never finish."""
@@ -156,7 +155,6 @@ def test_futures_work_in_a_worker_after_one_of_its_tasks_was_cancelled(site):
 @pytest.mark.parametrize(
     "call", ["tenure.put(7).future()", "pool.submit(abs, -7)"], ids=["future", "executor"]
 )
-@pytest.mark.xfail(reason="H7")
 def test_futures_finish_and_the_driver_exits_after_ctrl_c(site, call):
     """At d808c23 a Ctrl-C that lands in `future()` or `Executor.submit` makes later futures wait for ever, or
     the executor's `shutdown`, which also runs at exit."""
@@ -273,7 +271,6 @@ def test_task_that_waits_in_short_steps_lends_its_resources_to_the_awaited_task(
     ],
     ids=["joblib", "executor"],
 )
-@pytest.mark.xfail(reason="L12")
 def test_a_restart_of_the_head_fails_no_pool(site, work):
     """At d808c23 each `Parallel` and `Executor` asks the head to count the CPUs, and fails at once without
     one."""
@@ -293,7 +290,6 @@ def test_a_restart_of_the_head_fails_no_pool(site, work):
     assert driver.read() == [1, 2]
 
 
-@pytest.mark.xfail(reason="H7")
 def test_joblib_can_take_its_inputs_from_an_executor(site):
     """At d808c23 joblib reads its next input on the one thread that resolves every future, and so waits for
     itself. With `ProcessPoolExecutor` and joblib's own backend this works."""

@@ -157,7 +157,6 @@ def test_dask_writes_each_row_once_when_one_partition_is_large(site, name, rows)
     assert driver.read() == rows + 90, driver.output()
 
 
-@pytest.mark.xfail(reason="W4")
 def test_two_joblib_runs_under_one_configuration_keep_their_own_initializers(site):
     """At d808c23 the second `Parallel` takes over the backend's pool, so the rest of the first one's calls
     run under the second one's initializer."""

@@ -258,6 +258,19 @@ mod tests {
     }
 
     #[test]
+    fn a_stateful_groups_idle_worker_is_kept_for_that_group_alone() {
+        let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, at_ms(0));
+        let (mut pool, ordinary) = (Pool::new(Resources::cpus(1)), template(1, UNIT, Resources::cpus(1)));
+        let group = Some(crate::WorkerGroup { id: 7, is_stateful: true });
+        let grouped = Template { group, ..Template::clone(&ordinary) };
+        let process = pool.spawn(SlotId { submitter: NodeId(1), attempt: AttemptId(1) }, &grouped, &mut cx);
+        pool.set_state(process, State::Idle, at_ms(0));
+        assert_eq!(pool.surplus(at_ms(3_600_000), |_| false), []);
+        assert_eq!(pool.take_idle(&ordinary, at_ms(0)), None);
+        assert_eq!(pool.take_idle(&grouped, at_ms(0)), Some(process));
+    }
+
+    #[test]
     fn spare_workers_go_soon_and_the_last_only_after_long() {
         let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, at_ms(0));
         let mut pool = Pool::new(Resources::cpus(1));

@@ -1,0 +1,35 @@
+# W5: a pool's worker merged the script's globals by name
+
+## How it showed
+
+With an initializer, code that loads a table once kept its flag and lost its table, so it priced with no rate. What the initializer did to a dict
+was seen through one global, but not through an object, a default argument or a second name. Without an initializer, every call of an
+Executor drew the same number from a global generator.
+
+## Cause
+
+Every call brought new copies of all the globals that it used, and the worker chose name by name which to keep. It could tell an assignment,
+but not a change in place, and the copies shared nothing with what it had kept.
+
+## Fix
+
+The merging by name, and the saving and restoring of classes around each call, are deleted. A pool's own worker (W4) has one lasting copy of the script's
+state, as a forked process has. `_script.py` pickles each variable once, with references to the objects that were pickled before, so an object is
+one object by whichever name. That includes the initializer's arguments, slices of arrays, and names imported from the user's modules.
+
+The replacement is longer than what it replaces. A plain snapshot would be short, but calls have always followed a global that the
+caller changes between them, and ending that would give such programs stale values silently. So the caller takes a fingerprint of what a call can reach
+when it is submitted, and sends again only what has changed. If the worker has changed it too, the worker's value stands, as in a process pool. The call raises
+where that would hide an assignment or split an object.
+
+Not covered: a slice is a copy if it is pickled before its array, and is either inside another value or of an array over 16 MiB.
+
+## Tests
+
+In `tests/bugs`: `loads_a_table_once` and `by_whichever_name`. `tests/test_pools.py` compares generators, caches, aliases, views, frames,
+classes, decorators, nested pools, SQLite and scikit-learn with `ProcessPoolExecutor`, and tests the two errors. No test was replaced.
+
+## Cost
+
+An Executor without an initializer now keeps state between calls, as the standard one does. A program in which the caller assigns to a global that calls have
+changed in place now raises. A large global is stored once, but is still pickled and hashed at each call. See W4 for the measurements.
