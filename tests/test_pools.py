@@ -227,6 +227,41 @@ PROGRAMS = {
         with Pool(2, initializer=set_up) as pool:
             print(list(pool.map(loss, range(4))))
         """,
+    "a function that is defined again, or handed on, is the same function": """
+        T = typing.TypeVar("T")
+        @dataclasses.dataclass
+        class Box(typing.Generic[T]):
+            items: list[T] = dataclasses.field(default_factory=list)
+            count: typing.ClassVar[int] = 0
+            def add(self, item):
+                Box.count += 1
+                return self.items.append(item) or (len(self.items), Box.count)
+        BOX = Box()
+        ADD, HANDLERS = BOX.add, {"add": functools.partial(Box.add, BOX)}
+        def even(n): return n == 0 or odd(n - 1)
+        def odd(n): return n != 0 and even(n - 1)
+        def apply(function, x): return function is even, function(x), ADD(x), HANDLERS["add"](x), BOX
+        start()
+        with Pool() as pool:
+            print(list(pool.map(apply, [even, odd], [4, 4])), pool.submit(BOX.add, 9).result())
+        def even(n): return "new"
+        with Pool() as pool:
+            print(pool.submit(apply, odd, 3).result())
+        """,
+    "without an initializer, joblib and Dask bring the globals afresh": """
+        import dask, joblib
+        SEEN = []
+        class Model:
+            rate = 1
+        def see(item):
+            SEEN.append(item)
+            return list(SEEN), Model.rate
+        if __name__ == "__main__":
+            start()
+            for Model.rate in (1, 2):
+                print(joblib.Parallel(2, backend=BACKEND, batch_size=1)(map(joblib.delayed(see), "abc")))
+                print(dask.compute(*map(dask.delayed(see), "abc"), scheduler=SCHEDULER))
+        """,
     "joblib and Dask start where the script is": """
         import dask, joblib, pathlib
         def read(): return pathlib.Path("positions").read_text(), os.getenv("DAY")
@@ -322,6 +357,24 @@ def test_a_call_has_the_globals_that_the_caller_had_when_it_was_submitted(run):
                 SHOCKS["rate"], FRAME = DAY, pd.DataFrame({"desk": ["a", "b"], "loss": [DAY, 0]})
                 futures.append(pool.submit(read, bytes(DAY % 2 << 20)))
         assert [future.result() for future in futures] == [(day, day, day) for day in range(6)]
+        """
+    run(program, "tenure").succeed()
+
+
+def test_dask_tasks_keep_what_the_initializer_did_to_a_class_that_their_inputs_bring(run):
+    program = """
+        import dask
+        class Trade:
+            rate = 0
+            def price(self): return Trade.rate * SCALE
+        def set_up():
+            global SCALE
+            Trade.rate, SCALE = 2, 10
+        start()
+        trades = [dask.delayed(Trade(), traverse=False), dask.delayed(Trade)()] * 2
+        prices = [dask.delayed(Trade.price)(trade) for trade in trades] + [trade.price() for trade in trades]
+        assert dask.compute(*prices, scheduler=SCHEDULER, initializer=set_up) == (20,) * 8
+        assert Trade.rate == 0
         """
     run(program, "tenure").succeed()
 
