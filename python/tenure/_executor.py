@@ -64,7 +64,7 @@ class Executor(concurrent.futures.Executor):
         self._max_workers = max_workers or 2 * max(_pool.count_cpus(), os.cpu_count() or 1)
         self._pool = _pool.Pool(initializer, initargs, is_stateful=True)
         self._lock = threading.Lock()
-        self._queued: deque[tuple[Future[Any], _pool.Call, str]] = deque()
+        self._queued: deque[tuple[Future[Any], _pool.Call, str, int]] = deque()
         self._running: dict[Future[Any], ObjectRef[Any]] = {}
         # The calls that have ended, each with its outcome. `None` says that another is queued.
         self._events: SimpleQueue[tuple[Future[Any], Future[Any]] | None] = SimpleQueue()
@@ -78,6 +78,8 @@ class Executor(concurrent.futures.Executor):
         future: Future[T] = _futures.interruptible(Future())
         try:
             self._check_session()
+            name = self._name or getattr(fn, "__name__", type(fn).__name__)
+            site = self._client.site(name)
             call = self._pack(functools.partial(fn, *args, **kwargs))
             call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
         except Exception as error:
@@ -85,7 +87,7 @@ class Executor(concurrent.futures.Executor):
             return future
         with self._lock:
             self._check_open()
-            self._queued.append((future, call, self._name or getattr(fn, "__name__", type(fn).__name__)))
+            self._queued.append((future, call, name, site))
         self._wake()
         return future
 
@@ -147,13 +149,15 @@ class Executor(concurrent.futures.Executor):
             self._end_pool()
 
     def _start_next(self) -> None:
-        future, call, name = self._queued[0]  # It stays there meanwhile, for `shutdown` to wait for.
+        future, call, name, site = self._queued[0]  # It stays there meanwhile, for `shutdown` to wait for.
         try:
             if future.set_running_or_notify_cancel():
+                self._client.act_for(site)
                 self._start(future, call, name)
         except BaseException as error:
             future.set_exception(error)
         finally:
+            self._client.act_for(None)
             self._queued.popleft()
 
     def _start(self, future: Future[Any], call: _pool.Call, name: str) -> None:

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
-use tenure_core::{Cancellation, Cover, Reply, Request, RequestId, WorkerGroup};
+use tenure_core::{Cancellation, Cover, Reply, Request, RequestId, SiteId, WorkerGroup};
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
 use tenure_node::wire::Pass;
@@ -25,7 +25,7 @@ use crate::session::Session;
 use crate::template::{Code, Options, Template};
 use crate::value::Encoded;
 use crate::worker::Activity;
-use crate::{errors, insight, reads};
+use crate::{errors, insight, reads, sites, text};
 
 /// How long a driver that is leaving waits for other nodes to report unread failures.
 const LAST_WARNINGS_PATIENCE: Duration = Duration::from_secs(1);
@@ -164,6 +164,17 @@ impl Client {
     /// Whether the template is this client's, and not an earlier one's.
     fn defined(&self, template: &Template) -> bool {
         template.is_defined_in(&self.session)
+    }
+
+    /// The line of the user's code that is asking for this task, for `act_for`.
+    fn site(&self, py: Python<'_>, task: &str) -> PyResult<u16> {
+        let session = self.open_session()?;
+        Ok(session.sites.current(py, Some(&text::short_name(task)), &session.channel)?.0)
+    }
+
+    /// Charges what this thread makes to that line, or with `None` to its own again.
+    fn act_for(&self, site: Option<u16>) {
+        sites::ON_BEHALF_OF.set(site.map(SiteId));
     }
 
     /// Lets the workers of a stateful group go. It does nothing once the session is over.

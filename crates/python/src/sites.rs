@@ -3,6 +3,7 @@
 //! A line is known by its code object and instruction, so a call costs a few look-ups and no text. The
 //! tables are bounded: beyond them a result is of no known site.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -20,6 +21,11 @@ const SITES: usize = 4096;
 /// A line that gives every task a name of its own has only so many told apart.
 const NAMES_PER_PLACE: usize = 32;
 const OTHER_NAMES: &str = "(other tasks)";
+
+thread_local! {
+    /// The site of the call that this thread is making on behalf of another.
+    pub static ON_BEHALF_OF: Cell<Option<SiteId>> = const { Cell::new(None) };
+}
 
 #[derive(Default)]
 pub struct Sites(Mutex<Known>);
@@ -43,6 +49,9 @@ impl Sites {
     /// The site of the call that is being made, for this task or for a `put`.
     pub fn current(&self, py: Python<'_>, task: Option<&str>, channel: &Channel) -> PyResult<SiteId> {
         static GET_FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        if let Some(site) = ON_BEHALF_OF.get() {
+            return Ok(site);
+        }
         // The innermost frame is always this package's. With none beyond it, native code has called.
         let Ok(mut frame) = GET_FRAME.import(py, "sys", "_getframe")?.call1((1,)) else {
             return Ok(SiteId::default());
