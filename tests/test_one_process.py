@@ -214,6 +214,14 @@ PROGRAMS = {
         see([bond.price(), stored.price(), side.cost(), bond == Bond(), side is Side.BUY])
         see([PRODUCTS["Bond"] is Bond, len(Product.__subclasses__())])
     """,
+    "a class with slots goes there and back": """
+        import typing
+        @dataclasses.dataclass(slots=True)
+        class Trade: size: int = 1
+        class Leg(typing.NamedTuple): trade: Trade
+        def double(leg): return Leg(Trade(2 * leg.trade.size))
+        see([call(double, Leg(Trade(size))).trade.size for size in (1, 2)])
+    """,
     "a task's own class outlasts what it reads": """
         def parent():
             class Limit: size = 1

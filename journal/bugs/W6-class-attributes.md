@@ -17,7 +17,8 @@ it, which a base's `__init_subclass__` would register in place of the real one.
 first load of a class sets them. A task starts with those of its own arguments, or else with the newest of those in its
 function and its inputs, by a counter that travels with them. Attributes that others added are deleted. Once the task
 has started, reading changes no class that it has. A cached function keeps its classes' attributes, and puts them back
-for each of its tasks (`_loaded.py`).
+for each of its tasks (`_loaded.py`). The copy of a class now has the original's `__slots__`: without them, a
+script's `dataclass(slots=True)` that a task returned could not be read.
 
 Letting the function always win was tried first. A loop that changed an attribute and then `put` an instance got the
 first value each time, which had been right before.

@@ -86,6 +86,9 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if reduced is NotImplemented or len(reduced) == 2:
         return reduced
     make, arguments, (body, _), *_ = reduced
+    if make is cloudpickle._make_skeleton_class and "__slots__" in body and "__dict__" not in vars(cls):
+        # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
+        arguments[3]["__slots__"] = body["__slots__"]
     state = body, {"time": now()} if is_dated else {}
     return find_or_make, (make, *arguments), state, None, None, set_state
 
