@@ -229,7 +229,7 @@ PROGRAMS = {
         """,
     "a function that is defined again, or handed on, is the same function": """
         T = typing.TypeVar("T")
-        @dataclasses.dataclass
+        @dataclasses.dataclass(slots=True)
         class Box(typing.Generic[T]):
             items: list[T] = dataclasses.field(default_factory=list)
             count: typing.ClassVar[int] = 0
