@@ -193,7 +193,6 @@ def serving_meminfo(path, is_short):
         server.join()
 
 
-@pytest.mark.xfail(reason="P6")
 def test_the_task_that_fills_shared_memory_is_killed_and_no_other(site):
     """Memory that a task maps as shared (`mmap`, `multiprocessing`, PyTorch's loaders) is not counted, so a
     bystander with 30 MB gets `OutOfMemoryError` before the task with 400 MB does."""

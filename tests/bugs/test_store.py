@@ -291,7 +291,6 @@ def committed_bytes(node):
     return sum(os.stat(path).st_blocks * 512 for path in stores)
 
 
-@pytest.mark.xfail(reason="P6")
 def test_store_stays_near_its_size_when_small_results_are_thinned_out(site):
     """A job keeps every third of its 1 KiB results, and then makes large ones. The gaps are counted as free,
     though their pages cannot go back to the system, so a store of 128 MiB takes 1.6 times that for as long as

@@ -99,6 +99,37 @@ pub fn proportional_bytes(pid: u32) -> Option<u64> {
     Some(field(&fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?, "Pss_Anon:")? * 1024)
 }
 
+/// A process's share of the shared memory that it has mapped for itself, as with `mmap` or `multiprocessing`. The
+/// store is left out, since killing a reader frees none of it. Pages are visited only if there is such a mapping.
+pub fn shared_bytes(pid: u32) -> u64 {
+    let read = |name| {
+        fs::read(format!("/proc/{pid}/{name}")).map(|text| String::from_utf8_lossy(&text).into_owned())
+    };
+    if !read("maps").is_ok_and(|maps| maps.lines().any(is_own_shared_memory)) {
+        return 0;
+    }
+    let (mut is_counted, mut bytes) = (false, 0);
+    for line in read("smaps").unwrap_or_default().lines() {
+        // Each mapping has its line from `maps`, and then its figures.
+        if !line.split_whitespace().next().is_some_and(|word| word.ends_with(':')) {
+            is_counted = is_own_shared_memory(line);
+        } else if is_counted {
+            bytes += field(line, "Pss:").unwrap_or(0) * 1024;
+        }
+    }
+    bytes
+}
+
+/// For a line of `/proc/PID/maps`. The pages of other shared files are only cache.
+fn is_own_shared_memory(mapping: &str) -> bool {
+    const IN_MEMORY: [&str; 5] = ["/dev/zero", "/dev/shm/", "/memfd:", "/SYSV", "[anon_shmem:"];
+    let mut words = mapping.split_whitespace();
+    let (Some(access), Some(path)) = (words.nth(1), words.nth(3)) else { return false };
+    access.ends_with('s')
+        && IN_MEMORY.iter().any(|it| path.starts_with(it))
+        && !path.starts_with("/memfd:tenure-")
+}
+
 fn machine() -> Option<MemoryReading> {
     let info = fs::read_to_string("/proc/meminfo").ok()?;
     let bytes = |name| Some(field(&info, name)? * 1024);
@@ -164,6 +195,15 @@ mod tests {
         ];
         let found = readings("5:cpu,cpuacct:/docker/a\n4:memory:/docker/a\n", &files);
         assert_eq!(found, [MemoryReading { total_bytes: 1000, available_bytes: 550 }]);
+    }
+
+    #[test]
+    fn shared_memory_counts_unless_it_is_the_store_or_a_file_on_disk() {
+        let counts =
+            |access, path| is_own_shared_memory(&format!("7f00-7f10 {access} 00000000 00:01 42    {path}"));
+        assert!(counts("rw-s", "/dev/zero (deleted)") && counts("rw-s", "/dev/shm/psm_1"));
+        assert!(!counts("r--s", "/memfd:tenure-store (deleted)") && !counts("rw-s", "/data/curves.npy"));
+        assert!(!counts("rw-p", "/dev/zero") && !counts("rw-p", ""));
     }
 
     #[test]

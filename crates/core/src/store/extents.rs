@@ -132,6 +132,11 @@ impl Extents {
         self.memory.used_bytes()
     }
 
+    /// See [`Space::stranded_bytes`].
+    pub fn stranded_bytes(&self, len: u64) -> u64 {
+        self.memory.stranded_bytes(len)
+    }
+
     pub fn disk_bytes(&self) -> u64 {
         self.disk.used_bytes()
     }

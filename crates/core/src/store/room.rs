@@ -84,7 +84,8 @@ impl Room {
     ) -> Option<(Purpose, Result<Extent, StoreFull>)> {
         loop {
             let Applicant { size, purpose, since, prefers_disk } = *self.line.front()?;
-            let goes_to_disk = prefers_disk && !self.is_free(size, shelf) && !shelf.is_disk_full(cx.now);
+            let goes_to_disk =
+                prefers_disk && !self.is_free(size, shelf, cx.now) && !shelf.is_disk_full(cx.now);
             let can_fit = size <= self.budget && !goes_to_disk;
             let decision = if !can_fit && matches!(purpose, Purpose::Create(..)) {
                 Err(self.full(size, shelf))
@@ -158,7 +159,7 @@ impl Room {
 
     /// Drops restored, archived and cached copies until `size` fits, and returns whether it does.
     fn evict_for(&self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
-        while !self.is_free(size, shelf) {
+        while !self.is_free(size, shelf, cx.now) {
             if shelf.restored.evict_one(&mut shelf.extents, cx.now) {
                 continue;
             }
@@ -174,8 +175,15 @@ impl Room {
         true
     }
 
-    fn is_free(&self, size: u64, shelf: &Shelf) -> bool {
-        shelf.extents.memory_bytes() + padded(size) <= self.budget
+    fn is_free(&self, size: u64, shelf: &Shelf, now: Time) -> bool {
+        self.bytes_with(size, shelf, now) <= self.budget
+    }
+
+    /// What memory would hold with an extent of this size. Gaps that it cannot use count, beyond the margin, since
+    /// their pages cannot be given back. They do not while the disk is full, or they would turn it away.
+    fn bytes_with(&self, size: u64, shelf: &Shelf, now: Time) -> u64 {
+        let stranded = if shelf.is_disk_full(now) { 0 } else { shelf.extents.stranded_bytes(size) };
+        shelf.extents.memory_bytes() + padded(size) + stranded.saturating_sub(self.margin())
     }
 
     fn holds_back(&self, since: Time, now: Time) -> bool {
@@ -184,8 +192,7 @@ impl Room {
 
     /// Spills enough for `size` and a margin, so that the disk stays busy. Returns whether room is coming.
     fn spill_for(&mut self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
-        let wanted =
-            (shelf.extents.memory_bytes() + padded(size) + self.margin()).saturating_sub(self.budget);
+        let wanted = (self.bytes_with(size, shelf, cx.now) + self.margin()).saturating_sub(self.budget);
         while shelf.spilling_bytes < wanted && !shelf.is_disk_full(cx.now) {
             let Some(victim) = shelf.copies.next_victim(Kind::Primary, false, &mut shelf.extents) else {
                 break;

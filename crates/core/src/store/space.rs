@@ -49,6 +49,13 @@ impl Space {
         self.used_bytes
     }
 
+    /// The free bytes that share a page with an extent, and so take memory, unless an extent of this length would
+    /// fill some of them. It may be a little over, since it takes a warm range's cold neighbour for an extent.
+    pub fn stranded_bytes(&self, len: u64) -> u64 {
+        let stranded = self.warm.fringe_bytes + self.cold.fringe_bytes;
+        if self.warm.has_gap_for(padded(len)) || self.cold.has_gap_for(padded(len)) { 0 } else { stranded }
+    }
+
     pub fn allocate(&mut self, len: u64) -> Option<Extent> {
         let padded = padded(len);
         let offset = self.warm.take(padded).or_else(|| self.cold.take(padded))?;
@@ -130,12 +137,19 @@ fn whole_pages(range: Extent, free: Extent) -> Option<Extent> {
     (start < end).then(|| Extent { offset: start, len: end - start })
 }
 
+fn fringe_bytes(offset: u64, len: u64) -> u64 {
+    let end = offset + len;
+    len - (end - end % PAGE_BYTES).saturating_sub(offset.next_multiple_of(PAGE_BYTES))
+}
+
 /// Free ranges, of which no two touch.
 #[derive(Clone, Debug, Default)]
 struct Ranges {
     by_offset: BTreeMap<u64, u64>,
     by_len: BTreeSet<(u64, u64)>,
     bytes: u64,
+    /// How many of those are in pages that are not wholly within one range.
+    fringe_bytes: u64,
 }
 
 impl Ranges {
@@ -154,6 +168,11 @@ impl Ranges {
         }
         self.insert(offset, len);
         Extent { offset, len }
+    }
+
+    /// Whether it fits in a range that may have no whole page.
+    fn has_gap_for(&self, len: u64) -> bool {
+        len < 2 * PAGE_BYTES && self.by_len.range((len, 0)..(2 * PAGE_BYTES, 0)).next().is_some()
     }
 
     /// Best fit.
@@ -186,12 +205,14 @@ impl Ranges {
         self.by_offset.insert(offset, len);
         self.by_len.insert((len, offset));
         self.bytes += len;
+        self.fringe_bytes += fringe_bytes(offset, len);
     }
 
     fn remove(&mut self, offset: u64, len: u64) {
         self.by_offset.remove(&offset);
         self.by_len.remove(&(len, offset));
         self.bytes -= len;
+        self.fringe_bytes -= fringe_bytes(offset, len);
     }
 }
 
@@ -225,6 +246,15 @@ mod tests {
             space.trim(u64::MAX, start + 2 * SECOND),
             [Extent { offset: PAGE_BYTES, len: 4 * PAGE_BYTES }]
         );
+    }
+
+    #[test]
+    fn gaps_between_small_extents_count_against_those_that_cannot_use_them() {
+        let mut space = space();
+        let extents: Vec<_> = (0..401).map(|_| space.allocate(1024).unwrap()).collect();
+        extents.iter().skip(1).step_by(2).for_each(|&extent| space.free(extent));
+        assert_eq!(space.stranded_bytes(1 << 20), 203 * 1024);
+        assert_eq!(space.stranded_bytes(1024), 0);
     }
 
     #[test]

@@ -49,9 +49,10 @@ pub fn measure(workers: &[u32]) -> FxHashMap<u32, Usage> {
 /// Forked processes share pages, which must count once. That is slow to work out, so a lone worker is spared it.
 fn total_bytes(worker: u32, subprocesses: &[Process]) -> Option<u64> {
     if subprocesses.is_empty() {
-        return memory::private_bytes(worker);
+        return Some(memory::private_bytes(worker)? + memory::shared_bytes(worker));
     }
-    let share = |pid| memory::proportional_bytes(pid).or_else(|| memory::private_bytes(pid));
+    let private = |pid| memory::proportional_bytes(pid).or_else(|| memory::private_bytes(pid));
+    let share = |pid| Some(private(pid)? + memory::shared_bytes(pid));
     Some(share(worker)? + subprocesses.iter().filter_map(|process| share(process.pid)).sum::<u64>())
 }
 
