@@ -178,6 +178,9 @@ impl Node {
     }
 
     fn on_read(&mut self, id: ReadId, mode: Mode, enough: usize, results: Vec<ResultId>) {
+        if mode == Mode::Get || (mode == Mode::Wait { fetch: true } && enough >= results.len()) {
+            self.runner.on_read(OwnerId { node: self.services.cx.me.node, process: id.process }, &results);
+        }
         self.reads.open(id, mode, results, enough, known_to(&mut self.owners), &mut self.services);
         if self.reads.is_open(id) {
             self.runner.on_blocked(id.process, id.request, &mut self.services.cx);
