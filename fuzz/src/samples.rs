@@ -130,6 +130,7 @@ fn template() -> Arc<Template> {
         code: blob(),
         returns: 1,
         needs: resources(),
+        group: None,
         max_retries: Some(3),
         spread: false,
         verify: true,
@@ -265,6 +266,8 @@ fn calls() -> Vec<Vec<u8>> {
         encode(&Program {
             mentions: mentions.clone(),
             function: FunctionPickle::Inline(b"N."),
+            identity: 7,
+            time: 7,
             retry_on: Some(b")."),
             num_returns: 1,
         }),
@@ -273,6 +276,7 @@ fn calls() -> Vec<Vec<u8>> {
             keywords: vec!["key"],
             mentions,
             rest: Rest::Inline(blob()),
+            lineage: Some(7),
         }),
     ]
 }

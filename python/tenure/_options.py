@@ -40,6 +40,11 @@ class Options(NamedTuple):
     backup: bool = True
     timeout: float | None = None
 
+    @property
+    def group(self) -> tuple[int, bool] | None:
+        """The id of the workers that run it, and whether they keep state. Only a pool's calls have one."""
+        return None
+
     def updated(self, changes: Mapping[str, object]) -> "Options":
         checked = {}
         for option, value in changes.items():

@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 use rustc_hash::FxHashMap;
 use tenure_codec::{FunctionPickle, Program};
-use tenure_core::{Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId};
+use tenure_core::{Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId, WorkerGroup};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::channel::Channel;
@@ -33,12 +33,14 @@ const STORED_FUNCTIONS_REMEMBERED: usize = 1024;
 pub struct Code {
     pickle: Py<PyBytes>,
     handles: Vec<Py<ObjectRef>>,
+    identity: u64,
+    time: u64,
 }
 
 #[pymethods]
 impl Code {
     #[new]
-    fn new(function: &Bound<'_, PyAny>, name: &str) -> PyResult<Self> {
+    fn new(function: &Bound<'_, PyAny>, name: &str, identity: u64, time: u64) -> PyResult<Self> {
         let Pickled { pickle, handles, .. } = Pickled::function(function).map_err(|error| {
             errors::unpicklable(
                 function.py(),
@@ -46,7 +48,7 @@ impl Code {
                 error,
             )
         })?;
-        Ok(Self { pickle, handles })
+        Ok(Self { pickle, handles, identity, time })
     }
 }
 
@@ -63,6 +65,7 @@ pub struct Options<'py> {
     verify: bool,
     backup: bool,
     timeout: Option<f64>,
+    group: Option<(u64, bool)>,
 }
 
 /// A function with its options, ready to be submitted.
@@ -77,6 +80,15 @@ pub struct Template {
     registry: Arc<Registry>,
     /// Keeps `carried` held.
     _code: Py<Code>,
+}
+
+#[pymethods]
+impl Template {
+    /// Whether it holds a value in the store, which is its function's pickle.
+    #[getter]
+    fn is_stored(&self) -> bool {
+        self.stored.is_some()
+    }
 }
 
 impl Template {
@@ -100,6 +112,8 @@ impl Template {
         let program = Program {
             mentions: handle::mentions(&code.get().handles)?,
             function,
+            identity: code.get().identity,
+            time: code.get().time,
             retry_on: retry_on.as_ref().map(|classes| classes.pickle.as_bytes(py)),
             num_returns: *num_returns,
         };
@@ -114,6 +128,7 @@ impl Template {
             code: postcard::to_stdvec(&program).expect("a Vec takes any program").into(),
             returns: program.num_returns.max(1),
             needs: resources::from_amounts(options.num_cpus, options.memory, options.resources),
+            group: options.group.map(|(id, is_stateful)| WorkerGroup { id, is_stateful }),
             max_retries: options.max_retries.try_into().ok(),
             spread: options.scheduling_strategy == "SPREAD",
             verify: options.verify,
@@ -149,7 +164,7 @@ impl Template {
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
         let arguments::Encoded { args, mut inputs, mut carried, handles } =
-            arguments::encode(session, &self.name, args, kwargs)?;
+            arguments::encode(session, &self.name, args, kwargs, activity.next_child())?;
         inputs.extend(self.stored.as_ref().map(|pickle| pickle.get().id));
         if !self.carried.is_empty() {
             carried.extend(&self.carried);
