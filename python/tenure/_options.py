@@ -7,6 +7,7 @@ from typing import Any, Literal, NamedTuple, TypedDict
 
 from tenure import _lacking
 
+_MOST_CPUS = 2**16
 _LONGEST_TIMEOUT_S = 49 * 24 * 3600
 
 
@@ -63,6 +64,12 @@ def check_amount(option: str, value: object) -> float:
     amount = float(value)
     if not 0 <= amount < math.inf:
         raise ValueError(f"{option} must be finite and at least 0, not {value!r}.")
+    return amount
+
+
+def _cpus(option: str, value: object) -> float:
+    if (amount := check_amount(option, value)) > _MOST_CPUS:
+        raise ValueError(f"{option} must be at most {_MOST_CPUS}, which no node can exceed, not {value!r}.")
     return amount
 
 
@@ -130,7 +137,7 @@ def _strategy(option: str, value: object) -> object:
 
 _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "num_returns": _num_returns,
-    "num_cpus": check_amount,
+    "num_cpus": _cpus,
     "memory": check_amount,
     "resources": check_resources,
     "name": _instance_of(str),

@@ -68,7 +68,7 @@ impl Pools {
             let share = u128::from(need) * u128::from(offering.cpu) / offering.amount.max(1);
             let share = share.min(offering.cpu.into()) as u64;
             dominant = dominant.max(share);
-            if offering.nodes.len() < self.nodes || share >= DOMINANT_FACTOR * needs.weight() {
+            if offering.nodes.len() < self.nodes || share >= DOMINANT_FACTOR.saturating_mul(needs.weight()) {
                 scarcest = scarcest
                     .into_iter()
                     .chain([(offering.nodes.len(), std::cmp::Reverse(share), name)])

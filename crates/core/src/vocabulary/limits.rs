@@ -14,7 +14,7 @@ use crate::{
 
 /// The most CPUs that a node may offer. They are multiplied by weights and by times.
 pub const CPU_LIMIT: u64 = 1 << 16;
-/// The most of a named resource that a node may offer. In [`UNIT`]s, it can be added to a hundred others.
+/// The most of a named resource that a node may offer. In [`UNIT`]s, it is far below where sums of amounts stop.
 pub const AMOUNT_LIMIT: u64 = 1 << 44;
 /// The most inputs of one task. With every one inline, its message still fits in a batch.
 pub const INPUTS_LIMIT: usize = 1 << 20;

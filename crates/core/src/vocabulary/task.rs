@@ -101,10 +101,11 @@ impl Resources {
         needs.named.iter().all(|(name, need)| need.saturating_add(used.amount(name)) <= self.amount(name))
     }
 
+    /// A sum stops at `u64::MAX`, which is more than any node offers.
     pub(crate) fn add_named(&mut self, other: &Self) {
         for (name, amount) in &other.named {
             match self.named.get_mut(name) {
-                Some(total) => *total += amount,
+                Some(total) => *total = total.saturating_add(*amount),
                 None => {
                     self.named.insert(name.clone(), *amount);
                 }
@@ -112,9 +113,11 @@ impl Resources {
         }
     }
 
+    /// The result is too low if the sum had stopped at its ceiling, until all has been subtracted.
     pub(crate) fn subtract_named(&mut self, other: &Self) {
         for (name, amount) in &other.named {
-            *self.named.get_mut(name).expect("it was added before") -= amount;
+            let total = self.named.get_mut(name).expect("it was added before");
+            *total = total.saturating_sub(*amount);
         }
     }
 
