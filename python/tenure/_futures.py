@@ -10,7 +10,7 @@ from concurrent.futures import Future, InvalidStateError
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
-from tenure import _session
+from tenure import _session, _waiting
 from tenure._native import Client, ObjectRef
 
 T = TypeVar("T")
@@ -69,14 +69,16 @@ class _Resolver:
         self._pending: dict[int, tuple[ObjectRef[Any], Future[Any]]] = {}
 
     def watch(self, ref: ObjectRef[T]) -> Future[T]:
-        future: Future[T] = interruptible(Future())
+        future: Future[T] = interruptible(_waiting.new_future(self.client))
         with self._lock:
             # One native call does both, so that no interrupt can come between the request and its entry.
             self._pending.update(zip(map(self.client.watch, [ref]), [(ref, future)], strict=True))
             request = next(reversed(self._pending))
         self._thread.start(self._resolve_next, self._pending.__len__)
-        # A cancelled future must stop holding its handle.
-        future.add_done_callback(lambda done: self.client.expire(request) if done.cancelled() else None)
+        # A cancelled future must stop holding its handle. This callback does not mean that a task is waiting.
+        Future.add_done_callback(
+            future, lambda done: self.client.expire(request) if done.cancelled() else None
+        )
         return future
 
     def _resolve_next(self) -> None:

@@ -5,7 +5,6 @@ import time
 import pytest
 
 
-@pytest.mark.xfail(reason="H1")
 def test_tree_of_tasks_finishes_beside_one_long_task(site):
     """At d808c23 it stops at the limit on workers until the unrelated task ends, with three CPUs of four
     idle. Tasks that may not start fill the node's window, and are not handed back while any task of the job
@@ -119,7 +118,6 @@ def test_task_whose_child_kills_its_node_fails_in_the_end_on_a_small_cluster(sit
     assert "NodeCrashedError" in driver.output()
 
 
-@pytest.mark.xfail(reason="H6")
 def test_blocked_task_lends_its_resources_to_a_child_that_needs_more_than_its_siblings(site):
     """At d808c23 the two small children, which may not borrow, are handed back and sent again in turn for
     ever. They count against the node's GPUs at their submitter, which so never sends the one that the parent
@@ -143,7 +141,6 @@ DESCEND = """
 """
 
 
-@pytest.mark.xfail(reason="H1")
 def test_linear_recursion_on_half_cpus_finishes_beside_a_long_task_that_takes_none(site):
     """At d808c23 the limit on workers exempts no task of under one CPU while as many tasks run as the node
     has CPUs, even if they take none. The recursion stops at that limit for as long as the monitor runs, with
@@ -160,7 +157,6 @@ def test_linear_recursion_on_half_cpus_finishes_beside_a_long_task_that_takes_no
     assert driver.read() == 60
 
 
-@pytest.mark.xfail(reason="H1")
 def test_linear_recursion_finishes_beside_a_long_nested_task_that_asked_for_memory(site):
     """At d808c23 the limit on workers exempts only what outranks every blocked task, and the unrelated one in
     the middle here outranks any depth. The recursion stops at that limit for the whole hour, beside an idle
@@ -181,7 +177,6 @@ def test_linear_recursion_finishes_beside_a_long_nested_task_that_asked_for_memo
     assert driver.read() == 60
 
 
-@pytest.mark.xfail(reason="H1")
 def test_linear_recursion_finishes_after_a_task_has_resubmitted_itself_many_times(site):
     """At d808c23 each resubmission is one level deeper, and depth stops at 65,535. From then on no child
     outranks its blocked parent, so the recursion stops at the limit on workers for ever, with every CPU
@@ -206,7 +201,6 @@ def test_linear_recursion_finishes_after_a_task_has_resubmitted_itself_many_time
     assert site.watch(lambda: answer.read_text() == "60", 50)
 
 
-@pytest.mark.xfail(reason="H20")
 def test_sum_of_large_amounts_of_a_resource_stops_no_node(site):
     """At d808c23 a node that adds up 185 tasks' needs of 10 TB panics with "attempt to add with overflow"."""
     (node,) = site.add_nodes(resources={"scratch_bytes": 10**13})
@@ -222,7 +216,6 @@ def test_sum_of_large_amounts_of_a_resource_stops_no_node(site):
     assert driver.read() == 200
 
 
-@pytest.mark.xfail(reason="H20")
 def test_task_that_asks_for_absurdly_many_cpus_stops_no_node(site):
     """At d808c23, if it asks for memory too, its submitter's node panics with "attempt to multiply with
     overflow"."""

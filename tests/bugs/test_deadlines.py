@@ -126,7 +126,6 @@ def orphans_fill_the_workers(outage):
 
 
 @pytest.mark.parametrize("outage", [POWER_CUT, NO_HEAD])
-@pytest.mark.xfail(reason="H8")
 def test_a_nested_job_finishes_after_its_parent_task_is_lost_with_no_verdict(sandboxed, outage):
     """The dead parent's children stay blocked, fill the surviving node's workers and outrank the parent's
     next attempt. The job then runs no task at all, for five minutes after a power cut, and for ever with no
@@ -158,7 +157,6 @@ def tasks_poll():
     require(value == 128, f"3 s of work gave {value} in 15 s")
 
 
-@pytest.mark.xfail(reason="H2")
 def test_tasks_that_wait_with_a_short_timeout_let_the_awaited_task_run(sandboxed):
     """With no fault at all, tasks that loop on `wait(timeout=0.01)` keep the task that they wait for from
     getting a worker. The job hangs with every CPU free, unless the machine happens to stall."""

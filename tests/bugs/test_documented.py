@@ -39,7 +39,6 @@ def add_node(site, cpus, **options):
 
 
 @pytest.mark.parametrize("how", ["first of two", "future"])
-@pytest.mark.xfail(reason="P1")
 def test_a_task_and_its_child_take_turns_on_one_licence(site, how):
     """A task lends its licence to its child, and then runs on while the child has it: two users of one
     licence."""
@@ -63,7 +62,6 @@ def test_a_task_and_its_child_take_turns_on_one_licence(site, how):
     assert most_at_once(runs_of(driver)) == 1
 
 
-@pytest.mark.xfail(reason="P1")
 def test_two_jobs_take_turns_on_one_licence(site):
     """A task that asked for `memory=` gives its child the licence of another job's blocked task, which then
     wakes and uses it too."""
@@ -95,7 +93,6 @@ def test_two_jobs_take_turns_on_one_licence(site):
 
 
 @pytest.mark.parametrize("read", ["tenure.get(inputs[0])", "inputs[0].future()"], ids=["get", "future"])
-@pytest.mark.xfail(reason="P1")
 def test_no_more_tasks_compute_at_once_than_the_node_has_cpus(site, read):
     """All 20 tasks compute at once on 2 CPUs. After `get`, each resumes without waiting for a CPU. With an
     unfinished future, a task counts as blocked although it never waits."""

@@ -208,7 +208,6 @@ def test_ctrl_c_in_the_first_call_does_not_make_tasks_run_the_nodes_copy_of_a_mo
     assert driver.read() == "new"
 
 
-@pytest.mark.xfail(reason="H2")
 def test_task_that_polls_for_its_child_without_waiting_finishes(site):
     """At d808c23 `wait(timeout=0)` never gives the CPU away, so the child never starts. Ray runs this
     program."""
@@ -224,7 +223,6 @@ def test_task_that_polls_for_its_child_without_waiting_finishes(site):
     assert driver.read() == 7
 
 
-@pytest.mark.xfail(reason="H2")
 def test_tasks_that_wait_in_short_steps_let_the_awaited_task_start(site):
     """At d808c23 each new `wait` counts as one that is about to end, so no worker is ever started for the
     task that they wait for, though the CPU is idle. Ray runs this program."""
@@ -245,7 +243,6 @@ def test_tasks_that_wait_in_short_steps_let_the_awaited_task_start(site):
 
 
 @pytest.mark.parametrize("step_s", [0.01, 0.05])
-@pytest.mark.xfail(reason="H2")
 def test_task_that_waits_in_short_steps_lends_its_resources_to_the_awaited_task(site, step_s):
     """At d808c23 they are lent only after one read has lasted 0.1 s, so with shorter reads both tasks wait
     for ever."""

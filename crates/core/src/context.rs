@@ -18,6 +18,7 @@ use crate::placement::Placement;
 use crate::policy::{ClusterView, Hubs, Trees};
 use crate::prints::Prints;
 use crate::processes::Processes;
+use crate::reads::{ReadEnd, ReadId};
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{PING_AFTER, TICK};
@@ -49,10 +50,10 @@ pub(crate) enum Signal {
         request: RequestId,
         extent: Result<Extent, StoreFull>,
     },
-    Answered {
-        process: ProcessId,
-        request: RequestId,
-    },
+    /// The read could be answered. This may be said again, until it has been.
+    ReadEnded(ReadId, ReadEnd),
+    /// The task that this read has blocked may go on.
+    Resumed(ReadId),
     /// Something that this node has borrowed has turned out to have a dead owner.
     LenderLost,
     Kill(ProcessId, Doom),

@@ -2,6 +2,7 @@
 //!
 //! A read is answered exactly once. Until then it owns the pins on what it has fetched. A `get` that waits
 //! with results in hand or on their way keeps asking after their owners, since it must fail if one dies.
+//! A read that has ended stays open until its task may go on (`runner/lending.rs`).
 //!
 //! A read may have millions of results. So it is worked through in bites, between which the node answers its peers,
 //! and only so many of its results are fetched at once.
@@ -16,8 +17,8 @@ use crate::owner::send_acknowledgements;
 use crate::store::{Taker, Unavailable};
 use crate::timing::CONFIRM_OWNERS_EVERY;
 use crate::{
-    Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, Refusal,
-    Reply, RequestId, ResultId, Sizes, Time, View,
+    Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, ReadMode,
+    Refusal, Reply, RequestId, ResultId, Sizes, Time, View,
 };
 
 /// A read that has just put a question to another node outlasts its timeout by this much. Otherwise
@@ -34,9 +35,9 @@ const BITE: usize = 8192;
 const FETCHED_AT_ONCE: usize = 32 << 10;
 
 /// Answers at once for a result whose owner is on this node and can.
-pub(crate) trait Known: FnMut(ResultId, Mode, &mut Services) -> Option<Answer> {}
+pub(crate) trait Known: FnMut(ResultId, ReadMode, &mut Services) -> Option<Answer> {}
 
-impl<F: FnMut(ResultId, Mode, &mut Services) -> Option<Answer>> Known for F {}
+impl<F: FnMut(ResultId, ReadMode, &mut Services) -> Option<Answer>> Known for F {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ReadId {
@@ -51,10 +52,13 @@ pub(crate) struct Item {
     index: u32,
 }
 
+/// Why a read could be answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Mode {
-    Get,
-    Wait { fetch: bool },
+pub(crate) enum ReadEnd {
+    Ready,
+    /// It has failed, or it is a `wait` that has met a lost owner. Promise 4 gives that a deadline.
+    Failed,
+    Expired,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -69,7 +73,7 @@ pub(crate) struct Reads {
 
 #[derive(Clone, Debug)]
 struct Read {
-    mode: Mode,
+    mode: ReadMode,
     items: Vec<(ResultId, Progress)>,
     /// The results that follow `items`, and have yet to be looked at.
     unseen: VecDeque<ResultId>,
@@ -83,6 +87,8 @@ struct Read {
     is_overdue: bool,
     /// How many more must be ready.
     short: usize,
+    /// The first error. A `wait` reports none.
+    failure: Option<Arc<Failure>>,
     opened: Time,
     not_before: Time,
     /// For each owner to be asked after, one of its results that has been located. `None` if there will be none.
@@ -97,9 +103,9 @@ enum Progress {
     Ready(Option<View>),
 }
 
-impl Mode {
-    pub fn need(self) -> Need {
-        if self == (Mode::Wait { fetch: false }) { Need::Finished } else { Need::Value }
+impl ReadMode {
+    pub(crate) fn need(self) -> Need {
+        if self == (ReadMode::Wait { fetch: false }) { Need::Finished } else { Need::Value }
     }
 }
 
@@ -107,14 +113,14 @@ impl Reads {
     pub fn open(
         &mut self,
         id: ReadId,
-        mode: Mode,
+        mode: ReadMode,
         results: Vec<ResultId>,
         enough: usize,
         mut known: impl Known,
         services: &mut Services,
     ) {
         let reader = OwnerId { node: services.cx.me.node, process: id.process };
-        let may_outlast_owner = mode == Mode::Get && results.iter().any(|result| result.owner != reader);
+        let may_outlast_owner = mode == ReadMode::Get && results.iter().any(|result| result.owner != reader);
         let now = services.cx.now;
         let mut read = Read {
             mode,
@@ -125,6 +131,7 @@ impl Reads {
             fetching: 0,
             is_overdue: false,
             short: enough,
+            failure: None,
             opened: now,
             not_before: now,
             witnesses: may_outlast_owner.then(Map::default),
@@ -164,7 +171,7 @@ impl Reads {
     pub fn on_located(&mut self, item: Item, answer: Answer, services: &mut Services) {
         let Some(read) = self.open.get_mut(&item.read) else { return };
         let failure = read.on_answer(item, answer, services).err();
-        self.answer_if_done(item.read, failure, services);
+        self.end_if_done(item.read, failure, services);
     }
 
     pub fn on_acquired(&mut self, item: Item, extent: Result<Extent, Unavailable>, services: &mut Services) {
@@ -173,15 +180,30 @@ impl Reads {
         };
         read.fetching -= 1;
         let failure = read.on_fetched(item, extent, services).err();
-        self.answer_if_done(item.read, failure, services);
+        self.end_if_done(item.read, failure, services);
     }
 
     pub fn expire(&mut self, id: ReadId, services: &mut Services) {
         match self.open.get_mut(&id) {
             Some(read) if read.is_opening() => read.is_overdue = true,
             Some(read) if read.not_before > services.cx.now => self.expiring.push_back((read.not_before, id)),
-            Some(_) => self.open.remove(&id).expect("it is open").answer(id, None, services),
+            Some(_) => services.cx.signal(Signal::ReadEnded(id, ReadEnd::Expired)),
             None => {}
+        }
+    }
+
+    /// Ends a read of no results, which was there only to block its task.
+    pub fn unblock(&mut self, id: ReadId, services: &mut Services) {
+        if self.open.get(&id).is_some_and(|read| read.items.is_empty()) {
+            services.cx.signal(Signal::ReadEnded(id, ReadEnd::Ready));
+        }
+    }
+
+    /// Answers a read that has ended, unless that has been done.
+    pub fn answer(&mut self, id: ReadId, services: &mut Services) {
+        if let Some(mut read) = self.open.remove(&id) {
+            let failure = read.failure.take();
+            read.answer(id, failure, services);
         }
     }
 
@@ -191,7 +213,7 @@ impl Reads {
             let Some(read) = self.open.get_mut(&id) else { continue };
             let failure = read.take_bite(id, &mut known, services).err();
             let is_overdue = std::mem::take(&mut read.is_overdue);
-            self.answer_if_done(id, failure, services);
+            self.end_if_done(id, failure, services);
             if is_overdue {
                 self.expire(id, services);
             }
@@ -245,10 +267,13 @@ impl Reads {
         vec![("reads", self.open.len())]
     }
 
-    fn answer_if_done(&mut self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
-        let read = &self.open[&id];
-        if failure.is_some() || read.short == 0 {
-            self.open.remove(&id).expect("it is open").answer(id, failure, services);
+    fn end_if_done(&mut self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
+        let read = self.open.get_mut(&id).expect("it is open");
+        read.failure = read.failure.take().or(failure);
+        let has_failed = read.failure.is_some();
+        if read.short == 0 || (has_failed && read.mode == ReadMode::Get) {
+            let end = if has_failed { ReadEnd::Failed } else { ReadEnd::Ready };
+            services.cx.signal(Signal::ReadEnded(id, end));
         } else if read.has_steps() {
             self.busy.insert(id);
         }
@@ -328,7 +353,7 @@ impl Read {
 
     fn taker(&self, item: Item) -> Taker {
         let is_long = self.items.len() + self.unseen.len() > FETCHED_AT_ONCE;
-        if is_long && self.mode != Mode::Get { Taker::LongWait(item) } else { Taker::Read(item) }
+        if is_long && self.mode != ReadMode::Get { Taker::LongWait(item) } else { Taker::Read(item) }
     }
 
     /// What is at hand needs no turn.
@@ -344,8 +369,8 @@ impl Read {
     /// An error ends the whole read.
     fn on_answer(&mut self, item: Item, answer: Answer, services: &mut Services) -> Result<(), Arc<Failure>> {
         let (result, progress) = &mut self.items[item.index as usize];
-        let is_confirmation =
-            !matches!(progress, Progress::Locating) || self.mode == Mode::Get && answer == Answer::Finished;
+        let is_confirmation = !matches!(progress, Progress::Locating)
+            || self.mode == ReadMode::Get && answer == Answer::Finished;
         if is_confirmation {
             if answer == Answer::Refused(Refusal::OwnerLost) {
                 return Err(Refusal::OwnerLost.into_failure(*result));
@@ -382,7 +407,7 @@ impl Read {
             unreachable!("{result:?} was not being fetched")
         };
         let outcome = match extent {
-            Ok(extent) if self.mode == Mode::Get => {
+            Ok(extent) if self.mode == ReadMode::Get => {
                 Ok(Some(View::of(CopyId { result: *result, checksum }, extent)))
             }
             Ok(extent) => {
@@ -408,7 +433,14 @@ impl Read {
         item: Item,
         outcome: Result<Option<View>, Arc<Failure>>,
     ) -> Result<(), Arc<Failure>> {
-        let view = if self.mode == Mode::Get { outcome? } else { None };
+        let view = match outcome {
+            outcome if self.mode == ReadMode::Get => outcome?,
+            Err(failure) if failure.cause == Cause::OwnerLost => {
+                self.failure = Some(failure);
+                None
+            }
+            _ => None,
+        };
         self.items[item.index as usize].1 = Progress::Ready(view);
         self.short = self.short.saturating_sub(1);
         self.note_witness(item);
@@ -416,7 +448,7 @@ impl Read {
     }
 
     fn note_witness(&mut self, Item { index, .. }: Item) {
-        if let Some(witnesses) = self.witnesses.as_mut().filter(|_| self.short > 0) {
+        if let Some(witnesses) = &mut self.witnesses {
             witnesses.insert(self.items[index as usize].0.owner, index);
         }
     }
@@ -424,10 +456,10 @@ impl Read {
     fn answer(self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
         let ReadId { process, request } = id;
         let reply = match (self.mode, failure) {
-            (Mode::Get, None) if self.short == 0 => {
+            (ReadMode::Get, None) if self.short == 0 => {
                 Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }
             }
-            (Mode::Get, failure) => {
+            (ReadMode::Get, failure) => {
                 if failure.is_some() {
                     let results = self.items.iter().map(|(result, _)| result).chain(&self.unseen);
                     send_acknowledgements(results.copied(), &mut services.cx);
@@ -435,7 +467,7 @@ impl Read {
                 self.abandon(id, services);
                 Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
             }
-            (Mode::Wait { .. }, _) => {
+            (ReadMode::Wait { .. }, _) => {
                 let ready = (0..)
                     .zip(&self.items)
                     .filter(|(_, (_, progress))| matches!(progress, Progress::Ready(_)));
@@ -445,7 +477,6 @@ impl Read {
             }
         };
         services.cx.reply(process, reply);
-        services.cx.signal(Signal::Answered { process, request });
     }
 
     fn hand_over(self, process: ProcessId, services: &mut Services) -> Vec<View> {

@@ -234,6 +234,20 @@ impl Client {
         self.session.channel.post(Request::Expire(RequestId(request)));
     }
 
+    #[getter]
+    fn is_worker(&self) -> bool {
+        matches!(self.role, Role::Worker(_))
+    }
+
+    /// The running task is blocked on its watched requests until `unblock`.
+    fn block(&self) -> Option<u64> {
+        self.session.channel.block().map(|request| request.0)
+    }
+
+    fn unblock(&self, py: Python<'_>, request: Option<u64>, is_ready: bool) -> PyResult<()> {
+        self.session.channel.unblock(py, request.map(RequestId), is_ready)
+    }
+
     /// Waits until a watched request can be collected. `None` if the session is over.
     fn next_watched(&self, py: Python<'_>) -> Option<u64> {
         let channel = &self.session.channel;

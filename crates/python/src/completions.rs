@@ -1,11 +1,11 @@
-//! Handles in the order in which they become ready. Each is one `Wait`, so none costs more for the rest.
+//! Handles in the order in which they become ready. Each is one `Watch`, so none costs more for the rest.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
-use tenure_core::{Reply, Request, RequestId};
+use tenure_core::{ReadMode, Reply, Request, RequestId};
 
 use crate::channel::{Channel, SIGNAL_CHECK, StreamId, Topic};
 use crate::handle::ObjectRef;
@@ -29,6 +29,24 @@ impl Completions {
             pending: FxHashMap::default(),
         }
     }
+
+    fn receive(&self, py: Python<'_>, deadline: Option<Instant>) -> PyResult<Option<Reply>> {
+        loop {
+            py.check_signals()?;
+            let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            let slice = remaining.unwrap_or(SIGNAL_CHECK).clamp(Duration::from_micros(1), SIGNAL_CHECK);
+            let answer = py.detach(|| self.channel.receive(Topic::Stream(self.stream), Some(slice)))?;
+            if answer.is_some() || remaining == Some(Duration::ZERO) {
+                return Ok(answer);
+            }
+        }
+    }
+
+    fn take_handle(&mut self, answer: Option<Reply>) -> Option<Py<ObjectRef>> {
+        let answer = answer?;
+        let Reply::Waited { request, .. } = answer else { unreachable!("{answer:?} answers a Wait") };
+        self.pending.remove(&request)
+    }
 }
 
 #[pymethods]
@@ -40,9 +58,9 @@ impl Completions {
         mailbox.route(request, self.stream);
         self.pending.insert(request, handle);
         match mention.live() {
-            Some(id) => {
-                let wait = Request::Wait { request, results: vec![id], enough: 1, fetch: self.fetch };
-                self.channel.post_paced(py, wait);
+            Some(result) => {
+                let mode = ReadMode::Wait { fetch: self.fetch };
+                self.channel.post_paced(py, Request::Watch { request, result, mode });
             }
             // A dead handle is ready: its `get` fails at once.
             None => mailbox.file([Reply::Waited { request, ready: vec![0] }]),
@@ -54,22 +72,19 @@ impl Completions {
     fn take(&mut self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Option<Py<ObjectRef>>> {
         self.channel.check_open()?;
         let deadline = reads::timeout(timeout)?.and_then(|timeout| Instant::now().checked_add(timeout));
-        let topic = Topic::Stream(self.stream);
         // Giving up the GIL for each of a thousand that are ready would let other threads set the pace.
-        let mut answer = self.channel.mailbox().wait(topic, Some(Duration::ZERO))?;
-        while answer.is_none() && !self.pending.is_empty() {
-            py.check_signals()?;
-            let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
-            let slice = remaining.unwrap_or(SIGNAL_CHECK).clamp(Duration::from_micros(1), SIGNAL_CHECK);
-            answer = py.detach(|| self.channel.receive(topic, Some(slice)))?;
-            if remaining == Some(Duration::ZERO) {
-                break;
+        let mut answer = self.channel.mailbox().wait(Topic::Stream(self.stream), Some(Duration::ZERO))?;
+        if answer.is_none() && !self.pending.is_empty() {
+            let blocked = self.channel.block();
+            let received = self.receive(py, deadline);
+            let resumed = self.channel.unblock(py, blocked, matches!(received, Ok(Some(_))));
+            answer = received?;
+            if let Err(interrupt) = resumed {
+                self.take_handle(answer);
+                return Err(interrupt);
             }
         }
-        Ok(answer.and_then(|answer| {
-            let Reply::Waited { request, .. } = answer else { unreachable!("{answer:?} answers a Wait") };
-            self.pending.remove(&request)
-        }))
+        Ok(self.take_handle(answer))
     }
 
     /// The handles that have not been taken.
@@ -83,7 +98,7 @@ impl Completions {
 }
 
 impl Drop for Completions {
-    /// A handle must be held until its `Wait` is answered, which for one that has expired is at once.
+    /// A handle must be held until its `Watch` is answered, which for one that has expired is at once.
     fn drop(&mut self) {
         let Self { channel, stream, pending, .. } = &*self;
         if !channel.is_open() {

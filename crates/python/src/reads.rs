@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Cover, Failure, Got, Reply, Request, RequestId, ResultId};
+use tenure_core::{Cause, Cover, Failure, Got, ReadMode, Reply, Request, RequestId, ResultId};
 
 use crate::errors::{self, GetTimeoutError};
 use crate::handle::{self, Mention, ObjectRef};
@@ -74,7 +74,9 @@ pub fn watch(session: &Session, handle: &ObjectRef, request: RequestId) -> PyRes
     let mention = handle.mention()?;
     session.channel.mailbox().watch(request);
     match mention {
-        Mention::Live(id) => drop(session.channel.post(Request::Get { request, results: vec![id] })),
+        Mention::Live(result) => {
+            session.channel.post(Request::Watch { request, result, mode: ReadMode::Get });
+        }
         Mention::Dead(id, why) => {
             let got = Got::Failed(errors::of_dead_handle(id, why).into());
             session.channel.mailbox().file([Reply::Got { request, got }]);

@@ -48,8 +48,8 @@ use crate::runner::Runner;
 use crate::store::Store;
 use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
 use crate::{
-    CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
-    Remains, Resources, ResultId, Sizes, TaskId, Time, ToHead, Usage,
+    CopyId, Effect, Event, Extent, Incarnation, JobId, NodeId, OwnerId, Peer, ProcessId, Profile, Remains,
+    Resources, ResultId, Sizes, TaskId, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -440,12 +440,10 @@ impl Node {
         }
         placement
             .tick(|ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_waiting(ticket)), cx);
-        for (read, rank) in self.runner.overdue_reads(now) {
-            self.reads
-                .awaited(read)
-                .for_each(|result| cx.send(result.owner.node, Message::Hurry { result, rank }));
+        for process in self.runner.overdue_workers(now) {
+            self.hurry_for(process, |_, _| true);
         }
-        self.runner.enforce_time_limits(gap, cx);
+        self.runner.enforce_time_limits(gap, &mut self.services.cx);
         self.runner.retire_dismissed(&mut self.services.cx);
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());

@@ -4,9 +4,10 @@ use super::Node;
 use crate::borrows::{Gate, Promise};
 use crate::context::Services;
 use crate::owner::Owners;
-use crate::reads::{Known, Mode, ReadId};
+use crate::reads::{Known, ReadId};
 use crate::{
-    Cover, Effect, Message, OwnerId, Payload, ProcessId, Refusal, Reply, Request, RequestId, ResultId, Wanter,
+    Cover, Effect, Message, OwnerId, Payload, ProcessId, ReadMode, Refusal, Reply, Request, RequestId,
+    ResultId, Wanter,
 };
 
 impl Node {
@@ -71,12 +72,25 @@ impl Node {
             }
             Request::Unreadable(copy) => services.store.doubt(copy, &mut services.cx),
             Request::Get { request, results } => {
-                self.on_read(ReadId { process, request }, Mode::Get, results.len(), results.clone());
+                self.on_read(ReadId { process, request }, ReadMode::Get, results.len(), results.clone());
                 self.owners.of(process).expect("it is alive").read_ahead(&results, &mut self.services);
             }
             Request::Wait { request, results, enough, fetch } => {
-                self.on_read(ReadId { process, request }, Mode::Wait { fetch }, enough as usize, results);
+                self.on_read(ReadId { process, request }, ReadMode::Wait { fetch }, enough as usize, results);
             }
+            Request::Watch { request, result, mode } => {
+                let id = ReadId { process, request };
+                if self.open_read(id, mode, 1, vec![result]) {
+                    self.runner.on_watching(id);
+                }
+                if mode == ReadMode::Get {
+                    self.owners.of(process).expect("it is alive").read_ahead(&[result], &mut self.services);
+                }
+            }
+            Request::Block(request) => {
+                self.on_read(ReadId { process, request }, ReadMode::Wait { fetch: false }, 1, Vec::new());
+            }
+            Request::Unblock(request) => self.reads.unblock(ReadId { process, request }, services),
             Request::Expire(request) => {
                 if services.store.withdraw(process, request) {
                     services.cx.reply(process, Reply::Created { request, extent: None });
@@ -182,22 +196,27 @@ impl Node {
         cx.reply(process, Reply::Held { request, refused });
     }
 
-    fn on_read(&mut self, id: ReadId, mode: Mode, enough: usize, results: Vec<ResultId>) {
-        if mode == Mode::Get || (mode == Mode::Wait { fetch: true } && enough >= results.len()) {
+    fn on_read(&mut self, id: ReadId, mode: ReadMode, enough: usize, results: Vec<ResultId>) {
+        if self.open_read(id, mode, enough, results) {
+            self.runner.on_blocked(id.process, id.request, &mut self.services.cx);
+        }
+    }
+
+    /// Returns whether the read has to wait.
+    fn open_read(&mut self, id: ReadId, mode: ReadMode, enough: usize, results: Vec<ResultId>) -> bool {
+        if mode == ReadMode::Get || (mode == ReadMode::Wait { fetch: true } && enough >= results.len()) {
             self.runner.on_read(OwnerId { node: self.services.cx.me.node, process: id.process }, &results);
         }
         self.reads.open(id, mode, results, enough, known_to(&mut self.owners), &mut self.services);
-        if self.reads.is_open(id) {
-            self.runner.on_blocked(id.process, id.request, &mut self.services.cx);
-        }
+        self.reads.is_open(id)
     }
 }
 
 /// What a read can be told without asking: by an owner on this node or, for a `wait`, from an earlier answer.
 pub(super) fn known_to(owners: &mut Owners) -> impl Known {
-    |result: ResultId, mode: Mode, services: &mut Services| match owners.get_mut(result.owner) {
+    |result: ResultId, mode: ReadMode, services: &mut Services| match owners.get_mut(result.owner) {
         Some(owner) => owner.answer(result.seq, mode.need(), &mut services.cx),
-        None if mode == Mode::Get => None,
+        None if mode == ReadMode::Get => None,
         None => services.borrows.remembered(result, mode.need()),
     }
 }

@@ -4,8 +4,12 @@ use super::Node;
 use crate::borrows::Gate;
 use crate::context::Signal;
 use crate::locator::Asker;
+use crate::reads::{ReadEnd, ReadId};
+use crate::runner::Runner;
 use crate::store::{Taker, Unavailable};
-use crate::{Blob, CopyId, Effect, Extent, ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull};
+use crate::{
+    Blob, CopyId, Effect, Extent, Message, ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull,
+};
 
 impl Node {
     pub(super) fn route_signals(&mut self) {
@@ -24,9 +28,8 @@ impl Node {
                 }
                 Signal::Acquired { taker, extent } => self.on_acquired(taker, extent),
                 Signal::Created { process, request, extent } => self.on_created(process, request, extent),
-                Signal::Answered { process, request } => {
-                    self.runner.on_answered(process, request, &services.cx)
-                }
+                Signal::ReadEnded(read, end) => self.on_read_ended(read, end),
+                Signal::Resumed(read) => self.reads.answer(read, services),
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),
                 Signal::CancelChildren { process, children, how } => {
@@ -36,6 +39,27 @@ impl Node {
                         }
                     }
                 }
+            }
+        }
+    }
+
+    fn on_read_ended(&mut self, read: ReadId, end: ReadEnd) {
+        if !self.runner.hold_answer(read, end, self.services.cx.now) {
+            self.reads.answer(read, &mut self.services);
+        } else if end == ReadEnd::Expired {
+            let now = self.services.cx.now;
+            self.hurry_for(read.process, |runner, result| {
+                runner.should_hurry_for_poll(read.process, result, now)
+            });
+        }
+    }
+
+    /// Tells the owners of what a worker's task is waiting for.
+    pub(super) fn hurry_for(&mut self, process: ProcessId, is_due: impl Fn(&mut Runner, ResultId) -> bool) {
+        let Some((reads, rank)) = self.runner.awaited_reads(process) else { return };
+        for result in reads.into_iter().flat_map(|read| self.reads.awaited(read)) {
+            if is_due(&mut self.runner, result) {
+                self.services.cx.send(result.owner.node, Message::Hurry { result, rank });
             }
         }
     }

@@ -53,7 +53,7 @@ struct History {
 #[derive(Serialize, Deserialize)]
 struct Recipe {
     call: Call,
-    depth: u16,
+    depth: u32,
     made_on: Option<PlatformId>,
     first_run: FirstRun,
     nested_reads: u32,

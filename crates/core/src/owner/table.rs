@@ -74,7 +74,7 @@ impl Owner {
         &mut self,
         call: Call,
         template: Arc<Template>,
-        depth: u16,
+        depth: u32,
         ancestry: Option<Arc<Ancestry>>,
         services: &mut Services,
     ) {

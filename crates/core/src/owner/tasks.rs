@@ -70,7 +70,7 @@ pub(super) struct Task {
     dependents: u32,
     /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
     safe_outputs: u32,
-    pub depth: u16,
+    pub depth: u32,
     /// One of its attempts has submitted tasks, which a backup attempt would submit again.
     pub has_submitted: bool,
     /// The kind of platform that made its results' values.
@@ -292,7 +292,7 @@ impl Tasks {
         self.new_code_units = template.code.len().div_ceil(CODE_UNIT_BYTES).try_into().unwrap_or(u16::MAX);
     }
 
-    pub fn insert(&mut self, call: Call, template: Arc<Template>, depth: u16, results: &mut Results) {
+    pub fn insert(&mut self, call: Call, template: Arc<Template>, depth: u32, results: &mut Results) {
         let inputs = call.inputs.len() as u32;
         let head_start = self.head_start(&call, results);
         let mut handles = call.inputs;

@@ -361,7 +361,9 @@ impl Fleet {
             return None;
         }
         let fitting = self.nodes.iter().filter(|(_, seat)| will_do(seat));
-        let (&node, seat) = fitting.min_by_key(|(_, seat)| (!is_good(seat), seat.preference))?;
+        // An heir may be able to start only beside its lender, so it tries each node in turn.
+        let tried = |seat: &Seat| (request.inherits_resources && !is_good(seat)).then_some(seat.last_sent);
+        let (&node, seat) = fitting.min_by_key(|(_, seat)| (!is_good(seat), tried(seat), seat.preference))?;
         seat.has_room(request).then_some(node)
     }
 

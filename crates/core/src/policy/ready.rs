@@ -51,7 +51,7 @@ pub(super) struct ReadyTask {
     pub footprint: Option<Footprint>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct QueueId {
     pub job: JobId,
     /// A hash of the rounded needs, and of the constraints. A collision only makes two classes share a queue.
@@ -250,7 +250,7 @@ mod tests {
     use crate::UNIT;
     use crate::fixtures::{at_ms, template};
 
-    fn push(ready: &mut Ready, task: u64, depth: u16, needs: Resources) -> QueueId {
+    fn push(ready: &mut Ready, task: u64, depth: u32, needs: Resources) -> QueueId {
         let ticket = Ticket {
             rank: Rank { depth, ..Rank::default() },
             is_critical: false,

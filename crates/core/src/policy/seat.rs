@@ -294,13 +294,12 @@ impl Seat {
         Drawbacks::of(self, request) <= request.tolerated
     }
 
-    /// Named resources get no backlog: nobody would know to recall it.
+    /// Named resources get no backlog: nobody would know to recall it. But only the runner knows what an heir could borrow.
     pub fn has_room(&self, request: Request) -> bool {
-        let may_inherit = request.inherits_resources && self.load.blocked > 0;
         !self.is_suspect
             && self.has_window(request)
             && self.fits(request)
-            && (may_inherit
+            && (request.inherits_resources
                 || self.profile.resources.has_named(request.needs, &self.mine)
                 || self.may_overtake(request.needs))
     }

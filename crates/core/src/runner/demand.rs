@@ -4,14 +4,18 @@
 //! and how much of its own is stalled. One that has the node to itself hears next to nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crate::context::Context;
-use crate::{Load, Message, NodeId, Resources, UNIT};
+use crate::{Load, Message, NodeId, Resources, Time, UNIT};
 
 /// When the node has CPU to spare, this many who think otherwise are told at a time.
 const INVITATIONS: usize = 2;
 
 const FETCHING_PER_CPU: u64 = 16;
+
+/// A submitter whose attempt could have no worker is told for this long that every CPU is taken, so that it tries others.
+const CROWDED_FOR: Duration = Duration::from_secs(1);
 
 /// What an attempt is doing about the CPU that it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +49,8 @@ pub(super) struct Demand {
     last_invited: NodeId,
     /// For each submitter that has been short of a named resource here, the needs that did not fit.
     shortages: BTreeMap<NodeId, Resources>,
+    /// When an attempt of each submitter's was last handed back for lack of a worker.
+    crowded_out: BTreeMap<NodeId, Time>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,7 +63,7 @@ struct Submitter {
 
 impl Demand {
     pub fn new(cpus: u64) -> Self {
-        let (submitters, changed, warned, last_invited, shortages) = Default::default();
+        let (submitters, changed, warned, last_invited, shortages, crowded_out) = Default::default();
         Self {
             cpus,
             submitters,
@@ -68,6 +74,7 @@ impl Demand {
             warned,
             last_invited,
             shortages,
+            crowded_out,
         }
     }
 
@@ -113,13 +120,20 @@ impl Demand {
         self.shortages.insert(node, needs.clone()).is_none()
     }
 
-    pub fn end_shortages(&mut self, fits: impl Fn(&Resources) -> bool) {
+    pub fn note_crowded_out(&mut self, node: NodeId, now: Time) {
+        self.changed.insert(node);
+        self.crowded_out.insert(node, now);
+    }
+
+    pub fn end_shortages(&mut self, fits: impl Fn(&Resources) -> bool, now: Time) {
+        self.changed.extend(self.crowded_out.keys());
+        self.crowded_out.retain(|_, at| now - *at < CROWDED_FOR);
         self.changed.extend(self.shortages.iter().filter(|(_, needs)| fits(needs)).map(|(&node, _)| node));
         self.shortages.retain(|_, needs| !fits(needs));
     }
 
     pub fn has_shortages(&self) -> bool {
-        !self.shortages.is_empty()
+        !self.shortages.is_empty() || !self.crowded_out.is_empty()
     }
 
     /// The node's next incarnation will know nothing of what this one was told.
@@ -143,7 +157,8 @@ impl Demand {
             // Beyond a full node and a short queue, the exact figure changes nothing.
             let others = (self.active - submitter.active).min(self.cpus + self.cpus.max(UNIT));
             let is_closed = self.closed.is_some_and(|closed| closed == Closed::ToAll || node != cx.me.node);
-            let others = if is_closed { others.max(self.cpus) } else { others };
+            let is_full = is_closed || self.crowded_out.contains_key(&node);
+            let others = if is_full { others.max(self.cpus) } else { others };
             // Slow transfers widen a window only so far, or they would draw in the whole job.
             let load = Load {
                 others,

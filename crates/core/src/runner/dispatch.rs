@@ -11,10 +11,10 @@ use super::queue::Place;
 use super::reservation::Reservation;
 use super::slot::{Leader, SlotId, Stage};
 use super::slots::Slots;
-use super::worker::State;
-use super::worker_limit::WorkerLimit;
+use super::worker::{State, Worker};
+use super::worker_limit::{Admission, PAUSE, WorkerLimit};
 use crate::context::Services;
-use crate::{JobId, ProcessId, Rank, Resources, Time, UNIT};
+use crate::{JobId, Outcome, ProcessId, Rank, Resources, Template, Time, UNIT};
 
 /// A worker is sent unrelated tasks until it has about this much to do...
 const BACKLOG: Duration = Duration::from_micros(1_000);
@@ -27,9 +27,6 @@ const LINE_LIMIT: usize = 64;
 /// A task that has run this long has lost the bet.
 const LONG: Duration = Duration::from_millis(4);
 
-/// When nothing has started for this long, a crowded node allows one more worker.
-const STALLED: Duration = Duration::from_millis(250);
-
 /// A task that has been blocked for less than this may be about to want its CPU back.
 const BRIEF_READ: Duration = Duration::from_millis(30);
 
@@ -38,8 +35,6 @@ const NAMED_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Dispatch {
-    /// When a task last started on free resources.
-    started: Time,
     reservation: Option<Reservation>,
 }
 
@@ -49,8 +44,10 @@ impl Dispatch {
         // Producers are held back while the store is making room.
         if !services.store.is_congested() {
             while slots.queue.len() > 0 && self.start_next(slots, pool, services) {}
+            hand_back_delayed(slots, pool, services);
             for process in pool.running.iter().copied().collect::<Vec<_>>() {
                 while let Some(id) = next_in_line(process, slots, pool, services) {
+                    slots.slot(id).admitted = (services.cx.now, Admission::AtOnce);
                     assign(id, process, slots, pool, services);
                 }
             }
@@ -58,26 +55,23 @@ impl Dispatch {
         take_back_from_long_tasks(slots, pool, services)
     }
 
-    /// The queued attempts that should go back, to try another node or to let a more urgent one into the
-    /// window: those that lack a named resource, or have long lacked a process.
+    /// The queued attempts that lack a named resource and should go back, to try another node or to let an heir into the
+    /// window.
     pub fn hopeless(&mut self, slots: &mut Slots, pool: &Pool, now: Time) -> Vec<SlotId> {
         self.reservation.take_if(|it| it.has_lapsed(&slots.queue, now));
-        slots.demand.end_shortages(|needs| pool.offer.has_named(needs, &pool.in_use));
-        if !pool.is_crowded() && pool.in_use.named.values().all(|amount| *amount == 0) {
+        slots.demand.end_shortages(|needs| pool.offer.has_named(needs, &pool.in_use), now);
+        if pool.in_use.named.values().all(|amount| *amount == 0) {
             return Vec::new();
         }
-        let workers = WorkerLimit::of(slots, pool);
         let (mut hopeless, mut short) = (Vec::new(), Vec::new());
         for (needs, id, since) in slots.queue.backwards() {
             let slot = slots.get(id).expect("it is queued");
             let job = slot.template.job.id;
             let is_reserved = |it: &Reservation| it.is_holding() && it.is_for(job, needs);
-            if !pool.has_named(needs, slot.attempt.rank)
-                && !self.reservation.as_ref().is_some_and(is_reserved)
-            {
+            let rank = slot.attempt.rank;
+            let may_start = pool.has_named(needs, rank) || pool.awaits_polls(needs, rank);
+            if !may_start && !self.reservation.as_ref().is_some_and(is_reserved) {
                 short.push((id, needs.clone(), since));
-            } else if now - since >= STALLED && workers.is_stuck(job, needs, slot.attempt.rank) {
-                hopeless.push(id);
             }
         }
         for (id, needs, since) in short {
@@ -92,7 +86,7 @@ impl Dispatch {
     pub fn backfill(&self, slots: &Slots, pool: &Pool) -> u64 {
         let is_backfilling =
             slots.queue.len() > 0 && self.reservation.as_ref().is_some_and(|it| !it.is_holding());
-        if is_backfilling { pool.offer.cpu.saturating_sub(pool.in_use.cpu) } else { 0 }
+        if is_backfilling { pool.offer.cpu.saturating_sub(pool.in_use.cpu + pool.claimed.cpu) } else { 0 }
     }
 
     pub fn is_saving_up(&self) -> bool {
@@ -132,26 +126,89 @@ impl Dispatch {
                 }
                 continue;
             }
-            if has_reserved && self.reservation.as_ref().is_some_and(|it| it.excludes(needs, pool)) {
-                continue;
-            }
-            if let Some(process) = pool.take_idle(&template, now) {
-                pool.grant(process, &template, &mut slots.queue, now);
-                assign(place.slot, process, slots, pool, services);
-            } else if !is_only_briefly_free(rank, needs, slots, pool, now)
-                && WorkerLimit::of(slots, pool).allows(job, needs, rank, now - self.started >= STALLED)
+            // An heir that borrows takes nothing that could be saved up, and its lender may be in the reservation's way.
+            let borrows = !pool.offer.has_named(needs, &pool.in_use);
+            if has_reserved
+                && !borrows
+                && self.reservation.as_ref().is_some_and(|it| it.excludes(needs, pool))
             {
-                let process = pool.spawn(place.slot, &template, &mut services.cx);
-                pool.grant(process, &template, &mut slots.queue, now);
-                slots.assign(place.slot, process);
-            } else {
                 continue;
             }
-            self.reservation.take_if(|it| it.is_for(job, needs));
-            self.started = now;
-            return true;
+            if start_in_line(place, &template, slots, pool, services) {
+                self.reservation.take_if(|it| it.is_for(job, needs));
+                return true;
+            }
         }
         false
+    }
+}
+
+/// Starts the first attempt of a line that may have a worker. One depth may have to wait while the next need not.
+fn start_in_line(
+    first: Place,
+    template: &Template,
+    slots: &mut Slots,
+    pool: &mut Pool,
+    services: &mut Services,
+) -> bool {
+    let (limit, mut place) = (WorkerLimit::of(slots, pool, services.cx.now), first);
+    while !start(place, &limit, slots, pool, services) {
+        let next = slots.queue.next_rank(place, template).filter(|_| !slots.isolation.is_on());
+        let Some(next) = next.filter(|next| pool.fits(&template.needs, next.rank.0)) else { return false };
+        place = next;
+    }
+    true
+}
+
+/// Starts an attempt that fits, if it may have a worker.
+fn start(
+    place: Place,
+    limit: &WorkerLimit,
+    slots: &mut Slots,
+    pool: &mut Pool,
+    services: &mut Services,
+) -> bool {
+    let (template, rank, now) = (slots.slot(place.slot).template.clone(), place.rank.0, services.cx.now);
+    let (job, needs) = (template.job.id, &template.needs);
+    let has_worker = pool.idle_for(&template).is_some();
+    let Some(admission) = limit.admit(job, needs, rank.depth, has_worker) else { return false };
+    if let Some(process) = pool.take_idle(&template, now) {
+        pool.grant(process, &template, &mut slots.queue, now);
+        assign(place.slot, process, slots, pool, services);
+    } else if limit.is_growing(job) || is_only_briefly_free(rank, needs, slots, pool, now) {
+        return false;
+    } else {
+        let process = pool.spawn(place.slot, &template, &mut services.cx);
+        pool.grant(process, &template, &mut slots.queue, now);
+        slots.assign(place.slot, process);
+    }
+    slots.slot(place.slot).admitted = (now, admission);
+    true
+}
+
+/// Hands back the attempts that the limit on workers is delaying, since they may be keeping a deeper one out of their
+/// submitters' windows. That is likely if a task of their job has blocked since they came.
+fn hand_back_delayed(slots: &mut Slots, pool: &Pool, services: &mut Services) {
+    if slots.queue.len() == 0 || !pool.is_crowded() {
+        return;
+    }
+    let now = services.cx.now;
+    let mut startable = slots.queue.backwards().filter(|(needs, ..)| pool.has_cpu(needs.cpu)).peekable();
+    let Some(limit) = startable.peek().map(|_| WorkerLimit::of(slots, pool, now)) else { return };
+    let delayed = startable.filter_map(|(needs, id, since)| {
+        let slot = slots.get(id).expect("it is queued");
+        let job = slot.template.job.id;
+        let has_blocked = |it: &Worker| it.job.id == job && !it.reads.is_empty() && it.blocked_since > since;
+        let is_due = now - since >= PAUSE || pool.iter().any(has_blocked);
+        let has_worker = || pool.idle_for(&slot.template).is_some();
+        let is_delayed = || limit.admit(job, needs, slot.attempt.rank.depth, has_worker()).is_none();
+        (is_due && is_delayed()).then_some((id, since))
+    });
+    for (id, since) in delayed.collect::<Vec<_>>() {
+        if now - since >= PAUSE {
+            slots.demand.note_crowded_out(id.submitter, now);
+        }
+        slots.end(id, Outcome::HandedBack, services);
     }
 }
 
@@ -209,6 +266,7 @@ fn next_in_line(
     if worker.line.len() >= LINE_LIMIT
         || !worker.doubts.is_empty()
         || slots.isolation.is_on()
+        || pool.claimed.cpu > 0
         || must_yield(job, slots, pool, services.cx.now)
     {
         return None;
@@ -239,7 +297,8 @@ fn take_back_from_long_tasks(slots: &Slots, pool: &mut Pool, services: &mut Serv
     let at_stake = pool.running.iter().filter_map(|&process| {
         let worker = pool.get(process).filter(|worker| worker.has_turns_to_spare() && !worker.is_revoking)?;
         let has_unrelated = worker.line.iter().skip(1).any(|turn| turn.previous.is_empty());
-        let is_in_the_way = has_unrelated || must_yield(worker.job.id, slots, pool, services.cx.now);
+        let is_in_the_way =
+            has_unrelated || pool.claimed.cpu > 0 || must_yield(worker.job.id, slots, pool, services.cx.now);
         (is_in_the_way && worker.state == State::Busy).then_some((worker.since + LONG, process))
     });
     let (overdue, later): (Vec<_>, Vec<_>) = at_stake.partition(|(due, _)| *due <= services.cx.now);

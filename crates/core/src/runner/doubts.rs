@@ -17,7 +17,8 @@ impl Runner {
     pub fn on_presumed(&mut self, read: ReadId, lost: NodeId, cx: &mut Context) {
         let worker = self.pool.worker(read.process);
         worker.doubts.insert(lost);
-        if let Some(id) = worker.running().filter(|_| worker.reads.contains(&read.request)) {
+        let is_awaited = worker.reads.contains(&read.request) || worker.watches.contains(&read.request);
+        if let Some(id) = worker.running().filter(|_| is_awaited) {
             self.slots.slot(id).missed = Some(lost);
         }
         if worker.state == State::Idle {

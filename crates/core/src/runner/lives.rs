@@ -36,7 +36,7 @@ impl Runner {
         let (began, is_in_doubt) = (worker.since, !worker.doubts.is_empty());
         let (id, took_us) = worker.finish(ending.followable(), services);
         let children = std::mem::take(&mut worker.children);
-        worker.reads.clear();
+        worker.stop_waiting();
         self.pool.take_cpu(process, &mut self.slots.queue, services.cx.now);
         let slot = self.slots.slot(id);
         let stint = Stint::new(&slot.attempt, process, began, services.cx.now, (&ending).into());
@@ -190,7 +190,7 @@ impl Runner {
     fn rest_if_done(&mut self, process: ProcessId, cx: &Context) {
         let worker = self.pool.worker(process);
         if worker.state == State::Busy && worker.line.is_empty() && !worker.is_revoking {
-            worker.reads.clear();
+            worker.stop_waiting();
             worker.children.clear();
             self.pool.end_grant(process, &mut self.slots.queue, cx.now);
             self.pool.rest(process, cx.now);

@@ -13,6 +13,7 @@
 //! | `queue`, `dispatch`, `reservation` | whose turn it is |
 //! | `pool`, `worker`, `worker_limit` | the processes, what they have been given, and how many there may be |
 //! | `lives`, `running` | what becomes of a worker, and what its running task does |
+//! | `lending` | what a task lends while it waits, and when it has that back |
 //! | `imports` | what a new worker costs |
 //! | `long_runs` | what submitters are told of attempts that take long |
 //! | `demand` | what submitters are told of the load |
@@ -27,6 +28,7 @@ mod halting;
 mod hangs;
 mod imports;
 mod isolation;
+mod lending;
 mod lives;
 mod long_runs;
 mod outputs;
@@ -49,6 +51,7 @@ use std::sync::Arc;
 use dispatch::Dispatch;
 use frozen::FrozenTasks;
 use halting::Halt;
+use lending::HeldAnswer;
 use pool::Pool;
 use service::Service;
 pub(crate) use slot::SlotId;
@@ -70,6 +73,8 @@ pub(crate) struct Runner {
     slots: Slots,
     pool: Pool,
     dispatch: Dispatch,
+    /// The oldest first.
+    held_answers: Vec<HeldAnswer>,
     service: Service,
     frozen_tasks: FrozenTasks,
     templates: Map<NodeId, Map<TemplateId, Arc<Template>>>,
@@ -81,6 +86,7 @@ impl Runner {
             slots: Slots::new(offer.cpu),
             pool: Pool::new(offer),
             dispatch: Dispatch::default(),
+            held_answers: Vec::new(),
             service: Service::Open,
             frozen_tasks: FrozenTasks::default(),
             templates: Map::default(),
@@ -128,7 +134,9 @@ impl Runner {
 
     pub fn on_promote(&mut self, id: SlotId, rank: Rank, now: Time) {
         if let Some(process) = self.slots.promote(id, rank, now) {
-            self.pool.worker(process).hurry_at = now;
+            let worker = self.pool.worker(process);
+            worker.hurry_at = now;
+            worker.polling.iter_mut().for_each(|polling| polling.hurry_again_at = now);
         }
     }
 
@@ -156,7 +164,9 @@ impl Runner {
     pub fn on_recall(&mut self, submitter: NodeId, mut cpu: u64, services: &mut Services) {
         let theirs = || self.slots.queue.backwards().filter(|(_, id, _)| id.submitter == submitter);
         let anywhere = theirs().filter(|(needs, ..)| needs.named.is_empty());
-        let particular = theirs().filter(|(needs, ..)| !needs.named.is_empty());
+        let rank = |id| self.slots.get(id).expect("it is queued").attempt.rank;
+        let particular = theirs()
+            .filter(|&(needs, id, _)| !needs.named.is_empty() && !self.pool.awaits_polls(needs, rank(id)));
         let mut recalled = Vec::new();
         for (needs, id, _) in anywhere.chain(particular) {
             if cpu == 0 {
@@ -215,8 +225,10 @@ impl Runner {
 
     /// Starts all that can start, and says when to be called again if that is soon.
     pub fn poll(&mut self, services: &mut Services) -> Option<Time> {
+        self.resume_tasks(&mut services.cx);
         isolation::advance(&mut self.slots, &mut self.pool, services);
         let wake = self.dispatch.run(&mut self.slots, &mut self.pool, services);
+        self.end_polls(&mut services.cx);
         self.slots.demand.set_backfill(self.dispatch.backfill(&self.slots, &self.pool));
         self.slots.demand.report(&mut services.cx);
         if self.slots.is_empty() {
@@ -231,6 +243,7 @@ impl Runner {
         for worker in self.pool.iter().filter(|worker| worker.kill_at.is_some_and(|due| due <= now)) {
             services.cx.signal(Signal::Kill(worker.id, Doom::Stopped));
         }
+        self.end_polling(now);
         for id in self.dispatch.hopeless(&mut self.slots, &self.pool, now) {
             self.slots.end(id, Outcome::HandedBack, services);
         }
@@ -304,7 +317,8 @@ impl Runner {
             || self.slots.demand.has_invitations()
             || self.slots.demand.has_shortages()
             || !self.slots.shelved.is_empty()
-            || self.pool.iter().any(|worker| worker.deadline.is_some())
+            || !self.held_answers.is_empty()
+            || self.pool.iter().any(|worker| worker.deadline.is_some() || worker.lends_for_polling())
     }
 
     /// Whether what a process says still counts.

@@ -1,7 +1,7 @@
 //! This node's workers, and the resources that they have been granted.
 //!
-//! A worker has its grant from its first assignment until its line is empty. While its task is blocked it
-//! lends out the CPU, and it takes that back without waiting, so the node may briefly be oversubscribed.
+//! A worker has its grant from its first assignment until its line is empty. While its task is blocked it lends that
+//! out (`lending`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,7 +25,10 @@ const LONG_TASK: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub(super) struct Pool {
     pub offer: Resources,
+    /// The CPUs that are not lent out, and the named resources of every grant.
     pub in_use: Resources,
+    /// What blocked tasks are waiting to have back. No new task may take it.
+    pub claimed: Resources,
     workers: BTreeMap<ProcessId, Worker>,
     /// For each job, the most lately used last.
     idle: Map<JobId, Vec<ProcessId>>,
@@ -36,8 +39,8 @@ pub(super) struct Pool {
 
 impl Pool {
     pub fn new(offer: Resources) -> Self {
-        let (in_use, workers, idle, running) = Default::default();
-        Self { offer, in_use, workers, idle, running, last_id: ProcessId::DRIVER }
+        let (in_use, claimed, workers, idle, running) = Default::default();
+        Self { offer, in_use, claimed, workers, idle, running, last_id: ProcessId::DRIVER }
     }
 
     pub fn get(&self, id: ProcessId) -> Option<&Worker> {
@@ -66,7 +69,7 @@ impl Pool {
     }
 
     pub fn has_cpu(&self, cpu: u64) -> bool {
-        cpu == 0 || self.in_use.cpu + cpu <= self.offer.cpu
+        cpu == 0 || self.in_use.cpu + self.claimed.cpu + cpu <= self.offer.cpu
     }
 
     /// Whether an attempt could start now.
@@ -75,9 +78,25 @@ impl Pool {
     }
 
     pub fn has_named(&self, needs: &Resources, rank: Rank) -> bool {
-        self.offer.has_named(needs, &self.in_use)
-            || (rank.inherits_resources
-                && self.offer.has_named(needs, &self.held_by(|worker| self.running.contains(&worker.id))))
+        self.offer.has_named(needs, &self.in_use) || (rank.inherits_resources && self.is_lent(needs))
+    }
+
+    /// Whether the named resources are free of all but blocked tasks, and of older claims.
+    pub fn is_lent(&self, needs: &Resources) -> bool {
+        let mut taken = self.held_by(|worker| worker.reads.is_empty());
+        taken.add_named(&self.claimed);
+        self.offer.has_named(needs, &taken)
+    }
+
+    /// Whether the named resources will be free of all but blocked tasks, once those that poll are blocked again.
+    pub fn will_be_lent(&self, needs: &Resources) -> bool {
+        let is_computing = |worker: &Worker| worker.reads.is_empty() && !worker.lends_for_polling();
+        self.offer.has_named(needs, &self.held_by(is_computing))
+    }
+
+    /// Whether an attempt is an heir that lacks only what tasks that poll hold. Their answers wait while it is queued.
+    pub fn awaits_polls(&self, needs: &Resources, rank: Rank) -> bool {
+        rank.inherits_resources && !self.has_named(needs, rank) && self.will_be_lent(needs)
     }
 
     /// Whether an attempt could start if only these workers kept what they have.
@@ -101,7 +120,7 @@ impl Pool {
             .collect()
     }
 
-    fn held_by(&self, is_counted: impl Fn(&Worker) -> bool) -> Resources {
+    pub fn held_by(&self, is_counted: impl Fn(&Worker) -> bool) -> Resources {
         let mut held = Resources::default();
         for worker in self.iter().filter(|worker| is_counted(worker)) {
             let Some(template) = &worker.grant else { continue };
@@ -147,9 +166,13 @@ impl Pool {
         }
     }
 
+    /// The idle worker that such a task would get.
+    pub fn idle_for(&self, template: &Template) -> Option<ProcessId> {
+        self.idle.get(&template.job.id)?.iter().copied().rfind(|id| self.workers[id].group == template.group)
+    }
+
     pub fn take_idle(&mut self, template: &Template, now: Time) -> Option<ProcessId> {
-        let idle = self.idle.get(&template.job.id)?;
-        let id = *idle.iter().rfind(|id| self.workers[id].group == template.group)?;
+        let id = self.idle_for(template)?;
         self.set_state(id, State::Busy, now);
         Some(id)
     }
@@ -185,8 +208,9 @@ impl Pool {
 
     pub fn end_grant(&mut self, id: ProcessId, queue: &mut Queue, now: Time) {
         self.yield_cpu(id, queue, now);
-        if let Some(template) = self.worker(id).grant.take() {
-            self.in_use.subtract_named(&template.needs);
+        // Heirs can take a sum to its ceiling, and subtracting from that would make a resource seem free.
+        if self.worker(id).grant.take().is_some_and(|template| !template.needs.named.is_empty()) {
+            self.in_use.named = self.held_by(|_| true).named;
         }
     }
 
@@ -207,6 +231,7 @@ impl Pool {
         {
             self.in_use.cpu -= template.needs.cpu;
             queue.stop_charging(&template.job, template.needs.weight(), now);
+            self.worker(id).blocked_since = now;
         }
     }
 

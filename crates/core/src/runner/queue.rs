@@ -150,6 +150,13 @@ impl Queue {
         self.jobs.get(&job)?.heads().min_by_key(|(_, place)| *place)
     }
 
+    /// The first attempt behind this one, in the same line, that has a lower rank.
+    pub fn next_rank(&self, place: Place, template: &Template) -> Option<Place> {
+        let mut lines = self.jobs.get(&template.job.id)?.lines.iter();
+        let (_, line) = lines.find(|(needs, _)| *needs == template.needs)?;
+        line.range(Place { arrival: u64::MAX, ..place }..).next().map(|(place, _)| *place)
+    }
+
     pub fn jobs(&self) -> usize {
         self.jobs.len()
     }
@@ -264,7 +271,7 @@ mod tests {
         template(driver, weight * UNIT, Resources::cpus(1))
     }
 
-    fn place(job: &Template, arrival: u64, depth: u16) -> Place {
+    fn place(job: &Template, arrival: u64, depth: u32) -> Place {
         let slot = SlotId { submitter: job.job.id.driver(), attempt: AttemptId(arrival) };
         Place { rank: Reverse(Rank { depth, ..Rank::default() }), arrival, slot }
     }

@@ -1,7 +1,7 @@
 //! What a task does while it runs: it submits others, takes up handles, and blocks on reads.
 //!
-//! A blocked task lends out its CPU until its last read is answered. It keeps its memory and custom resources, but
-//! the tasks that it waits for may use those too.
+//! Whatever a blocked task waits for is *hurried*: it inherits a rank above that task's. It then starts sooner, and may
+//! use what the task lends (`lending`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +15,11 @@ use crate::{
 };
 
 /// What a task has been blocked on for this long is hurried, and again after each longer pause.
-const HURRY_AFTER: Duration = Duration::from_millis(100);
-const HURRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+pub(super) const HURRY_AFTER: Duration = Duration::from_millis(100);
+pub(super) const HURRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// This many of a blocked task's watches are hurried at a time.
+const WATCHES_HURRIED: usize = 256;
 
 impl Runner {
     /// Notes a call that a process makes, and returns the new task's depth and ancestry.
@@ -26,7 +29,7 @@ impl Runner {
         task: TaskSeq,
         caller: Caller,
         cx: &Context,
-    ) -> (u16, Option<Arc<Ancestry>>) {
+    ) -> (u32, Option<Arc<Ancestry>>) {
         let Some(worker) = self.pool.get_mut(process) else { return (0, None) };
         let Some(parent) = worker.running() else { return (1, None) };
         if caller == Caller::Task {
@@ -65,8 +68,13 @@ impl Runner {
     pub fn on_blocked(&mut self, process: ProcessId, request: RequestId, cx: &mut Context) {
         let Some(worker) = self.pool.get_mut(process) else { return };
         let Some(id) = worker.running() else { return };
+        let hurry_at = cx.now + HURRY_AFTER;
+        if worker.reads.is_empty() {
+            worker.hurry_at = hurry_at;
+            worker.polling.iter_mut().for_each(|polling| polling.gap = cx.now - worker.resumed);
+        }
+        worker.hurry_at = worker.hurry_at.min(hurry_at);
         worker.reads.insert(request);
-        (worker.blocked_since, worker.hurry_at) = (cx.now, cx.now + HURRY_AFTER);
         // What it waits for may be in line behind it.
         if worker.line.len() > 1 {
             worker.revoke(cx);
@@ -77,36 +85,36 @@ impl Runner {
         long_runs::on_waiting(id, &mut self.slots, cx);
     }
 
-    pub fn on_answered(&mut self, process: ProcessId, request: RequestId, cx: &Context) {
-        let Some(worker) = self.pool.get_mut(process).filter(|worker| worker.reads.contains(&request)) else {
-            return;
-        };
-        worker.reads.remove(&request);
-        if let Some(id) = worker.running().filter(|_| worker.reads.is_empty()) {
-            worker.resumed = cx.now;
-            self.pool.take_cpu(process, &mut self.slots.queue, cx.now);
-            self.slots.set_activity(id, Activity::Active);
+    /// A read that blocks nothing is waiting for its result.
+    pub fn on_watching(&mut self, read: ReadId) {
+        if let Some(worker) = self.pool.get_mut(read.process) {
+            worker.watches.insert(read.request);
         }
     }
 
-    /// The reads that have blocked their tasks for long, each with the rank that its results' tasks inherit.
-    pub fn overdue_reads(&mut self, now: Time) -> Vec<(ReadId, Rank)> {
-        let mut overdue = Vec::new();
-        for worker in self.pool.iter_mut().filter(|worker| !worker.reads.is_empty() && worker.hurry_at <= now)
-        {
-            let Some(id) = worker.running() else { continue };
-            let slot = self.slots.slot(id);
-            let rank = Rank {
-                inherits_resources: slot.attempt.rank.inherits_resources
-                    || !slot.template.needs.named.is_empty(),
-                depth: slot.attempt.rank.depth.saturating_add(1),
-                rebuild: false,
-            };
-            overdue
-                .extend(worker.reads.iter().map(|&request| (ReadId { process: worker.id, request }, rank)));
-            worker.hurry_at = now + HURRY_AGAIN_AFTER;
-        }
+    /// The workers whose tasks have been blocked for long, and have not hurried anything lately.
+    pub fn overdue_workers(&mut self, now: Time) -> Vec<ProcessId> {
+        let overdue =
+            self.pool.iter_mut().filter(|worker| !worker.reads.is_empty() && worker.hurry_at <= now);
         overdue
+            .map(|worker| {
+                worker.hurry_at = now + HURRY_AGAIN_AFTER;
+                worker.id
+            })
+            .collect()
+    }
+
+    /// The reads that a worker's task may be waiting for, and the rank that their results' tasks inherit.
+    pub fn awaited_reads(&self, process: ProcessId) -> Option<(Vec<ReadId>, Rank)> {
+        let worker = self.pool.get(process)?;
+        let slot = self.slots.get(worker.running()?)?;
+        let rank = Rank {
+            inherits_resources: slot.attempt.rank.inherits_resources || !slot.template.needs.named.is_empty(),
+            depth: slot.attempt.rank.depth.saturating_add(1),
+            rebuild: false,
+        };
+        let requests = worker.reads.iter().chain(worker.watches.iter().take(WATCHES_HURRIED));
+        Some((requests.map(|&request| ReadId { process, request }).collect(), rank))
     }
 }
 

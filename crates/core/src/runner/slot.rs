@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::demand::Activity;
 use super::halting::Halt;
 use super::queue::Place;
+use super::worker_limit::Admission;
 use crate::context::Services;
 use crate::vocabulary::require;
 use crate::{
@@ -52,6 +53,8 @@ pub(super) struct Slot {
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,
+    /// When it was last given to a worker, and on what ground.
+    pub admitted: (Time, Admission),
     /// When its lane came. The submitter has put them in order already.
     pub arrival: u64,
 }
@@ -102,6 +105,7 @@ impl Slot {
             missed: None,
             false_starts: 0,
             activity: Activity::None,
+            admitted: Default::default(),
             arrival,
         }
     }

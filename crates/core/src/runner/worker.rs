@@ -10,6 +10,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::imports::ImportClock;
+use super::lending::Polling;
 use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::timing::HICCUP;
@@ -36,8 +37,12 @@ pub(super) struct Worker {
     pub line: VecDeque<Turn>,
     /// The resources that it has, which every task in its line needs alike.
     pub grant: Option<Arc<Template>>,
-    /// The running task's unanswered reads. While there are any, its CPU is lent out.
+    /// The running task's unanswered reads. While there are any, it is blocked.
     pub reads: BTreeSet<RequestId>,
+    /// The process's unanswered watches, whichever task made them.
+    pub watches: BTreeSet<RequestId>,
+    pub polling: Option<Polling>,
+    /// When it last gave up its CPU.
     pub blocked_since: Time,
     /// When the last of those reads was answered.
     pub resumed: Time,
@@ -118,6 +123,8 @@ impl Worker {
             line: VecDeque::new(),
             grant: None,
             reads: BTreeSet::new(),
+            watches: BTreeSet::new(),
+            polling: None,
             blocked_since: now,
             resumed: now,
             hurry_at: now,
@@ -161,6 +168,16 @@ impl Worker {
             State::Starting(_) => Duration::ZERO,
             _ => (now - self.since).saturating_sub(self.imports.elapsed(now)),
         }
+    }
+
+    pub fn lends_for_polling(&self) -> bool {
+        self.polling.as_ref().is_some_and(|polling| polling.lends_until.is_some())
+    }
+
+    /// Its task has ended. Any read that is left belongs to a thread that has outlived the task, and blocks nothing.
+    pub fn stop_waiting(&mut self) {
+        self.reads.clear();
+        self.polling = None;
     }
 
     pub fn is_stateful(&self) -> bool {

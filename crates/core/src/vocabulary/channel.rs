@@ -59,7 +59,19 @@ pub enum Request {
         enough: u32,
         fetch: bool,
     },
-    /// Makes the node answer this `Get`, `Wait` or `Create` now, unless it has already.
+    /// A `Get` or a `Wait` of one result, which no thread is waiting for yet. So the running task is not blocked.
+    Watch {
+        request: RequestId,
+        result: ResultId,
+        mode: ReadMode,
+    },
+    /// The running task is blocked on some of the process's watches. Answered by an empty `Waited`, after an `Unblock`
+    /// or an `Expire`.
+    Block(RequestId),
+    /// The task has what it waited for, and wants to go on.
+    Unblock(RequestId),
+    /// Makes the node answer this read or `Create` now, unless it has already. A blocked task must first have its named
+    /// resources back.
     Expire(RequestId),
     Cancel(ResultId, Cancellation),
     /// The worker has finished the oldest assignment that it claimed. It first releases the handles
@@ -91,6 +103,12 @@ pub enum Request {
     Began,
     /// The running task has begun, or has finished, importing a module and all that it imports.
     Importing(bool),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReadMode {
+    Get,
+    Wait { fetch: bool },
 }
 
 /// Which worker wants a blob, and for which of its requests.

@@ -309,7 +309,7 @@ pub struct Rank {
     pub inherits_resources: bool,
     /// How many tasks, one upon another, are taken to wait for this one: its ancestors, or more if others
     /// have been blocked on it.
-    pub depth: u16,
+    pub depth: u32,
     /// Somebody waits for every rebuild.
     pub rebuild: bool,
 }

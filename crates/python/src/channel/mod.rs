@@ -163,6 +163,22 @@ impl Channel {
         self.answer(py, id, deadline).inspect_err(|_| py.detach(|| self.abandon(id)))
     }
 
+    /// Tells a worker's node that its task is about to wait for watches, so that it lends out what it holds.
+    pub fn block(&self) -> Option<RequestId> {
+        let is_worker = matches!(self.transport, Transport::Socket(_));
+        let id = (is_worker && self.is_open()).then(|| self.new_request())?;
+        self.post(Request::Block(id));
+        Some(id)
+    }
+
+    /// Waits until the task has that back. If it has given up waiting, it does not wait for a CPU.
+    pub fn unblock(&self, py: Python<'_>, id: Option<RequestId>, is_ready: bool) -> PyResult<()> {
+        let Some(id) = id.filter(|_| self.is_open()) else { return Ok(()) };
+        self.cork();
+        self.post(if is_ready { Request::Unblock(id) } else { Request::Expire(id) });
+        self.answer(py, id, None).map(drop).inspect_err(|_| py.detach(|| self.abandon(id)))
+    }
+
     /// Waits for the reply to a request. An error is a signal's exception, or the end of the channel.
     pub fn answer(&self, py: Python<'_>, id: RequestId, mut deadline: Option<Instant>) -> PyResult<Reply> {
         loop {

@@ -3,12 +3,14 @@
 //! Tasks are pushed straight to runners, within a window on each that is just deep enough to hide a round
 //! trip. When a CPU is free somewhere and nothing is left to send there, queued work is recalled.
 
+mod rotation;
 mod rounds;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rotation::Rotation;
 pub(crate) use rounds::Choice;
 use rounds::WINDOW_US;
 use smallvec::SmallVec;
@@ -23,7 +25,7 @@ use super::fleet::Fleet;
 use super::health::Reason;
 use super::locality::Locality;
 use super::platforms::Platforms;
-use super::ready::{Ready, Ticket};
+use super::ready::{QueueId, Ready, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::seat::{Request, Seat};
 use super::stragglers::Stragglers;
@@ -51,6 +53,7 @@ pub(crate) struct Scheduler {
     claims: Claims,
     /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
     cpu_by_job: Map<JobId, u64>,
+    rotation: Rotation,
     absentees: Absentees,
     stragglers: Stragglers,
     failures: Failures,
@@ -85,6 +88,7 @@ impl Scheduler {
             fleet: Fleet::new(me),
             claims: Claims::default(),
             cpu_by_job: Map::default(),
+            rotation: Rotation::default(),
             absentees: Absentees::default(),
             stragglers: Stragglers::default(),
             failures: Failures::default(),
@@ -142,6 +146,10 @@ impl Scheduler {
     /// `has_run` unless its last attempt was handed back, failed or was lost.
     pub fn on_lane_ended(&mut self, node: NodeId, lane: &Lane, has_run: bool, now: Time) {
         self.uncount(node, lane, now);
+        if !has_run {
+            let constraints = lane.constraints.as_deref().unwrap_or(Constraints::NONE);
+            self.rotation.on_came_back(QueueId::of(&lane.template, constraints), now);
+        }
         if let Some(times) = self.stragglers.times.get_mut(lane.template.function).filter(|_| has_run) {
             times.record_lane(lane.ran_us, WINDOW_US);
         }

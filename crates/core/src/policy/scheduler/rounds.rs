@@ -38,8 +38,8 @@ pub(crate) struct Round {
     now: Time,
 }
 
-/// Its job's use of CPU, its first task, and which queue it is. It may be one for a particular node.
-type OpenQueue = (Reverse<u64>, Ticket, QueueId, Option<NodeId>);
+/// Its place in the rotation, its job's use of CPU, its first task, and which queue it is. It may be one for a particular node.
+type OpenQueue = (Reverse<(Option<Time>, u64)>, Ticket, QueueId, Option<NodeId>);
 
 /// A node with room for a task, and the constraints under which it was chosen.
 pub(crate) struct Choice {
@@ -100,7 +100,8 @@ impl Scheduler {
     }
 
     /// Says when another round is due, even if nothing happens meanwhile.
-    pub fn end_round(&self, round: Round) -> Option<Time> {
+    pub fn end_round(&mut self, round: Round) -> Option<Time> {
+        self.rotation.end_round(round.now);
         if round.tasks_left == 0 { Some(round.now) } else { self.locality.next_theft() }
     }
 
@@ -251,7 +252,8 @@ impl Scheduler {
 
     fn turn_of(&self, id: QueueId, only: Option<NodeId>, first: &ReadyTask) -> OpenQueue {
         let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
-        (Reverse(cpu.saturating_mul(UNIT) / first.template.job.weight.max(1)), first.ticket, id, only)
+        let used = cpu.saturating_mul(UNIT) / first.template.job.weight.max(1);
+        (Reverse((self.rotation.place_of(id), used)), first.ticket, id, only)
     }
 
     pub(super) fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {

@@ -1,0 +1,202 @@
+//! What a task lends while it waits, and when it has that back.
+//!
+//! A blocked task lends its CPU to any task. It lends its memory and custom resources only to *heirs*: the tasks that
+//! a blocked holder of such resources is waiting for. The answer to its read is then held back, to keep two rules:
+//!
+//! - **Tasks that are not blocked never hold more of a named resource than the node has.** Not even a timeout or an
+//!   error lets a task go on without it.
+//! - A task that has got its values waits for a CPU, ahead of every task that has yet to start. A timeout or an error is
+//!   not delayed for that. Nor is a task delayed by long ones, since it cannot move to another node.
+//!
+//! A held answer waits only for tasks that are not blocked, so it cannot be part of a deadlock.
+//!
+//! A task that *polls*, with reads that time out, is waiting too. So it goes on lending its CPU between its reads, and
+//! a read of its is not answered while an heir lacks only what such tasks hold. They are soon all blocked at once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Runner;
+use super::demand::Activity;
+use super::running::{HURRY_AFTER, HURRY_AGAIN_AFTER};
+use crate::context::{Context, Signal};
+use crate::reads::{ReadEnd, ReadId};
+use crate::{ProcessId, Resources, ResultId, Time};
+
+/// A task that has had its CPU for this long no longer keeps a blocked one from going on. It takes four times as long
+/// for each time over that the node's CPUs are in use already.
+const LONG_HOLD: Duration = Duration::from_secs(4);
+
+/// A read that could be answered, if its task had back what it has lent.
+#[derive(Clone, Debug)]
+pub(super) struct HeldAnswer {
+    read: ReadId,
+    needs_cpu: bool,
+    /// It has timed out, and its task has been polling for long enough to be taken for waiting.
+    is_poll: bool,
+    /// A poll lets heirs go first.
+    yields: bool,
+}
+
+/// The state of a task since one of its reads first timed out.
+#[derive(Clone, Debug)]
+pub(super) struct Polling {
+    since: Time,
+    /// How long it last ran between two reads.
+    pub gap: Duration,
+    /// While it lends its CPU without being blocked.
+    pub lends_until: Option<Time>,
+    /// The results that have been hurried for it lately, and when to forget that.
+    hurried: BTreeSet<ResultId>,
+    pub hurry_again_at: Time,
+}
+
+impl Polling {
+    fn new(now: Time) -> Self {
+        let (gap, lends_until, hurried) = Default::default();
+        Self { since: now, gap, lends_until, hurried, hurry_again_at: now }
+    }
+
+    /// A read has been answered. If it timed out, the task is expected to poll again about as soon as it did before.
+    fn on_answered(&mut self, was_poll: bool, now: Time) {
+        self.lends_until = was_poll.then(|| now + 2 * self.gap + HURRY_AFTER);
+    }
+}
+
+impl Runner {
+    /// Returns whether the read blocks a task. If so, [`Signal::Resumed`] will say when to answer it.
+    pub fn hold_answer(&mut self, read: ReadId, end: ReadEnd, now: Time) -> bool {
+        let Some(worker) = self.pool.get_mut(read.process) else { return false };
+        worker.watches.remove(&read.request);
+        if !worker.reads.contains(&read.request) {
+            return false;
+        }
+        if let Some(held) = self.held_answers.iter_mut().find(|held| held.read == read) {
+            held.needs_cpu &= end == ReadEnd::Ready;
+            return true;
+        }
+        let is_poll = end == ReadEnd::Expired
+            && now - worker.polling.get_or_insert(Polling::new(now)).since >= HURRY_AFTER;
+        self.held_answers.push(HeldAnswer {
+            read,
+            needs_cpu: end == ReadEnd::Ready,
+            is_poll,
+            yields: is_poll,
+        });
+        true
+    }
+
+    /// Whether a task that polls should now hurry this result. Its reads may be too short for any tick to find one open.
+    pub fn should_hurry_for_poll(&mut self, process: ProcessId, result: ResultId, now: Time) -> bool {
+        let polling = self.pool.get_mut(process).and_then(|worker| worker.polling.as_mut());
+        let Some(polling) = polling.filter(|it| now - it.since >= HURRY_AFTER) else { return false };
+        if polling.hurry_again_at <= now {
+            polling.hurried.clear();
+            polling.hurry_again_at = now + HURRY_AGAIN_AFTER;
+        }
+        polling.hurried.insert(result)
+    }
+
+    /// Releases every answer that can be, oldest first, and keeps new tasks from what the others are waiting for.
+    pub(super) fn resume_tasks(&mut self, cx: &mut Context) {
+        self.pool.claimed = Resources::default();
+        let mut held = std::mem::take(&mut self.held_answers);
+        held.retain(|answer| !self.try_to_resume(answer, cx));
+        self.held_answers = held;
+    }
+
+    /// Call it once heirs have had their chance to start.
+    pub(super) fn end_polls(&mut self, cx: &mut Context) {
+        let mut held = std::mem::take(&mut self.held_answers);
+        let mut has_changed = false;
+        for answer in held.iter_mut().filter(|it| it.yields && !self.has_heir_waiting(it.read.process)) {
+            (answer.yields, has_changed) = (false, true);
+        }
+        self.held_answers = held;
+        if has_changed {
+            self.resume_tasks(cx);
+        }
+    }
+
+    /// The tasks that have stopped polling have their CPUs back.
+    pub(super) fn end_polling(&mut self, now: Time) {
+        let stopped = self.pool.iter_mut().filter(|worker| worker.reads.is_empty()).filter_map(|worker| {
+            worker.polling.as_mut()?.lends_until.take_if(|until| *until <= now).map(|_| worker.id)
+        });
+        stopped.collect::<Vec<_>>().into_iter().for_each(|process| self.return_cpu(process, now));
+    }
+
+    /// Returns whether the answer is no longer held.
+    fn try_to_resume(&mut self, answer: &HeldAnswer, cx: &mut Context) -> bool {
+        let ReadId { process, request } = answer.read;
+        // If the task has ended meanwhile, the read is that of a thread which it has left behind.
+        let worker = self.pool.get(process).filter(|worker| worker.reads.contains(&request));
+        if let Some(worker) = worker
+            && let (Some(id), Some(template)) = (worker.running(), worker.grant.clone())
+        {
+            let (needs, is_last) = (&template.needs, worker.reads.len() == 1);
+            if answer.yields {
+                return false;
+            }
+            if !needs.named.is_empty() && !self.pool.is_lent(needs) {
+                // Tasks that poll would take turns for ever. But a claim must not keep others waiting for a long task.
+                if self.pool.will_be_lent(needs) {
+                    self.pool.claimed.add_named(needs);
+                }
+                return false;
+            }
+            if answer.needs_cpu && is_last && !self.can_return_cpu(needs.cpu, cx.now) {
+                self.pool.claimed.add_named(needs);
+                self.pool.claimed.cpu += needs.cpu;
+                self.slots.set_activity(id, Activity::Active);
+                return false;
+            }
+            self.unblock(answer, cx.now);
+        }
+        cx.signal(Signal::Resumed(answer.read));
+        true
+    }
+
+    fn unblock(&mut self, &HeldAnswer { read, is_poll, .. }: &HeldAnswer, now: Time) {
+        let worker = self.pool.worker(read.process);
+        worker.reads.remove(&read.request);
+        if worker.reads.is_empty() {
+            worker.resumed = now;
+            worker.polling.iter_mut().for_each(|polling| polling.on_answered(is_poll, now));
+            if !worker.lends_for_polling() {
+                self.return_cpu(read.process, now);
+            }
+        }
+    }
+
+    fn return_cpu(&mut self, process: ProcessId, now: Time) {
+        if let Some(id) = self.pool.worker(process).running() {
+            self.pool.take_cpu(process, &mut self.slots.queue, now);
+            self.slots.set_activity(id, Activity::Active);
+        }
+    }
+
+    fn can_return_cpu(&self, cpu: u64, now: Time) -> bool {
+        let pool = &self.pool;
+        if pool.has_cpu(cpu) {
+            return true;
+        }
+        let times_over = (pool.in_use.cpu / pool.offer.cpu.max(1)).saturating_sub(1);
+        let long = LONG_HOLD.saturating_mul(4_u32.saturating_pow(times_over.try_into().unwrap_or(u32::MAX)));
+        let recent = pool.held_by(|worker| now - worker.since.max(worker.resumed) < long);
+        recent.cpu + pool.claimed.cpu + cpu <= pool.offer.cpu
+    }
+
+    /// Whether a queued heir is waiting for tasks that poll to lend it the kind of resource that this worker's task holds.
+    fn has_heir_waiting(&self, process: ProcessId) -> bool {
+        let Some(lender) = self.pool.get(process).and_then(|worker| worker.grant.as_ref()) else {
+            return false;
+        };
+        !lender.needs.named.is_empty()
+            && self.slots.queue.backwards().any(|(needs, id, _)| {
+                let rank = self.slots.get(id).expect("it is queued").attempt.rank;
+                needs.named.keys().any(|name| lender.needs.amount(name) > 0)
+                    && self.pool.awaits_polls(needs, rank)
+            })
+    }
+}
