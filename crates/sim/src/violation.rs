@@ -30,6 +30,8 @@ pub enum Rule {
     ShellContract,
     /// No ready task waits 5 s while a healthy node that fits it is idle.
     NoStarvation,
+    /// Running tasks never use more of a named resource than their node has.
+    ResourcesSuffice,
     /// Once every fault has healed, all work finishes.
     Progress,
     /// With every handle dropped, every table is empty.

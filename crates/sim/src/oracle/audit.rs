@@ -10,7 +10,7 @@ use super::holds::Hold;
 use super::{Call, Exemption, Oracle, Read};
 use crate::env::Env;
 use crate::plan::Plan;
-use crate::shell::{Machines, Transfers};
+use crate::shell::{Machine, Machines, Transfers};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 use crate::{driver_of, is_driver};
@@ -42,7 +42,24 @@ impl Oracle {
         self.check_reclaimed(&pending, machines, env)?;
         self.check_reclaimed_at_rest(&pending, plan, machines, transfers, env)?;
         self.check_none_starves(&pending, plan, machines, transfers, env)?;
+        machines.running().try_for_each(|machine| self.check_takes_turns(machine, plan))?;
         self.audited_at = env.now();
+        Ok(())
+    }
+
+    /// The tasks that are not waiting never hold more of a named resource than their node has.
+    fn check_takes_turns(&self, machine: &Machine, plan: &Plan) -> Checked {
+        for (name, &offered) in &plan.nodes[machine.slot].resources.named {
+            let tasks = machine.processes.values().filter_map(|process| process.computing_task());
+            let held: u64 = tasks.filter_map(|task| self.call_of(task)?.task.needs.named.get(name)).sum();
+            ensure!(
+                held <= offered,
+                ResourcesSuffice,
+                None,
+                "tasks on {:?} use {held} of {name}",
+                machine.id
+            );
+        }
         Ok(())
     }
 

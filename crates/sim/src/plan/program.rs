@@ -43,6 +43,12 @@ pub enum Step {
         fetch: bool,
         timeout: Option<Duration>,
     },
+    /// Waits for all of these again and again, with a pause after each wait that times out.
+    Poll {
+        picks: Vec<Pick>,
+        timeout: Duration,
+        pause: Duration,
+    },
     Drop(Pick),
     DropViews,
     /// Pickles a handle, and publishes the name to the whole cluster.

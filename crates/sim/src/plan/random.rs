@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tenure_core::{Resources, UNIT};
 
+use super::nesting::Nesting;
 use super::workload::Workload;
 use super::{Fault, Folder, Harm, Manner, NodePlan, Pace, Part, Place, Plan, PlatformKind, Sickness, Slot};
 
@@ -77,6 +78,18 @@ impl Plan {
             plan.add_poison(&mut rng, &workload, span);
         }
         plan
+    }
+
+    /// Nested programs that reach the limit on workers, with no fault.
+    pub fn nested(seed: u64, neighbours_last: Duration) -> Self {
+        let rng = &mut Rng::with_seed(seed);
+        let (drivers, runners) = (one_of(rng, &[1, 1, 2]), rng.usize(1..=3));
+        let mut nodes: Vec<_> = (0..drivers + runners).map(|slot| node(rng, slot < drivers)).collect();
+        nodes[drivers].resources.named.insert(LICENCE.into(), 2 * UNIT);
+        for node in &mut nodes[..drivers] {
+            node.driver = Some(Nesting::new(rng).driver(rng, neighbours_last, drivers == 1));
+        }
+        Self { pace: Pace::default(), seed: rng.u64(..), nodes, faults: Vec::new(), ambush: Duration::ZERO }
     }
 
     /// Gives the first driver tasks that bring down whichever node runs them.

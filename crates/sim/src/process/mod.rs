@@ -114,6 +114,12 @@ impl Process {
         Some((run.task, self.threads.get(&run.thread)?.is_reading()))
     }
 
+    /// The task that it is running, if no thread is waiting for the node.
+    pub fn computing_task(&self) -> Option<TaskId> {
+        let is_waiting = self.threads.values().any(Thread::has_questions);
+        self.running_task().filter(|_| !is_waiting).map(|(task, _)| task)
+    }
+
     pub fn boot(&mut self, scene: &mut Scene) {
         scene.oracle.history.life_mut(self.client.id).booted = Some(scene.env.now());
         self.client.push(Event::Spawned(self.client.id.process), scene.env);

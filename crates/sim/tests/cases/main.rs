@@ -17,6 +17,7 @@ mod inherited;
 mod laggards;
 mod locality;
 mod memory;
+mod nesting;
 mod pacing;
 mod packs;
 mod platforms;

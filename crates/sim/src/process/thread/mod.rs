@@ -51,6 +51,14 @@ enum Alarm {
     Expired,
 }
 
+/// How far a thread is through one round of a [`Step::Poll`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Round {
+    Due,
+    Asked,
+    TimedOut,
+}
+
 pub struct Thread {
     role: Role,
     program: Program,
@@ -63,6 +71,7 @@ pub struct Thread {
     /// When it last asked for room.
     asked_for_room: Time,
     alarm: Alarm,
+    round: Round,
 }
 
 impl Thread {
@@ -80,6 +89,7 @@ impl Thread {
             questions,
             asked_for_room: Time::default(),
             alarm,
+            round: Round::Due,
         }
     }
 
@@ -123,6 +133,10 @@ impl Thread {
         self.questions
             .iter()
             .any(|(_, question)| matches!(question, Question::Get(..) | Question::Wait { .. }))
+    }
+
+    pub fn has_questions(&self) -> bool {
+        !self.questions.is_empty()
     }
 
     /// The first of the results that it waits for.
@@ -228,6 +242,9 @@ impl Thread {
             Step::Wait { ref picks, enough, fetch, timeout } => {
                 self.wait(self.row.results(picks), enough, fetch, timeout, client, scene.env);
             }
+            Step::Poll { ref picks, timeout, pause } => {
+                self.poll(self.row.results(picks), timeout, pause, client, scene.env)
+            }
             Step::Drop(pick) => client.release(self.row.take(pick), scene),
             Step::DropViews => client.unpin(std::mem::take(&mut self.views), scene),
             Step::Publish(pick) => self.publish(self.row.result(pick)?, client, scene.env),
@@ -272,6 +289,26 @@ impl Thread {
             | Step::Stall { .. } => {}
         }
         None
+    }
+
+    /// The step is taken again and again, until a wait has not timed out.
+    fn poll(
+        &mut self,
+        results: Vec<ResultId>,
+        timeout: Duration,
+        pause: Duration,
+        client: &mut Client,
+        env: &mut Env,
+    ) {
+        match std::mem::replace(&mut self.round, Round::Due) {
+            Round::Asked => return,
+            Round::TimedOut => self.set_alarm(Some(pause), env),
+            Round::Due => {
+                self.round = Round::Asked;
+                self.wait(results, usize::MAX, false, Some(timeout), client, env);
+            }
+        }
+        self.next_step -= 1;
     }
 
     fn set_alarm(&mut self, span: Option<Duration>, env: &Env) {

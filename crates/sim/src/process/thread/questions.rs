@@ -9,7 +9,7 @@ use tenure_core::{
 };
 
 use super::attempt::Abort;
-use super::{Alarm, Thread};
+use super::{Alarm, Round, Thread};
 use crate::env::Env;
 use crate::oracle::Value;
 use crate::plan::{Contents, Nature};
@@ -166,6 +166,9 @@ impl Thread {
                 let is_sound = ready.is_sorted_by(|a, b| a < b) && (may_expire || ready.len() >= enough);
                 ensure!(is_sound, ShellContract, results[0], "a wait for {enough} is told {ready:?}");
                 scene.env.coverage.count("wait: answered");
+                if self.round == Round::Asked && ready.len() < enough {
+                    self.round = Round::TimedOut;
+                }
             }
             (Question::Publish(result), Reply::Waited { .. }) => scene.oracle.names.push(result),
             (Question::Hold(results, cover, keep, asked), Reply::Held { refused, .. }) => {
