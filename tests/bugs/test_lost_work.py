@@ -117,7 +117,6 @@ def healthy_node_is_away(how, seconds):
 
 
 @pytest.mark.parametrize(("how", "seconds"), [("restarted", 3), ("paused", 5.5), ("cut off", 10)])
-@pytest.mark.xfail(reason="L3")
 def test_a_task_keeps_a_try_for_the_healthy_node_while_that_is_away(sandboxed, how, seconds):
     """All four tries go to the sick node, and the task fails for good with WorkerCrashedError."""
     sandboxed(healthy_node_is_away, how, seconds)
@@ -137,7 +136,6 @@ def maker_restarts(is_other_sick):
     expect(dependent, MIB)
 
 
-@pytest.mark.xfail(reason="L3")
 def test_a_rebuild_keeps_a_try_for_the_healthy_node_while_that_restarts(sandboxed):
     """The rebuild spends its nine tries on the sick node, and the task that needs the value fails for
     good."""
@@ -164,7 +162,6 @@ def sickness_moves(pause_s):
         expect(handle, b"\1" * 8)
 
 
-@pytest.mark.xfail(reason="L3")
 def test_a_task_keeps_a_try_for_a_node_that_has_recovered_but_is_still_excluded(sandboxed):
     """A node that is sick now ranks above one that was sick lately, so it gets all four tries of every
     task."""
@@ -180,7 +177,6 @@ def two_sick_nodes(busy_s):
     expect(submit(price, 1), b"\1" * 8)
 
 
-@pytest.mark.xfail(reason="L3")
 def test_a_task_keeps_a_try_for_a_busy_healthy_node_beside_two_sick_ones(sandboxed):
     """After 10 s the task has failed for good, and has never been tried on the healthy node."""
     sandboxed(two_sick_nodes, 20)
@@ -219,7 +215,6 @@ def platform_is_away(is_nested, seconds, other="COMPATIBLE"):
     expect(dependent, "usual")
 
 
-@pytest.mark.xfail(reason="L4")
 def test_a_reboot_of_the_only_node_of_a_platform_fails_no_task_for_good(sandboxed):
     """After 15 s the rebuild fails. The value reads right once the node is back, but its dependents never
     do."""
@@ -343,11 +338,60 @@ def test_a_name_that_is_loaded_while_its_driver_is_paused_reads_right_afterwards
     sandboxed(lender_pauses, "name", 9)
 
 
-@pytest.mark.xfail(reason="L4")
 def test_a_task_whose_input_belongs_to_a_paused_driver_runs_once_that_is_back(sandboxed):
     """The input reads right again after the pause, but the task never runs and raises OwnerLostError for
     ever."""
     sandboxed(lender_pauses, "argument", 9)
+
+
+def chain_behind_a_paused_lender(seconds):
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()
+    paused = time.monotonic()
+    last = submit(abs, submit(abs, submit(len, borrowed)))
+    cancelled = submit(len, borrowed)
+    submit(lambda _: flag("ran").touch(), last)
+    with pytest.raises(tenure.exceptions.OwnerLostError):
+        tenure.get(last, timeout=10)
+    finish(last)
+    tenure.cancel(cancelled)
+    time.sleep(paused + seconds - time.monotonic())
+    lender.machine.resume()
+    expect(last, MIB)
+    with pytest.raises(tenure.exceptions.TaskCancelledError):
+        tenure.get(cancelled, timeout=10)
+    if seconds < 19:
+        wait_until(flag("ran").exists, 10, "the task whose handle was dropped")
+
+
+@pytest.mark.parametrize("seconds", [11, 24])
+def test_a_chain_behind_a_paused_driver_fails_in_time_and_then_runs(sandboxed, seconds):
+    sandboxed(chain_behind_a_paused_lender, seconds)
+
+
+def needs_the_share():
+    if flag("unmounted").exists():
+        raise OSError("the share is not mounted")
+    return bytes(MIB)
+
+
+def share_is_unmounted_during_a_rebuild():
+    node = Stage(0).add_node(1)
+    finish(block := submit(needs_the_share))
+    flag("unmounted").touch()
+    node.kill()
+    node.start()
+    with pytest.raises(OSError, match="not mounted"):
+        tenure.get(dependent := submit(len, block), timeout=60)
+    flag("unmounted").unlink()
+    expect(dependent, MIB)
+
+
+def test_a_task_runs_once_the_rebuild_of_its_input_stops_raising(sandboxed):
+    sandboxed(share_is_unmounted_during_a_rebuild)
 
 
 def split():
@@ -494,11 +538,27 @@ def one_disk_is_full(disk):
     expect(submit(len, submit(price, 1, 8 * MIB)), 8 * MIB)
 
 
-@pytest.mark.xfail(reason="L3")
 def test_a_task_keeps_a_try_for_a_busy_node_beside_one_whose_disk_is_full(sandboxed):
     """The full node is the only idle one, so it gets all four tries, and the task fails with
     ObjectStoreFullError."""
     sandboxed(one_disk_is_full, "1m")
+
+
+def the_only_disk_is_full_for_a_while(function):
+    stage = Stage(0)
+    add_full_node(stage, "1m")
+    handle = submit(function, max_retries=0)
+    time.sleep(4)
+    del puppet.held["filling"]
+    require(tenure.get(handle, timeout=60) == 8 * MIB, "wrong value")
+
+
+def put_eight_mebibytes():
+    return len(tenure.get(tenure.put(bytes(8 * MIB))))
+
+
+def test_a_task_whose_put_finds_the_disk_full_runs_again_when_there_is_room(sandboxed):
+    sandboxed(the_only_disk_is_full_for_a_while, put_eight_mebibytes)
 
 
 def share_large_value():
@@ -513,7 +573,6 @@ def one_store_is_small(store_bytes):
     expect(submit(share_large_value), 48 * MIB)
 
 
-@pytest.mark.xfail(reason="L13")
 def test_a_task_whose_put_is_too_large_for_one_store_runs_on_a_larger_one(sandboxed):
     """It fails at its first try with ObjectStoreFullError. A task that returns the same value is moved
     instead."""
@@ -551,7 +610,6 @@ def workers_cannot_start(seconds):
     expect(handle, 1)
 
 
-@pytest.mark.xfail(reason="L13")
 def test_a_task_outlasts_three_seconds_in_which_no_worker_can_start(sandboxed):
     """Its twelve starts are spent in under a second, and it fails for good with WorkerStartError."""
     sandboxed(workers_cannot_start, 3)

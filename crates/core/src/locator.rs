@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::borrows::Borrows;
 use crate::context::{Context, Signal};
 use crate::reads::Item;
-use crate::{Answer, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Sizes, TaskSeq};
+use crate::{
+    Answer, Cause, Failure, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Sizes, TaskSeq,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Asker {
@@ -131,7 +133,13 @@ impl Locator {
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
             for asker in askers.iter().filter(|&asker| is_told(asker)) {
-                cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+                let answer = match asker {
+                    Asker::Read(_) => Answer::Refused(Refusal::OwnerLost),
+                    Asker::Task { .. } => {
+                        Answer::Failed(Failure::of(result, Cause::OwnerLost).provisional().into())
+                    }
+                };
+                cx.signal(Signal::Located { asker, result, answer });
                 told.push(asker);
             }
             askers.retain(|asker| !is_told(asker));

@@ -85,6 +85,9 @@ pub const DORMANCY: Duration = millis(3_600_000);
 /// A failed rebuild is reported for this long. After that, a read tries again.
 pub const REBUILD_FAILURE_LASTS: Duration = millis(10_000);
 
+/// A stalled task whose results nothing holds is given up after this long, so that its inputs are reclaimed in time.
+pub const UNWANTED_STALL_LASTS: Duration = millis(15_000);
+
 /// After a write has failed, the disk is taken to be full for this long. A failed read is tried again this often.
 pub const DISK_REST: Duration = millis(1_000);
 

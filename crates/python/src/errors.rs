@@ -23,8 +23,10 @@ import_exception!(tenure.exceptions, TenureError);
 import_exception!(tenure.exceptions, WorkerCrashedError);
 import_exception!(tenure.exceptions, WorkerStartError);
 
+const ROOM_MARK: &str = "_room_wanted";
+
 pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
-    let Failure { result, task, node, cause } = failure;
+    let Failure { result, task, node, cause, .. } = failure;
     let subject = match task {
         Some(task) => format!("Task {task} (result {result})"),
         None => format!("Result {result}"),
@@ -134,6 +136,10 @@ pub fn store_full(what_failed: &str, StoreFull { size, capacity, largest }: &Sto
             "{what_failed}: it takes {size}, and the whole store has {capacity}. Split it up, or raise \
              object_store_memory (for a node, --store-memory)."
         )
+    } else if largest.is_empty() {
+        format!(
+            "{what_failed}: it takes {size}, the store is full, and writing to its disk failed. Make room there."
+        )
     } else {
         format!(
             "{what_failed}: it takes {size}, and the store ({capacity}) and its disk are both full of held \
@@ -141,6 +147,19 @@ pub fn store_full(what_failed: &str, StoreFull { size, capacity, largest }: &Sto
              make room on the disk."
         )
     })
+}
+
+/// Marks an error as this node's want of room. A task that lets it escape is then run again, as when its output has none.
+pub fn for_want_of_room(py: Python<'_>, error: PyErr, full: &StoreFull) -> PyErr {
+    let mark = postcard::to_allocvec(full).expect("it is plain data");
+    error.value(py).setattr(ROOM_MARK, PyBytes::new(py, &mark)).err().unwrap_or(error)
+}
+
+/// What [`for_want_of_room`] has marked the error with, if it has.
+pub fn room_wanted(py: Python<'_>, error: &PyErr) -> Option<StoreFull> {
+    let is_candidate = error.get_type(py).is(py.get_type::<ObjectStoreFullError>());
+    let mark = is_candidate.then(|| error.value(py).getattr(ROOM_MARK))?.ok()?;
+    postcard::from_bytes(mark.cast::<PyBytes>().ok()?.as_bytes()).ok()
 }
 
 /// Says what could not be pickled. Tenure's own errors and interrupts pass as they are.

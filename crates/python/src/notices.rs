@@ -126,6 +126,12 @@ impl Notices {
                  store. A node that has left may only be restarting, so the task waits for that, for up to {} s.",
                 EXPECTED_BACK_FOR.as_secs()
             ),
+            Warning::LastTryWaits { task } => format!(
+                "task {task} has failed on every live node that fits it, and has one try left. A node that has left \
+                 may only be restarting, so the task waits for that, for up to {} s. `tenure logs` may say why it \
+                 fails.",
+                EXPECTED_BACK_FOR.as_secs()
+            ),
             Warning::Unreachable(why) => format!("{why}. Until then, tasks that need those values wait."),
             Warning::Excluded(exclusion) if !self.excluded.insert(exclusion.node) => return String::new(),
             Warning::Excluded(exclusion) => format!(

@@ -140,9 +140,11 @@ impl Session {
                 Err(_) if tries < WRITE_TRIES => tries += 1,
                 Err(error) => {
                     let node = self.owner.node;
-                    return Err(ObjectStoreFullError::new_err(format!(
+                    let error = ObjectStoreFullError::new_err(format!(
                         "The store of node {node} is full, and writing to its disk failed: {error}. Make room there."
-                    )));
+                    ));
+                    let full = StoreFull { size: extent.len, capacity: extent.len, largest: Vec::new() };
+                    return Err(errors::for_want_of_room(py, error, &full));
                 }
             }
             py.detach(|| thread::sleep(DISK_REST));
@@ -154,7 +156,9 @@ impl Session {
     pub fn put(&self, py: Python<'_>, value: Encoded, what: &str) -> PyResult<ObjectRef> {
         let site = self.sites.current(py, None, &self.channel)?;
         let unsent = self.seal(py, value, INLINE_BYTES - 1)?.map_err(|full| {
-            errors::store_full(&format!("Could not store {what} on node {}", self.owner.node), &full)
+            let error =
+                errors::store_full(&format!("Could not store {what} on node {}", self.owner.node), &full);
+            errors::for_want_of_room(py, error, &full)
         })?;
         let (value, _inner) = unsent.send();
         let seq = self.number(1);

@@ -198,6 +198,9 @@ impl Node {
         }
         if let Some(Member { profile: Some(profile), verdict: None, .. }) = cx.roster.get(of.node) {
             placement.on_joined(of.node, profile, cx);
+            if was_dead || profile.resources.runs_tasks() {
+                self.owners.on_joined();
+            }
         }
     }
 

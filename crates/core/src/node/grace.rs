@@ -1,8 +1,8 @@
 //! Promise 4 during a silent driver's grace period.
 //!
 //! The head puts off its verdict on a driver, because a verdict ends the job's workers and all that they own. It reports
-//! the silence at the usual time instead, and other jobs are then told that the driver's results are lost. For them
-//! that is as final as a verdict: their tasks fail, and what their workers make of the error counts.
+//! the silence at the usual time instead, and other jobs are then told that the driver's results are lost. Their tasks
+//! that need those results stall, and run if it returns. What their workers make of the error counts.
 //!
 //! Nothing is freed, and every link and listing stays, so the driver has nothing to repair when it returns. Its own
 //! job is told nothing, and waits.

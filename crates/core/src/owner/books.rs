@@ -30,6 +30,8 @@ pub(super) struct Books {
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
     pub resting: Timers<TaskSeq>,
+    /// Stalled tasks that no result of this owner's will wake, and when each looks again.
+    pub stalled: Timers<TaskSeq>,
     /// Tasks that have failed, and when to look at them again.
     pub retries: Timers<TaskSeq>,
     /// Tasks that are keeping away from their ancestors' nodes, and until when.
@@ -62,6 +64,7 @@ impl Books {
             stirred: VecDeque::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),
+            stalled: Timers::default(),
             retries: Timers::default(),
             apart: Timers::default(),
             has_used_other_platforms: false,

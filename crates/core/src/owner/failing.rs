@@ -1,7 +1,7 @@
 //! Runs that end with no value: when to stop trying, and what becomes of the results.
 //!
-//! A first run's failure is its results' for good. A rebuild's lasts only a while, so a later reader tries
-//! again.
+//! A task's own failure in its first run is its results' for good. A rebuild's lasts only a while, so a later reader
+//! tries again. A failure whose cause may pass is *provisional*, and only [stalls](super::stalling) a first run.
 
 use std::sync::Arc;
 
@@ -9,22 +9,27 @@ use super::books::Books;
 use super::ending::RunEnd;
 use super::entry::{Stage, Value};
 use super::tasks::Phase;
-use super::{ending, exceptions, retries, securing, starting, unread};
+use super::{ending, exceptions, retries, securing, stalling, starting, unread};
 use crate::context::Services;
 use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
-    CARRIED_BYTES, Cancellation, Cause, Exit, Failure, FilesChanged, Happening, Message, NodeId, Outcome,
-    ResultId, Seq, Stop, StoreFull, Symptom, TaskSeq, Time,
+    Cancellation, Cause, Exit, Failure, FilesChanged, Happening, Message, NodeId, Outcome, ResultId, Seq,
+    Stop, StoreFull, Symptom, TaskSeq, Time,
 };
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
 const REBUILD_RETRIES: u32 = 8;
 
-/// A full store is not the task's fault, so it uses up none of `max_retries`.
+/// A full store is not the task's fault, so it uses up none of `max_retries`. A node's first refusal is not even
+/// counted here, until so many nodes have refused that all are probably full.
 const NO_ROOM_RETRIES: u32 = 3;
+const NO_ROOM_NODES: usize = 16;
 
 /// Nor is a worker that dies before it begins. These count only while no sound node is left, or expected back.
-const NO_WORKER_RETRIES: u32 = 3;
+const NO_WORKER_RETRIES: u32 = 4;
+
+/// Both of those may pass, so a task rests before it tries again: for `DISK_REST`, doubled up to this many times.
+const REST_DOUBLINGS: u32 = 2;
 
 /// Nor is a file that changes under it. But a task that makes the change itself must fail in the end.
 const SUSPECT_FILE_RETRIES: u32 = 5;
@@ -35,6 +40,20 @@ const TOO_LATE_LIMIT: u8 = 3;
 
 /// Counts the setback, and returns the task's failure if this was its last chance.
 pub(super) fn on_setback(
+    books: &mut Books,
+    seq: TaskSeq,
+    runner: NodeId,
+    outcome: Outcome,
+    services: &mut Services,
+) -> Option<Arc<Failure>> {
+    let failure = count(books, seq, runner, outcome, services);
+    if failure.is_none() && books.tasks.phase(seq).is_some() {
+        retries::keep_last_try(books, seq, services);
+    }
+    failure
+}
+
+fn count(
     books: &mut Books,
     seq: TaskSeq,
     runner: NodeId,
@@ -70,6 +89,13 @@ pub(super) fn on_setback(
         return None;
     }
     let max_retries = template.max_retries;
+    if matches!(outcome, Outcome::NoRoom(StoreFull { size, capacity, .. }) if size <= capacity)
+        && !retries::avoid(books, seq, runner, services.cx.now)
+        && books.tasks.run(seq).setbacks.as_ref().is_some_and(|it| it.nodes_tried() <= NO_ROOM_NODES)
+    {
+        return None;
+    }
+    let must_rest = matches!(outcome, Outcome::NoWorker(_) | Outcome::NoRoom(_));
     let run = books.tasks.run(seq);
     let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
     let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
@@ -85,11 +111,6 @@ pub(super) fn on_setback(
         Outcome::NoWorker(exit) => (Cause::NoWorker(exit), &mut run.times_no_worker, NO_WORKER_RETRIES),
         Outcome::NoRoom(full @ StoreFull { size, capacity, .. }) => {
             let limit = if size <= capacity { NO_ROOM_RETRIES } else { 0 };
-            // A small output is refused without waiting, so its tries would all be spent in an instant.
-            if size <= CARRIED_BYTES {
-                run.phase = Phase::Resting;
-                books.resting.push(services.cx.now + DISK_REST, seq);
-            }
             (Cause::StoreFull(full), &mut run.times_no_room, limit)
         }
         Outcome::FilesChanged(FilesChanged { summary, is_suspect }) => {
@@ -107,12 +128,36 @@ pub(super) fn on_setback(
         Outcome::Returned { .. } | Outcome::HandedBack => return None,
     };
     *count += 1;
-    let (is_final, uses_retry) = (*count > limit, run.failures == times);
-    let failure = is_final.then(|| failure(books, seq, runner, cause));
+    let (count, uses_retry) = (*count, run.failures == times);
+    let failure = (count > limit).then(|| failure(books, seq, runner, cause));
     if uses_retry {
-        retries::on_counted(books, seq, runner, limit.saturating_sub(times - 1));
+        retries::on_counted(books, seq, runner);
+    }
+    if count == limit {
+        retries::on_last_try(books, seq);
+    }
+    if must_rest && count <= limit {
+        rest(books, seq, count, services.cx.now);
     }
     if uses_retry && can_defer { retries::defer(books, seq, failure?, services) } else { failure }
+}
+
+/// Keeps a task from spending its tries in an instant, after its `times`th setback of a kind that may pass.
+fn rest(books: &mut Books, seq: TaskSeq, times: u32, now: Time) {
+    books.tasks.run(seq).phase = Phase::Resting;
+    books.resting.push(now + DISK_REST * (1 << (times - 1).min(REST_DOUBLINGS)), seq);
+}
+
+/// The owner's node has no room to keep the task's outputs. Returns whether the task will try again.
+pub(super) fn on_no_room_to_keep(books: &mut Books, seq: TaskSeq, full: &StoreFull, now: Time) -> bool {
+    let times = &mut books.tasks.run(seq).times_no_room;
+    *times += 1;
+    let times = *times;
+    let may_pass = full.size <= full.capacity && times <= NO_ROOM_RETRIES;
+    if may_pass {
+        rest(books, seq, times, now);
+    }
+    may_pass
 }
 
 pub(super) fn on_too_late(books: &mut Books, seq: TaskSeq, handle: ResultId, services: &mut Services) {
@@ -123,14 +168,23 @@ pub(super) fn on_too_late(books: &mut Books, seq: TaskSeq, handle: ResultId, ser
     }
 }
 
-/// Ends a run with no value. The first run's failure is its results' for good.
-pub(super) fn fail(books: &mut Books, seq: TaskSeq, failure: Arc<Failure>, services: &mut Services) {
+/// Ends a run with no value, or stalls it. The failure with which a first run ends is its results' for good.
+pub(super) fn fail(books: &mut Books, seq: TaskSeq, mut failure: Arc<Failure>, services: &mut Services) {
+    if stalling::stall(books, seq, &failure, services) {
+        return;
+    }
+    if failure.is_provisional && !books.tasks.run(seq).is_rebuild {
+        Arc::make_mut(&mut failure).is_provisional = false;
+    }
     stop(books, seq, failure, Stop::IfQueued, services);
 }
 
 /// Ends a run with the failure of one of its inputs.
 pub(super) fn inherit(books: &mut Books, seq: TaskSeq, failure: Arc<Failure>, services: &mut Services) {
-    unread::on_inherited(books, seq, &failure, &mut services.cx);
+    // A task that stalls again has answered for its inputs already.
+    if !failure.is_provisional || books.tasks.run(seq).stall.is_none() {
+        unread::on_inherited(books, seq, &failure, &mut services.cx);
+    }
     fail(books, seq, failure, services);
 }
 
@@ -138,7 +192,7 @@ pub(super) fn inherit(books: &mut Books, seq: TaskSeq, failure: Arc<Failure>, se
 pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation, services: &mut Services) {
     unread::acknowledge(books, result);
     let how = Stop::Cancel(cancellation);
-    let seq = match books.results.get(result).map(|entry| &entry.value) {
+    let seq = match books.results.get(result).filter(|entry| entry.is_finished()).map(|entry| &entry.value) {
         // It no longer depends on its task, but a cancellation says which that was.
         Some(Value::Failed(failure)) if failure.result.owner == books.results.owner => {
             TaskSeq::of_first_output(failure.result.seq)
@@ -212,15 +266,43 @@ pub(super) fn expire(books: &mut Books, now: Time) {
         }
     }
     while let Some(seq) = books.failed_rebuilds.pop_due(now) {
-        if let Some(entry) = books.results.get_mut(seq)
-            && matches!(entry.value, Value::Failed(_))
-        {
-            entry.value = Value::Absent;
-        }
+        forget_failure(books, seq, |_| true);
+    }
+}
+
+/// The rebuilds that failed for want of a node need not wait to try a new one.
+pub(super) fn on_joined(books: &mut Books) {
+    for seq in books.failed_rebuilds.iter().copied().collect::<Vec<_>>() {
+        forget_failure(books, seq, |cause| {
+            matches!(cause, Cause::UnlikePlatform { .. } | Cause::NoWorker(_))
+        });
+    }
+}
+
+fn forget_failure(books: &mut Books, seq: Seq, is_over: impl Fn(&Cause) -> bool) {
+    if let Some(entry) = books.results.get_mut(seq)
+        && matches!(&entry.value, Value::Failed(failure) if is_over(&failure.cause))
+    {
+        entry.value = Value::Absent;
+        books.waiters.wake(seq);
     }
 }
 
 pub(super) fn failure(books: &mut Books, seq: TaskSeq, node: NodeId, cause: Cause) -> Arc<Failure> {
+    let is_provisional = match cause {
+        Cause::NoWorker(_) => true,
+        // A rebuild has run once without trouble, so what stops it now is probably not in the task.
+        Cause::Raised { .. } | Cause::WorkerDied { .. } | Cause::StoreFull(_) => {
+            books.tasks.run(seq).is_rebuild
+        }
+        _ => false,
+    };
     let task = Some(books.tasks.task(seq).template.name.clone());
-    Arc::new(Failure { result: books.results.owner.task(seq).first_output(), task, node, cause })
+    Arc::new(Failure {
+        result: books.results.owner.task(seq).first_output(),
+        task,
+        node,
+        cause,
+        is_provisional,
+    })
 }

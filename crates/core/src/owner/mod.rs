@@ -20,6 +20,7 @@
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
+//! | `stalling` | tasks that wait for a failure to pass |
 //! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
@@ -51,6 +52,7 @@ mod results;
 mod retries;
 mod securing;
 mod seq_map;
+mod stalling;
 mod stand_ins;
 mod starting;
 mod table;
@@ -182,9 +184,14 @@ impl Owners {
         }
     }
 
-    /// A suspect has spoken, so its copies can be used again.
+    /// A suspect has spoken, so what waited for it can go on.
     pub fn on_cleared(&mut self) {
         self.each().for_each(Owner::on_cleared);
+    }
+
+    /// A node has joined or come back, and may be what some provisional failure was for want of.
+    pub fn on_joined(&mut self) {
+        self.each().for_each(Owner::on_joined);
     }
 
     pub fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {

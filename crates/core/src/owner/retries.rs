@@ -1,7 +1,7 @@
 //! Keeps a sick node from using up a task's retries.
 //!
-//! A retry avoids the nodes on which its task has failed. It goes back if the others stay busy, but one node never gets
-//! all of a task's tries while another fits it. A failure on a node that is then excluded is refunded, and a task that has
+//! A retry avoids the nodes on which its task has failed. It goes back if the others stay busy, but **its last try is kept
+//! for a node on which it has not failed**, while one that fits it is live, silent or expected back. A failure on a node that is then excluded is refunded, and a task that has
 //! no retry left waits for that while it may still happen.
 //!
 //! Invariant: a failure is refunded only while a better node is live or expected back, so a task that fails everywhere
@@ -15,8 +15,9 @@ use super::books::Books;
 use super::tasks::Phase;
 use super::{exceptions, failing, securing, starting};
 use crate::context::Services;
-use crate::policy::Constraints;
-use crate::{Exit, Failure, NodeId, Symptom, TaskSeq, Time};
+use crate::policy::{Constraints, Prospect};
+use crate::timing::EXPECTED_BACK_FOR;
+use crate::{Exit, Failure, Message, NodeId, Symptom, TaskSeq, Time, Warning};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
@@ -34,17 +35,31 @@ pub(super) struct Setbacks {
     by_node: BTreeMap<NodeId, u32>,
     latest: Time,
     is_last_try: bool,
+    /// Since when every node that is left to try has been silent or away.
+    away_since: Option<Time>,
     is_under_review: bool,
     /// The phase in which it waits for a refund, and the failure that it will otherwise end with. An exception that has
     /// been secured is in the run itself.
     deferred: Option<(Phase, Option<Arc<Failure>>)>,
 }
 
+/// Has the task avoid a node that has failed it. Returns whether it had failed there before.
+pub(super) fn avoid(books: &mut Books, seq: TaskSeq, runner: NodeId, now: Time) -> bool {
+    let run = books.tasks.run(seq);
+    let setbacks = run.setbacks.get_or_insert_default();
+    let is_repeat = setbacks.by_node.contains_key(&runner);
+    setbacks.by_node.entry(runner).or_default();
+    setbacks.latest = now;
+    if !std::mem::replace(&mut setbacks.is_under_review, true) {
+        books.retries.push(now + REVIEW_EVERY, seq);
+    }
+    run.constrain().avoid = setbacks.by_node.keys().copied().collect();
+    is_repeat
+}
+
 impl Setbacks {
-    /// Whether one sick node could otherwise use up every try. Once a second node has failed the task, it is probably
-    /// a bug, and its error should not wait for nodes that are busy.
-    fn needs_another_node(&self) -> bool {
-        self.is_last_try && self.by_node.values().filter(|used| **used > 0).count() == 1
+    pub fn nodes_tried(&self) -> usize {
+        self.by_node.len()
     }
 }
 
@@ -57,15 +72,7 @@ pub(super) fn on_failed(
     services: &mut Services,
 ) -> bool {
     let (template, now) = (books.tasks.task(seq).template.clone(), services.cx.now);
-    let run = books.tasks.run(seq);
-    let setbacks = run.setbacks.get_or_insert_default();
-    let is_repeat = setbacks.by_node.contains_key(&runner);
-    setbacks.by_node.entry(runner).or_default();
-    setbacks.latest = now;
-    if !std::mem::replace(&mut setbacks.is_under_review, true) {
-        books.retries.push(now + REVIEW_EVERY, seq);
-    }
-    run.constrain().avoid = setbacks.by_node.keys().copied().collect();
+    let is_repeat = avoid(books, seq, runner, now);
     // While the fleet is overloaded, slowness is no evidence against a node.
     if !(matches!(symptom, Symptom::WorkerDied(Exit::TimedOut { .. }))
         && services.cx.suspicion.is_fleet_overloaded(now))
@@ -73,7 +80,7 @@ pub(super) fn on_failed(
         services.placement.policy.on_failed(runner, &template, (symptom, is_repeat), now);
     }
 
-    let may_retry = run.is_rebuild || template.max_retries != Some(0);
+    let may_retry = books.tasks.run(seq).is_rebuild || template.max_retries != Some(0);
     let is_at_fault = matches!(symptom, Symptom::NoWorker(_))
         || (may_retry && services.placement.policy.fails_tasks(runner, template.job.id));
     refund(books, seq, services);
@@ -82,12 +89,51 @@ pub(super) fn on_failed(
         && services.placement.can_do_better(&template, constraints, Some((runner, symptom)), &mut services.cx)
 }
 
-/// The failure has used one of the task's retries, and this many are left.
-pub(super) fn on_counted(books: &mut Books, seq: TaskSeq, runner: NodeId, left: u32) {
+/// The failure has used one of the task's retries.
+pub(super) fn on_counted(books: &mut Books, seq: TaskSeq, runner: NodeId) {
     if let Some(setbacks) = &mut books.tasks.run(seq).setbacks {
         *setbacks.by_node.entry(runner).or_default() += 1;
-        setbacks.is_last_try = left == 1;
     }
+}
+
+/// One more failure like the last would end the task.
+pub(super) fn on_last_try(books: &mut Books, seq: TaskSeq) {
+    if let Some(setbacks) = &mut books.tasks.run(seq).setbacks {
+        setbacks.is_last_try = true;
+    }
+}
+
+/// Bars the nodes that have failed the task from its last try, or lifts the bar. Returns whether that is a change.
+pub(super) fn keep_last_try(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
+    let Services { placement, cx, .. } = services;
+    let task = books.tasks.task(seq);
+    let (template, run) = (&task.template, task.run.as_mut().expect("it has a run"));
+    let Some(setbacks) = &mut run.setbacks else { return false };
+    let constraints = run.constraints.as_deref().unwrap_or(Constraints::NONE);
+    let was_tried = |node| setbacks.by_node.contains_key(&node);
+    let prospect =
+        setbacks.is_last_try.then(|| placement.policy.untried_prospect(template, constraints, was_tried));
+    setbacks.away_since.take_if(|_| prospect == Some(Prospect::Live));
+    let is_kept = match prospect {
+        Some(Prospect::Live) => true,
+        // With no head, there may never be a verdict on a suspect.
+        Some(Prospect::Suspect | Prospect::Absentee) => {
+            cx.now - *setbacks.away_since.get_or_insert(cx.now) < EXPECTED_BACK_FOR
+        }
+        Some(Prospect::None) | None => false,
+    };
+    if prospect == Some(Prospect::Absentee) && placement.policy.should_warn_of_absentee(template.job.id) {
+        cx.send(
+            template.job.id.driver(),
+            Message::Warn(Warning::LastTryWaits { task: template.name.clone() }),
+        );
+    }
+    let barred = setbacks.by_node.keys().copied().filter(|_| is_kept).collect();
+    let is_change = barred != constraints.barred;
+    if is_change {
+        run.constrain().barred = barred;
+    }
+    is_change
 }
 
 pub(super) fn on_returned(books: &Books, seq: TaskSeq, runner: NodeId, services: &mut Services) {
@@ -144,6 +190,7 @@ fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
     if let Some((_, failure)) = setbacks.deferred.clone().filter(|(phase, _)| task.phase() == Some(*phase)) {
         if refund(books, seq, services) {
             securing::undo(books, seq, services);
+            keep_last_try(books, seq, services);
             starting::restart(books, seq);
         } else if !may_get_refund(books, seq, services) {
             match failure {
@@ -153,10 +200,14 @@ fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
         }
         return true;
     }
-    if setbacks.needs_another_node() {
-        books.tasks.run(seq).setbacks.as_mut().expect("it has failed").is_under_review = false;
-        return false;
+    if keep_last_try(books, seq, services) {
+        starting::on_constraints_eased(books, seq, services);
     }
+    let task = books.tasks.get(seq).expect("it has a run");
+    if task.constraints().is_some_and(|it| !it.barred.is_empty()) {
+        return true;
+    }
+    let setbacks = task.run.as_ref().and_then(|run| run.setbacks.as_ref()).expect("it has failed");
     let streak = services.placement.policy.longest_streak(task.template.job.id, setbacks.by_node.keys());
     let factor = if setbacks.is_last_try { LAST_TRY_FACTOR } else { 1 };
     let is_patient = services.cx.now - setbacks.latest < patience(streak).saturating_mul(factor);
@@ -176,11 +227,7 @@ fn stop_avoiding(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     run.setbacks.as_mut().expect("it has failed").is_under_review = false;
     run.constrain().avoid.clear();
     run.constraints.take_if(|left| **left == *Constraints::NONE);
-    match run.phase {
-        Phase::Ready => starting::restart(books, seq),
-        Phase::Placed(node, attempt) => services.placement.constrain(node, attempt, run.constraints.clone()),
-        _ => {}
-    }
+    starting::on_constraints_eased(books, seq, services);
 }
 
 /// Gives back the retries that were used on nodes which are now known to be at fault. Returns whether there were any.
@@ -199,6 +246,7 @@ fn refund(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
     }
     run.failures -= due.into_iter().map(std::mem::take).sum::<u32>();
     setbacks.deferred = None;
+    setbacks.is_last_try = template.max_retries == Some(run.failures) && !run.is_rebuild;
     true
 }
 

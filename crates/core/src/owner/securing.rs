@@ -122,6 +122,10 @@ pub(super) fn on_secured(
     match why {
         Insecure::Unavailable(Unavailable::NoSource) => {}
         Insecure::Unavailable(Unavailable::NoRoom(full)) => {
+            // A task that has raised has had its last try, and its error does not depend on the room.
+            if raised.is_none() && failing::on_no_room_to_keep(books, seq, &full, services.cx.now) {
+                return;
+            }
             let me = services.cx.me.node;
             let failure = raised.unwrap_or_else(|| failing::failure(books, seq, me, Cause::StoreFull(full)));
             failing::fail(books, seq, failure, services);

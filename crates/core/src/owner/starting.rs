@@ -11,15 +11,16 @@ use smallvec::SmallVec;
 
 use super::books::Books;
 use super::entry::{Entry, Value};
+use super::holders::Departure;
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{critical, failing, hints, packs, poison, verifying};
-use crate::context::Services;
+use super::{critical, failing, hints, packs, poison, stalling, verifying};
+use crate::context::{Context, Services};
 use crate::locator::Asker;
 use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::timing::HICCUP;
 use crate::{
-    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
-    ResultId, Seq, TaskSeq,
+    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, ProcessId, Rank,
+    Refusal, ResultId, Seq, TaskSeq,
 };
 
 /// Only this many of the tasks that wait for a result are considered for following its attempt.
@@ -73,6 +74,7 @@ pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services)
 
 /// Sends a task back to look at all its inputs afresh.
 pub(super) fn restart(books: &mut Books, seq: TaskSeq) {
+    stalling::resume(books, seq);
     let run = books.tasks.run(seq);
     run.phase = Phase::Waiting { input: 0 };
     run.borrowed.retain(|_, answer| answer.is_none());
@@ -99,6 +101,7 @@ pub(super) fn begin(books: &mut Books, seq: TaskSeq, services: &mut Services) {
 
 /// Moves a waiting task on as far as its inputs allow.
 pub(super) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    stalling::resume(books, seq);
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     if !poison::may_run(books, seq, services) {
         return;
@@ -145,7 +148,7 @@ pub(super) fn hurry(books: &mut Books, result: ResultId, rank: Rank, services: &
         match phase {
             Phase::Ready => enqueue(books, seq, services),
             Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, rank }),
-            Phase::Waiting { .. } | Phase::Resting | Phase::Securing { .. } => {}
+            Phase::Waiting { .. } | Phase::Resting | Phase::Stalled | Phase::Securing { .. } => {}
         }
     }
 }
@@ -155,6 +158,7 @@ fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let task = books.tasks.task(seq);
     services.placement.policy.enqueue(ticket, &task.template, task.constraints().cloned());
     books.tasks.run(seq).phase = Phase::Ready;
+    stalling::on_ready(books, seq);
     poison::on_ready(books, seq, services.cx.now);
 }
 
@@ -208,7 +212,7 @@ pub(super) fn on_located(
     services: &mut Services,
 ) {
     let Some(phase) = books.tasks.phase(seq) else { return };
-    let failure = failure_of(&answer, input);
+    let failure = failure_of(&answer, input, &services.cx);
     books.tasks.run(seq).borrowed.insert(input, Some(answer));
     let Phase::Waiting { input: awaited } = phase else { return };
     if let Some(failure) = failure {
@@ -306,6 +310,8 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
     let can_follow = services.placement.can_follow(node, attempt, &task.template)
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
+        // A rebuild on another kind of platform may well differ, and a follower would act on that value.
+        && ahead.made_on.is_none_or(|kind| services.placement.policy.platforms().of(node) == Some(kind))
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready);
@@ -331,14 +337,14 @@ fn readiness(
                 _ if packs::is_pack(input.seq) => return Readiness::Missing { input: index },
                 _ => None,
             },
+            // Its task has stalled.
+            Some(Entry { value: Value::Failed(failure), .. }) => Some(failure.clone()),
             Some(_) if leader.is_some() && books.results.task_of(input.seq) == leader => None,
             Some(_) => return Readiness::Missing { input: index },
             None => match task.run.as_ref().and_then(|run| run.borrowed.get(&input)?.as_ref()) {
                 // The answer may be old, and the handles inside a dead owner's value may have been freed.
-                Some(_) if services.borrows.is_owner_lost(input) => {
-                    Some(Refusal::OwnerLost.into_failure(input))
-                }
-                Some(answer) => failure_of(answer, input),
+                Some(_) if services.borrows.is_owner_lost(input) => Some(loss_of(input, &services.cx)),
+                Some(answer) => failure_of(answer, input, &services.cx),
                 None => return Readiness::Missing { input: index },
             },
         };
@@ -349,12 +355,21 @@ fn readiness(
     Readiness::Ready
 }
 
-fn failure_of(answer: &Answer, input: ResultId) -> Option<Arc<Failure>> {
+fn failure_of(answer: &Answer, input: ResultId, cx: &Context) -> Option<Arc<Failure>> {
     match answer {
         Answer::Failed(failure) => Some(failure.clone()),
+        Answer::Refused(Refusal::OwnerLost) => Some(loss_of(input, cx)),
         Answer::Refused(refusal) => Some(refusal.into_failure(input)),
         Answer::Finished | Answer::Inline(_) | Answer::Stored(_) => None,
     }
+}
+
+/// A worker that has been declared dead is made dead. A driver that was only silent may come back.
+fn loss_of(input: ResultId, cx: &Context) -> Arc<Failure> {
+    let verdict = cx.roster.get(input.owner.node).filter(|member| member.verdict.is_some());
+    let is_provisional = input.owner.process == ProcessId::DRIVER
+        && verdict.is_none_or(|dead| Departure::of(dead) != Departure::Final);
+    Arc::new(Failure { is_provisional, ..Failure::of(input, Cause::OwnerLost) })
 }
 
 fn ask_for(books: &mut Books, seq: TaskSeq, index: usize, services: &mut Services) {

@@ -15,7 +15,8 @@ use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, ending, failing, hedging, lineage, packs, poison, replicas, retries, starting, unread, verifying,
+    copies, ending, failing, hedging, lineage, packs, poison, replicas, retries, stalling, starting, unread,
+    verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
@@ -155,6 +156,7 @@ impl Owner {
     }
 
     pub fn report_unread(&mut self, services: &mut Services) {
+        stalling::on_ending(&mut self.books, services);
         self.books.unread.report_early(self.books.results.job, services);
     }
 
@@ -341,6 +343,12 @@ impl Owner {
 
     pub(super) fn on_cleared(&mut self) {
         self.books.waiters.wake_stranded();
+        stalling::look_again(&mut self.books);
+    }
+
+    pub(super) fn on_joined(&mut self) {
+        failing::on_joined(&mut self.books);
+        stalling::look_again(&mut self.books);
     }
 
     pub(super) fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {
@@ -375,6 +383,7 @@ impl Owner {
 
     /// Tells all who need to know that the process has died.
     pub(super) fn die(mut self, services: &mut Services) -> Estate {
+        stalling::on_ending(&mut self.books, services);
         std::mem::take(&mut self.books.unread).report_all(self.books.results.job, services);
         let Books { results, tasks, waiters, attempts_outstanding, sites, .. } = &mut self.books;
         let Context { memoirs, roster, .. } = &mut services.cx;
@@ -423,6 +432,9 @@ impl Owner {
                 books.stand_ins.forget(swept.seq);
                 books.packs.forget(swept.seq);
             }
+            if let Some(task) = swept.task.or(books.results.task_of(swept.seq)) {
+                stalling::on_released(books, task);
+            }
             if let Some(task) = swept.task {
                 books.tasks.lose_dependent(task, &mut books.results);
             }
@@ -444,6 +456,7 @@ impl Owner {
         lineage::expire(books, services.cx.now);
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
+        stalling::tick(books, services.cx.now);
         retries::tick(books, services);
         poison::tick(books, services);
     }

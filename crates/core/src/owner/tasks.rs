@@ -16,6 +16,7 @@ use super::packs::is_pack;
 use super::results::Results;
 use super::retries::Setbacks;
 use super::seq_map::SeqMap;
+use super::stalling::Stall;
 use crate::context::Services;
 use crate::policy::{Constraints, PlatformId, Strikes};
 use crate::timing::SLACK;
@@ -91,6 +92,7 @@ pub(super) struct Run {
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
     pub setbacks: Option<Box<Setbacks>>,
+    pub stall: Option<Box<Stall>>,
     pub times_no_worker: u32,
     /// The exceptions that were not to be retried. A rebuild tries again all the same.
     pub times_raised: u32,
@@ -116,6 +118,8 @@ pub(super) enum Phase {
     /// For a disk that turned its output away to be worth trying again, for a retry to be refunded, or to see whether
     /// nodes fail without it.
     Resting,
+    /// For the cause of a provisional failure to pass. Its results show that failure meanwhile.
+    Stalled,
     /// For room on a node.
     Ready,
     Placed(NodeId, AttemptId),
@@ -340,6 +344,7 @@ impl Tasks {
             ancestry: None,
             failures: 0,
             setbacks: None,
+            stall: None,
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,

@@ -106,6 +106,7 @@ pub(super) fn failure(
         },
         _ => Cause::Nondeterministic { opaque_type: output.opaque_type.clone() },
     };
-    let task = Some(task.template.name.clone());
-    Arc::new(Failure { result: books.results.owner.result(result), task, node: runner, cause })
+    let (result, task) = (books.results.owner.result(result), Some(task.template.name.clone()));
+    let is_provisional = matches!(cause, Cause::UnlikePlatform { .. });
+    Arc::new(Failure { result, task, node: runner, cause, is_provisional })
 }

@@ -163,13 +163,13 @@ fn blocker(books: &Books, result: ResultId) -> Option<Sketch> {
 fn sketch(books: &Books, result: ResultId) -> Option<Sketch> {
     let entry = books.results.own(result)?;
     let condition = match &entry.value {
+        Value::Failed(failure) => Condition::Failed(failure.clone()),
         _ if !entry.is_finished() => Condition::Pending,
         Value::Absent => Condition::Absent,
         Value::Inline(bytes) => Condition::Inline { size: bytes.len() as u64 },
         Value::Stored(stored) => {
             Condition::Stored { size: stored.size, checksum: stored.checksum, copies: stored.copies.to_vec() }
         }
-        Value::Failed(failure) => Condition::Failed(failure.clone()),
     };
     let recipe = books.results.task_of(result.seq).and_then(|seq| {
         let task = books.tasks.get(seq)?;
@@ -200,7 +200,7 @@ fn step(books: &Books, task: &Task) -> Option<Step> {
         Phase::Waiting { input } => {
             task.inputs().get(input as usize).map_or(Step::AwaitsRoom, |&input| Step::AwaitsInput(input))
         }
-        Phase::Resting | Phase::Ready => Step::AwaitsRoom,
+        Phase::Resting | Phase::Stalled | Phase::Ready => Step::AwaitsRoom,
         Phase::Placed(node, _) => {
             let followed = task.inputs().iter().take(INPUTS).find(is_being_made);
             followed.map_or(Step::SentTo(node), |&input| Step::AwaitsInput(input))

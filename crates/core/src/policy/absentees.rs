@@ -9,34 +9,42 @@ use std::time::Duration;
 
 use super::health::Health;
 use crate::timing::EXPECTED_BACK_FOR;
-use crate::{JobId, Profile, Set, Template, Time};
+use crate::{JobId, NodeId, Profile, Set, Template, Time};
 
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Absentees {
     /// Each with when it left, the earliest first.
-    left: VecDeque<(Time, Arc<Profile>, Health)>,
+    left: VecDeque<(Time, NodeId, Arc<Profile>, Health)>,
     pause_until: Option<Time>,
     /// The jobs that have been told that they are waiting, since there was last no absentee.
     warned: Set<JobId>,
 }
 
 impl Absentees {
-    pub fn add(&mut self, profile: &Arc<Profile>, health: Health, now: Time) {
+    pub fn add(&mut self, node: NodeId, profile: &Arc<Profile>, health: Health, now: Time) {
         if profile.resources.runs_tasks() {
-            self.left.push_back((now, profile.clone(), health));
+            self.left.push_back((now, node, profile.clone(), health));
         }
     }
 
     pub fn can_run(&self, Template { job, needs, .. }: &Template) -> bool {
         self.left
             .iter()
-            .any(|(_, profile, health)| profile.resources.can_run(needs) && !health.has_failed(job.id))
+            .any(|(.., profile, health)| profile.resources.can_run(needs) && !health.has_failed(job.id))
     }
 
     pub fn profiles(&self) -> impl Iterator<Item = &Profile> {
-        self.left.iter().map(|(_, profile, _)| &**profile)
+        self.left.iter().map(|(.., profile, _)| &**profile)
+    }
+
+    /// Those that were not failing the job's tasks when they left.
+    pub fn sound_for(&self, job: JobId) -> impl Iterator<Item = (NodeId, &Profile)> {
+        self.left
+            .iter()
+            .filter(move |(.., health)| !health.has_failed(job))
+            .map(|(_, node, profile, _)| (*node, &**profile))
     }
 
     /// A task has failed on an excluded node, and waits for a better one that is silent or has left.

@@ -1,7 +1,8 @@
 //! What one task has learned about where it should run, and how a node falls short of that.
 //!
 //! A task goes only to the nodes that have the least [`Drawbacks`] of all that fit it. It waits for room on those, also
-//! outside its job's allocation. So a preference orders the nodes, and never rules them all out.
+//! outside its job's allocation. So a preference orders the nodes, and never rules them all out. Only a bar may, and
+//! its owner lifts that once no other node is to be expected.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,8 @@ pub(crate) struct Constraints {
     pub store_bytes: u64,
     /// The nodes on which it has failed.
     pub avoid: BTreeSet<NodeId>,
+    /// Its last try is kept for some other node, so it waits rather than go to one of these.
+    pub barred: BTreeSet<NodeId>,
     /// The kind of platform that made the value which it is to rebuild.
     pub platform: Option<PlatformId>,
     /// The other kinds on which it has given a different value.
@@ -31,6 +34,7 @@ impl Constraints {
     pub const NONE: &Self = &Self {
         store_bytes: 0,
         avoid: BTreeSet::new(),
+        barred: BTreeSet::new(),
         platform: None,
         ruled_out: BTreeSet::new(),
         ancestors: BTreeSet::new(),

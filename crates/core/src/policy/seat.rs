@@ -317,7 +317,9 @@ impl Seat {
 
     /// Whether the node could run the task if it had nothing else to do.
     pub fn fits(&self, request: Request) -> bool {
-        self.profile.resources.can_run(request.needs) && self.profile.store_bytes >= request.store_bytes
+        self.profile.resources.can_run(request.needs)
+            && self.profile.store_bytes >= request.store_bytes
+            && !request.constraints.barred.contains(&self.node)
     }
 
     /// Whether the task would probably wait there for a named resource that other submitters' tasks hold.

@@ -17,6 +17,8 @@ pub struct Failure {
     /// Where it happened.
     pub node: NodeId,
     pub cause: Cause,
+    /// Its cause may pass, so a later read may succeed, and no task that needs the value fails for good yet.
+    pub is_provisional: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -130,6 +132,10 @@ pub enum Warning {
     },
     Excluded(Exclusion),
     Unreachable(Unreachable),
+    /// This task has failed on every node that answers, and keeps its last try for one that is expected back.
+    LastTryWaits {
+        task: String,
+    },
 }
 
 /// Why nodes cannot connect to a driver.
@@ -175,9 +181,10 @@ impl Warning {
     /// About how much memory it takes, apart from its own size.
     pub fn heap_bytes(&self) -> usize {
         match self {
-            Self::Unplaceable { task, .. } | Self::NoWorkers { task, .. } | Self::NoStore { task, .. } => {
-                task.len()
-            }
+            Self::Unplaceable { task, .. }
+            | Self::NoWorkers { task, .. }
+            | Self::NoStore { task, .. }
+            | Self::LastTryWaits { task } => task.len(),
             Self::UnreadFailure(failure) => match &failure.cause {
                 Cause::Raised { summary, .. } => size_of::<Failure>() + summary.len(),
                 _ => size_of::<Failure>(),
@@ -191,7 +198,11 @@ impl Warning {
 impl Failure {
     /// A failure that the result's own node is the place of, and no task the cause.
     pub fn of(result: ResultId, cause: Cause) -> Self {
-        Self { result, task: None, node: result.owner.node, cause }
+        Self { result, task: None, node: result.owner.node, cause, is_provisional: false }
+    }
+
+    pub fn provisional(self) -> Self {
+        Self { is_provisional: true, ..self }
     }
 
     pub fn exception(&self) -> Option<ResultId> {

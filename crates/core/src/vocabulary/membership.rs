@@ -35,6 +35,13 @@ impl Profile {
     pub fn is_only_driver(&self) -> bool {
         self.has_driver && self.resources.cpu == 0
     }
+
+    /// Whether this may be that node again. One that restarts has a new id.
+    pub(crate) fn may_succeed(&self, earlier: &Self) -> bool {
+        self.hostname == earlier.hostname
+            && self.resources == earlier.resources
+            && self.started >= earlier.started
+    }
 }
 
 /// One line of the roster: the latest that is known of a node.

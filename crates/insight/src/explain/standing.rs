@@ -98,7 +98,7 @@ fn without_entry(evidence: &Evidence) -> (State, &'static str) {
     }
 }
 
-fn failed(evidence: &Evidence, Failure { result, task, node, cause }: &Failure) -> String {
+fn failed(evidence: &Evidence, Failure { result, task, node, cause, .. }: &Failure) -> String {
     let subject = match (task, *result == evidence.result) {
         (Some(task), true) => format!("task {task}"),
         (Some(task), false) => format!("task {task} (result {result})"),

@@ -88,6 +88,7 @@ impl<'a> Performer<'a> {
             inner.extend(handles);
             sealed
         };
+        let outcome = outcome.or_else(|error| errors::room_wanted(py, &error).map(Err).ok_or(error));
         let ending = match outcome {
             Ok(Ok(unsent)) => Ending::Returned {
                 outputs: unsent.into_iter().map(send).collect(),

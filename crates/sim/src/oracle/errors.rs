@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::timing::DISK_REST;
+use tenure_core::timing::{DISK_REST, DORMANCY};
 use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, StoreFull, Time};
 
 use super::audit::AFTERMATH;
@@ -74,6 +74,15 @@ impl Oracle {
             Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
+                let may_be_final = !is_driver(origin.owner)
+                    || self.history.is_dead(origin.owner)
+                    || env.now() - self.results[&origin].announced.unwrap_or_default() >= DORMANCY;
+                ensure!(
+                    failure.is_provisional || may_be_final,
+                    RunsWithOneValue,
+                    result,
+                    "its input's owner lives"
+                );
                 grant(Exemption::InputsOwnerLost, self.may_be_lost_to(result, origin))
             }
             Cause::Freed => {
@@ -129,10 +138,37 @@ impl Oracle {
             }
         };
         ensure!(is_allowed, ErrorsHaveCause, origin, "nothing that happened allows the error: {fate:?}");
+        if let (Cause::Raised { .. } | Cause::WorkerDied { .. }, Some(call)) = (&failure.cause, call) {
+            let untried = self.node_owed_the_last_try(call, failure.node);
+            ensure!(untried.is_none(), ErrorsHaveCause, origin, "its last try was not kept for {untried:?}");
+        }
         let has_run_badly =
             matches!(failure.cause, Cause::Raised { .. } | Cause::WorkerDied { .. } | Cause::NodesCrashed(_));
         grant(Exemption::RebuildKeepsFailing, has_run_badly && self.results[&origin].handed_out.is_some());
         Ok(())
+    }
+
+    /// A node that was there all along and fits the task, if the task's tries all went to the one on which it failed.
+    fn node_owed_the_last_try(&self, call: &Call, last: NodeId) -> Option<NodeId> {
+        let (runs, runners) = (&call.attempts.borrow().runs, call.runners.borrow());
+        let has_used_retries = call.task.max_retries != Some(0)
+            && self.is_spent(call)
+            && (call.task.retry_exceptions || self.raises(call) == 0)
+            && !keeps_changing_files(call);
+        let is_repeat = runs.iter().all(|run| run.has_failed && run.worker.node == last);
+        let is_untried = |node: &NodeId| {
+            let plan = self.history.plan_of(*node);
+            ![last, call.id.owner.node].contains(node)
+                && !runners.contains(node)
+                && plan.resources.runs_tasks()
+                && plan.resources.can_run(&call.task.needs)
+                && plan.store_bytes >= self.largest_value(call)
+                && !call.fate.get().found_no_room
+                && self.history.was_described(*node, call.id.owner.node, call.submitted)
+                && !self.history.disturbed_at.contains_key(node)
+                && self.history.declared_at(*node).is_none()
+        };
+        self.history.plans.keys().copied().filter(|_| has_used_retries && is_repeat).find(is_untried)
     }
 
     /// `since` is when the room was first wanted.
@@ -154,7 +190,7 @@ impl Oracle {
     }
 
     /// A node takes its disk to be full for a while after a write has failed.
-    fn may_have_had_no_room(&self, node: NodeId, since: Time) -> bool {
+    pub(super) fn may_have_had_no_room(&self, node: NodeId, since: Time) -> bool {
         self.history.with_full_disks.get(&node).is_some_and(|&at| at + 2 * DISK_REST >= since)
     }
 
@@ -301,7 +337,10 @@ impl Oracle {
         let is_lost = if result.owner == owner && !is_driver(owner) {
             self.history.is_lost(owner) || self.history.life(owner).is_inherited && entry.announced.is_none()
         } else {
+            // A driver that was only reported as silent costs no task.
+            let has_had_verdict = self.history.declared_at(result.owner.node).is_some();
             self.may_be_lost_to(task.id.first_output(), result)
+                && (has_had_verdict || self.history.is_dead(result.owner))
         };
         // These nodes may have had to store it, to run a task or to keep a value, with no message to show for
         // it.

@@ -202,8 +202,21 @@ impl Oracle {
             && machine.core.owners_of_copies().all(is_gone_in_silence)
     }
 
-    /// After 30 s of rest no task can be pending, and a store has no extent that is not a referenced
-    /// result's.
+    /// What handles lead to, also through the stalled tasks whose results they hold.
+    fn live_at_rest(&self, pending: &[Rc<Call>], since: Time) -> FxHashSet<ResultId> {
+        let with_inside = |roots: Vec<_>| self.with_all_inside(roots, |it| self.was_owned_at(it, since));
+        let mut live = with_inside(self.holds.held_since(since).collect());
+        // A task is submitted after those that make its inputs.
+        for call in pending.iter().rev() {
+            if call.outputs().any(|output| live.contains(&output)) {
+                live.extend(with_inside(call.handles().collect()));
+            }
+        }
+        live
+    }
+
+    /// After 30 s of rest a task can be pending only if it has stalled and its result is held. A store has no extent
+    /// that is not a referenced result's.
     pub(super) fn check_reclaimed_at_rest(
         &mut self,
         pending: &[Rc<Call>],
@@ -233,8 +246,7 @@ impl Oracle {
         }
         env.coverage.count("audit: of reclaimed memory");
         let since = env.ago(RECLAIM_LIMIT);
-        let live =
-            self.with_all_inside(self.holds.held_since(since), |result| self.was_owned_at(result, since));
+        let live = self.live_at_rest(pending, since);
         for &result in self.results.keys().filter(|result| !live.contains(result)) {
             let is_held = machines.is_held(result);
             ensure!(!is_held, Reclaimed, result, "it is still held, 30 s after its last reference went");

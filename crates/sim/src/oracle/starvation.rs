@@ -167,9 +167,16 @@ impl Oracle {
         let is_available = |&input: &ResultId| {
             !self.history.is_dead(input.owner)
                 && self.call(input).is_none_or(|maker| !machines.is_pending(maker.id))
-                && self.results[&input].values.iter().any(is_intact)
+                && self.values_that_stand(input).any(is_intact)
         };
         !self.running.values().any(|&task| task == call.id) && call.inputs.iter().all(is_available)
+    }
+
+    /// A rebuild's value that differs from the one that was handed out is no input.
+    fn values_that_stand(&self, result: ResultId) -> impl Iterator<Item = &Rc<Value>> {
+        let entry = &self.results[&result];
+        let fixed = entry.handed_out.filter(|_| entry.call.as_ref().is_some_and(|call| call.task.verify));
+        entry.values.iter().filter(move |value| fixed.is_none_or(|digest| digest == value.digest))
     }
 
     /// `None` if the node takes no tasks, or is about to run one on a new worker.
@@ -423,6 +430,7 @@ impl Oracle {
         let has_cause = has_failed(FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
             || false_starts.filter(|&it| it == node).count() >= FAILURES_TO_EXCLUDE as usize
             || (is_retry && has_failed_lately)
+            || (call.fate.get().found_no_room && self.may_have_had_no_room(node, call.submitted))
             || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
         has_cause && self.history.plans.iter().any(is_alternative)
     }

@@ -209,6 +209,10 @@ impl Process {
                 scene.env.coverage.count("driver: warned of a wait for a sound node");
                 Ok(())
             }
+            Reply::Warn(Warning::LastTryWaits { .. }) => {
+                scene.env.coverage.count("driver: warned of a wait for an untried node");
+                Ok(())
+            }
             Reply::Warn(Warning::NoStore { .. }) => {
                 scene.env.coverage.count("driver: warned of a wait for a larger store");
                 Ok(())

@@ -39,12 +39,12 @@ fn a_node_that_has_left_is_waited_for_but_not_for_ever() {
 fn a_node_that_was_broken_when_it_left_is_not_waited_for() {
     for fault in [lose(2), Fault::Drain { slot: 2, restart_after: FOR_GOOD }] {
         let steps = [&[sleep(2.0)][..], &try_a_task(0), &[sleep(15.0)], &try_a_task(1)].concat();
-        gives_up(Script::new(2, steps).at(8.0, fault), 0, 17..25);
+        gives_up(Script::new(2, steps).at(8.0, fault), 0, 39..47);
     }
 }
 
 #[test]
 fn a_node_that_could_not_run_the_task_is_not_waited_for() {
     let steps = [sleep(10.0), submit(leaf(1), &[], &[]), get(0)];
-    gives_up(Script::new(2, steps).at(3.0, lose(2)), 0, 10..15);
+    gives_up(Script::new(2, steps).at(3.0, lose(2)), 0, 21..26);
 }

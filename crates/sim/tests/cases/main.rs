@@ -27,6 +27,7 @@ mod script;
 mod seeds;
 mod sick;
 mod silent_drivers;
+mod stalls;
 mod time_limits;
 mod trees;
 mod verdicts;

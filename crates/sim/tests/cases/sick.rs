@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::Report;
-use tenure_sim::plan::{Fault, Folder, Manner, Pick, Sickness, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Manner, Pick, Place, Sickness, Step, Task};
 
 use crate::script::*;
 
@@ -211,15 +211,90 @@ fn a_last_try_finds_the_one_idle_node_among_busy_ones() {
 }
 
 #[test]
-fn a_bug_that_has_failed_on_two_nodes_does_not_wait_for_the_busy_ones() {
+fn a_bug_that_has_failed_on_two_nodes_keeps_only_its_last_try_for_the_busy_ones() {
     for max_retries in [1, 2, 3] {
-        let read = Step::Peek(vec![Pick::At(0)], Duration::from_secs(15));
+        let early = Step::Peek(vec![Pick::At(0)], Duration::from_secs(15));
+        let late = Step::Peek(vec![Pick::At(0)], Duration::from_secs(45));
         let bug = many(task([Step::Crash { runs: u32::MAX }], max_retries, SMALL), 1);
-        let script = Script::new(5, [vec![sleep(4.0)], bug, vec![read]].concat());
+        let script = Script::new(5, [vec![sleep(4.0)], bug, vec![early, late]].concat());
+        // With one retry, the second idle node is itself untried.
+        let waits = u64::from(max_retries > 1);
         with_busy_nodes(script, 3..=5).check(|report| {
-            saw(report, "get: expired", ..1);
+            saw(report, "get: expired", waits..=waits);
             saw(report, "process: crashed", u64::from(max_retries) + 1..=u64::from(max_retries) + 1);
             saw(report, EXCLUDED, 0..=0);
         });
+    }
+}
+
+#[test]
+fn a_last_try_waits_for_a_busy_node_beside_two_sick_ones() {
+    for (sickness, max_retries) in SICKNESSES.into_iter().flat_map(|it| [(it, 2), (it, 3), (it, 8)]) {
+        let steps = [vec![sleep(4.0)], many(task([], max_retries, SMALL), 1), get_all(0..1)];
+        let script = with_busy_nodes(Script::new(3, steps.concat()), [3]);
+        script.at(0.5, sicken(1, sickness, 100)).at(0.5, sicken(2, sickness, 100)).check(nothing_failed);
+    }
+}
+
+fn outages(slot: usize, seconds: u64) -> [Fault; 4] {
+    let span = Duration::from_secs(seconds);
+    [
+        Fault::CrashNode { slot, manner: Manner::Plain, restart_after: span },
+        Fault::CrashNode { slot, manner: Manner::Silent, restart_after: span },
+        Fault::Drain { slot, restart_after: span },
+        Fault::Pause(Place::Node(slot), span),
+    ]
+}
+
+#[test]
+fn a_last_try_waits_for_the_healthy_node_while_that_is_away() {
+    for (outage, max_retries) in
+        [3, 30, 200].into_iter().flat_map(|it| outages(2, it)).flat_map(|it| [(it, 1), (it, 3)])
+    {
+        for sickness in SICKNESSES {
+            let script = job(2, many(task([], max_retries, SMALL), 1));
+            script.at(0.5, sicken(1, sickness, 250)).at(0.8, outage).check(nothing_failed);
+        }
+    }
+}
+
+/// A task that always crashes is submitted at 20 s, and must have failed so long after.
+fn bug_fails_within(seconds: std::ops::Range<u64>, outage: Fault, warnings: u64) {
+    let steps = [vec![sleep(20.0)], many(task([Step::Crash { runs: u32::MAX }], 3, SMALL), 1), get_all(0..1)];
+    Script::new(2, steps.concat()).at(1.0, outage).check(|report| {
+        saw(report, "process: crashed", 4..=4);
+        saw(report, "driver: warned of a wait for an untried node", warnings..=warnings);
+        assert!(seconds.contains(&(report.took.as_secs() - 20)), "{:?}", report.took);
+    });
+}
+
+#[test]
+fn a_bug_does_not_wait_for_a_node_that_has_come_back() {
+    outages(2, 10).into_iter().for_each(|outage| bug_fails_within(0..2, outage, 0));
+}
+
+#[test]
+fn a_bug_waits_for_a_node_that_has_left_but_not_for_ever() {
+    outages(2, 400).into_iter().for_each(|outage| bug_fails_within(280..295, outage, 1));
+}
+
+#[test]
+fn a_task_goes_from_one_full_node_to_the_next_and_waits_for_the_busy_one_that_has_room() {
+    let fill = (1..=6).map(|slot| submit(leaf(slot), &[], &[]));
+    let then = [sleep(4.0), submit(Task::new([], vec![value(LARGE, &[])]), &[], &[]), get(6)];
+    let mut script = Script::new(7, fill.chain(then).collect::<Vec<_>>());
+    for slot in 1..=6 {
+        script.0.nodes[slot].store_bytes = 3 * LARGE / 2;
+        script = script.at(0.5, Fault::FillDisk(slot, Duration::from_secs(100)));
+    }
+    with_busy_nodes(script, [7]).check(nothing_failed);
+}
+
+#[test]
+fn a_task_outlasts_a_short_time_in_which_no_worker_can_start_and_runs_after_a_long_one() {
+    for (seconds, errors) in [(3, 0), (10, 0), (60, 1)] {
+        let steps = [vec![sleep(1.0)], many(task([], 0, SMALL), 1), vec![get(0), sleep(90.0), get(0)]];
+        let script = Script::new(1, steps.concat()).at(0.5, sicken(1, Sickness::NoWorkers, seconds));
+        script.check(|report| saw(report, "error", errors..=errors));
     }
 }

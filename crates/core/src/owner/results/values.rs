@@ -51,8 +51,14 @@ impl Results {
     /// What a reader should be told, if the result has got as far as it needs.
     pub fn answer(&mut self, seq: Seq, need: Need, cx: &mut Context) -> Option<Answer> {
         let entry = self.entries.get_mut(seq)?;
+        // A result whose task has stalled has a failure, though it is not finished.
         if need == Need::Finished {
-            return entry.is_finished().then_some(Answer::Finished);
+            return (entry.is_finished() || matches!(entry.value, Value::Failed(_)))
+                .then_some(Answer::Finished);
+        }
+        // Nobody has seen a value then, so the task may still give any.
+        if let (Value::Failed(failure), false) = (&entry.value, entry.is_finished()) {
+            return Some(Answer::Failed(failure.clone()));
         }
         if !entry.is_available(cx) {
             return None;

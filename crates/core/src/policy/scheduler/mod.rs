@@ -203,7 +203,7 @@ impl Scheduler {
     /// A node is leaving the fleet, and may only be restarting.
     pub fn expect_back(&mut self, node: NodeId, profile: &Arc<Profile>, now: Time) {
         let health = self.fleet.seat(node).map(|seat| seat.health.clone());
-        self.absentees.add(profile, health.unwrap_or_default(), now);
+        self.absentees.add(node, profile, health.unwrap_or_default(), now);
     }
 
     /// The nodes that are staying take turns to inherit copies.
@@ -271,6 +271,34 @@ impl Scheduler {
         } else if self.fleet.can_run(&template.needs, is_sound) {
             Prospect::Suspect
         } else if self.absentees.can_run(template) {
+            Prospect::Absentee
+        } else {
+            Prospect::None
+        }
+    }
+
+    /// The best of the nodes that fit a task, apart from those on which it has been tried. A live one counts though it
+    /// is excluded, since a node that was sick lately is a better hope than one that has just failed this very task.
+    pub fn untried_prospect(
+        &self,
+        template: &Template,
+        constraints: &Constraints,
+        was_tried: impl Fn(NodeId) -> bool,
+    ) -> Prospect {
+        let is_untried =
+            |node, profile: &Profile| !was_tried(node) && profile.store_bytes >= constraints.store_bytes;
+        let will_do = |seat: &Seat| is_untried(seat.node, &seat.profile) && !constraints.rules_out(seat);
+        let is_awaited = |(node, profile): (NodeId, &Profile)| {
+            is_untried(node, profile)
+                && profile.resources.can_run(&template.needs)
+                && !profile.has_driver
+                && !self.fleet.profiles().any(|live| live.may_succeed(profile))
+        };
+        if self.fleet.can_run(&template.needs, |seat| will_do(seat) && !seat.is_suspect) {
+            Prospect::Live
+        } else if self.fleet.can_run(&template.needs, will_do) {
+            Prospect::Suspect
+        } else if self.absentees.sound_for(template.job.id).any(is_awaited) {
             Prospect::Absentee
         } else {
             Prospect::None

@@ -264,7 +264,7 @@ impl Thread {
                 self.attempt().expect("it is a task").write_output_at(extent)
             }
             (_, Ok(extent)) => client.discard(extent, scene),
-            (Question::RoomForOutput, Err(full)) => self.abort(Abort::NoRoom(full)),
+            (Question::RoomForOutput | Question::RoomForPut(_), Err(full)) => self.abort(Abort::NoRoom(full)),
             (_, Err(_)) => self.abort(Abort::Raised),
         }
         Ok(())

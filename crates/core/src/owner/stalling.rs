@@ -1,0 +1,154 @@
+//! Tasks that cannot run because of a failure that may pass, such as a silent driver or a rebuild that lacks its platform.
+//!
+//! Readers must be told in time, but the task need not end for that. It *stalls*: it stays pending and holds its handles,
+//! while its results show the provisional failure. Its dependents then stall too, whoever owns them. The failure is
+//! withdrawn whenever the task looks at its inputs again, and shown anew if nothing has changed.
+//!
+//! Invariant: a pending result has a failure only while its task is in [`Phase::Stalled`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::books::Books;
+use super::entry::{Stage, Value};
+use super::tasks::Phase;
+use super::unread;
+use crate::context::{Context, Services};
+use crate::timing::{DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, UNWANTED_STALL_LASTS};
+use crate::{Cause, Failure, Seq, TaskSeq, Time};
+
+/// A borrowed input is asked for again after this share of the stall so far, but no sooner than [`LEAST_PAUSE`].
+const PAUSE_DIVISOR: u32 = 16;
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub(super) struct Stall {
+    since: Time,
+    /// `None` while it waits for one of its owner's results to change.
+    next_look: Option<Time>,
+    failure: Arc<Failure>,
+}
+
+/// Stalls a task on a provisional failure. Returns false if the task should fail for good instead.
+pub(super) fn stall(
+    books: &mut Books,
+    seq: TaskSeq,
+    failure: &Arc<Failure>,
+    services: &mut Services,
+) -> bool {
+    let (now, run) = (services.cx.now, books.tasks.run(seq));
+    // A rebuild holds nothing that its recipe does not keep, so it can end, and begin again for the next reader.
+    if !failure.is_provisional || run.is_rebuild {
+        return false;
+    }
+    let since = run.stall.as_ref().map_or(now, |stall| stall.since);
+    if now - since >= patience(books, seq, failure, &services.cx) {
+        return false;
+    }
+    let next_look = match failed_own_input(books, seq, failure) {
+        Some(input) => {
+            books.waiters.add_task(input, seq);
+            None
+        }
+        None => Some(now + pause(now - since, failure)),
+    };
+    if let Some(due) = next_look {
+        books.stalled.push(due, seq);
+    }
+    let run = books.tasks.run(seq);
+    run.phase = Phase::Stalled;
+    run.stall = Some(Box::new(Stall { since, next_look, failure: failure.clone() }));
+    show(books, seq, &Value::Failed(failure.clone()));
+    true
+}
+
+/// Withdraws a stalled task's failure, and has it wait for its inputs afresh.
+pub(super) fn resume(books: &mut Books, seq: TaskSeq) {
+    if books.tasks.phase(seq) == Some(Phase::Stalled) {
+        let run = books.tasks.run(seq);
+        run.phase = Phase::Waiting { input: 0 };
+        run.borrowed.retain(|_, answer| answer.is_none());
+        show(books, seq, &Value::Absent);
+    }
+}
+
+/// The task's inputs can all be read. If it stalled on one, that is over, and any failure to come is news.
+pub(super) fn on_ready(books: &mut Books, seq: TaskSeq) {
+    let (task, run) = (books.results.owner.task(seq), books.tasks.run(seq));
+    if run.stall.take_if(|stall| stall.failure.result != task.first_output()).is_some() {
+        run.is_acknowledged = false;
+    }
+}
+
+/// Nothing holds this result of the task's any more, so the task may have waited long enough.
+pub(super) fn on_released(books: &mut Books, seq: TaskSeq) {
+    if books.tasks.phase(seq) == Some(Phase::Stalled) {
+        books.stirred.push_back(seq);
+    }
+}
+
+/// A node has joined or has spoken again, so the stalled tasks need not wait for their pauses to end.
+pub(super) fn look_again(books: &mut Books) {
+    let is_stalled = |seq: &&TaskSeq| books.tasks.phase(**seq) == Some(Phase::Stalled);
+    books.stirred.extend(books.stalled.iter().filter(is_stalled));
+}
+
+pub(super) fn tick(books: &mut Books, now: Time) {
+    while let Some(seq) = books.stalled.pop_due(now) {
+        if current(books, seq).and_then(|stall| stall.next_look).is_some_and(|due| due <= now) {
+            books.stirred.push_back(seq);
+        }
+    }
+}
+
+/// The job or the owner is ending, so the stalled tasks will never run. Their failures count as unread ones.
+pub(super) fn on_ending(books: &mut Books, services: &mut Services) {
+    let stalled = books.tasks.iter().filter_map(|(seq, _)| Some((seq, current(books, seq)?.failure.clone())));
+    for (seq, failure) in stalled.collect::<Vec<_>>() {
+        unread::on_failed(books, seq, &failure, services);
+        books.tasks.run(seq).is_acknowledged = true;
+    }
+}
+
+fn current(books: &Books, seq: TaskSeq) -> Option<&Stall> {
+    books.tasks.get(seq)?.run.as_ref().filter(|run| run.phase == Phase::Stalled)?.stall.as_deref()
+}
+
+fn show(books: &mut Books, seq: TaskSeq, value: &Value) {
+    for result in books.tasks.task(seq).outputs(seq) {
+        if let Some(entry) = books.results.get_mut(result).filter(|entry| entry.stage == Stage::Pending) {
+            entry.value = value.clone();
+            books.waiters.wake(result);
+        }
+    }
+}
+
+fn failed_own_input(books: &Books, seq: TaskSeq, failure: &Failure) -> Option<Seq> {
+    let has_it = |value: &Value| matches!(value, Value::Failed(it) if **it == *failure);
+    let mut inputs = books.tasks.get(seq)?.inputs().iter();
+    inputs.find(|&&input| books.results.own(input).is_some_and(|it| has_it(&it.value))).map(|it| it.seq)
+}
+
+fn pause(stalled_for: Duration, failure: &Failure) -> Duration {
+    match failure.cause {
+        // Each look starts several processes.
+        Cause::NoWorker(_) => (stalled_for / 4).clamp(REBUILD_FAILURE_LASTS, 3 * REBUILD_FAILURE_LASTS),
+        _ => (stalled_for / PAUSE_DIVISOR).clamp(LEAST_PAUSE, REBUILD_FAILURE_LASTS),
+    }
+}
+
+/// How long the task may stall in all.
+fn patience(books: &Books, seq: TaskSeq, failure: &Failure, cx: &Context) -> Duration {
+    let task = books.tasks.get(seq).expect("it has a run");
+    let is_held = task.outputs(seq).any(|result| books.results.is_held(result));
+    let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
+    match failure.cause {
+        // Only a head may decide that an owner is lost.
+        Cause::OwnerLost if !cx.roster.is_dead(failure.result.owner.node) => Duration::MAX,
+        // What the task holds for a dead owner's sake must be reclaimed in time, and so must what the program has given up.
+        Cause::OwnerLost if !is_held => UNWANTED_STALL_LASTS,
+        _ if !is_held && was_read => UNWANTED_STALL_LASTS,
+        Cause::OwnerLost | Cause::UnlikePlatform { .. } if is_held => DORMANCY,
+        _ => EXPECTED_BACK_FOR,
+    }
+}

@@ -1,0 +1,97 @@
+//! Tasks whose inputs cannot be read for a while. Their readers are told in time, and the tasks run all the same.
+
+use std::time::Duration;
+
+use tenure_sim::plan::{Fault, Manner, Pick, Place, PlatformKind, Sickness, Step, Task};
+use tenure_sim::{Exemption, Report};
+
+use crate::script::*;
+
+fn anywhere() -> Task {
+    Task::new([], vec![value(LARGE, &[])])
+}
+
+/// The driver in slot 0 borrows a value of the one in slot 3, which is paused from 2 s on. From 3 s on it does `then`.
+fn lender_pauses(seconds: u64, then: &[Step]) -> Script {
+    let steps = [&[sleep(1.0), Step::Load(0), sleep(2.0)], then].concat();
+    let script = Script::new(2, steps).driver([put(LARGE, &[]), publish(0), sleep(seconds as f32 + 30.0)]);
+    script.at(2.0, Fault::Pause(Place::Node(3), Duration::from_secs(seconds)))
+}
+
+fn peek(place: usize) -> Step {
+    Step::Peek(vec![Pick::At(place)], Duration::from_secs_f32(8.5))
+}
+
+#[track_caller]
+fn all_ran(report: &Report) {
+    let excuses = [Exemption::InputFailed, Exemption::SubmitterDied];
+    assert!(excuses.iter().all(|it| !report.exemptions.contains_key(it)), "{:?}", report.exemptions);
+}
+
+#[test]
+fn a_chain_behind_a_paused_drivers_value_fails_in_time_and_runs_once_that_is_back() {
+    for seconds in [9, 15, 25, 400] {
+        let chain = (0..3).map(|place| submit(anywhere(), &[place], &[]));
+        let then = [release(1), release(2), peek(3), sleep(seconds as f32), get(3)];
+        lender_pauses(seconds, &chain.chain(then).collect::<Vec<_>>()).check(|report| {
+            saw(report, "error", 1..=1);
+            saw(report, "get: expired", ..1);
+            all_ran(report);
+        });
+    }
+}
+
+#[test]
+fn a_task_of_another_owner_stalls_with_it() {
+    let nested = task_on(1, [submit(anywhere(), &[0], &[])], value(SMALL, &[1]));
+    let steps =
+        [submit(anywhere(), &[0], &[]), submit(nested, &[], &[1]), get(2), peek(3), sleep(15.0), get(3)];
+    lender_pauses(15, &steps).check(|report| {
+        saw(report, "error", 1..=1);
+        saw(report, "get: expired", ..1);
+    });
+}
+
+/// The oracle checks that it runs.
+#[test]
+fn a_task_whose_handle_was_dropped_outlasts_its_lenders_grace_period() {
+    lender_pauses(15, &[submit(anywhere(), &[0], &[]), release(1), sleep(20.0)]).check(|report| {
+        assert!(!report.exemptions.contains_key(&Exemption::InputsOwnerLost), "{:?}", report.exemptions);
+    });
+}
+
+/// The oracle checks that its other input is reclaimed.
+#[test]
+fn a_task_that_nothing_holds_is_given_up_if_the_lender_stays_away() {
+    let steps = [put(LARGE, &[]), submit(anywhere(), &[0, 1], &[]), release(1), release(2), sleep(100.0)];
+    lender_pauses(90, &steps).check(|report| saw(report, "driver: warned of an unread failure", 1..=1));
+}
+
+/// Node 1 makes a value, which is seen, and is down from 10 s on. At 11 s a task is given that value, and is read twice.
+fn maker_is_down(seconds: u64) -> Script {
+    let make =
+        [submit(anywhere(), &[], &[]), submit(Task::new([], vec![value(SMALL, &[])]), &[0], &[]), get(1)];
+    let use_it = [sleep(11.0), submit(anywhere(), &[0], &[]), get(2), sleep(seconds as f32 + 10.0), get(2)];
+    let mut script = Script::new(2, [&make[..], &use_it].concat());
+    script.0.nodes[2].starts_after = Duration::from_secs(5);
+    let restart_after = Duration::from_secs(seconds);
+    script.at(10.0, Fault::CrashNode { slot: 1, manner: Manner::Plain, restart_after })
+}
+
+#[test]
+fn a_task_runs_once_the_platform_of_its_input_is_back() {
+    for seconds in [20, 90, 900] {
+        let mut script = maker_is_down(seconds);
+        script.0.nodes[2].platform = PlatformKind { cpu: 1, library: 0 };
+        script.check(|report| saw(report, "error", 1..=1));
+    }
+}
+
+#[test]
+fn a_task_runs_once_the_rebuild_of_its_input_stops_failing() {
+    let sicken =
+        |at, slot| (at, Fault::Sicken { slot, sickness: Sickness::Raises, span: Duration::from_secs(8) });
+    let script =
+        [sicken(9.0, 2), sicken(11.0, 1)].into_iter().fold(maker_is_down(0), |it, (at, f)| it.at(at, f));
+    script.check(|report| saw(report, "error", ..=1));
+}

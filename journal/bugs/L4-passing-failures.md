@@ -1,0 +1,35 @@
+# L4: a passing failure became permanent in dependent tasks
+
+## How it showed
+
+The only node of a platform rebooted for 20 s, or another job's driver paused for 9 s. The value read right afterwards, but a task that
+had needed it meanwhile raised `NondeterministicTaskError` or `OwnerLostError` for ever, and so did all that depended on that task.
+
+## Cause
+
+`failing::inherit` ended a first run with whatever failure its input had, and the end of a first run is for good. Nothing told a failure
+that would expire from one that would not. Waiting longer is no cure, since promise 4 wants the reader told within 10 s.
+
+## Fix
+
+A `Failure` now says whether it is provisional. A first run that meets such a failure stalls (`owner/stalling.rs`): it stays pending and holds
+its handles, and its results show the failure until it next looks at its inputs. The flag travels with the failure, so dependents stall too,
+whoever owns them. Provisional are the loss of a driver that may return, a want of workers, and a rebuild that lacks its platform, lacks room,
+crashes or raises. A rebuild that differs on its own platform, or that brings nodes down, still fails its dependents for good.
+
+A stalled task must end some time, because it holds its inputs. It lasts an hour for a driver or a platform, and otherwise 5 minutes. If nothing
+holds its results it lasts 5 minutes, or 15 s if its error has been read or a verdict has been given on its input's owner. So a task whose
+handle was dropped still does not run if its lender stays away beyond its verdict. The driver is warned of that as of any unread failure.
+
+The oracle now refuses a final `OwnerLostError` from a task whose input's owner is a living driver, and no longer excuses a task that never ran
+because a driver was only reported as silent. Its check at rest counts what a held, stalled task holds as referenced.
+
+## Tests
+
+In `tests/bugs/test_lost_work.py`: `reboot_of_the_only_node`, `belongs_to_a_paused_driver`, `chain_behind_a_paused_driver` and
+`rebuild_of_its_input_stops_raising`. In the simulator: `cases/stalls.rs`. None was replaced.
+
+## Cost
+
+All reasoned, not measured. The protocol has one more field in `Failure`. A stalled task keeps its inputs in the store. A rebuild that keeps failing
+is tried again every 10 s for as long as a task is stalled on it. A handle that `wait` has called ready may be pending again.
