@@ -544,10 +544,10 @@ def test_a_task_keeps_a_try_for_a_busy_node_beside_one_whose_disk_is_full(sandbo
     sandboxed(one_disk_is_full, "1m")
 
 
-def the_only_disk_is_full_for_a_while(function):
+def the_only_disk_is_full_for_a_while():
     stage = Stage(0)
     add_full_node(stage, "1m")
-    handle = submit(function, max_retries=0)
+    handle = submit(put_eight_mebibytes, max_retries=0)
     time.sleep(4)
     del puppet.held["filling"]
     require(tenure.get(handle, timeout=60) == 8 * MIB, "wrong value")
@@ -558,7 +558,7 @@ def put_eight_mebibytes():
 
 
 def test_a_task_whose_put_finds_the_disk_full_runs_again_when_there_is_room(sandboxed):
-    sandboxed(the_only_disk_is_full_for_a_while, put_eight_mebibytes)
+    sandboxed(the_only_disk_is_full_for_a_while)
 
 
 def share_large_value():

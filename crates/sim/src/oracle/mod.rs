@@ -97,6 +97,8 @@ struct Fate {
     /// How many times it, or a task that descends from it, has brought down the node that it was on.
     nodes_downed: u32,
     found_no_room: bool,
+    /// The size of the largest value for which it has found no room, which may have been a `put`.
+    largest_refused: u64,
     /// How many of its runs were void because files changed.
     file_changes: u32,
     ran_twice_on_a_node: bool,
@@ -322,7 +324,9 @@ impl Oracle {
                 let told = self.history.life(worker).misled_about.clone();
                 self.call_of(task).expect("it ran").raised_after_being_told.borrow_mut().push(told);
             }
-            Ending::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
+            Ending::NoRoom(full) => self.update(task, |fate| {
+                (fate.found_no_room, fate.largest_refused) = (true, fate.largest_refused.max(full.size))
+            }),
             Ending::FilesChanged(_) => {
                 self.update(task, |fate| fate.file_changes += 1);
                 self.history.life_mut(worker).has_changed_files = true;

@@ -172,10 +172,11 @@ impl Oracle {
         !self.running.values().any(|&task| task == call.id) && call.inputs.iter().all(is_available)
     }
 
-    /// A rebuild's value that differs from the one that was handed out is no input.
+    /// A rebuild's value that differs from the one that was handed out, or else from the first, may have been refused.
     fn values_that_stand(&self, result: ResultId) -> impl Iterator<Item = &Rc<Value>> {
         let entry = &self.results[&result];
-        let fixed = entry.handed_out.filter(|_| entry.call.as_ref().is_some_and(|call| call.task.verify));
+        let first = entry.handed_out.or(entry.values.first().map(|value| value.digest));
+        let fixed = first.filter(|_| entry.call.as_ref().is_some_and(|call| call.task.verify));
         entry.values.iter().filter(move |value| fixed.is_none_or(|digest| digest == value.digest))
     }
 
@@ -224,7 +225,8 @@ impl Oracle {
 
     pub(super) fn largest_value(&self, call: &Call) -> u64 {
         let inputs = self.input_values(call).map(|value| value.size);
-        inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0)
+        let outputs = call.task.outputs.iter().map(|output| output.size);
+        inputs.chain(outputs).fold(call.fate.get().largest_refused, u64::max)
     }
 
     fn input_values(&self, call: &Call) -> impl Iterator<Item = &Rc<Value>> {
