@@ -429,10 +429,12 @@ impl Oracle {
                     || self.may_await_verdict(other, &[call.id.owner.node], machines, env))
         };
         let false_starts = self.history.false_starts(call.job, env.ago(LONGEST_EXCLUSION + WAIT_LIMIT));
+        // An attempt that stays on its owner's node is not seen on any link.
+        let may_have_been_refused = call.fate.get().found_no_room || node == call.id.owner.node;
         let has_cause = has_failed(FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
             || false_starts.filter(|&it| it == node).count() >= FAILURES_TO_EXCLUDE as usize
             || (is_retry && has_failed_lately)
-            || (call.fate.get().found_no_room && self.may_have_had_no_room(node, call.submitted))
+            || (may_have_been_refused && self.may_have_had_no_room(node, call.submitted))
             || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
         has_cause && self.history.plans.iter().any(is_alternative)
     }
