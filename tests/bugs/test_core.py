@@ -84,7 +84,6 @@ def test_rebuild_of_tasks_that_read_a_list_of_handles_in_turn_runs_each_only_a_f
     assert len(runs.read_text()) <= 4 * 40
 
 
-@pytest.mark.xfail(reason="H9")
 def test_task_whose_child_kills_its_node_fails_in_the_end_on_a_small_cluster(site):
     """At d808c23 the child takes down the other nodes and then its parent's, which loses its count. Those
     deaths excuse the parent, so it starts again for ever: four nodes that take 30 s to restart died 34 times

@@ -251,7 +251,6 @@ def a_slow_task_kills_the_only_node():
     require(isinstance(task.exception(), tenure.exceptions.NodeCrashedError), repr(task.exception()))
 
 
-@pytest.mark.xfail(reason="H9")
 def test_a_slow_task_that_keeps_killing_the_only_node_fails(sandboxed):
     """A task that kills its node after 8 s does so over 16 times. One that takes over 80 s is retried for
     ever."""

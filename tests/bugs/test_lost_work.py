@@ -221,7 +221,6 @@ def test_a_reboot_of_the_only_node_of_a_platform_fails_no_task_for_good(sandboxe
     sandboxed(platform_is_away, False, 20)
 
 
-@pytest.mark.xfail(reason="L9")
 def test_a_rebuild_waits_for_the_platform_that_its_child_ran_on(sandboxed):
     """The child runs at once on another platform, though its own is back in 2 s. The deterministic parent is
     then called nondeterministic, and its dependents fail for good."""
@@ -265,7 +264,6 @@ def only_node_that_fits_fails(how, is_rebuild, bystanders=5):
 @pytest.mark.parametrize(
     ("how", "is_rebuild"), [("restarted", False), ("paused", False), ("restarted", True)]
 )
-@pytest.mark.xfail(reason="L8")
 def test_a_task_outlasts_four_outages_of_the_only_node_that_fits_it(sandboxed, how, is_rebuild):
     """It fails with NodeCrashedError, because idle nodes that could never run it count as evidence against
     it. Without those nodes it finishes."""
@@ -281,7 +279,6 @@ def nodes_are_taken_away(how, times=4):
 
 
 @pytest.mark.parametrize("how", ["cut off", "stopped with Ctrl-C"])
-@pytest.mark.xfail(reason="L8")
 def test_a_task_is_not_blamed_for_nodes_that_neither_crashed_nor_froze(sandboxed, how):
     """It fails with NodeCrashedError, though each of its nodes ran on throughout or said goodbye."""
     sandboxed(nodes_are_taken_away, how, seconds=400)

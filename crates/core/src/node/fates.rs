@@ -15,6 +15,10 @@ use crate::{
     RosterUpdate, Time, ToHead,
 };
 
+/// A node that stalls for this long, within so long before it hears its own verdict, may have frozen under a task.
+const LONG_STALL: Duration = Duration::from_secs(2);
+const STALL_COUNTS_FOR: Duration = Duration::from_secs(60);
+
 impl Node {
     // Suspicion
 
@@ -40,6 +44,20 @@ impl Node {
         for node in shunned.chain(cx.suspicion.suspects()).collect::<Vec<_>>() {
             self.abandon_attempts(node);
         }
+    }
+
+    pub(super) fn note_own_stall(&mut self, gap: Duration) {
+        if gap >= LONG_STALL {
+            self.stalled_at = Some(self.services.cx.now);
+        }
+    }
+
+    /// The submitters that should hear that this node's verdict was no freeze, if it was none.
+    fn owed_an_excuse(&mut self) -> Vec<NodeId> {
+        let now = self.services.cx.now;
+        self.note_own_stall(now - self.ticked);
+        let has_run_on = self.stalled_at.is_none_or(|at| now - at >= STALL_COUNTS_FOR);
+        self.runner.submitters().filter(|_| has_run_on).collect()
     }
 
     pub(super) fn on_link_broke(&mut self, peer: Incarnation) {
@@ -88,6 +106,7 @@ impl Node {
             return;
         }
         let outage = record(&mut placement.outages, node, cx.now);
+        placement.outages.describe(outage, cx.roster.get(node).and_then(|member| member.profile.clone()));
         for (task, strike) in placement.strikes(node, outage, cx) {
             if let Some(owner) = self.owners.get_mut(task.owner) {
                 owner.on_strike(task.seq, strike);
@@ -101,7 +120,8 @@ impl Node {
         let Services { cx, placement, processes, .. } = &mut self.services;
         let was_runner = dead.profile.as_ref().is_some_and(|it| it.resources.runs_tasks() && !it.has_driver);
         if was_runner && processes.get(ProcessId::DRIVER).is_none() {
-            placement.outages.on_verdict(dead.peer.incarnation.node, cx.now);
+            let outage = placement.outages.on_verdict(dead.peer.incarnation.node, cx.now);
+            placement.outages.describe(outage, dead.profile.clone());
         }
     }
 
@@ -230,7 +250,7 @@ impl Node {
 
     /// This node has been declared dead, and everybody else has acted on that. Only the driver survives.
     fn rejoin(&mut self, number: u32) {
-        let old = self.services.cx.me;
+        let (old, to_reassure) = (self.services.cx.me, self.owed_an_excuse());
         self.services.cx.effects.push(Effect::Forget(old));
         self.kill_workers(|_| true);
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
@@ -260,6 +280,7 @@ impl Node {
             borrows.ask_again(node, cx);
         }
         locator.ask_again(cx);
+        to_reassure.into_iter().for_each(|node| cx.send(node, Message::WasOnlyCutOff));
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
             driver.claim_copies(cx);
         }

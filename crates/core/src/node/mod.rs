@@ -76,6 +76,8 @@ pub struct Node {
     admission: Admission,
     bearings: Bearings,
     ticked: Time,
+    /// When it last woke from a long pause of its own.
+    stalled_at: Option<Time>,
     parking: Parking,
     last_warnings: Option<last_warnings::LastWarnings>,
     /// Whether anything has happened since the last tick that the next may have to follow up.
@@ -117,6 +119,7 @@ impl Node {
             admission: Admission::default(),
             bearings: Bearings::default(),
             ticked: now,
+            stalled_at: None,
             parking: Parking::default(),
             has_had_events: false,
             is_drained: false,
@@ -188,6 +191,8 @@ impl Node {
     pub fn leave(&mut self, now: Time) {
         self.services.cx.now = now;
         self.owners.close(ProcessId::DRIVER, &mut self.services);
+        // The verdict will not say that it left by choice, and its tasks would be suspected of bringing it down.
+        self.runner.submitters().for_each(|node| self.services.cx.send(node, Message::Draining));
         self.services.cx.effects.push(Effect::ToHead(ToHead::Leave));
         self.has_left = true;
     }
@@ -401,6 +406,7 @@ impl Node {
         let now = self.services.cx.now;
         let gap = now - std::mem::replace(&mut self.ticked, now);
         self.has_had_events = false;
+        self.note_own_stall(gap);
         self.watch_peers(gap);
         // After this node's own pause, attempts only seem late: their outcomes have yet to be read.
         if gap < OWN_PAUSE {

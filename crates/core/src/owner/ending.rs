@@ -135,7 +135,7 @@ fn accept(
     let mut pending = 0;
     for (index, output) in outputs.iter().enumerate() {
         let result = seq.output(index);
-        if is_news(books, seq, result, runner, output, services) {
+        if is_news(books, seq, result, runner, (output, reach), services) {
             books.results.set(result, value(output, runner), &mut services.cx);
             let before =
                 std::mem::replace(&mut books.results.entry(result).stage, Stage::Securing(output.digest));
@@ -190,7 +190,7 @@ fn is_news(
     task: TaskSeq,
     result: Seq,
     runner: NodeId,
-    output: &Output,
+    (output, reach): (&Output, Reach),
     services: &mut Services,
 ) -> bool {
     let Some(entry) = books.results.get(result) else { return false };
@@ -204,7 +204,7 @@ fn is_news(
     if !verifying::contradicts(entry, output, template, &services.cx) {
         return true;
     }
-    let failure = verifying::failure(books, task, result, runner, output, services);
+    let failure = verifying::failure(books, task, result, runner, (output, reach), services);
     failing::fail_rebuild(books, result, &failure, services);
     false
 }

@@ -11,8 +11,8 @@ use super::books::Books;
 use super::tasks::{Phase, Run};
 use super::{failing, starting};
 use crate::context::Services;
-use crate::policy::{Ruling, Strike, Strikes};
-use crate::timing::PING_AFTER;
+use crate::policy::{Prospect, Ruling, Strike, Strikes};
+use crate::timing::{EXPECTED_BACK_FOR, PING_AFTER};
 use crate::{Ancestry, AttemptId, Cause, NodeId, Outcome, OwnerId, ProcessId, Supervision, TaskSeq, Time};
 
 /// How long a task waits for a node that runs none of its ancestors. The others may be busy for hours.
@@ -59,8 +59,13 @@ pub(super) fn on_ended(books: &mut Books, seq: TaskSeq, attempt: AttemptId, outc
 /// Whether a waiting task may go on. If not, it has been failed or held back.
 pub(super) fn may_run(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
     let (owner, now) = (books.results.owner, services.cx.now);
-    let run = books.tasks.run(seq);
+    let task = books.tasks.task(seq);
+    let (needs, run) = (&task.template.needs, task.run.as_mut().expect("it has a run"));
     let Some(strikes) = &mut run.strikes else { return true };
+    if strikes.is_supervised() {
+        let policy = &services.placement.policy;
+        strikes.set_fit(needs, policy.runners_that_fit(needs), policy.runners());
+    }
     match strikes.rule(&mut services.placement.outages, now) {
         None => {
             (run.strikes, run.supervision) = (None, None);
@@ -69,10 +74,14 @@ pub(super) fn may_run(books: &mut Books, seq: TaskSeq, services: &mut Services) 
             }
         }
         Some(Ruling::Run(supervision)) => {
-            let keeps_apart = strikes.apart_until.is_none_or(|until| now < until);
+            let is_isolated = matches!(supervision, Supervision::Isolated(_));
+            // If it is to be isolated, only `tick` lets it use its ancestors' nodes.
+            let is_kept_longer =
+                is_isolated && run.constraints.as_ref().is_some_and(|it| !it.ancestors.is_empty());
+            let keeps_apart = is_kept_longer || strikes.apart_until.is_none_or(|until| now < until);
             run.supervision = Some(supervision);
             run.constrain().ancestors = if keeps_apart { ancestors(run, owner) } else { BTreeSet::new() };
-            run.constrain().prefers_idle_node = matches!(supervision, Supervision::Isolated(_));
+            run.constrain().prefers_idle_node = is_isolated;
         }
         Some(Ruling::HoldBack) => {
             run.phase = Phase::Resting;
@@ -109,10 +118,24 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
         if books.tasks.get(seq).and_then(|task| task.constraints()).is_none_or(|it| it.ancestors.is_empty()) {
             continue;
         }
-        let run = books.tasks.run(seq);
-        if run.strikes.as_ref().and_then(|strikes| strikes.apart_until).is_some_and(|until| until <= now) {
-            run.constrain().ancestors.clear();
+        let until = books.tasks.run(seq).strikes.as_ref().and_then(|strikes| strikes.apart_until);
+        let Some(until) = until.filter(|&until| until <= now) else { continue };
+        if now - until < EXPECTED_BACK_FOR && has_another_node(books, seq, services) {
+            books.apart.push(now + PING_AFTER, seq);
+        } else {
+            books.tasks.run(seq).constrain().ancestors.clear();
             starting::on_constraints_eased(books, seq, services);
         }
     }
+}
+
+/// Whether the task is under suspicion, and some other node is live or expected back. If it
+/// took an ancestor's node next, its count would be lost, and the nodes that it had cost would be that ancestor's excuse.
+fn has_another_node(books: &Books, seq: TaskSeq, services: &Services) -> bool {
+    let task = books.tasks.get(seq).expect("it has a run");
+    task.constraints().filter(|it| it.prefers_idle_node).is_some_and(|constraints| {
+        let is_ancestor = |node| constraints.ancestors.contains(&node);
+        let prospect = services.placement.policy.untried_prospect(&task.template, constraints, is_ancestor);
+        prospect != Prospect::None
+    })
 }

@@ -35,6 +35,9 @@ pub(super) fn prefer_own_platform(books: &mut Books, seq: TaskSeq, services: &Se
 pub(super) fn inherit(books: &mut Books, seq: TaskSeq, ancestry: &Ancestry, services: &Services) {
     if ancestry.is_rebuild {
         prefer(books, seq, services.placement.policy.platforms().of(services.cx.me.node), services);
+        if books.tasks.task(seq).constraints().is_some_and(|it| it.platform.is_some()) {
+            books.tasks.run(seq).constrain().insists_on_platform = true;
+        }
     }
 }
 
@@ -94,7 +97,7 @@ pub(super) fn failure(
     seq: TaskSeq,
     result: Seq,
     runner: NodeId,
-    output: &Output,
+    (output, reach): (&Output, Reach),
     services: &Services,
 ) -> Arc<Failure> {
     let (task, platforms) =
@@ -107,6 +110,7 @@ pub(super) fn failure(
         _ => Cause::Nondeterministic { opaque_type: output.opaque_type.clone() },
     };
     let (result, task) = (books.results.owner.result(result), Some(task.template.name.clone()));
-    let is_provisional = matches!(cause, Cause::UnlikePlatform { .. });
+    // If its own tasks had to use another kind, it may match once theirs is back.
+    let is_provisional = matches!(cause, Cause::UnlikePlatform { .. }) || reach == Reach::OtherPlatforms;
     Arc::new(Failure { result, task, node: runner, cause, is_provisional })
 }

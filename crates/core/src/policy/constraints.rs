@@ -22,6 +22,8 @@ pub(crate) struct Constraints {
     pub barred: BTreeSet<NodeId>,
     /// The kind of platform that made the value which it is to rebuild.
     pub platform: Option<PlatformId>,
+    /// It descends from a rebuild. Nothing compares its own value, so trying another kind would prove nothing.
+    pub insists_on_platform: bool,
     /// The other kinds on which it has given a different value.
     pub ruled_out: BTreeSet<PlatformId>,
     /// It may bring its node down. Its strikes would then be lost with its owner, if that or an ancestor were there.
@@ -36,6 +38,7 @@ impl Constraints {
         avoid: BTreeSet::new(),
         barred: BTreeSet::new(),
         platform: None,
+        insists_on_platform: false,
         ruled_out: BTreeSet::new(),
         ancestors: BTreeSet::new(),
         prefers_idle_node: false,
@@ -83,7 +86,8 @@ impl Drawbacks {
                 || (request.is_only_try && health.doubts(Reason::FailsTasks(job))),
             is_excluded_for_all: health.state() == State::Excluded,
             is_unlike: constraints.platform.is_some()
-                && (seat.platform != constraints.platform || seat.is_suspect),
+                && (seat.platform != constraints.platform
+                    || (seat.is_suspect && !constraints.insists_on_platform)),
             runs_ancestor: constraints.ancestors.contains(node),
             is_not_idle: constraints.prefers_idle_node && !is_idle(seat, job),
         }

@@ -4,10 +4,11 @@
 //! task. An outage counts from the first suspicion, whether or not the node speaks again before its verdict.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::cluster::Suspicion;
 use crate::timing::PRESUME_LOST_AFTER;
-use crate::{NodeId, Time};
+use crate::{NodeId, Profile, Time};
 
 const MOST_REMEMBERED: usize = 1024;
 
@@ -40,6 +41,9 @@ pub(super) struct Outage {
     pub recovered_at: Option<Time>,
     /// The node was running an isolated attempt, or a task that has since been found to bring nodes down.
     pub has_other_cause: bool,
+    /// The node has come back, and says that it was only cut off.
+    pub is_excused: bool,
+    pub profile: Option<Arc<Profile>>,
 }
 
 impl Outages {
@@ -66,9 +70,17 @@ impl Outages {
     fn add(&mut self, node: NodeId, now: Time) -> OutageId {
         self.last_id.0 += 1;
         let node_seconds_before = self.node_seconds(now);
-        let (is_confirmed, recovered_at, has_other_cause) = Default::default();
-        let outage =
-            Outage { node, at: now, node_seconds_before, is_confirmed, recovered_at, has_other_cause };
+        let (is_confirmed, recovered_at, has_other_cause, is_excused, profile) = Default::default();
+        let outage = Outage {
+            node,
+            at: now,
+            node_seconds_before,
+            is_confirmed,
+            recovered_at,
+            has_other_cause,
+            is_excused,
+            profile,
+        };
         self.log.insert(self.last_id, outage);
         if self.log.len() > MOST_REMEMBERED {
             self.log.pop_first();
@@ -93,6 +105,21 @@ impl Outages {
     pub fn withdraw(&mut self, node: NodeId) {
         if let Some(id) = self.open.remove(&node) {
             self.log.remove(&id);
+        }
+    }
+
+    pub fn describe(&mut self, id: OutageId, profile: Option<Arc<Profile>>) {
+        self.log.entry(id).and_modify(|outage| outage.profile = profile);
+    }
+
+    /// The node's latest verdict was for a cut.
+    pub fn excuse(&mut self, node: NodeId) {
+        let reported = self.reported.get(&node);
+        let is_its = |(id, outage): &(&OutageId, &mut Outage)| {
+            outage.node == node && outage.is_confirmed && Some(*id) != reported
+        };
+        if let Some((_, outage)) = self.log.iter_mut().rev().find(is_its) {
+            outage.is_excused = true;
         }
     }
 

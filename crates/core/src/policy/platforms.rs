@@ -66,6 +66,11 @@ impl Platforms {
         all.filter(move |(id, _)| **id == kind).map(|(_, profile)| &**profile)
     }
 
+    /// Those of them that have left.
+    pub(super) fn restarting(&self, kind: PlatformId) -> impl Iterator<Item = &Profile> {
+        self.left.iter().filter(move |(_, id, _)| *id == kind).map(|(.., profile)| &**profile)
+    }
+
     pub fn of(&self, node: NodeId) -> Option<PlatformId> {
         self.nodes.get(&node).map(|(id, _)| *id)
     }

@@ -6,7 +6,8 @@
 //! which tells the task from its neighbours. If one of those is struck too, the task is held back, to see whether nodes
 //! go on failing without it. It fails only if they do not, and then another isolated attempt is struck.
 //!
-//! A node that recovers is a strike only if the attempt then fails. And if a task is struck, the cause may be one that it
+//! Only the nodes that could run the task are evidence. One that was only cut off is no strike, and nor is one that recovers,
+//! unless the attempt then fails. And if a task is struck, the cause may be one that it
 //! submitted, so each that it submits from then on *inherits* a first strike.
 //!
 //! `journal/poison-tasks.md` has the reasons for the numbers.
@@ -15,12 +16,16 @@ use std::time::Duration;
 
 use super::outages::{Outage, OutageId, Outages};
 use crate::timing::PING_AFTER;
-use crate::{AttemptId, NodeId, Supervision, Time};
+use crate::{AttemptId, NodeId, Resources, Supervision, Time};
 
 /// No task fails with fewer strikes than this, of which so many must be of isolated attempts.
 const FEWEST: usize = 4;
 const FEWEST_ISOLATED: usize = 2;
 const MOST_REMEMBERED: usize = 16;
+
+/// A slow task that has its nodes to itself leaves too little time without it for any chance to become small. So this many
+/// strikes are enough while no other node fails. It also bounds the cuts that are excused, since a task can cause those.
+const ENOUGH: usize = 12;
 
 /// The chance of bad luck at which a task is isolated, and at which it fails, if no other node has failed lately. Each
 /// other outage lowers them, since it gives more tasks the chance to be unlucky.
@@ -50,6 +55,17 @@ pub(crate) struct Strikes {
     inherited: Vec<NodeId>,
     /// When it stops keeping away from its ancestors' nodes, once it has been ready since its last strike.
     pub apart_until: Option<Time>,
+    excused: usize,
+    fit: Fit,
+}
+
+/// Which nodes could run the task. That others are calm, or are not, says nothing about it.
+#[derive(Clone, Debug, Default)]
+struct Fit {
+    needs: Resources,
+    unfit_share: f64,
+    /// The most that have been live at once.
+    most_nodes: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -107,7 +123,7 @@ impl Strikes {
     pub fn inherit(lost_nodes: &[NodeId], outages: &mut Outages, now: Time) -> Option<Self> {
         let &node = lost_nodes.last()?;
         let strike = Strike::new(outages.on_reported(node, now), node, None);
-        Some(Self { all: vec![strike], inherited: lost_nodes.into(), apart_until: None })
+        Some(Self { all: vec![strike], inherited: lost_nodes.into(), ..Self::default() })
     }
 
     pub fn add(&mut self, strike: Strike) {
@@ -124,6 +140,11 @@ impl Strikes {
         if let Some(strike) = self.all.iter_mut().find(|it| it.attempt == Some(attempt)) {
             strike.has_failed = Some(has_failed);
         }
+    }
+
+    /// One strike is not weighed, and every task of a dead node has one.
+    pub fn is_supervised(&self) -> bool {
+        self.all.len() > 1
     }
 
     pub fn has_own(&self) -> bool {
@@ -147,9 +168,16 @@ impl Strikes {
         self.all.len() >= FEWEST - 1 && self.all.last().is_some_and(|last| last.was_isolated)
     }
 
+    /// Of `live` nodes, `fitting` could run a task with these needs.
+    pub fn set_fit(&mut self, needs: &Resources, fitting: usize, live: usize) {
+        let unfit_share = (live - fitting) as f64 / live.max(1) as f64;
+        self.fit = Fit { needs: needs.clone(), unfit_share, most_nodes: self.fit.most_nodes.max(fitting) };
+    }
+
     /// `None` if all of their outages have been withdrawn.
     pub fn rule(&mut self, outages: &mut Outages, now: Time) -> Option<Ruling> {
         self.all.retain(|strike| outages.get(strike.outage).is_some_and(|it| strike.stands(it, now)));
+        self.drop_excused(outages);
         if !self.has_own() {
             return self.all.first().map(|_| Ruling::Run(Supervision::Confirmed));
         }
@@ -161,15 +189,18 @@ impl Strikes {
         let last = outage_of(self.all.last()?, outages).at;
         let other_outages = self.count_other_outages(outages);
         if self.call_for_hold() {
-            let limit = (FAIL_AT / (1.0 + other_outages).powi(3)).max(ALWAYS_FAIL_AT);
-            let is_decisive = |at| self.least_chance(outages, at) <= limit;
             let are_confirmed = self.all.iter().all(|strike| strike.is_confirmed(outages));
-            if now - last >= SUDDEN && are_confirmed && is_decisive(now) {
+            let limit = (FAIL_AT / (1.0 + other_outages).powi(3)).max(ALWAYS_FAIL_AT);
+            let is_sudden = self.all[1..].iter().all(|strike| strike.length() < SUDDEN);
+            // If one node alone fits the task, its outages may as well be that machine's own fault.
+            let may_be_the_machine = self.fit.most_nodes <= 1 && !is_sudden && other_outages == 0.0;
+            let is_decisive = |at| !may_be_the_machine && self.least_chance(outages, at) <= limit;
+            let are_enough = self.all.len() >= ENOUGH && other_outages == 0.0;
+            if now - last >= SUDDEN && are_confirmed && (are_enough || is_decisive(now)) {
                 self.all.iter().for_each(|strike| outages.explain(strike.outage));
                 return Some(Ruling::Fail(self.nodes()));
             }
             // A calm that follows a storm says little, so a slow task that was struck in one gets another attempt.
-            let is_sudden = self.all[1..].iter().all(|strike| strike.length() < SUDDEN);
             let may_become_decisive = (other_outages == 0.0 || is_sudden)
                 && now - last < LONGEST_HOLD
                 && is_decisive(last + LONGEST_HOLD);
@@ -182,7 +213,8 @@ impl Strikes {
             // Each strike gives bad luck another chance to look like guilt.
             let limit = ISOLATE_AT / (supervised.len() as f64 * (1.0 + other_outages));
             // Once old strikes are being dropped the chance falls no further, and it includes any wait for a CPU.
-            let is_saturated = self.all.len() == MOST_REMEMBERED;
+            let is_saturated = self.all.len() == MOST_REMEMBERED
+                || (self.all.len() >= ENOUGH - FEWEST_ISOLATED && other_outages == 0.0);
             last.length() < SUDDEN || is_saturated || self.chance(&self.all, outages, now) <= limit
         });
         // If the owner's own connections are reset, every attempt of the task is struck at once.
@@ -193,6 +225,14 @@ impl Strikes {
             Some(longest) if is_suspicious => Supervision::isolated(longest),
             _ => Supervision::Confirmed,
         }))
+    }
+
+    fn drop_excused(&mut self, outages: &Outages) {
+        self.all.retain(|strike| {
+            let is_dropped = outage_of(strike, outages).is_excused && self.excused < ENOUGH;
+            self.excused += usize::from(is_dropped);
+            !is_dropped
+        });
     }
 
     /// Long enough for nodes that are failing at random to fail again, or for a burst of failures to end.
@@ -225,7 +265,8 @@ impl Strikes {
         let misses = since.filter(|&(id, outage)| self.is_background(id, outage, strikes)).count();
         let seconds = |strike: &Strike| strike.length().as_secs_f64();
         let isolated: f64 = later.iter().filter(|strike| strike.was_isolated).map(seconds).sum();
-        let observed = outages.node_seconds(until) - outage_of(first, outages).node_seconds_before + isolated;
+        let on_all_nodes = outages.node_seconds(until) - outage_of(first, outages).node_seconds_before;
+        let observed = on_all_nodes * (1.0 - self.fit.unfit_share) + isolated;
         let share = later.iter().map(seconds).sum::<f64>() / (observed + PRIOR_NODE_SECONDS);
         // The binomial coefficient, times the share to the power of the hits.
         (1..=later.len()).map(|hits| share * (misses + hits) as f64 / hits as f64).product()
@@ -234,6 +275,7 @@ impl Strikes {
     /// Nodes that recovered are the background only to a task that is accused of such outages.
     fn is_background(&self, id: OutageId, outage: &Outage, strikes: &[Strike]) -> bool {
         !outage.has_other_cause
+            && outage.profile.as_ref().is_none_or(|it| it.resources.can_run(&self.fit.needs))
             && !self.inherited.contains(&outage.node)
             && strikes.iter().all(|strike| strike.outage != id)
             && (outage.recovered_at.is_none() || strikes.iter().any(|strike| strike.has_failed == Some(true)))
@@ -276,6 +318,18 @@ mod tests {
         (1..=2).for_each(|id| outages.on_recovered(NodeId(id), at_ms(1)));
         assert_eq!(strikes.rule(&mut outages, at_ms(1)), Some(Ruling::HoldBack));
         assert_eq!(strikes.rule(&mut outages, at_ms(1) + PING_AFTER), None);
+    }
+
+    #[test]
+    fn cuts_are_no_strikes_unless_there_is_no_end_to_them() {
+        let (mut outages, mut strikes) = (Outages::default(), Strikes::default());
+        let mut is_excused = |id| {
+            let outage = outages.on_verdict(NodeId(id), at_ms(id));
+            strikes.add(Strike::new(outage, NodeId(id), Some(AttemptId(id))));
+            outages.excuse(NodeId(id));
+            strikes.rule(&mut outages, at_ms(id)).is_none()
+        };
+        assert_eq!((1..100).take_while(|&id| is_excused(id)).count(), ENOUGH);
     }
 
     #[test]

@@ -176,6 +176,11 @@ impl Runner {
         }
     }
 
+    /// The nodes that have sent it attempts.
+    pub fn submitters(&self) -> impl Iterator<Item = NodeId> {
+        self.templates.keys().copied()
+    }
+
     pub fn on_farewell(&mut self, submitter: NodeId) {
         self.service.dismiss(submitter);
     }

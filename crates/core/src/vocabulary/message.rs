@@ -110,6 +110,9 @@ pub enum Message {
     Want(Wanter, String),
     Supply(Wanter, Blob),
 
+    /// The sender was declared dead, but ran on throughout. So none of its tasks is to blame for that.
+    WasOnlyCutOff,
+
     // A draining node
     /// Send it no more attempts.
     Draining,

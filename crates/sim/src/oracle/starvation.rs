@@ -334,10 +334,11 @@ impl Oracle {
     fn keeps_from_ancestor(&self, call: &Call, node: NodeId, machines: &Machines, env: &Env) -> bool {
         let mut family = std::iter::once(call).chain(self.ancestors(call));
         let struck_at = self.struck_attempts(call, machines, env).into_iter().map(|(_, at)| at);
+        let strikes = self.count_strikes(call, machines, env);
+        let kept_for = KEPT_APART_FOR + if strikes > 1 { EXPECTED_BACK_FOR } else { Duration::ZERO };
         family.any(|it| it.id.owner.node == node && !crate::is_driver(it.id.owner))
-            && self.count_strikes(call, machines, env) > 0
-            && struck_at.fold(self.waits.ready_since[&call.id], Time::max)
-                > env.ago(KEPT_APART_FOR + WAIT_LIMIT)
+            && strikes > 0
+            && struck_at.fold(self.waits.ready_since[&call.id], Time::max) > env.ago(kept_for + WAIT_LIMIT)
     }
 
     /// Whether the submitter has lately had cause to take the fleet for overloaded, and so has neither suspected the

@@ -277,3 +277,39 @@ fn a_supervised_attempt_is_not_reported_as_blocked_while_its_submitter_answers_i
         assert_eq!(story.iter().find(|line| line.contains("Load { others: 0, blocked: 10000")), None);
     }
 }
+
+#[test]
+fn a_slow_one_fails_on_one_node_or_two() {
+    for (nodes, seconds) in [(1, 8.0), (1, 90.0), (2, 90.0)] {
+        let script = Script::new(nodes, run_all([poison(seconds, BRIEF_CRASH)]));
+        failed_after(&passes(&script.0), 4..=12);
+    }
+}
+
+#[test]
+fn one_that_a_task_submits_fails_though_the_nodes_are_slow_to_restart() {
+    for (nodes, seconds) in (1..=5).flat_map(|nodes| [30, 100].map(|seconds| (nodes, seconds))) {
+        let child =
+            poison(0.0, Harm::Crash { manner: Manner::Plain, restart_after: Duration::from_secs(seconds) });
+        let parent = Task::new([submit(child, &[], &[]), sleep(0.5), get(0)], vec![value(SMALL, &[])]);
+        Script::new(nodes, run_all([parent])).check(|report| failed_after(report, 4..=16));
+    }
+}
+
+#[test]
+fn the_calm_of_nodes_that_could_not_run_a_task_is_no_evidence_against_it() {
+    let task = task_on(1, [sleep(3.0)], value(SMALL, &[]));
+    let script = Script::new(12, run_all([task]));
+    // The third attempt is isolated, so the fourth is held back, here for 11 s.
+    let script = [5.0, 8.0, 11.0, 25.0].into_iter().fold(script, |it, at| it.at(at, crash(1, Manner::Plain)));
+    script.check(|report| saw(report, "error", 0..=0));
+}
+
+#[test]
+fn nor_does_their_churn_excuse_a_poison_task() {
+    let task = Task { needs: task_on(9, [], value(SMALL, &[])).needs, ..poison(2.0, BRIEF_CRASH) };
+    for seed in 0..12 {
+        let script = with_churn(Script::new(9, run_all([task.clone()])), 8, 4.0, seed);
+        failed_after(&passes(&script.0), 4..=12);
+    }
+}

@@ -369,6 +369,11 @@ impl Scheduler {
         self.fleet.seat(node).is_some()
     }
 
+    /// How many of the live nodes could run such a task.
+    pub fn runners_that_fit(&self, needs: &Resources) -> usize {
+        self.fleet.profiles().filter(|it| it.resources.can_run(needs)).count()
+    }
+
     pub fn runners(&self) -> usize {
         self.fleet.len()
     }
@@ -496,10 +501,16 @@ impl Scheduler {
         })
     }
 
-    /// Whether every live kind has been ruled out, and a node of the task's own may be restarting.
+    /// Whether no live kind will do, and a node of the task's own may be restarting.
     fn awaits_platform(&self, template: &Template, constraints: &Constraints) -> bool {
         let fits =
             |it: &Profile| it.resources.can_run(&template.needs) && it.store_bytes >= constraints.store_bytes;
+        if let Some(kind) = constraints.platform.filter(|_| constraints.insists_on_platform) {
+            return self.platforms.restarting(kind).any(fits)
+                && !self
+                    .fleet
+                    .can_run(&template.needs, |seat| seat.platform == Some(kind) && fits(&seat.profile));
+        }
         !constraints.ruled_out.is_empty()
             && !self.has_live_platform(template, constraints)
             && constraints.platform.is_some_and(|kind| self.platforms.expected(kind).any(fits))

@@ -1,0 +1,28 @@
+# H9: a slow poison task, or a poison child, killed nodes for ever on a small cluster
+
+## How it showed
+
+A task that killed the only node after 8 s did so over 16 times, and one that took 90 s never failed. A child that killed its node cost four nodes
+34 deaths in 8 minutes, if they took 30 s to restart.
+
+## Cause
+
+A task failed only when its strikes were unlikely beside the time that nodes had run without it. A slow task on few nodes leaves too little of
+that. The child kept off its parent's node for only 10 s. It then took that node too, and its count with it, and the deaths that it had caused excused the parent.
+
+## Fix
+
+Twelve confirmed strikes are enough if no other node that fits the task has failed meanwhile. From the tenth on it is isolated, so that its neighbours are
+not failed with it. A child that is to be isolated keeps off its ancestors' nodes for up to 5 minutes, while any other node is live or expected back.
+
+Slow poison tasks among real churn can still be retried for ever, since they show nothing that an innocent one does not.
+
+## Tests
+
+`keeps_killing_the_only_node` in `tests/bugs/test_deadlines.py`, and `child_kills_its_node` in `tests/bugs/test_core.py`. In the simulator's
+`cases/poison.rs`, `a_slow_one_fails_on_one_node_or_two` and `…though_the_nodes_are_slow_to_restart`. None was replaced. The oracle's
+`NodeRunsAncestor`, which excuses only a wait, lasts those 5 minutes for a task with two strikes.
+
+## Cost
+
+An innocent task fails if twelve outages in a row hit it and no other. An innocent child under suspicion can wait 5 minutes beside its parent's idle node. Both are reasoned.
