@@ -167,9 +167,17 @@ impl Oracle {
         let is_available = |&input: &ResultId| {
             !self.history.is_dead(input.owner)
                 && self.call(input).is_none_or(|maker| !machines.is_pending(maker.id))
-                && self.results[&input].values.iter().any(is_intact)
+                && self.values_that_stand(input).any(is_intact)
         };
         !self.running.values().any(|&task| task == call.id) && call.inputs.iter().all(is_available)
+    }
+
+    /// A rebuild's value that differs from the one that was handed out, or else from the first, may have been refused.
+    fn values_that_stand(&self, result: ResultId) -> impl Iterator<Item = &Rc<Value>> {
+        let entry = &self.results[&result];
+        let first = entry.handed_out.or(entry.values.first().map(|value| value.digest));
+        let fixed = first.filter(|_| entry.call.as_ref().is_some_and(|call| call.task.verify));
+        entry.values.iter().filter(move |value| fixed.is_none_or(|digest| digest == value.digest))
     }
 
     /// `None` if the node takes no tasks, or is about to run one on a new worker.
@@ -217,7 +225,8 @@ impl Oracle {
 
     pub(super) fn largest_value(&self, call: &Call) -> u64 {
         let inputs = self.input_values(call).map(|value| value.size);
-        inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0)
+        let outputs = call.task.outputs.iter().map(|output| output.size);
+        inputs.chain(outputs).fold(call.fate.get().largest_refused, u64::max)
     }
 
     fn input_values(&self, call: &Call) -> impl Iterator<Item = &Rc<Value>> {
@@ -420,9 +429,12 @@ impl Oracle {
                     || self.may_await_verdict(other, &[call.id.owner.node], machines, env))
         };
         let false_starts = self.history.false_starts(call.job, env.ago(LONGEST_EXCLUSION + WAIT_LIMIT));
+        // An attempt that stays on its owner's node is not seen on any link.
+        let may_have_been_refused = call.fate.get().found_no_room || node == call.id.owner.node;
         let has_cause = has_failed(FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
             || false_starts.filter(|&it| it == node).count() >= FAILURES_TO_EXCLUDE as usize
             || (is_retry && has_failed_lately)
+            || (may_have_been_refused && self.may_have_had_no_room(node, call.submitted))
             || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
         has_cause && self.history.plans.iter().any(is_alternative)
     }
