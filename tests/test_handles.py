@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import copy
 import gc
 import os
@@ -234,25 +235,49 @@ def test_the_name_of_a_dead_drivers_result_gives_owner_lost(cluster, script):
         tenure.get(pickle.loads(name), timeout=OWNER_LOST_LIMIT_S)
 
 
-def test_a_name_that_is_loaded_while_its_owner_seems_dead_stays_lost_and_fails_no_carrier(cluster, script):
+def load_while_its_owner_is_stopped(cluster, script, is_held: bool):
+    """Returns the handle, and two tasks from before the owner was back: one carries it, and one needs it."""
     driver = script(f"""
         import pickle, signal, tenure
         tenure.init(address={cluster.address!r})
         handle = tenure.put(1)
-        print(pickle.dumps(handle).hex(), "is its name")
+        name = pickle.dumps(handle).hex()
+        handle = handle if {is_held} else None
+        tenure.get(tenure.put(2))
+        print(name, "is its name")
         signal.pause()
     """)
     driver.wait_for_output("is its name")
     driver.process.send_signal(signal.SIGSTOP)
     handle = pickle.loads(bytes.fromhex(driver.stdout.split()[0]))
+    carrier, dependent = echo.remote([handle]), echo.remote(handle)
+    with pytest.raises(OwnerLostError):
+        get(dependent)
     driver.process.send_signal(signal.SIGCONT)
-    eventually(lambda: all(member["alive"] for member in cluster.members()), "the driver to rejoin")
+    eventually(lambda: not is_lost(dependent), "the owner to answer")
+    return handle, carrier, dependent
 
-    (carried,) = get(echo.remote([handle]))
-    assert carried == handle
-    for dead in (handle, carried, echo.remote(handle)):
-        with pytest.raises(OwnerLostError):
-            get(dead)
+
+def is_lost(handle) -> bool:
+    with contextlib.suppress(ObjectFreedError):
+        return raises(OwnerLostError, lambda: get(handle))
+    return False
+
+
+def test_a_name_that_is_loaded_while_its_owner_seems_dead_reads_right_and_fails_no_carrier(cluster, script):
+    handle, carrier, dependent = load_while_its_owner_is_stopped(cluster, script, is_held=True)
+    (carried,), (again,) = get([carrier, echo.remote([handle])])
+    assert carried == again == handle
+    assert get([handle, carried, dependent, echo.remote(handle)]) == [1] * 4
+
+
+def test_a_freed_name_that_is_loaded_while_its_owner_seems_dead_fails_no_carrier(cluster, script):
+    handle, carrier, dependent = load_while_its_owner_is_stopped(cluster, script, is_held=False)
+    (carried,), (again,), (stored,) = get([carrier, echo.remote([handle]), tenure.put([handle])])
+    assert carried == again == stored == handle
+    for freed in (handle, carried, stored, dependent, echo.remote(handle)):
+        with pytest.raises(ObjectFreedError):
+            get(freed)
 
 
 def orphan(size: int = MIB) -> tenure.ObjectRef:

@@ -144,7 +144,7 @@ fn patience(books: &Books, seq: TaskSeq, failure: &Failure, cx: &Context) -> Dur
     let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
     match failure.cause {
         // Only a head may decide that an owner is lost.
-        Cause::OwnerLost if !cx.roster.is_dead(failure.result.owner.node) => Duration::MAX,
+        Cause::OwnerLost if !cx.roster.is_dead(failure.node) => Duration::MAX,
         // What the task holds for a dead owner's sake must be reclaimed in time, and so must what the program has given up.
         Cause::OwnerLost if !is_held => UNWANTED_STALL_LASTS,
         _ if !is_held && was_read => UNWANTED_STALL_LASTS,
