@@ -17,19 +17,24 @@ its handles, and its results show the failure until it next looks at its inputs.
 whoever owns them. Provisional are the loss of a driver that may return, a want of workers, and a rebuild that lacks its platform, lacks room,
 crashes or raises. A rebuild that differs on its own platform, or that brings nodes down, still fails its dependents for good.
 
+A task may also read the value itself, from a handle inside its arguments. If that read has a failure that may pass and the task then raises, the
+exception is provisional too, and the task runs again every 10 to 30 s. A task no longer follows a rebuild on another kind of platform, since it would act
+on a value that may be refused.
+
 A stalled task must end some time, because it holds its inputs. It lasts an hour for a driver or a platform, and otherwise 5 minutes. If nothing
 holds its results it lasts 5 minutes, or 15 s if its error has been read or a verdict has been given on its input's owner. So a task whose
 handle was dropped still does not run if its lender stays away beyond its verdict. The driver is warned of that as of any unread failure.
 
 The oracle now refuses a final `OwnerLostError` from a task whose input's owner is a living driver, and no longer excuses a task that never ran
-because a driver was only reported as silent. Its check at rest counts what a held, stalled task holds as referenced.
+because a driver was only reported as silent. Its check at rest counts what a held, stalled task holds as referenced. A task that has raised for want of a value
+does not count as ready for 30 s, and nor does one whose input exists only as a rebuild that differs.
 
 ## Tests
 
-In `tests/bugs/test_lost_work.py`: `reboot_of_the_only_node`, `belongs_to_a_paused_driver`, `chain_behind_a_paused_driver` and
+In `tests/bugs/test_lost_work.py`: `reboot_of_the_only_node`, `belongs_to_a_paused_driver`, `chain_behind_a_paused_driver`, `read_a_paused_drivers_handle` and
 `rebuild_of_its_input_stops_raising`. In the simulator: `cases/stalls.rs`. None was replaced.
 
 ## Cost
 
-All reasoned, not measured. The protocol has one more field in `Failure`. A stalled task keeps its inputs in the store. A rebuild that keeps failing
+All reasoned, not measured. The protocol has one more field in `Failure`, and one in `Outcome::Raised`. A provisional exception is abridged if it is large. A stalled task keeps its inputs in the store. A rebuild that keeps failing
 is tried again every 10 s for as long as a task is stalled on it. A handle that `wait` has called ready may be pending again.

@@ -368,6 +368,26 @@ def test_a_chain_behind_a_paused_driver_fails_in_time_and_then_runs(sandboxed, s
     sandboxed(chain_behind_a_paused_lender, seconds)
 
 
+def length_of_first(handles):
+    return len(tenure.get(handles[0]))
+
+
+def task_reads_from_a_paused_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()
+    with pytest.raises(tenure.exceptions.OwnerLostError):
+        tenure.get(length := submit(length_of_first, [borrowed]), timeout=15)
+    lender.machine.resume()
+    expect(length, MIB)
+
+
+def test_a_task_that_raised_because_it_read_a_paused_drivers_handle_runs_again(sandboxed):
+    sandboxed(task_reads_from_a_paused_lender)
+
+
 def needs_the_share():
     if flag("unmounted").exists():
         raise OSError("the share is not mounted")

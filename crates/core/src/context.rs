@@ -18,6 +18,7 @@ use crate::placement::Placement;
 use crate::policy::{ClusterView, Hubs, Trees};
 use crate::prints::Prints;
 use crate::processes::Processes;
+use crate::reads::ReadId;
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{PING_AFTER, TICK};
@@ -53,6 +54,8 @@ pub(crate) enum Signal {
         process: ProcessId,
         request: RequestId,
     },
+    /// A read is about to be answered with a failure that may pass.
+    PassingFailure(ReadId),
     /// Something that this node has borrowed has turned out to have a dead owner.
     LenderLost,
     Kill(ProcessId, Doom),

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::context::{Services, Signal};
+use crate::context::{Context, Services, Signal};
 use crate::locator::Asker;
-use crate::owner::send_acknowledgements;
+use crate::owner::{may_return, send_acknowledgements};
 use crate::store::{Taker, Unavailable};
 use crate::timing::CONFIRM_OWNERS_EVERY;
 use crate::{
@@ -307,6 +307,9 @@ impl Read {
                 Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }
             }
             (Mode::Get, failure) => {
+                if failure.as_ref().is_some_and(|it| may_pass(it, &services.cx)) {
+                    services.cx.signal(Signal::PassingFailure(id));
+                }
                 if failure.is_some() {
                     send_acknowledgements(self.items.iter().map(|(result, _)| *result), &mut services.cx);
                 }
@@ -354,6 +357,10 @@ impl Read {
             }
         }
     }
+}
+
+fn may_pass(failure: &Failure, cx: &Context) -> bool {
+    failure.is_provisional || (failure.cause == Cause::OwnerLost && may_return(failure.result.owner, cx))
 }
 
 impl Refusal {

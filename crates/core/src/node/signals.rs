@@ -27,6 +27,7 @@ impl Node {
                 Signal::Answered { process, request } => {
                     self.runner.on_answered(process, request, &services.cx)
                 }
+                Signal::PassingFailure(read) => self.runner.on_passing_failure(read),
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),
                 Signal::CancelChildren { process, children, how } => {

@@ -92,7 +92,7 @@ fn on_no_outputs(
     let failure = failing::on_setback(books, seq, runner, outcome.clone(), services);
     match (failure, outcome) {
         (Some(failure), Outcome::Raised { exception: Some(exception), .. })
-            if !books.tasks.run(seq).is_rebuild =>
+            if !books.tasks.run(seq).is_rebuild && !failure.is_provisional =>
         {
             exceptions::secure(books, runner, ended, exception, failure, services);
         }

@@ -95,6 +95,7 @@ fn count(
     {
         return None;
     }
+    let may_pass = matches!(outcome, Outcome::Raised { is_provisional: true, .. });
     let must_rest = matches!(outcome, Outcome::NoWorker(_) | Outcome::NoRoom(_));
     let run = books.tasks.run(seq);
     let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
@@ -129,7 +130,8 @@ fn count(
     };
     *count += 1;
     let (count, uses_retry) = (*count, run.failures == times);
-    let failure = (count > limit).then(|| failure(books, seq, runner, cause));
+    let mut failure = (count > limit).then(|| failure(books, seq, runner, cause));
+    failure.iter_mut().for_each(|failure| Arc::make_mut(failure).is_provisional |= may_pass);
     if uses_retry {
         retries::on_counted(books, seq, runner);
     }

@@ -71,6 +71,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use books::Tally;
 use estates::Estates;
 pub(crate) use holders::Departure;
+pub(crate) use stalling::may_return;
 pub(crate) use table::Owner;
 pub(crate) use unread::send_acknowledgements;
 

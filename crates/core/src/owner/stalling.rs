@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use super::books::Books;
 use super::entry::{Stage, Value};
+use super::holders::Departure;
 use super::tasks::Phase;
 use super::unread;
 use crate::context::{Context, Services};
 use crate::timing::{DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, UNWANTED_STALL_LASTS};
-use crate::{Cause, Failure, Seq, TaskSeq, Time};
+use crate::{Cause, Failure, OwnerId, ProcessId, Seq, TaskSeq, Time};
 
 /// A borrowed input is asked for again after this share of the stall so far, but no sooner than [`LEAST_PAUSE`].
 const PAUSE_DIVISOR: u32 = 16;
@@ -27,6 +28,12 @@ pub(super) struct Stall {
     /// `None` while it waits for one of its owner's results to change.
     next_look: Option<Time>,
     failure: Arc<Failure>,
+}
+
+/// Whether an owner that seems lost may come back. A worker is made dead, but a driver that was only silent is not.
+pub(crate) fn may_return(owner: OwnerId, cx: &Context) -> bool {
+    let verdict = cx.roster.get(owner.node).filter(|member| member.verdict.is_some());
+    owner.process == ProcessId::DRIVER && verdict.is_none_or(|dead| Departure::of(dead) != Departure::Final)
 }
 
 /// Stalls a task on a provisional failure. Returns false if the task should fail for good instead.
@@ -131,8 +138,10 @@ fn failed_own_input(books: &Books, seq: TaskSeq, failure: &Failure) -> Option<Se
 
 fn pause(stalled_for: Duration, failure: &Failure) -> Duration {
     match failure.cause {
-        // Each look starts several processes.
-        Cause::NoWorker(_) => (stalled_for / 4).clamp(REBUILD_FAILURE_LASTS, 3 * REBUILD_FAILURE_LASTS),
+        // Each look starts several processes, or runs the task again.
+        Cause::NoWorker(_) | Cause::Raised { .. } => {
+            (stalled_for / 4).clamp(REBUILD_FAILURE_LASTS, 3 * REBUILD_FAILURE_LASTS)
+        }
         _ => (stalled_for / PAUSE_DIVISOR).clamp(LEAST_PAUSE, REBUILD_FAILURE_LASTS),
     }
 }
@@ -146,7 +155,7 @@ fn patience(books: &Books, seq: TaskSeq, failure: &Failure, cx: &Context) -> Dur
         // Only a head may decide that an owner is lost.
         Cause::OwnerLost if !cx.roster.is_dead(failure.node) => Duration::MAX,
         // What the task holds for a dead owner's sake must be reclaimed in time, and so must what the program has given up.
-        Cause::OwnerLost if !is_held => UNWANTED_STALL_LASTS,
+        Cause::OwnerLost | Cause::Raised { .. } if !is_held => UNWANTED_STALL_LASTS,
         _ if !is_held && was_read => UNWANTED_STALL_LASTS,
         Cause::OwnerLost | Cause::UnlikePlatform { .. } if is_held => DORMANCY,
         _ => EXPECTED_BACK_FOR,

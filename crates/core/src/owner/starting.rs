@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 
 use super::books::Books;
 use super::entry::{Entry, Value};
-use super::holders::Departure;
 use super::tasks::{Phase, Run, RunKind, Task};
 use super::{critical, failing, hints, packs, poison, stalling, verifying};
 use crate::context::{Context, Services};
@@ -19,8 +18,8 @@ use crate::locator::Asker;
 use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::timing::HICCUP;
 use crate::{
-    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, ProcessId, Rank,
-    Refusal, ResultId, Seq, TaskSeq,
+    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
+    ResultId, Seq, TaskSeq,
 };
 
 /// Only this many of the tasks that wait for a result are considered for following its attempt.
@@ -370,11 +369,8 @@ fn failure_of(answer: &Answer, input: ResultId, cx: &Context) -> Option<Arc<Fail
     }
 }
 
-/// A worker that has been declared dead is made dead. A driver that was only silent may come back.
 fn loss_of(input: ResultId, cx: &Context) -> Arc<Failure> {
-    let verdict = cx.roster.get(input.owner.node).filter(|member| member.verdict.is_some());
-    let is_provisional = input.owner.process == ProcessId::DRIVER
-        && verdict.is_none_or(|dead| Departure::of(dead) != Departure::Final);
+    let is_provisional = stalling::may_return(input.owner, cx);
     Arc::new(Failure { is_provisional, ..Failure::of(input, Cause::OwnerLost) })
 }
 

@@ -25,6 +25,13 @@ impl Runner {
         }
     }
 
+    /// If the task whose read this is now raises, it has not failed for good.
+    pub fn on_passing_failure(&mut self, read: ReadId) {
+        if let Some(id) = self.pool.get(read.process).and_then(|worker| worker.running()) {
+            self.slots.slot(id).met_passing_failure = true;
+        }
+    }
+
     /// The head has confirmed the loss, so the workers that were told of it are no longer in doubt.
     pub fn on_loss_confirmed(&mut self, node: NodeId, cx: &Context) {
         let told = self.pool.iter_mut().filter_map(|worker| worker.doubts.remove(&node).then_some(worker));

@@ -47,7 +47,8 @@ pub(super) fn store(
         Ending::Raised { summary, exception, retry } => {
             // With no room for the exception, its summary is more use to the reader than word of a full store.
             let stored = store_all(process, task.exception(), job, exception.into_iter().collect(), services);
-            Outcome::Raised { summary, exception: stored.unwrap_or_default().pop().map(Box::new), retry }
+            let exception = stored.unwrap_or_default().pop().map(Box::new);
+            Outcome::Raised { summary, exception, retry, is_provisional: slot.met_passing_failure }
         }
         Ending::NoRoom(full) => Outcome::NoRoom(full),
         Ending::Abandoned => Outcome::HandedBack,

@@ -40,6 +40,8 @@ pub(super) struct Slot {
     pub halt: Option<Halt>,
     /// A node that it was told was lost, with no verdict.
     pub missed: Option<NodeId>,
+    /// One of its reads had a failure that may pass.
+    pub met_passing_failure: bool,
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,
@@ -87,6 +89,7 @@ impl Slot {
             is_long: false,
             halt: None,
             missed: None,
+            met_passing_failure: false,
             false_starts: 0,
             activity: Activity::None,
             arrival,

@@ -336,6 +336,8 @@ pub enum Outcome {
         /// The value of [`ResultId::exception`], unless the summary says it all or there was no room for it.
         exception: Option<Box<Output>>,
         retry: bool,
+        /// One of the attempt's reads had a failure that may pass, which is probably why it raised.
+        is_provisional: bool,
     },
     WorkerDied(Exit),
     /// Several workers in a row died before they could begin it, the last of them so.

@@ -98,6 +98,8 @@ struct Fate {
     /// How many times it, or a task that descends from it, has brought down the node that it was on.
     nodes_downed: u32,
     found_no_room: bool,
+    /// Whether a read of its latest run had a failure that may pass.
+    met_passing_failure: bool,
     /// The size of the largest value for which it has found no room, which may have been a `put`.
     largest_refused: u64,
     /// How many of its runs were void because files changed.
@@ -292,6 +294,7 @@ impl Oracle {
         call.attempts.borrow_mut().runs.push(run);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
         self.update(task, |fate| {
+            fate.met_passing_failure = false;
             fate.ran_twice_on_a_node |=
                 fate.last_ran_on.replace(worker).is_some_and(|it| it.node == worker.node);
         });
@@ -467,6 +470,11 @@ impl Oracle {
             Got::Failed(failure) => {
                 self.judge(reader, &read, failure, env)?;
                 let owner = failure.result.owner;
+                let may_pass =
+                    failure.is_provisional || (failure.cause == Cause::OwnerLost && crate::is_driver(owner));
+                if let Some(&task) = self.running.get(&reader).filter(|_| may_pass) {
+                    self.update(task, |fate| fate.met_passing_failure = true);
+                }
                 if failure.cause == Cause::OwnerLost && !self.history.has_been_reported_lost(owner) {
                     env.coverage.count("get: misled");
                     self.history.life_mut(reader).misled_about.push(owner);

@@ -44,6 +44,9 @@ const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 /// A task that may be what brings its nodes down is held back for this long, from when the last was missed.
 const HELD_BACK_FOR: Duration = Duration::from_secs(60).saturating_add(VERDICT_AFTER);
 
+/// A stalled task looks again at least this often.
+const LONGEST_STALL_PAUSE: Duration = Duration::from_secs(30);
+
 /// A late answer counts for 6 s, and the overload that it is part of lasts 6 s more.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(12);
 
@@ -123,7 +126,9 @@ impl Oracle {
 
     fn note_waits(&mut self, pending: &[Rc<Call>], plan: &Plan, machines: &Machines, env: &Env) {
         let now = env.now();
-        let ready = pending.iter().filter(|call| self.is_ready(call, machines));
+        let ready = pending
+            .iter()
+            .filter(|call| self.is_ready(call, machines) && !has_just_missed_a_value(call, env));
         let since = |task| self.waits.ready_since.get(&task).copied().unwrap_or(now);
         self.waits.ready_since = ready.map(|call| (call.id, since(call.id))).collect();
         let is_overdue =
@@ -516,6 +521,12 @@ impl Oracle {
         self.is_unjudged(node, machines, env)
             || (!machines.is_running(node) && hearers.iter().any(had_no_head))
     }
+}
+
+/// A task that has raised for want of a value that it read for itself is not ready, until it next looks for that.
+fn has_just_missed_a_value(call: &Call, env: &Env) -> bool {
+    call.fate.get().met_passing_failure
+        && call.attempts.borrow().last_failure() > Some(env.ago(LONGEST_STALL_PAUSE))
 }
 
 fn is_allocated(call: &Call, node: NodeId, machines: &Machines) -> bool {

@@ -52,6 +52,17 @@ fn a_task_of_another_owner_stalls_with_it() {
     });
 }
 
+#[test]
+fn a_task_that_raises_because_it_read_a_paused_drivers_value_runs_again() {
+    for seconds in [12, 25] {
+        let reader = submit(task_on(1, [get(0)], value(SMALL, &[])), &[], &[0]);
+        lender_pauses(seconds, &[reader, peek(1), sleep(seconds as f32 + 10.0), get(1)]).check(|report| {
+            saw(report, "error: raised", 1..=1);
+            saw(report, "get: expired", ..1);
+        });
+    }
+}
+
 /// The oracle checks that it runs.
 #[test]
 fn a_task_whose_handle_was_dropped_outlasts_its_lenders_grace_period() {
