@@ -16,7 +16,7 @@ use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, disowning, ending, failing, hedging, lineage, packs, poison, replicas, retries, stalling,
+    copies, disowning, ending, failing, hedging, lineage, pacing, packs, poison, replicas, retries, stalling,
     starting, suspension, unread, verifying,
 };
 use crate::context::{Context, Services};
@@ -446,7 +446,7 @@ impl Owner {
         if let Some(Changed { seq, tasks, is_wanted }) =
             books.waiters.next_changed(&mut books.results, services)
         {
-            books.stirred.extend(tasks);
+            tasks.into_iter().for_each(|task| starting::on_changed(books, task, seq, &services.cx));
             // If nothing holds it the waiters have lost interest, and it may be in a pack that is yet to be swept.
             // They are told now, since a rebuild may hold it again before the sweep would tell them.
             if is_wanted && books.results.is_held(seq) {
@@ -467,18 +467,20 @@ impl Owner {
             }
             if let Some(task) = swept.task.or(books.results.task_of(swept.seq)) {
                 stalling::on_released(books, task);
+                pacing::on_released(books, task);
             }
             if let Some(task) = swept.task {
                 books.tasks.lose_dependent(task, &mut books.results);
             }
         } else {
-            return replicas::step(books, services);
+            return replicas::step(books, services) || pacing::step(books, services);
         }
         true
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.books.waiters.is_idle() && self.books.stirred.is_empty() && self.books.results.is_idle()
+        let Books { waiters, stirred, results, pacing, .. } = &self.books;
+        waiters.is_idle() && stirred.is_empty() && results.is_idle() && pacing.is_idle()
     }
 
     pub(super) fn tick(&mut self, services: &mut Services) {
@@ -492,6 +494,7 @@ impl Owner {
         stalling::tick(books, services.cx.now);
         retries::tick(books, services);
         poison::tick(books, services);
+        pacing::tick(books, services.cx.now);
         suspension::tick(books, services);
     }
 
@@ -582,6 +585,7 @@ impl Owner {
             ("waiters", waiters.len()),
             ("stand-ins", stand_ins.len()),
             ("packs", packs.len()),
+            ("rebuilds", self.books.pacing.len()),
             ("failures", unread.len()),
         ]);
         sizes
