@@ -13,7 +13,7 @@ use super::books::Books;
 use super::entry::{Stage, Value};
 use super::holders::Departure;
 use super::tasks::Phase;
-use super::unread;
+use super::{failing, unread};
 use crate::context::{Context, Services};
 use crate::timing::{DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, UNWANTED_STALL_LASTS};
 use crate::{Cause, Failure, OwnerId, ProcessId, Seq, TaskSeq, Time};
@@ -88,9 +88,10 @@ pub(super) fn on_ready(books: &mut Books, seq: TaskSeq) {
 }
 
 /// Nothing holds this result of the task's any more, so the task may have waited long enough.
-pub(super) fn on_released(books: &mut Books, seq: TaskSeq) {
-    if books.tasks.phase(seq) == Some(Phase::Stalled) {
-        books.stirred.push_back(seq);
+pub(super) fn on_released(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let Some(Stall { since, failure, .. }) = current(books, seq).cloned() else { return };
+    if services.cx.now - since >= patience(books, seq, &failure, &services.cx) {
+        failing::fail(books, seq, failure, services);
     }
 }
 
@@ -154,6 +155,8 @@ fn patience(books: &Books, seq: TaskSeq, failure: &Failure, cx: &Context) -> Dur
     match failure.cause {
         // Only a head may decide that an owner is lost.
         Cause::OwnerLost if !cx.roster.is_dead(failure.node) => Duration::MAX,
+        // The program has seen the error and let go, so it would not expect the task to run again.
+        Cause::Raised { .. } if !is_held && was_read => Duration::ZERO,
         // What the task holds for a dead owner's sake must be reclaimed in time, and so must what the program has given up.
         Cause::OwnerLost | Cause::Raised { .. } if !is_held => UNWANTED_STALL_LASTS,
         _ if !is_held && was_read => UNWANTED_STALL_LASTS,

@@ -466,11 +466,13 @@ impl Owner {
                 books.packs.forget(swept.seq);
             }
             if let Some(task) = swept.task.or(books.results.task_of(swept.seq)) {
-                stalling::on_released(books, task);
                 pacing::on_released(books, task);
             }
             if let Some(task) = swept.task {
                 books.tasks.lose_dependent(task, &mut books.results);
+            }
+            if let Some(task) = swept.task.or(books.results.task_of(swept.seq)).filter(|_| !is_suspended) {
+                stalling::on_released(books, task, services);
             }
         } else {
             return replicas::step(books, services) || pacing::step(books, services);
