@@ -22,6 +22,8 @@
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
 //! | `stalling` | tasks that wait for a failure to pass |
+//! | `hangs` | attempts that hang |
+//! | `repeats` | attempts of tasks that have already returned |
 //! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
@@ -42,6 +44,7 @@ mod entry;
 mod estates;
 mod exceptions;
 mod failing;
+mod hangs;
 mod hedging;
 mod hints;
 mod holders;
@@ -52,6 +55,7 @@ mod packs;
 mod parking;
 mod poison;
 mod read_ahead;
+mod repeats;
 mod replicas;
 mod results;
 mod retries;

@@ -23,8 +23,8 @@ use crate::context::Services;
 use crate::policy::{Constraints, PlatformId, Strikes};
 use crate::timing::SLACK;
 use crate::{
-    Ancestry, Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Supervision,
-    TaskSeq, Template, Time,
+    Ancestry, Answer, AttemptId, BackupRule, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId,
+    Supervision, TaskSeq, Template, Time,
 };
 
 /// A chain that never ends must not stay ahead of everything else for ever.
@@ -72,6 +72,8 @@ pub(super) struct Task {
     /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
     safe_outputs: u32,
     pub depth: u16,
+    /// One of its attempts has submitted tasks, which a backup attempt would submit again.
+    pub has_submitted: bool,
     /// The kind of platform that made its results' values.
     pub made_on: Option<PlatformId>,
     /// How far ahead of its own number it stands in line.
@@ -112,6 +114,8 @@ pub(super) struct Run {
     pub times_input_missing: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
+    /// The latest backup attempt to have been sent.
+    pub backup: Option<AttemptId>,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
@@ -134,7 +138,8 @@ pub(super) enum Phase {
     /// For room on a node.
     Ready,
     Placed(NodeId, AttemptId),
-    /// For this many things that the owner's node needs in order to keep the attempt's outputs.
+    /// For this many things that the owner's node needs in order to keep the attempt's outputs. If that is none, for
+    /// the task's other attempts to end.
     Securing {
         runner: NodeId,
         attempt: AttemptId,
@@ -216,6 +221,11 @@ impl Task {
             results.unshield(&self.handles);
         }
         self.safe_outputs = 0;
+    }
+
+    /// Whether a second attempt may be started beside one that is merely late.
+    pub fn may_race(&self) -> bool {
+        self.template.backup == BackupRule::IfLate && !self.has_submitted
     }
 
     pub fn is_packed(&self) -> bool {
@@ -314,6 +324,7 @@ impl Tasks {
                 safe_outputs: 0,
                 depth,
                 made_on: None,
+                has_submitted: false,
                 head_start,
                 site: call.site,
                 run: None,
@@ -410,6 +421,7 @@ impl Tasks {
             failures: 0,
             setbacks: None,
             stall: None,
+            backup: None,
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,

@@ -119,6 +119,12 @@ pub enum Warning {
         node: NodeId,
         exit: Exit,
     },
+    /// This task made no progress on that node for so long, and has been stopped to run on another.
+    Hung {
+        task: String,
+        node: NodeId,
+        seconds: u32,
+    },
     /// A task failed, and nobody read the error while they could.
     UnreadFailure(Arc<Failure>),
     /// So many lines of output, or warnings, were dropped because the driver was too far behind.
@@ -183,6 +189,7 @@ impl Warning {
         match self {
             Self::Unplaceable { task, .. }
             | Self::NoWorkers { task, .. }
+            | Self::Hung { task, .. }
             | Self::NoStore { task, .. }
             | Self::LastTryWaits { task } => task.len(),
             Self::UnreadFailure(failure) => match &failure.cause {
