@@ -1,6 +1,9 @@
 """Workers that cannot start, and what a node keeps once it has none."""
 
+import multiprocessing
 import os
+import signal
+import subprocess
 import time
 
 import psutil
@@ -116,3 +119,16 @@ def test_a_node_that_has_gone_idle_gives_up_what_it_imported_for_its_workers(clu
     eventually(lambda: not has_numpy(), "the fork server to be replaced")
     tenure.init(address=cluster.address)
     assert get(echo.options(max_retries=0).remote(1)) == 1
+
+
+def test_a_worker_survives_sigterm_but_what_its_task_starts_does_not(local):
+    @tenure.remote(max_retries=0)
+    def terminate_all():
+        signal.raise_signal(signal.SIGTERM)
+        (forked := multiprocessing.get_context("fork").Process(target=time.sleep, args=[600])).start()
+        forked.terminate()
+        forked.join()
+        (started := subprocess.Popen(["sleep", "600"])).terminate()
+        return forked.exitcode, started.wait()
+
+    assert get(terminate_all.remote()) == (-15, -15)

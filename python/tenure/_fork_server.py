@@ -16,7 +16,6 @@ from tenure._code import parcels
 
 
 def main() -> None:
-    # Ctrl-C is for the driver or the node, which then stops its workers in order.
     for number in _worker.SURVIVED_SIGNALS:
         signal.signal(number, lambda number, frame: None)
     _none_hash.fix()

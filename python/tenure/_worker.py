@@ -22,7 +22,8 @@ from tenure._setup import Setup
 INTERRUPT = signal.SIGSTKFLT
 """What the node sends to interrupt a task. It is not SIGINT, which libraries such as Polars take over."""
 
-SURVIVED_SIGNALS = (signal.SIGINT, INTERRUPT)
+SURVIVED_SIGNALS = (signal.SIGINT, signal.SIGTERM, INTERRUPT)
+"""A terminal or a shutdown signals every process. That is for the node, which stops its workers in order."""
 
 _IMPORT_POLL_S = 0.01
 
@@ -84,6 +85,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
         log_format = setup.logging_format or logging.BASIC_FORMAT
         logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
     _trace_descent_of_threads()
+    _let_children_be_terminated()
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()
@@ -96,6 +98,27 @@ def _prepare(worker: Worker, setup: Setup) -> None:
             raise KeyboardInterrupt
 
     signal.signal(INTERRUPT, interrupt)
+
+
+def _let_children_be_terminated() -> None:
+    """A forked child would inherit the handler that survives SIGTERM, and `multiprocessing` could not end it.
+
+    The signal is blocked across the fork, or one that was sent at once would still meet that handler.
+    """
+    survive, forking = signal.getsignal(signal.SIGTERM), threading.local()
+
+    def block() -> None:
+        forking.mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+    def unblock() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, forking.mask)
+
+    def restore() -> None:
+        if signal.getsignal(signal.SIGTERM) is survive:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        unblock()
+
+    os.register_at_fork(before=block, after_in_parent=unblock, after_in_child=restore)
 
 
 def _trace_descent_of_threads() -> None:

@@ -306,7 +306,6 @@ def machine_shuts_down(number):
     expect(handle, bytes(8))
 
 
-@pytest.mark.xfail(reason="L11")
 def test_sigterm_to_every_process_of_a_node_uses_up_no_retry(sandboxed):
     """That is what a shutdown or a batch system sends. The node drains, and blames its workers' deaths on
     their tasks, so one with no retries fails with WorkerCrashedError. After SIGKILL it would run again."""
