@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 import tenure
-from support.tasks import echo, get, where
+from support.tasks import echo, gated, get, where
 from support.trace import eventually
 from tenure.exceptions import WorkerStartError
 
@@ -132,3 +132,16 @@ def test_a_worker_survives_sigterm_but_what_its_task_starts_does_not(local):
         return forked.exitcode, started.wait()
 
     assert get(terminate_all.remote()) == (-15, -15)
+
+
+def test_a_fork_server_that_was_replaced_keeps_its_workers(cluster, trace):
+    cluster.start(1)
+    busy = gated.remote(trace, "gate", 1)
+    stuck = psutil.Process(trace.wait_for("gate").pid).parent()
+    stuck.suspend()
+    assert get(tenure.remote(os.getppid).remote()) != stuck.pid
+    stuck.resume()  # It now forks a worker that nobody wants.
+    trace.open("gate")
+    assert (get(busy), trace.count("gate")) == (1, 1)
+    psutil.Process(trace.notes("gate")[0].pid).kill()
+    eventually(lambda: not stuck.is_running(), "the old fork server to end")

@@ -181,7 +181,6 @@ def workers_cannot_be_forked():
     require(value == 1, f"with a healthy node idle, a task gave {value} in 45 s")
 
 
-@pytest.mark.xfail(reason="H12")
 def test_a_task_leaves_a_node_whose_fork_server_is_stuck(sandboxed):
     """The node's fork server and worker are stopped, as by `killall -STOP python` or a dead network disk.
     A task waits there for ever beside an idle node, and its `timeout=` never starts to count."""
@@ -353,7 +352,6 @@ def an_owner_dies_while_its_fork_server_is_stopped():
     require(answer == OWNER_LOST, f"{LIMIT_S} s after its owner's death, the read gave {answer}")
 
 
-@pytest.mark.xfail(reason="H12")
 def test_a_workers_death_is_noticed_while_the_fork_server_is_stuck(sandboxed):
     """Only the fork server reports a worker's death, so its handles go on reading as if it lived."""
     sandboxed(an_owner_dies_while_its_fork_server_is_stopped)

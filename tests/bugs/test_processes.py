@@ -304,7 +304,6 @@ def test_joblib_can_take_its_inputs_from_an_executor(site):
     assert driver.read(60) == list(range(40))
 
 
-@pytest.mark.xfail(reason="H12")
 def test_tasks_leave_a_node_whose_fork_server_is_stuck(site):
     """At d808c23 they wait for a worker for ever, in spite of their time limit and of the idle node beside
     them."""

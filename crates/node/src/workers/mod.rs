@@ -13,8 +13,10 @@ mod tests;
 mod usage;
 mod worker;
 
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::task::Context;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tenure_core::{Event, Exit, ProcessId, Reply};
@@ -28,6 +30,9 @@ use self::stalls::StallWatch;
 use self::worker::Worker;
 use crate::memory::Memory;
 
+/// Only a worker's fork server can say how it died, and is given this long to do so.
+const REPORT_PATIENCE: Duration = Duration::from_secs(2);
+
 /// Dropping it kills them all.
 pub struct Workers {
     nursery: Nursery,
@@ -35,6 +40,8 @@ pub struct Workers {
     bells: Bells,
     /// Those that have been sent replies in this turn.
     unflushed: Vec<ProcessId>,
+    /// Those that have been seen dead, each with when to stop waiting for its fork server.
+    dead: VecDeque<(Instant, ProcessId)>,
     pressure: PressureWatch,
     stalls: StallWatch,
 }
@@ -46,6 +53,7 @@ impl Workers {
             live: FxHashMap::default(),
             bells: Bells::default(),
             unflushed: Vec::new(),
+            dead: VecDeque::new(),
             pressure: PressureWatch::new(memory),
             stalls: StallWatch::new(),
         }
@@ -97,10 +105,16 @@ impl Workers {
             self.hear(news, events);
         }
         for process in self.bells.take_rung(cx) {
-            if self.live.get_mut(&process).is_some_and(|worker| worker.serve(events).is_break()) {
-                self.hear(News::Ended(process, Exit::Unknown), events);
+            let Some(worker) = self.live.get_mut(&process) else { continue };
+            match worker.serve(events) {
+                ControlFlow::Continue(()) => {}
+                ControlFlow::Break(()) if worker.is_orphan() => {
+                    self.hear(News::Ended(process, Exit::Unknown), events)
+                }
+                ControlFlow::Break(()) => self.dead.push_back((now + REPORT_PATIENCE, process)),
             }
         }
+        self.bury_unreported(now, events);
         if !self.live.is_empty() {
             events.extend(self.pressure.poll(now, &self.live, cx));
         }
@@ -124,7 +138,16 @@ impl Workers {
     /// When [`gather`](Self::gather) has timed work to do.
     pub fn deadline(&self) -> Option<Instant> {
         let reading = (!self.live.is_empty()).then(|| self.pressure.deadline().min(self.stalls.deadline()));
-        reading.into_iter().chain(self.nursery.deadline()).min()
+        reading.into_iter().chain(self.nursery.deadline()).chain(self.dead.front().map(|(due, _)| *due)).min()
+    }
+
+    fn bury_unreported(&mut self, now: Instant, events: &mut Vec<Event>) {
+        self.dead.retain(|(_, process)| self.live.contains_key(process));
+        while let Some(&(_, process)) = self.dead.front().filter(|(due, _)| *due <= now) {
+            self.dead.retain(|&(_, other)| other != process);
+            self.nursery.forget(process);
+            self.hear(News::Ended(process, Exit::Unknown), events);
+        }
     }
 
     fn hear(&mut self, news: News, events: &mut Vec<Event>) {

@@ -1,6 +1,6 @@
-//! The node's end of the fork server: it starts one, asks it for workers, and starts another if it dies.
+//! The node's end of the fork server: it starts one, asks it for workers, and starts another if it dies or is stuck.
 //!
-//! Each order that is not cancelled in the queue ends in exactly one `Ended` or `Orphaned`.
+//! Each order that is not cancelled in the queue, or forgotten, ends in exactly one `Ended` or `Orphaned`.
 
 use std::collections::VecDeque;
 use std::os::fd::{AsFd, OwnedFd};
@@ -14,11 +14,13 @@ use std::{io, thread};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::net::Shutdown;
 use rustix::process::{Signal, pidfd_send_signal};
+use tenure_core::timing::STALL_CHECK_EVERY;
 use tenure_core::{Exit, ProcessId};
 use tenure_store::Arena;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use super::stalls;
 use crate::QueuedStderr;
 use crate::watch::watch;
 use crate::wire::Pass;
@@ -33,6 +35,10 @@ const RESTART_GAP: Duration = Duration::from_secs(1);
 const RENEW_AFTER: Duration = Duration::from_secs(30);
 /// How long a stopping node gives its fork server to see the workers dead.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
+/// A fork server that has orders and has not run at all for this long is stuck...
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// ...unless it has yet to fork and is asleep, since it may be waiting for a module that it preloads.
+const STUCK_IN_IMPORT_AFTER: Duration = Duration::from_secs(300);
 
 pub enum News {
     Born {
@@ -61,6 +67,8 @@ pub struct Nursery {
     launch: Launch,
     arena: Arena,
     server: Option<ForkServer>,
+    /// Those that were stuck. Their workers would die with them, so each is killed only when it has none left.
+    replaced: Vec<ForkServer>,
     earliest_start: Instant,
     /// Orders that no fork server has been sent.
     queued: VecDeque<ProcessId>,
@@ -68,7 +76,14 @@ pub struct Nursery {
 
 impl Nursery {
     pub fn new(launch: Launch, arena: Arena) -> Self {
-        Self { launch, arena, server: None, earliest_start: Instant::now(), queued: VecDeque::new() }
+        Self {
+            launch,
+            arena,
+            server: None,
+            replaced: Vec::new(),
+            earliest_start: Instant::now(),
+            queued: VecDeque::new(),
+        }
     }
 
     pub fn start_server(&mut self) {
@@ -95,11 +110,19 @@ impl Nursery {
         place.and_then(|place| self.queued.remove(place)).is_some()
     }
 
+    /// The worker is known to be dead, so there is to be no more news of it.
+    pub fn forget(&mut self, process: ProcessId) {
+        for server in self.server.iter_mut().chain(&mut self.replaced) {
+            server.children.remove(&process);
+        }
+    }
+
     /// When [`gather`](Self::gather) next has something to do.
     pub fn deadline(&self) -> Option<Instant> {
         match &self.server {
-            server if self.queued.is_empty() => server.as_ref()?.renew_at,
-            Some(server) => server.has_room().then(Instant::now),
+            Some(server) if server.has_room() && !self.queued.is_empty() => Some(Instant::now()),
+            Some(server) => server.wait.as_ref().map(|wait| wait.next_check).or(server.renew_at),
+            None if self.queued.is_empty() => None,
             None => Some(self.earliest_start),
         }
     }
@@ -115,6 +138,7 @@ impl Nursery {
             }
         }
         let mut news = Vec::new();
+        self.replaced.retain_mut(|server| server.wind_down(now, cx, &mut news));
         let Some(server) = &mut self.server else { return news };
         let outcome =
             server.listen(now, cx, &mut news).and_then(|()| server.ask(&mut self.queued, &self.arena));
@@ -124,6 +148,10 @@ impl Nursery {
             let status = server.kill().map_or_else(|error| error.to_string(), |status| status.to_string());
             tracing::error!(%error, status, "the workers' fork server has died; another starts when needed");
             self.server = None;
+        } else if server.is_stuck(now) {
+            tracing::error!("the workers' fork server is stuck; another starts when needed");
+            news.extend(server.unborn.drain().map(|(process, _)| News::Ended(process, Exit::Unknown)));
+            self.replaced.extend(self.server.take());
         }
         news
     }
@@ -137,6 +165,16 @@ struct ForkServer {
     children: FxHashSet<ProcessId>,
     /// Present from the end of its last worker until it is asked for another.
     renew_at: Option<Instant>,
+    /// Present while it has orders.
+    wait: Option<Wait>,
+    has_forked: bool,
+}
+
+struct Wait {
+    next_check: Instant,
+    fingerprint: Option<u64>,
+    /// It is counted in checks, so a pause of the whole machine adds nothing.
+    still_for: Duration,
 }
 
 #[derive(PartialEq, Eq)]
@@ -175,11 +213,42 @@ impl ForkServer {
             unborn: FxHashMap::default(),
             children: FxHashSet::default(),
             renew_at: None,
+            wait: None,
+            has_forked: false,
         })
     }
 
     fn is_stale(&self, now: Instant) -> bool {
         self.renew_at.is_some_and(|due| due <= now)
+    }
+
+    fn is_stuck(&mut self, now: Instant) -> bool {
+        if self.unborn.is_empty() {
+            self.wait = None;
+            return false;
+        }
+        let (pid, next_check) = (self.process.id(), now + STALL_CHECK_EVERY);
+        let wait = self.wait.get_or_insert(Wait { next_check, fingerprint: None, still_for: Duration::ZERO });
+        if now < wait.next_check {
+            return false;
+        }
+        let fingerprint = stalls::fingerprint([pid]);
+        let is_still = fingerprint.is_some() && fingerprint == wait.fingerprint;
+        let still_for = if is_still { wait.still_for + STALL_CHECK_EVERY } else { Duration::ZERO };
+        *wait = Wait { next_check, fingerprint, still_for };
+        still_for
+            >= if !self.has_forked && stalls::is_asleep(pid) { STUCK_IN_IMPORT_AFTER } else { STUCK_AFTER }
+    }
+
+    /// For one that has been replaced, and may come back to life. Returns false once it is dead.
+    fn wind_down(&mut self, now: Instant, cx: &mut Context, news: &mut Vec<News>) -> bool {
+        let is_alive = self.listen(now, cx, news).is_ok();
+        if !is_alive {
+            news.extend(self.children.drain().map(News::Orphaned));
+        } else if self.children.is_empty() {
+            let _ = self.process.kill();
+        }
+        is_alive
     }
 
     fn has_room(&self) -> bool {
@@ -203,8 +272,10 @@ impl ForkServer {
             let Ok(packet) = readiness?.try_io(packets::receive) else { continue };
             match packet? {
                 (Report::Forked { process, pid }, descriptors) => {
-                    self.children.insert(process);
-                    if self.unborn.remove(&process) == Some(Order::Wanted) {
+                    self.has_forked = true;
+                    let order = self.unborn.remove(&process);
+                    self.children.extend(order.is_some().then_some(process));
+                    if order == Some(Order::Wanted) {
                         news.push(News::Born { process, pid, descriptors });
                     } else if let [_, _, pidfd, _] = &descriptors[..] {
                         let _ = pidfd_send_signal(pidfd, Signal::KILL);
@@ -212,11 +283,10 @@ impl ForkServer {
                 }
                 (Report::Frozen { process, span }, _) => news.push(News::Frozen(process, span)),
                 (Report::Ended { process, exit }, _) => {
-                    self.unborn.remove(&process);
-                    self.children.remove(&process);
+                    let is_news = self.unborn.remove(&process).is_some() || self.children.remove(&process);
                     self.renew_at =
                         (self.unborn.is_empty() && self.children.is_empty()).then(|| now + RENEW_AFTER);
-                    news.push(News::Ended(process, exit));
+                    news.extend(is_news.then_some(News::Ended(process, exit)));
                 }
             }
         }

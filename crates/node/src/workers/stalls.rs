@@ -95,7 +95,7 @@ fn read(watched: &[(ProcessId, u32)], before: &Readings) -> Readings {
 }
 
 /// A number that changes whenever a thread of one of these processes runs, begins or ends.
-fn fingerprint(pids: impl IntoIterator<Item = u32>) -> Option<u64> {
+pub fn fingerprint(pids: impl IntoIterator<Item = u32>) -> Option<u64> {
     let mut sum = 0_u64;
     for pid in pids {
         for thread in fs::read_dir(format!("/proc/{pid}/task")).ok()? {
@@ -108,4 +108,9 @@ fn fingerprint(pids: impl IntoIterator<Item = u32>) -> Option<u64> {
         }
     }
     Some(sum)
+}
+
+/// Whether a process is waiting of its own accord, rather than being stopped or held in the kernel.
+pub fn is_asleep(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("\nState:\tS"))
 }

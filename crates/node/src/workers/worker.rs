@@ -76,9 +76,14 @@ impl Worker {
         self.channel.outbox.is_empty()
     }
 
-    /// Answers its bell. Breaks if it was an orphan, and is now dead.
+    pub fn is_orphan(&self) -> bool {
+        self.life == Life::Orphaned
+    }
+
+    /// Answers its bell. Breaks if it is dead.
     pub fn serve(&mut self, events: &mut Vec<Event>) -> ControlFlow<()> {
         let mut cx = Context::from_waker(&self.bell);
+        let is_dead = self.pidfd.poll_read_ready(&mut cx).is_ready();
         match self.life {
             Life::Running => {
                 let process = self.process;
@@ -87,11 +92,10 @@ impl Worker {
                 self.kill_if_broken(outcome);
                 self.flush();
             }
-            Life::Orphaned if self.pidfd.poll_read_ready(&mut cx).is_ready() => return ControlFlow::Break(()),
             // What it has still to say is read when it is buried.
             Life::Dying | Life::Orphaned => {}
         }
-        ControlFlow::Continue(())
+        if is_dead { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     pub fn reply(&mut self, reply: &Reply) {
