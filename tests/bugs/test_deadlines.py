@@ -181,7 +181,6 @@ def workers_cannot_be_forked():
     require(value == 1, f"with a healthy node idle, a task gave {value} in 45 s")
 
 
-@pytest.mark.xfail(reason="H12")
 def test_a_task_leaves_a_node_whose_fork_server_is_stuck(sandboxed):
     """The node's fork server and worker are stopped, as by `killall -STOP python` or a dead network disk.
     A task waits there for ever beside an idle node, and its `timeout=` never starts to count."""
@@ -251,7 +250,6 @@ def a_slow_task_kills_the_only_node():
     require(isinstance(task.exception(), tenure.exceptions.NodeCrashedError), repr(task.exception()))
 
 
-@pytest.mark.xfail(reason="H9")
 def test_a_slow_task_that_keeps_killing_the_only_node_fails(sandboxed):
     """A task that kills its node after 8 s does so over 16 times. One that takes over 80 s is retried for
     ever."""
@@ -353,7 +351,6 @@ def an_owner_dies_while_its_fork_server_is_stopped():
     require(answer == OWNER_LOST, f"{LIMIT_S} s after its owner's death, the read gave {answer}")
 
 
-@pytest.mark.xfail(reason="H12")
 def test_a_workers_death_is_noticed_while_the_fork_server_is_stuck(sandboxed):
     """Only the fork server reports a worker's death, so its handles go on reading as if it lived."""
     sandboxed(an_owner_dies_while_its_fork_server_is_stopped)

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::borrows::Borrows;
 use crate::context::{Context, Signal};
 use crate::reads::Item;
-use crate::{Answer, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Sizes, TaskSeq};
+use crate::{
+    Answer, Cause, Failure, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Sizes, TaskSeq,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Asker {
@@ -53,9 +55,21 @@ impl Askers {
         self.others.retain(|&asker| is_kept(asker));
     }
 
-    fn give_up(&mut self, result: ResultId, is_told: impl Fn(Asker) -> bool, cx: &mut Context) {
+    /// `silent` is the node whose return would undo the loss.
+    fn give_up(
+        &mut self,
+        result: ResultId,
+        silent: NodeId,
+        is_told: impl Fn(Asker) -> bool,
+        cx: &mut Context,
+    ) {
         for asker in self.iter().filter(|&asker| is_told(asker)) {
-            cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+            let failure = Failure { node: silent, ..Failure::of(result, Cause::OwnerLost) };
+            let answer = match asker {
+                Asker::Read(_) => Answer::Refused(Refusal::OwnerLost),
+                Asker::Task { .. } => Answer::Failed(failure.provisional().into()),
+            };
+            cx.signal(Signal::Located { asker, result, answer });
         }
         self.retain(|asker| !is_told(asker));
     }
@@ -145,12 +159,13 @@ impl Locator {
         &mut self,
         result: ResultId,
         need: Need,
+        driver: NodeId,
         is_told: impl Fn(Asker) -> bool,
         cx: &mut Context,
     ) {
         let questions = self.by_node.get_mut(&result.owner.node);
         if let Some(askers) = questions.and_then(|questions| questions.get_mut(&(result, need))) {
-            askers.give_up(result, is_told, cx);
+            askers.give_up(result, driver, is_told, cx);
             self.deferred.push((result, need));
         }
     }
@@ -186,7 +201,7 @@ impl Locator {
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
             told.extend(askers.iter().filter(|&asker| is_told(asker)));
-            askers.give_up(result, &is_told, cx);
+            askers.give_up(result, node, &is_told, cx);
         }
         told
     }

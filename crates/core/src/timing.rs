@@ -41,6 +41,12 @@ pub const HICCUP: Duration = millis(1_000);
 /// A task's worker is replaced once a signal has stopped it for at least this long.
 pub const FROZEN_PATIENCE: Duration = millis(2_000);
 
+/// A task may be waiting on purpose, so it is not taken to hang until it has done nothing at all for at least this long.
+pub const STALL_PATIENCE: Duration = millis(20_000);
+
+/// How often a node looks at whether its long tasks are doing anything.
+pub const STALL_CHECK_EVERY: Duration = millis(2_000);
+
 /// The head's verdict comes after this much silence. It is most of promise 4's 10 seconds.
 pub const VERDICT_AFTER: Duration = millis(6_000);
 
@@ -84,6 +90,9 @@ pub const DORMANCY: Duration = millis(3_600_000);
 
 /// A failed rebuild is reported for this long. After that, a read tries again.
 pub const REBUILD_FAILURE_LASTS: Duration = millis(10_000);
+
+/// A stalled task whose results nothing holds is given up after this long, so that its inputs are reclaimed in time.
+pub const UNWANTED_STALL_LASTS: Duration = millis(15_000);
 
 /// After a write has failed, the disk is taken to be full for this long. A failed read is tried again this often.
 pub const DISK_REST: Duration = millis(1_000);

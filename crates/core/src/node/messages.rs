@@ -6,7 +6,7 @@ use crate::locator::Asker;
 use crate::runner::SlotId;
 use crate::{
     Answer, AttemptId, CopyId, Incarnation, JobId, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
-    Reply, ResultId, Round, Violation, Wanter,
+    Reply, ResultId, Round, RunState, Violation, Wanter,
 };
 
 impl Node {
@@ -108,9 +108,7 @@ impl Node {
             Message::EndIsolation(attempt) => self.runner.end_isolation(slot(attempt)),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.policy.on_load(from, load),
-            Message::LongRun { attempt, state } => {
-                services.placement.on_long_run(from, attempt, state, &mut services.cx)
-            }
+            Message::LongRun { attempt, state } => self.on_long_run(from, attempt, state),
 
             // Copies
             Message::Copied(copy) => self.on_copied(from, copy),
@@ -147,6 +145,7 @@ impl Node {
             Message::Rejoined(peers) => {
                 peers.into_iter().for_each(|peer| self.learn_from_peer(peer));
             }
+            Message::WasOnlyCutOff => services.placement.outages.excuse(from),
             Message::Draining => services.placement.on_draining(from, &services.cx),
             Message::Parting => services.cx.send(from, Message::Farewell),
             Message::Farewell => self.runner.on_farewell(from),
@@ -165,6 +164,9 @@ impl Node {
             }
             Message::ReportUnread => self.on_report_unread(from),
             Message::UnreadReported => self.on_unread_reported(from),
+            Message::HasRepeats => self.repeats.note(from),
+            Message::FinishRepeats => self.on_finish_repeats(from),
+            Message::RepeatsFinished => self.repeats.on_finished(from),
             Message::Warn(warning) => self.tell_driver(Reply::Warn(warning)),
         }
     }
@@ -201,13 +203,23 @@ impl Node {
         }
     }
 
+    fn on_long_run(&mut self, from: NodeId, attempt: AttemptId, state: RunState) {
+        let services = &mut self.services;
+        services.placement.on_long_run(from, attempt, state, &mut services.cx);
+        if let Some(task) = services.placement.task_of(from, attempt)
+            && let Some(owner) = self.owners.get_mut(task.owner)
+        {
+            owner.on_long_run(from, attempt, task.seq, state, services);
+        }
+    }
+
     /// To other jobs, the workers of a driver that seems dead seem dead too. Its own job is not told, unless this node
     /// has suspended it as well, and so ignores the answer.
     fn on_suspended(&mut self, result: ResultId, need: Need, job: JobId) {
         let Services { cx, locator, .. } = &mut self.services;
         let is_suspended_here = cx.roster.is_dead(job.driver());
         let is_told = |asker: Asker| is_suspended_here || self.owners.job_of(asker.process()) != Some(job);
-        locator.on_suspended(result, need, is_told, cx);
+        locator.on_suspended(result, need, job.driver(), is_told, cx);
     }
 
     fn on_ended(&mut self, from: NodeId, attempt: AttemptId, outcome: Outcome) {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use super::lineage::Lineage;
 use super::pacing::Pacing;
 use super::packs::Packs;
+use super::repeats::Repeats;
 use super::results::Results;
 use super::stand_ins::StandIns;
 use super::tasks::Tasks;
@@ -26,12 +27,15 @@ pub(super) struct Books {
     pub packs: Packs,
     pub replication: Replication,
     pub stand_ins: StandIns,
+    pub repeats: Repeats,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
     /// Results whose rebuild has failed, and when each may be tried again.
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
     pub resting: Timers<TaskSeq>,
+    /// Stalled tasks that no result of this owner's will wake, and when each looks again.
+    pub stalled: Timers<TaskSeq>,
     /// Tasks that have failed, and when to look at them again.
     pub retries: Timers<TaskSeq>,
     /// Tasks that are keeping away from their ancestors' nodes, and until when.
@@ -61,12 +65,14 @@ impl Books {
             packs: Packs::default(),
             replication: Replication::default(),
             stand_ins: StandIns::default(),
+            repeats: Repeats::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),
             chain_lengths: ChainLengths::default(),
             stirred: VecDeque::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),
+            stalled: Timers::default(),
             retries: Timers::default(),
             apart: Timers::default(),
             suspended_until: None,

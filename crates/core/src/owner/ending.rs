@@ -10,14 +10,14 @@ use super::pacing::{self, FirstRun};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
 use super::{
-    exceptions, failing, hedging, lineage, nested_reads, poison, replicas, retries, securing, starting,
-    verifying,
+    exceptions, failing, hedging, lineage, nested_reads, poison, repeats, replicas, retries, securing,
+    starting, verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::store::Taker;
 use crate::{
-    AttemptId, Body, Message, NodeId, Outcome, Output, Progress, Reach, ResultId, Seq, Stop, TaskSeq,
+    AttemptId, Body, Exit, Message, NodeId, Outcome, Output, Progress, Reach, ResultId, Seq, Stop, TaskSeq,
 };
 
 pub(super) enum RunEnd {
@@ -40,6 +40,7 @@ pub(super) fn on_ended(
         books.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(books, seq, ended.id, &outcome);
     }
+    repeats::on_ended(books, ended.id);
     let mut can_be_followed = false;
     match outcome {
         Outcome::Returned { ref outputs, reach, ref read, ran_us, .. } => {
@@ -51,7 +52,9 @@ pub(super) fn on_ended(
                 || verifying::try_another_platform(books, seq, runner, outputs, services);
             if is_unwanted {
                 discard(books, runner, ended, &outcome, &mut services.cx);
+                repeats::review(books, seq, services);
             } else {
+                repeats::on_returned(books, runner, ended, services);
                 if !books.tasks.run(seq).is_rebuild {
                     books.tasks.task(seq).first_run = FirstRun::new(outputs, ran_us, services.cx.now);
                 }
@@ -61,10 +64,18 @@ pub(super) fn on_ended(
             can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, outputs);
         }
         _ if is_current && !ended.is_void => on_no_outputs(books, runner, ended, &outcome, services),
-        _ => discard(books, runner, ended, &outcome, &mut services.cx),
+        _ => {
+            discard(books, runner, ended, &outcome, &mut services.cx);
+            repeats::review(books, seq, services);
+        }
     }
     if books.tasks.phase(seq) == Some(Phase::Placed(runner, ended.id)) {
-        starting::restart(books, seq);
+        // The backup of an attempt that was killed for being frozen takes its place, or the task would run three times.
+        let (run, was_frozen) = (books.tasks.run(seq), outcome == Outcome::WorkerDied(Exit::SIGSTOP));
+        match run.attempts.iter().find(|&&(_, attempt)| was_frozen && Some(attempt) == run.backup) {
+            Some(&(node, backup)) => run.phase = Phase::Placed(node, backup),
+            None => starting::restart(books, seq),
+        }
     }
     if let Some(follower) = ended.follower.filter(|_| !can_be_followed) {
         // The followers start again now, not when their attempts end: a failed rebuild that they should
@@ -103,7 +114,7 @@ fn on_no_outputs(
     let failure = failing::on_setback(books, seq, runner, outcome.clone(), services);
     match (failure, outcome) {
         (Some(failure), Outcome::Raised { exception: Some(exception), .. })
-            if !books.tasks.run(seq).is_rebuild =>
+            if !books.tasks.run(seq).is_rebuild && !failure.is_provisional =>
         {
             exceptions::secure(books, runner, ended, exception, failure, services);
         }
@@ -149,7 +160,7 @@ fn accept(
     let mut pending = 0;
     for (index, output) in outputs.iter().enumerate() {
         let result = seq.output(index);
-        if is_news(books, seq, result, runner, output, services) {
+        if is_news(books, seq, result, runner, (output, reach), services) {
             books.results.set(result, value(output, runner), &mut services.cx);
             let before =
                 std::mem::replace(&mut books.results.entry(result).stage, Stage::Securing(output.digest));
@@ -204,7 +215,7 @@ fn is_news(
     task: TaskSeq,
     result: Seq,
     runner: NodeId,
-    output: &Output,
+    (output, reach): (&Output, Reach),
     services: &mut Services,
 ) -> bool {
     let Some(entry) = books.results.get(result) else { return false };
@@ -218,13 +229,16 @@ fn is_news(
     if !verifying::contradicts(entry, output, template, &services.cx) {
         return true;
     }
-    let failure = verifying::failure(books, task, result, runner, output, services);
+    let failure = verifying::failure(books, task, result, runner, (output, reach), services);
     failing::fail_rebuild(books, result, &failure, services);
     false
 }
 
 /// Makes the accepted outputs ready, and ends the run.
 pub(super) fn commit(books: &mut Books, seq: TaskSeq, are_kept: bool, services: &mut Services) {
+    if repeats::hold_back(books, seq, are_kept, services) {
+        return;
+    }
     let weight = lineage::weigh(books, seq);
     for result in books.tasks.task(seq).outputs(seq) {
         books.waiters.wake(result);
@@ -254,6 +268,7 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),
     };
+    repeats::on_run_ended(books, seq, &run, &end, &mut services.cx);
     for (node, attempt) in run.attempts {
         services.cx.send(node, Message::Stop { attempt, how });
         // If it has started it may run for long yet, and its follower need not wait for a value that is ready.

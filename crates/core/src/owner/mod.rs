@@ -21,6 +21,9 @@
 //! | `pacing`, `nested_reads` | when each rebuild starts, and what it waits for besides its inputs |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
+//! | `stalling` | tasks that wait for a failure to pass |
+//! | `hangs` | attempts that hang |
+//! | `repeats` | attempts of tasks that have already returned |
 //! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
@@ -41,6 +44,7 @@ mod entry;
 mod estates;
 mod exceptions;
 mod failing;
+mod hangs;
 mod hedging;
 mod hints;
 mod holders;
@@ -51,11 +55,13 @@ mod packs;
 mod parking;
 mod poison;
 mod read_ahead;
+mod repeats;
 mod replicas;
 mod results;
 mod retries;
 mod securing;
 mod seq_map;
+mod stalling;
 mod stand_ins;
 mod starting;
 mod suspension;
@@ -72,6 +78,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use books::Tally;
 use estates::Estates;
 pub(crate) use holders::Departure;
+pub(crate) use stalling::may_return;
 pub(crate) use table::Owner;
 pub(crate) use unread::send_acknowledgements;
 
@@ -201,9 +208,14 @@ impl Owners {
         }
     }
 
-    /// A suspect has spoken, so its copies can be used again.
+    /// A suspect has spoken, so what waited for it can go on.
     pub fn on_cleared(&mut self) {
         self.each().for_each(Owner::on_cleared);
+    }
+
+    /// A node has joined or come back, and may be what some provisional failure was for want of.
+    pub fn on_joined(&mut self) {
+        self.each().for_each(Owner::on_joined);
     }
 
     pub fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {

@@ -15,7 +15,7 @@ use super::books::Books;
 use super::entry::{Entry, Value};
 use super::pacing::Turn;
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{critical, failing, hints, pacing, packs, poison, verifying};
+use super::{critical, failing, hints, pacing, packs, poison, repeats, stalling, verifying};
 use crate::context::{Context, Services};
 use crate::locator::Asker;
 use crate::policy::{Backup, Choice, Ticket, Watched};
@@ -78,6 +78,7 @@ pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services)
     books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
     pacing::on_begun(books, task);
     verifying::prefer_own_platform(books, task, services);
+    repeats::tell_driver(books, &mut services.cx);
     books.tally.rebuilt += 1;
     books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
     services.cx.note_task(books.results.owner.task(task), Happening::Rebuilding);
@@ -86,6 +87,7 @@ pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services)
 
 /// Sends a task back to look at all its inputs afresh.
 pub(super) fn restart(books: &mut Books, seq: TaskSeq) {
+    stalling::resume(books, seq);
     let run = books.tasks.run(seq);
     run.phase = Phase::Waiting { input: 0 };
     run.borrowed.retain(|_, answer| answer.is_none());
@@ -112,6 +114,7 @@ pub(super) fn begin(books: &mut Books, seq: TaskSeq, services: &mut Services) {
 
 /// Moves a waiting task on as far as its inputs allow.
 pub(super) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    stalling::resume(books, seq);
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     if books.is_suspended() || !poison::may_run(books, seq, services) {
         return;
@@ -214,7 +217,7 @@ pub(super) fn hurry_task(books: &mut Books, seq: TaskSeq, rank: Rank, services: 
         Phase::Ready => enqueue(books, seq, services),
         Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, rank }),
         Phase::Waiting { .. } if run.turn == Turn::Awaited => books.pacing.raise(rank),
-        Phase::Waiting { .. } | Phase::Resting | Phase::Securing { .. } => {}
+        Phase::Waiting { .. } | Phase::Resting | Phase::Stalled | Phase::Securing { .. } => {}
     }
     true
 }
@@ -224,6 +227,7 @@ fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let task = books.tasks.task(seq);
     services.placement.policy.enqueue(ticket, &task.template, task.constraints().cloned());
     books.tasks.run(seq).phase = Phase::Ready;
+    stalling::on_ready(books, seq);
     poison::on_ready(books, seq, services.cx.now);
 }
 
@@ -234,7 +238,7 @@ pub(super) fn enqueue_backup(books: &mut Books, straggler: &Watched, services: &
     let is_current = books.tasks.phase(seq) == Some(Phase::Placed(straggler.node, straggler.id));
     // A task that may be bringing nodes down must not have two at a time.
     let is_struck = |run: &Run| run.strikes.as_ref().is_some_and(|strikes| strikes.has_own());
-    let may_have_one = |task: &&Task| task.template.backup && !task.run.as_deref().is_some_and(is_struck);
+    let may_have_one = |task: &&Task| task.may_race() && !task.run.as_deref().is_some_and(is_struck);
     let Some(task) = books.tasks.get(seq).filter(may_have_one).filter(|_| is_current) else {
         return false;
     };
@@ -282,7 +286,7 @@ pub(super) fn on_located(
         books.tasks.run(seq).borrowed.remove(&input);
         return;
     }
-    let failure = failure_of(&answer, input);
+    let failure = failure_of(&answer, input, &services.cx);
     books.tasks.run(seq).borrowed.insert(input, Some(answer));
     let Phase::Waiting { input: awaited } = phase else { return };
     if let Some(failure) = failure {
@@ -294,7 +298,7 @@ pub(super) fn on_located(
 
 /// Sends a ready task to a node.
 pub(super) fn place(books: &mut Books, seq: TaskSeq, choice: Choice, services: &mut Services) {
-    if books.tasks.phase(seq) != Some(Phase::Ready) {
+    if books.tasks.phase(seq) != Some(Phase::Ready) || repeats::is_too_late(books, seq) {
         return;
     }
     // The ticket may be one from before the task's constraints changed.
@@ -348,7 +352,8 @@ pub(super) fn place_backup(
     let Some(Backup::Started { at, sent: None }) = backup else { return };
     let backup = if matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
         let id = send(books, seq, node, None, services);
-        books.tasks.run(seq).phase = current;
+        let run = books.tasks.run(seq);
+        (run.phase, run.backup) = (current, Some(id));
         Backup::Started { at, sent: Some((node, id)) }
     } else {
         Backup::Due { from: services.cx.now + HICCUP }
@@ -381,6 +386,9 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
         && services.placement.can_follow(node, attempt, &task.template)
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
+        && !repeats::is_too_late(books, seq)
+        // A rebuild on another kind of platform may well differ, and a follower would act on that value.
+        && ahead.made_on.is_none_or(|kind| services.placement.policy.platforms().of(node) == Some(kind))
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready)
@@ -408,14 +416,14 @@ fn readiness(
                 _ if packs::is_pack(input.seq) => return Readiness::Missing { input: index },
                 _ => None,
             },
+            // Its task has stalled.
+            Some(Entry { value: Value::Failed(failure), .. }) => Some(failure.clone()),
             Some(_) if leader.is_some() && books.results.task_of(input.seq) == leader => None,
             Some(_) => return Readiness::Missing { input: index },
             None => match task.run.as_ref().and_then(|run| run.borrowed.get(&input)?.as_ref()) {
                 // The answer may be old, and the handles inside a dead owner's value may have been freed.
-                Some(_) if services.borrows.is_owner_lost(input) => {
-                    Some(Refusal::OwnerLost.into_failure(input))
-                }
-                Some(answer) => failure_of(answer, input),
+                Some(_) if services.borrows.is_owner_lost(input) => Some(loss_of(input, &services.cx)),
+                Some(answer) => failure_of(answer, input, &services.cx),
                 None => return Readiness::Missing { input: index },
             },
         };
@@ -435,12 +443,18 @@ fn readiness_of_nested_reads(books: &Books, seq: TaskSeq, from: usize, cx: &Cont
     lost.map_or(Readiness::Ready, |(input, _)| Readiness::Missing { input })
 }
 
-fn failure_of(answer: &Answer, input: ResultId) -> Option<Arc<Failure>> {
+fn failure_of(answer: &Answer, input: ResultId, cx: &Context) -> Option<Arc<Failure>> {
     match answer {
         Answer::Failed(failure) => Some(failure.clone()),
+        Answer::Refused(Refusal::OwnerLost) => Some(loss_of(input, cx)),
         Answer::Refused(refusal) => Some(refusal.into_failure(input)),
         Answer::Finished | Answer::Inline(_) | Answer::Stored(_) => None,
     }
+}
+
+fn loss_of(input: ResultId, cx: &Context) -> Arc<Failure> {
+    let is_provisional = stalling::may_return(input.owner, cx);
+    Arc::new(Failure { is_provisional, ..Failure::of(input, Cause::OwnerLost) })
 }
 
 fn ask_for(books: &mut Books, seq: TaskSeq, index: usize, services: &mut Services) {
@@ -474,6 +488,7 @@ fn send(
     books.tasks.cover(seq, &mut books.results, services);
     books.attempts_outstanding += 1;
     let run = books.tasks.run(seq);
+    let is_backup = matches!(run.phase, Phase::Placed(..));
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
     let task = books.tasks.get(seq).expect("it has a run");
@@ -506,6 +521,7 @@ fn send(
         args: task.args.clone(),
         follows: leader.map(|(_, attempt)| attempt),
         is_sole_reader,
+        is_backup,
         supervision: task.run.as_ref().and_then(|run| run.supervision),
         ancestry: task.run.as_deref().and_then(poison::ancestry),
         rank: task.rank(),

@@ -18,12 +18,13 @@ use super::packs::is_pack;
 use super::results::Results;
 use super::retries::Setbacks;
 use super::seq_map::SeqMap;
+use super::stalling::Stall;
 use crate::context::Services;
 use crate::policy::{Constraints, PlatformId, Strikes};
 use crate::timing::SLACK;
 use crate::{
-    Ancestry, Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Supervision,
-    TaskSeq, Template, Time,
+    Ancestry, Answer, AttemptId, BackupRule, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId,
+    Supervision, TaskSeq, Template, Time,
 };
 
 /// A chain that never ends must not stay ahead of everything else for ever.
@@ -71,6 +72,8 @@ pub(super) struct Task {
     /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
     safe_outputs: u32,
     pub depth: u16,
+    /// One of its attempts has submitted tasks, which a backup attempt would submit again.
+    pub has_submitted: bool,
     /// The kind of platform that made its results' values.
     pub made_on: Option<PlatformId>,
     /// How far ahead of its own number it stands in line.
@@ -101,6 +104,7 @@ pub(super) struct Run {
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
     pub setbacks: Option<Box<Setbacks>>,
+    pub stall: Option<Box<Stall>>,
     pub times_no_worker: u32,
     /// The exceptions that were not to be retried. A rebuild tries again all the same.
     pub times_raised: u32,
@@ -110,6 +114,8 @@ pub(super) struct Run {
     pub times_input_missing: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
+    /// The latest backup attempt to have been sent.
+    pub backup: Option<AttemptId>,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
@@ -127,10 +133,13 @@ pub(super) enum Phase {
     /// For a disk that turned its output away to be worth trying again, for a retry to be refunded, or to see whether
     /// nodes fail without it.
     Resting,
+    /// For the cause of a provisional failure to pass. Its results show that failure meanwhile.
+    Stalled,
     /// For room on a node.
     Ready,
     Placed(NodeId, AttemptId),
-    /// For this many things that the owner's node needs in order to keep the attempt's outputs.
+    /// For this many things that the owner's node needs in order to keep the attempt's outputs. If that is none, for
+    /// the task's other attempts to end.
     Securing {
         runner: NodeId,
         attempt: AttemptId,
@@ -212,6 +221,11 @@ impl Task {
             results.unshield(&self.handles);
         }
         self.safe_outputs = 0;
+    }
+
+    /// Whether a second attempt may be started beside one that is merely late.
+    pub fn may_race(&self) -> bool {
+        self.template.backup == BackupRule::IfLate && !self.has_submitted
     }
 
     pub fn is_packed(&self) -> bool {
@@ -310,6 +324,7 @@ impl Tasks {
                 safe_outputs: 0,
                 depth,
                 made_on: None,
+                has_submitted: false,
                 head_start,
                 site: call.site,
                 run: None,
@@ -405,6 +420,8 @@ impl Tasks {
             ancestry: None,
             failures: 0,
             setbacks: None,
+            stall: None,
+            backup: None,
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,

@@ -1,7 +1,8 @@
 //! What one task has learned about where it should run, and how a node falls short of that.
 //!
 //! A task goes only to the nodes that have the least [`Drawbacks`] of all that fit it. It waits for room on those, also
-//! outside its job's allocation. So a preference orders the nodes, and never rules them all out.
+//! outside its job's allocation. So a preference orders the nodes, and never rules them all out. Only a bar may, and
+//! its owner lifts that once no other node is to be expected.
 
 use std::collections::BTreeSet;
 
@@ -17,8 +18,14 @@ pub(crate) struct Constraints {
     pub store_bytes: u64,
     /// The nodes on which it has failed.
     pub avoid: BTreeSet<NodeId>,
+    /// Its last try is kept for some other node, so it waits rather than go to one of these.
+    pub barred: BTreeSet<NodeId>,
+    /// The nodes on which it has hung. Unlike a failure, a hang is not risked again because other nodes are busy.
+    pub stalled_on: BTreeSet<NodeId>,
     /// The kind of platform that made the value which it is to rebuild.
     pub platform: Option<PlatformId>,
+    /// It descends from a rebuild. Nothing compares its own value, so trying another kind would prove nothing.
+    pub insists_on_platform: bool,
     /// The other kinds on which it has given a different value.
     pub ruled_out: BTreeSet<PlatformId>,
     /// It may bring its node down. Its strikes would then be lost with its owner, if that or an ancestor were there.
@@ -31,7 +38,10 @@ impl Constraints {
     pub const NONE: &Self = &Self {
         store_bytes: 0,
         avoid: BTreeSet::new(),
+        barred: BTreeSet::new(),
+        stalled_on: BTreeSet::new(),
         platform: None,
+        insists_on_platform: false,
         ruled_out: BTreeSet::new(),
         ancestors: BTreeSet::new(),
         prefers_idle_node: false,
@@ -49,6 +59,7 @@ pub(super) struct Drawbacks {
     /// A suspect is waited for at first. But with no head, there may never be a verdict on it.
     is_long_silent: bool,
     fails_the_job: bool,
+    has_stalled: bool,
     is_failing: bool,
     is_avoided: bool,
     /// A task that has failed once, or has no retries, is not used to find out whether a node has recovered.
@@ -73,13 +84,15 @@ impl Drawbacks {
             is_ruled_out: constraints.rules_out(seat),
             is_long_silent: seat.is_long_silent(),
             fails_the_job: health.has(Reason::FailsTasks(job)) || health.has(Reason::NoWorkers(job)),
+            has_stalled: constraints.stalled_on.contains(node),
             is_failing: health.has(Reason::Failing(job)),
             is_avoided: avoid.contains(node),
             may_fail_again: (!avoid.is_empty() && has_failed())
                 || (request.is_only_try && health.doubts(Reason::FailsTasks(job))),
             is_excluded_for_all: health.state() == State::Excluded,
             is_unlike: constraints.platform.is_some()
-                && (seat.platform != constraints.platform || seat.is_suspect),
+                && (seat.platform != constraints.platform
+                    || (seat.is_suspect && !constraints.insists_on_platform)),
             runs_ancestor: constraints.ancestors.contains(node),
             is_not_idle: constraints.prefers_idle_node && !is_idle(seat, job),
         }

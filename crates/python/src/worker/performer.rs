@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use pyo3::exceptions::PySystemExit;
+use pyo3::exceptions::{PyKeyboardInterrupt, PySystemExit};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -63,6 +63,9 @@ impl<'a> Performer<'a> {
         let lineage = lineage(task, &args);
         let scope = Scope::begin(py, lineage)?;
         activity.begin(turn, task, function.template.clone(), lineage);
+        // The signal for an interrupt that came since the claim found no task to raise in.
+        let is_cancelled = activity.take_interrupt(session.channel.mailbox());
+        let inputs = if is_cancelled { Err(PyKeyboardInterrupt::new_err(())) } else { inputs };
         let loaded = inputs.and_then(|mut inputs| {
             Ok((function.load(py, session, task, &mut inputs, &mut self.large_functions)?, inputs))
         });
@@ -99,6 +102,7 @@ impl<'a> Performer<'a> {
             inner.extend(handles);
             sealed
         };
+        let outcome = outcome.or_else(|error| errors::room_wanted(py, &error).map(Err).ok_or(error));
         let ending = match outcome {
             Ok(Ok(unsent)) => Ending::Returned {
                 outputs: unsent.into_iter().map(send).collect(),

@@ -60,7 +60,7 @@ pub enum Death {
 }
 
 pub struct Process {
-    client: Client,
+    pub client: Client,
     worker: Worker,
     threads: BTreeMap<ThreadId, Thread>,
     threads_started: u32,
@@ -201,12 +201,20 @@ impl Process {
                 thread.answer(reply, &mut self.client, scene)?;
                 self.run(id, scene)
             }
+            Reply::Warn(Warning::Hung { .. }) => {
+                scene.env.coverage.count("driver: warned of a task that hung");
+                Ok(())
+            }
             Reply::Warn(Warning::Unplaceable { .. }) => {
                 scene.env.coverage.count("driver: warned of an unplaceable task");
                 Ok(())
             }
             Reply::Warn(Warning::NoWorkers { .. }) => {
                 scene.env.coverage.count("driver: warned of a wait for a sound node");
+                Ok(())
+            }
+            Reply::Warn(Warning::LastTryWaits { .. }) => {
+                scene.env.coverage.count("driver: warned of a wait for an untried node");
                 Ok(())
             }
             Reply::Warn(Warning::NoStore { .. }) => {

@@ -29,6 +29,7 @@ mod seeds;
 mod sick;
 mod silent_drivers;
 mod spares;
+mod stalls;
 mod time_limits;
 mod trees;
 mod verdicts;

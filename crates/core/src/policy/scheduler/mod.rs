@@ -5,7 +5,7 @@
 
 mod rounds;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -210,7 +210,7 @@ impl Scheduler {
     /// A node is leaving the fleet, and may only be restarting.
     pub fn expect_back(&mut self, node: NodeId, profile: &Arc<Profile>, now: Time) {
         let health = self.fleet.seat(node).map(|seat| seat.health.clone());
-        self.absentees.add(profile, health.unwrap_or_default(), now);
+        self.absentees.add(node, profile, health.unwrap_or_default(), now);
     }
 
     /// The nodes that are staying take turns to inherit copies.
@@ -278,6 +278,34 @@ impl Scheduler {
         } else if self.fleet.can_run(&template.needs, is_sound) {
             Prospect::Suspect
         } else if self.absentees.can_run(template) {
+            Prospect::Absentee
+        } else {
+            Prospect::None
+        }
+    }
+
+    /// The best of the nodes that fit a task, apart from those on which it has been tried. A live one counts though it
+    /// is excluded, since a node that was sick lately is a better hope than one that has just failed this very task.
+    pub fn untried_prospect(
+        &self,
+        template: &Template,
+        constraints: &Constraints,
+        was_tried: impl Fn(NodeId) -> bool,
+    ) -> Prospect {
+        let is_untried =
+            |node, profile: &Profile| !was_tried(node) && profile.store_bytes >= constraints.store_bytes;
+        let will_do = |seat: &Seat| is_untried(seat.node, &seat.profile) && !constraints.rules_out(seat);
+        let is_awaited = |(node, profile): (NodeId, &Profile)| {
+            is_untried(node, profile)
+                && profile.resources.can_run(&template.needs)
+                && !profile.has_driver
+                && !self.fleet.profiles().any(|live| live.may_succeed(profile))
+        };
+        if self.fleet.can_run(&template.needs, |seat| will_do(seat) && !seat.is_suspect) {
+            Prospect::Live
+        } else if self.fleet.can_run(&template.needs, will_do) {
+            Prospect::Suspect
+        } else if self.absentees.sound_for(template.job.id).any(is_awaited) {
             Prospect::Absentee
         } else {
             Prospect::None
@@ -355,6 +383,11 @@ impl Scheduler {
     /// Whether the node runs tasks, and is neither dead nor draining.
     pub fn is_runner(&self, node: NodeId) -> bool {
         self.fleet.seat(node).is_some()
+    }
+
+    /// How many of the live nodes could run such a task.
+    pub fn runners_that_fit(&self, needs: &Resources) -> usize {
+        self.fleet.profiles().filter(|it| it.resources.can_run(needs)).count()
     }
 
     pub fn runners(&self) -> usize {
@@ -467,6 +500,24 @@ impl Scheduler {
             || (straggler.tries == 0 && may_be_free_elsewhere())
     }
 
+    // Attempts that hang
+
+    /// Several times as long as such a task has ever taken. Zero if none has returned.
+    pub fn far_too_long(&self, template: &Template) -> Duration {
+        self.stragglers.times.get(template.function).map_or(Duration::ZERO, |times| times.far_too_long())
+    }
+
+    /// Whether enough such tasks have returned to show what is usual, and a sound node besides these could run one.
+    pub fn can_replace(&self, template: &Template, stalled_on: &BTreeSet<NodeId>) -> bool {
+        let is_sound = |seat: &Seat| seat.is_well_for(template.job.id) && !stalled_on.contains(&seat.node);
+        self.stragglers.times.get(template.function).is_some_and(|times| times.is_known())
+            && self.fleet.can_run(&template.needs, is_sound)
+    }
+
+    pub fn on_stalled(&mut self, node: NodeId, now: Time) {
+        self.fleet.observe(node, Reason::Hangs, now);
+    }
+
     // Platforms
 
     pub fn platforms(&self) -> &Platforms {
@@ -484,10 +535,16 @@ impl Scheduler {
         })
     }
 
-    /// Whether every live kind has been ruled out, and a node of the task's own may be restarting.
+    /// Whether no live kind will do, and a node of the task's own may be restarting.
     fn awaits_platform(&self, template: &Template, constraints: &Constraints) -> bool {
         let fits =
             |it: &Profile| it.resources.can_run(&template.needs) && it.store_bytes >= constraints.store_bytes;
+        if let Some(kind) = constraints.platform.filter(|_| constraints.insists_on_platform) {
+            return self.platforms.restarting(kind).any(fits)
+                && !self
+                    .fleet
+                    .can_run(&template.needs, |seat| seat.platform == Some(kind) && fits(&seat.profile));
+        }
         !constraints.ruled_out.is_empty()
             && !self.has_live_platform(template, constraints)
             && constraints.platform.is_some_and(|kind| self.platforms.expected(kind).any(fits))
