@@ -491,7 +491,6 @@ def the_last_holder_of_a_container_dies():
     require_reclaimed([home])
 
 
-@pytest.mark.xfail(reason="T6")
 def test_a_value_inside_another_owners_value_leaves_memory_with_no_head(sandboxed):
     """`ReclaimAwaitsHead`: the dead holder's container moves to disk, but what is inside it stays in
     memory."""
@@ -513,7 +512,6 @@ def a_value_contains_its_own_handle():
     require_reclaimed([node])
 
 
-@pytest.mark.xfail(reason="T6")
 def test_a_value_that_contains_its_own_handle_is_reclaimed(sandboxed):
     """Nothing else refers to it, and it stays in memory for as long as its owner lives. Failing the task
     would do."""
@@ -533,7 +531,6 @@ def a_view_is_dropped_after_shutdown():
     require(small.all(), "the remaining view has changed")
 
 
-@pytest.mark.xfail(reason="T6")
 def test_a_view_that_is_dropped_after_shutdown_gives_its_memory_back(sandboxed):
     """Every value that was viewed at `shutdown` stays in memory until the last of those views has gone."""
     sandboxed(a_view_is_dropped_after_shutdown)

@@ -248,7 +248,6 @@ def test_arguments_that_only_recipes_need_are_written_to_a_slow_disk_once(site, 
     )
 
 
-@pytest.mark.xfail(reason="H19")
 def test_driver_can_init_again_however_many_sessions_it_keeps_arrays_from(site):
     """A view keeps 6 TiB of its session's address space. So a loop of init, get and shutdown that collects
     its 8 KB results fails in round 24, with "cannot make the store: Cannot allocate memory"."""
@@ -267,7 +266,6 @@ def test_driver_can_init_again_however_many_sessions_it_keeps_arrays_from(site):
 
 
 @pytest.mark.parametrize("reader", ["tenure.get(refs * 40)", "refs * 40"], ids=["get", "arguments"])
-@pytest.mark.xfail(reason="H19")
 def test_value_on_disk_is_loaded_once_however_often_it_is_listed(site, reader):
     """Four results of 16 MiB, of which two overflow the store, are each listed 40 times. The reader loads a
     private copy for every mention, and grows by 1.3 GB."""

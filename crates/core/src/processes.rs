@@ -112,10 +112,6 @@ impl<T: Copy + Eq + Hash> Counts<T> {
         self.0.is_empty()
     }
 
-    pub fn distinct(&self) -> impl Iterator<Item = T> {
-        self.0.keys().copied()
-    }
-
     pub fn into_each(self) -> impl Iterator<Item = T> {
         self.0.into_iter().flat_map(|(item, count)| std::iter::repeat_n(item, count as usize))
     }

@@ -170,8 +170,8 @@ impl Shell {
         self.turn(&mut driver);
         self.network.close().await;
         drop((self.workers, self.disk, self.committer));
-        // A driver's views keep the whole store mapped, for as long as any of them lives.
-        if let Err(error) = self.tether.arena.trim_all_but(self.core.drivers_views()) {
+        // A driver's views keep the store's memory open, for as long as any of them lives.
+        if let Err(error) = self.tether.arena.leave_to_views(self.core.drivers_views()) {
             tracing::warn!(%error, "cannot give the store back to the system");
         }
         why

@@ -1,5 +1,6 @@
 //! A process as the owner of results: it numbers them, and writes their values into the store.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,7 +13,7 @@ use tenure_core::{
     Checksum, CopyId, Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, Reply, Request, ResultId, Sealed,
     Seq, StoreFull, View,
 };
-use tenure_store::{Arena, Filler};
+use tenure_store::{Arena, Filler, Loaded};
 
 use crate::channel::Channel;
 use crate::errors::{self, ObjectStoreFullError};
@@ -97,12 +98,12 @@ impl Session {
     /// unreadable. The node has then been told of each, and will check it before it gives it out again.
     pub fn sources(&self, py: Python<'_>, views: Vec<View>) -> PyResult<Option<Vec<Source>>> {
         let (wanted, mut views) = (views.len(), views.into_iter());
-        let mut sources = Vec::with_capacity(wanted);
+        let (mut sources, mut loaded) = (Vec::with_capacity(wanted), HashMap::new());
         while let Some(view) = views.next() {
             match view {
                 View::Inline(blob) => sources.push(Source::inline(blob)),
                 View::Mapped(extent) => sources.push(Source::pinned(extent, &self.arena, &self.channel)),
-                View::Spilled(spilled) => match self.load(py, spilled.0, spilled.1) {
+                View::Spilled(spilled) => match self.load(py, spilled.0, spilled.1, &mut loaded) {
                     Ok(source) => sources.extend(source),
                     Err(error) => {
                         self.channel.post(Request::Unpin(views.filter_map(|view| view.extent()).collect()));
@@ -114,14 +115,25 @@ impl Session {
         Ok((sources.len() == wanted).then_some(sources))
     }
 
-    /// Ends the pin, since nothing refers to the disk afterwards.
-    fn load(&self, py: Python<'_>, copy: CopyId, extent: Extent) -> PyResult<Option<Source>> {
-        let loaded = py.detach(|| self.arena.load(extent, copy.checksum));
+    /// Ends the pin, since nothing refers to the disk afterwards. A value that is among the `earlier` ones shares their memory.
+    fn load(
+        &self,
+        py: Python<'_>,
+        copy: CopyId,
+        extent: Extent,
+        earlier: &mut HashMap<CopyId, Arc<Loaded>>,
+    ) -> PyResult<Option<Source>> {
+        let loaded = match earlier.get(&copy) {
+            Some(loaded) => Ok(Some(Arc::clone(loaded))),
+            None => py.detach(|| self.arena.load(extent, copy.checksum)).map(|loaded| loaded.map(Arc::new)),
+        };
         if matches!(loaded, Ok(None)) {
             self.channel.post(Request::Unreadable(copy));
         }
         self.channel.post(Request::Unpin(vec![extent]));
-        Ok(loaded?.map(Source::loaded))
+        let Some(loaded) = loaded? else { return Ok(None) };
+        earlier.insert(copy, Arc::clone(&loaded));
+        Ok(Some(Source::loaded(loaded)))
     }
 
     /// Fills an extent, and gives the value's checksum and digest. A disk that refuses is given time to recover.

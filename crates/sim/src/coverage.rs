@@ -37,6 +37,7 @@ impl Coverage {
             Message::Replicate(_) => "message: replicate",
             Message::Archive(_) => "message: archive",
             Message::Park(_) => "message: park",
+            Message::HeldForSilent(_) => "message: held for silent",
             Message::Doubt(_) => "message: doubt",
             Message::Crawling(_) => "message: crawling",
             Message::Divert { .. } => "message: divert",

@@ -15,7 +15,7 @@ use tenure_core::{DISK_BASE, Extent};
 
 use crate::Filler;
 use crate::tier::{Tier, Writable, punch_hole};
-use crate::views::Views;
+use crate::views::{Backing, Views};
 
 /// One process's mappings of a store. Clones share them, and they last until the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -26,6 +26,7 @@ struct Tiers {
     memory: Tier,
     writable_memory: Writable,
     views: Views,
+    backing: Arc<Backing>,
     disk: File,
 }
 
@@ -42,11 +43,16 @@ impl Arena {
         let memory = Tier::map(memory.into(), DISK_BASE)?;
         let disk = spill.into();
         let writable_memory = Writable::map(&memory)?;
-        Ok(Self(Arc::new(Tiers { memory, writable_memory, views: Views::default(), disk })))
+        let backing = Backing::new(Arc::clone(&memory.file));
+        Ok(Self(Arc::new(Tiers { memory, writable_memory, views: Views::default(), backing, disk })))
     }
 
     pub(crate) fn views(&self) -> &Views {
         &self.0.views
+    }
+
+    pub(crate) fn backing(&self) -> &Arc<Backing> {
+        &self.0.backing
     }
 
     pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
@@ -103,8 +109,10 @@ impl Arena {
         }
     }
 
-    /// Gives back all that lies outside these extents.
-    pub fn trim_all_but(&self, mut kept: Vec<Extent>) -> io::Result<()> {
+    /// The node has stopped, and this process still has these pins. Gives back all else now, and each of them when its
+    /// last view goes.
+    pub fn leave_to_views(&self, mut kept: Vec<Extent>) -> io::Result<()> {
+        self.0.backing.take_over(&kept);
         let end_of_disk = DISK_BASE + self.0.disk.metadata()?.len();
         // No gap may run from one tier into the other, or past the last.
         kept.extend([DISK_BASE, end_of_disk].map(|offset| Extent { offset, len: 0 }));

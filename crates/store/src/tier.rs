@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::{array, ptr, slice};
 
 use rustix::fs::{FallocateFlags, fallocate};
@@ -20,7 +20,7 @@ const FAULT_AROUND_BYTES: u64 = 64 * 1024;
 
 #[derive(Debug)]
 pub(crate) struct Tier {
-    pub(crate) file: File,
+    pub(crate) file: Arc<File>,
     mapping: Mapping,
 }
 
@@ -28,7 +28,7 @@ impl Tier {
     /// The file may be shorter than `len`, and grow later.
     pub(crate) fn map(file: File, len: u64) -> io::Result<Self> {
         let mapping = Mapping::new(&file, len as usize, ProtFlags::READ)?;
-        Ok(Self { file, mapping })
+        Ok(Self { file: Arc::new(file), mapping })
     }
 
     pub(crate) fn bytes(&self, offset: u64, len: usize) -> &[u8] {

@@ -304,6 +304,14 @@ impl Borrows {
         self.gates.closed().filter_map(|gate| if let Gate::Container(it) = gate { Some(it) } else { None })
     }
 
+    /// How many holds this node has on another owner's result.
+    pub fn holds(&self, result: ResultId) -> u32 {
+        self.lenders
+            .get(&result.owner.node)
+            .and_then(|lender| lender.loans.get(&result))
+            .map_or(0, |loan| loan.holds)
+    }
+
     pub fn has_news(&self) -> bool {
         !self.due.is_empty()
     }

@@ -117,6 +117,9 @@ impl Node {
             Message::Free(copy) => self.on_free(from, copy),
             Message::Claim(copies) => services.store.on_claimed(copies, &mut services.cx),
             Message::Park(copies) => services.store.park_unused(copies, &mut services.cx),
+            Message::HeldForSilent(results) => {
+                self.parking.on_held_for_silent(from, results, services.cx.now)
+            }
             Message::Replicate(location) => services.store.replicate(&location, &mut services.cx),
             Message::Archive(copy) => services.store.archive(copy, &services.cx),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),

@@ -204,9 +204,14 @@ impl Node {
         self.is_drained
     }
 
-    /// What the driver has pinned. These bytes must outlast the node.
+    /// What the driver has pinned, once for each pin. These bytes must outlast the node.
     pub fn drivers_views(&self) -> Vec<Extent> {
-        self.services.processes.get(ProcessId::DRIVER).iter().flat_map(|it| it.pins.distinct()).collect()
+        self.services
+            .processes
+            .get(ProcessId::DRIVER)
+            .iter()
+            .flat_map(|it| it.pins.clone().into_each())
+            .collect()
     }
 
     pub fn incarnation(&self) -> Incarnation {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::Node;
 use crate::context::Services;
 use crate::timing::{PARK_AFTER, PARK_SILENT_AFTER, SLACK, VERDICT_AFTER};
-use crate::{Member, NodeId, Set, Time, Verdict};
+use crate::{Map, Member, NodeId, ResultId, Set, Time, Verdict};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
 
@@ -26,6 +26,8 @@ pub(super) struct Parking {
     sweep_at: Time,
     /// The peers that were silent at the last review.
     silent: Set<NodeId>,
+    /// What other nodes hold only on behalf of silent ones, and until when that is believed.
+    held_for_silent: Map<(NodeId, ResultId), Time>,
     /// From when the head was lost, until a verdict can no longer be late because of that.
     outage: Range<Time>,
     /// When to sweep for the nodes whose verdicts came in that time.
@@ -43,6 +45,15 @@ impl Parking {
         }
         if now < self.outage.end {
             self.late_sweep_at.get_or_insert(self.outage.start + SWEEP_FOR_THE_DEAD_AFTER);
+        }
+    }
+
+    pub fn on_held_for_silent(&mut self, holder: NodeId, results: Vec<ResultId>, now: Time) {
+        for result in results {
+            // Values may be nested through many owners, so news does not wait for the next review.
+            if self.held_for_silent.insert((holder, result), now + 2 * SWEEP_EVERY).is_none() {
+                (self.review_at, self.sweep_at) = (now, now);
+            }
         }
     }
 
@@ -78,13 +89,18 @@ impl Node {
         }
         let is_due = cx.now >= self.parking.sweep_at || !silent.is_subset(&self.parking.silent);
         let has_late_verdict = self.parking.late_sweep_at.take_if(|due| *due <= cx.now).is_some();
-        if has_late_verdict || (is_due && !silent.is_empty()) {
+        self.parking.held_for_silent.retain(|_, until| cx.now < *until);
+        if has_late_verdict || (is_due && !(silent.is_empty() && self.parking.held_for_silent.is_empty())) {
             self.parking.sweep_at = cx.now + SWEEP_EVERY;
             store.park_owners(|owner| silent.contains(&owner.node), cx);
             // They may be waiting for one of those peers, and nobody can read them meanwhile.
             store.park_unused(self.runner.withheld_outputs().collect(), cx);
             let gated = borrows.gated_containers().chain(self.runner.withheld_handles()).collect();
-            self.owners.park_for(&silent, &gated, &mut self.services);
+            let mut on_behalf = Map::<NodeId, Set<ResultId>>::from_iter([(cx.me.node, gated)]);
+            for &(holder, result) in self.parking.held_for_silent.keys() {
+                on_behalf.entry(holder).or_default().insert(result);
+            }
+            self.owners.park_for(&silent, &on_behalf, &mut self.services);
         }
         self.parking.silent = silent;
     }

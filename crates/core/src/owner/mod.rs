@@ -77,7 +77,9 @@ pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop, TaskId, Time};
+use crate::{
+    JobId, Map, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop, TaskId, Time,
+};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -223,10 +225,18 @@ impl Owners {
         self.living.values().flat_map(|owner| owner.parts().1.listed_nodes())
     }
 
-    pub fn park_for(&self, silent: &Set<NodeId>, gated: &Set<ResultId>, services: &mut Services) {
+    /// `on_behalf` has the results that each live node holds only for the sake of silent ones.
+    pub fn park_for(
+        &self,
+        silent: &Set<NodeId>,
+        on_behalf: &Map<NodeId, Set<ResultId>>,
+        services: &mut Services,
+    ) {
+        let mut borrowed = Vec::new();
         for (books, holders) in self.living.values().map(Owner::parts) {
-            parking::park_for(books, holders, silent, gated, services);
+            borrowed.extend(parking::park_for(books, holders, silent, on_behalf, services));
         }
+        parking::tell_lenders(borrowed, services);
     }
 
     /// Does at most `budget` small pieces of work for each owner, so that no event takes long.

@@ -94,6 +94,8 @@ pub enum Message {
     Claim(Vec<CopyId>),
     /// Move these to disk: only silent nodes hold them.
     Park(Vec<CopyId>),
+    /// The sender holds these only on behalf of silent nodes. It says so again for as long as that is true.
+    HeldForSilent(Vec<ResultId>),
     /// Fetch this second copy, if there is plenty of room. `Copied` follows if it arrives.
     Replicate(Location),
     /// Only a rebuild would read this copy. Move it to disk soon, and drop it if its room is wanted.

@@ -25,7 +25,7 @@ enum Bytes {
         view: UserView,
         _pin: Pin,
     },
-    Loaded(Loaded),
+    Loaded(Arc<Loaded>),
 }
 
 impl Source {
@@ -41,7 +41,7 @@ impl Source {
         })
     }
 
-    pub fn loaded(loaded: Loaded) -> Self {
+    pub fn loaded(loaded: Arc<Loaded>) -> Self {
         Self(Bytes::Loaded(loaded))
     }
 

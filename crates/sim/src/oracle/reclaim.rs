@@ -126,14 +126,13 @@ impl Oracle {
         ])
     }
 
-    /// Whether another process has a value or a task with the result inside, or a dead owner's task has. Whoever holds
+    /// Whether another process has a task with the result inside, or a dead owner's task has. Whoever holds
     /// it for those is alive, so nobody can tell that only silent nodes need it.
     fn is_held_through_another_owner(&self, result: ResultId) -> bool {
         let outers = self.with_containers(result);
         let mut tasks =
             self.calls.iter().filter(|call| call.handles().any(|handle| outers.contains(&handle)));
-        outers.iter().any(|outer| outer.owner != result.owner)
-            || tasks.any(|call| call.id.owner != result.owner || self.history.is_dead(result.owner))
+        tasks.any(|call| call.id.owner != result.owner || self.history.is_dead(result.owner))
     }
 
     /// Whether some task was given the result or a value that contains it, or it is a pack, which no process knows.

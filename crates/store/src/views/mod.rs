@@ -6,6 +6,7 @@
 //! that mapping copy-on-write, and from then on each view gets a mapping of its own.
 //! See journal/writes-through-views.md.
 
+mod backing;
 mod private;
 mod shared;
 
@@ -16,6 +17,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use tenure_core::Extent;
 
+pub(crate) use self::backing::Backing;
+use self::backing::Share;
 use self::private::PrivateMapping;
 use self::shared::SharedMapping;
 use crate::Arena;
@@ -23,8 +26,8 @@ use crate::Arena;
 /// An extent's bytes in place. The extent must stay pinned while this lives.
 pub struct UserView {
     memory: Memory,
-    /// Keeps the store's file open for the shared mapping.
-    _arena: Arena,
+    /// It keeps none of the arena's own mappings, or a few dozen ended sessions would use up the address space.
+    _share: Share,
 }
 
 enum Memory {
@@ -42,7 +45,7 @@ impl UserView {
             Some(mapping) => Memory::Shared(mapping, extent),
             None => Memory::Private(PrivateMapping::new(file, offset, extent.len as usize)?),
         };
-        Ok(Self { memory, _arena: arena.clone() })
+        Ok(Self { memory, _share: Share::new(arena.backing(), extent) })
     }
 }
 

@@ -14,8 +14,9 @@ impl Results {
         if handles.is_empty() {
             return Vec::new();
         }
-        let (own, borrowed): (Vec<ResultId>, Vec<_>) =
-            handles.iter().partition(|&&each| self.own(each).is_some());
+        // A task can load the name of its own result. Whoever reads that value holds it already, and it must not hold itself.
+        let others = handles.iter().filter(|&&each| each != self.owner.result(seq));
+        let (own, borrowed): (Vec<ResultId>, Vec<_>) = others.partition(|&&each| self.own(each).is_some());
         for handle in &own {
             self.hold(handle.seq);
             self.retain(handle.seq);

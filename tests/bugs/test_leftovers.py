@@ -1,0 +1,108 @@
+"""The neighbours of T6 and H19: views that outlive their session, and memory that only cycles or dead nodes hold."""
+
+import pickle
+import time
+
+import pytest
+from cluster import kill_all
+from harness import MIB, require
+from harness.calls import get, submit
+from harness.sandbox import scratch
+from harness.stage import Stage, shared_memory_bytes
+
+import tenure
+
+from .test_deadlines import await_note, keep, make_large, note, require_reclaimed, wrap
+
+
+def test_views_that_are_dropped_after_shutdown_leave_the_others_intact(site):
+    """Each value has two views, and small ones share pages."""
+    site.add_nodes()
+    driver = site.start("""
+        import numpy as np, random
+        refs = [tenure.put(np.full(200 + 37 * n, n + 1)) for n in range(300)]
+        views = list(enumerate(tenure.get(refs))) + list(enumerate(tenure.get(refs)))
+        tenure.shutdown()
+        random.Random(0).shuffle(views)
+        while views and all((view == n + 1).all() for n, view in views):
+            views.pop()
+        report(len(views))
+        """)
+    assert driver.read() == 0, driver.output()
+
+
+@pytest.mark.parametrize("order", ["fork(); tenure.shutdown()", "tenure.shutdown(); fork()"])
+def test_forked_child_keeps_a_view_that_its_parent_drops_after_shutdown(site, order):
+    site.add_nodes()
+    driver = site.start(f"""
+        import numpy as np, os
+        view = tenure.get(tenure.put(np.ones(1 << 20)))
+        dropped, say_dropped = os.pipe()
+
+        def fork():
+            global child
+            if not (child := os.fork()):
+                os.read(dropped, 1)
+                os._exit(0 if view.all() else 1)
+
+        {order}
+        del view
+        os.write(say_dropped, b"x")
+        report(os.waitpid(child, 0)[1])
+        """)
+    assert driver.read() == 0, driver.output()
+
+
+def test_driver_can_keep_arrays_from_more_sessions_than_its_address_space_could_map(site):
+    site.add_nodes()
+    driver = site.start("""
+        import numpy as np
+        kept = []
+        for n in range(80):
+            tenure.init(ignore_reinit_error=True)
+            kept.append(tenure.get(tenure.put(np.full(1000, n))))
+            tenure.shutdown()
+        report([int(array[-1]) for array in kept])
+        """)
+    assert driver.read() == list(range(80)), driver.output()[-500:]
+
+
+def return_the_other(index):
+    await_note("named")
+    return pickle.loads((scratch() / f"name{1 - index}").read_bytes()), make_large()
+
+
+def two_values_contain_each_other():
+    node = Stage(seed=0).add_node()
+    handles = [submit(return_the_other, index) for index in range(2)]
+    for index in range(2):
+        (scratch() / f"name{index}").write_bytes(pickle.dumps(handles[index]))
+    note("named")
+    tenure.wait(handles, num_returns=2)
+    del handles
+    require_reclaimed([node])
+
+
+@pytest.mark.xfail(reason="T6")
+def test_two_values_that_contain_each_other_are_reclaimed(sandboxed):
+    """Only pickled handles can make such a cycle. It stays in memory for as long as its owner lives."""
+    sandboxed(two_values_contain_each_other)
+
+
+def the_last_holder_of_nested_containers_dies():
+    stage = Stage(seed=0)
+    first, second, holder = stage.add_nodes(3)
+    inside = submit(make_large, **first.pin)
+    tenure.wait([inside], fetch_local=False)
+    for node in (first, second):
+        (inside,) = get(submit(wrap, [inside], **node.pin))
+    get(submit(keep, [inside], **holder.pin))
+    del inside
+    time.sleep(1)
+    require(shared_memory_bytes(first) >= 64 * MIB, "the value is not held")
+    kill_all([stage.cluster.head, holder])
+    require_reclaimed([first])
+
+
+def test_value_inside_the_values_of_two_other_owners_leaves_memory_with_no_head(sandboxed):
+    sandboxed(the_last_holder_of_nested_containers_dies)
