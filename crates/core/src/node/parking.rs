@@ -78,7 +78,8 @@ impl Node {
         // A driver in its grace period is, or losing the head late in that period would leave too little time.
         let has_missed_head = std::mem::take(&mut self.parking.has_missed_head);
         let mut silent: Set<_> = cx.suspicion.missing_for(PARK_SILENT_AFTER, cx.now).collect();
-        for node in self.owners.holders().chain(store.owners().map(|owner| owner.node)) {
+        let holders = self.owners.holders().chain(self.runner.unsettled_submitters());
+        for node in holders.chain(store.owners().map(|owner| owner.node)) {
             let is_in_grace_period = self.membership.is_in_grace_period(node, cx);
             if has_missed_head || is_in_grace_period {
                 cx.expect(node);
@@ -100,7 +101,8 @@ impl Node {
             for &(holder, result) in self.parking.held_for_silent.keys() {
                 on_behalf.entry(holder).or_default().insert(result);
             }
-            self.owners.park_for(&silent, &on_behalf, &mut self.services);
+            let stalled = borrows.gated_containers().chain(self.runner.holds_for(&silent)).collect();
+            self.owners.park_for(&silent, &on_behalf, stalled, &mut self.services);
         }
         self.parking.silent = silent;
     }

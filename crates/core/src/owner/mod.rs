@@ -225,14 +225,15 @@ impl Owners {
         self.living.values().flat_map(|owner| owner.parts().1.listed_nodes())
     }
 
-    /// `on_behalf` has the results that each live node holds only for the sake of silent ones.
+    /// `on_behalf` has the results that each live node holds only for the sake of silent ones. `borrowed` has this
+    /// node's holds of that kind, other than its owners'.
     pub fn park_for(
         &self,
         silent: &Set<NodeId>,
         on_behalf: &Map<NodeId, Set<ResultId>>,
+        mut borrowed: Vec<ResultId>,
         services: &mut Services,
     ) {
-        let mut borrowed = Vec::new();
         for (books, holders) in self.living.values().map(Owner::parts) {
             borrowed.extend(parking::park_for(books, holders, silent, on_behalf, services));
         }

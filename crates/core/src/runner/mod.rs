@@ -59,7 +59,7 @@ use crate::context::{Services, Signal};
 use crate::store::Unavailable;
 use crate::vocabulary::require;
 use crate::{
-    Attempt, CopyId, Extent, JobId, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId,
+    Attempt, CopyId, Extent, JobId, Map, Message, NodeId, Outcome, ProcessId, Rank, Resources, ResultId, Set,
     Sizes, TaskId, Template, TemplateId, Time, Usage, Violation,
 };
 
@@ -257,6 +257,22 @@ impl Runner {
     pub fn withheld_handles(&self) -> impl Iterator<Item = ResultId> {
         let values = self.withheld().flat_map(|(task, outcome)| outcome.values(task));
         values.flat_map(|(_, output)| output.inner.iter().copied())
+    }
+
+    /// The submitters that have yet to settle outputs with handles inside, perhaps with repeats.
+    pub fn unsettled_submitters(&self) -> impl Iterator<Item = NodeId> {
+        self.slots.unsettled.iter().map(|(id, _)| id.submitter)
+    }
+
+    /// This node's holds for the outputs that are withheld, or that these submitters have yet to settle.
+    pub fn holds_for(&self, silent: &Set<NodeId>) -> impl Iterator<Item = ResultId> {
+        let is_stalled = |id: &SlotId| silent.contains(&id.submitter) || self.slots.get(*id).is_some();
+        self.slots
+            .unsettled
+            .iter()
+            .filter(move |(id, _)| is_stalled(id))
+            .flat_map(|(_, handles)| handles)
+            .copied()
     }
 
     fn withheld(&self) -> impl Iterator<Item = (TaskId, &Outcome)> {

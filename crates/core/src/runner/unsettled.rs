@@ -31,6 +31,10 @@ impl Unsettled {
         }
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (SlotId, &[ResultId])> {
+        self.0.iter().map(|(&id, handles)| (id, &handles[..]))
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }
