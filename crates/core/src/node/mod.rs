@@ -154,7 +154,7 @@ impl Node {
             Event::Progressed(transfer, filled) => store.on_progressed(transfer, filled, cx),
             Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),
             Event::UploadWanted(transfer, wanted) => store.on_upload_wanted(transfer, wanted, cx),
-            Event::Uploaded(transfer) => store.on_uploaded(transfer),
+            Event::Uploaded(transfer) => store.on_uploaded(transfer, cx),
             Event::Read(copy, extent, bytes) => {
                 store.unpin(extent);
                 self.on_pack_read(copy, bytes);
@@ -361,7 +361,7 @@ impl Node {
         let placing = self.place_tasks();
         let report = self.services.placement.report_demand(&self.membership, &mut self.services.cx);
         let recall = self.services.placement.rebalance(&mut self.services.cx);
-        let expiry = self.reads.poll(&mut self.services);
+        let expiry = self.reads.poll(requests::known_to(&mut self.owners), &mut self.services);
         self.services.store.poll(&mut self.services.cx);
         self.route_signals();
         let dispatch = self.runner.poll(&mut self.services);
@@ -371,7 +371,7 @@ impl Node {
             && self.owners.is_empty();
         let has_signals = !self.services.cx.signals.is_empty();
         self.route_signals();
-        if has_signals || !self.owners.is_idle() {
+        if has_signals || !self.owners.is_idle() || !self.reads.is_idle() {
             return now;
         }
         // A tick that can wait comes with the next heartbeat, and so needs no waking of its own.
