@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, JobId, Location, NodeId, OwnerId, Peer,
     Printed, ProbeStamp, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Wanter, Warning,
+    WorkerGroup,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,6 +54,8 @@ pub enum Message {
     // An owner and a runner
     Define(Arc<Template>),
     UndefineAll,
+    /// The group's workers may go once they are idle. If it is lost, they only stay for longer.
+    EndGroup(WorkerGroup),
     /// Each is answered by exactly one `Ended`.
     Run(Attempt),
     Ended {
