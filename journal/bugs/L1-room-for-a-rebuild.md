@@ -36,14 +36,15 @@ so with slow side inputs each step of a chain tried all the earlier ones again. 
 - `crates/sim/tests/cases/pacing.rs`: those shapes and others, in stores with no room to spare, with four ways to link
   tasks; packed histories; a store that is nearly full of other values; wide graphs; a failure behind slow side inputs.
 
-No test was replaced.
+The simulator's check for idle nodes took every rebuild whose inputs exist to be ready, which is the bug itself: it demanded
+that all the side inputs be made while a chain's first step could not run. It now passes over a rebuild that is kept in line, but only
+while another of the same owner is ahead of it and is subject to the check. The `pacing` cases pin how parallel rebuilds must be.
 
 ## Cost
 
 - Each recipe has 20 more bytes of fields, and packs carry them too. Packs never leave their owner's process.
 - A rebuild may now wait beside an idle CPU. By reasoning, it is still as parallel as its first run was, until a store has
-  been full. `docs/guarantees.md` says that a rebuild is ready only once it has its turn. The simulator's check for idle
-  nodes was not changed to match, so it is stricter than that sentence. No seed from 0 to 27,999 failed on that account.
+  been full. `docs/guarantees.md` says that a rebuild is ready only once it has its turn.
 - While the budget is used up, a later rebuild of several steps waits for the earlier ones of the same owner. It goes round
   only one that has no node, or that has been running for a second or two.
 - Giving way costs the store's 3 s of patience, and the runs of what is dropped.

@@ -19,7 +19,8 @@ In three ways, 64 MiB stayed in shared memory for longer than promise 3's 30 s.
 1. The node hands its count of the driver's pins to the views (`crates/store/src/views/backing.rs`), and the last view of each
    extent gives it back. A view that is older than a fork does not, because the child would then read zeros.
 2. A node whose holds on a result all serve silent nodes tells its owner so (`HeldForSilent`), at each sweep. The owner counts that
-   listing as a silent one, and so on through any number of owners. Nothing is freed. The simulator's `ReclaimAwaitsHead` no
+   listing as a silent one, and so on through any number of owners. Nothing is freed. The same goes for a runner's holds
+   on the handles inside outputs that a silent submitter has yet to settle. The simulator's `ReclaimAwaitsHead` no
    longer excuses a result that is inside another owner's value.
 3. A value does not hold itself. Whoever reads it holds it already.
 

@@ -292,6 +292,11 @@ impl Node {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
     }
 
+    /// For a task that this node is rebuilding, whether it waits for its turn, or for what it will read through a carried handle.
+    pub fn is_paced(&self, task: TaskId) -> Option<bool> {
+        self.owners.get(task.owner)?.is_paced(task.seq)
+    }
+
     /// Whether that node is in this one's roster, alive or dead.
     pub fn knows_of(&self, node: NodeId) -> bool {
         self.services.cx.roster.get(node).is_some()

@@ -498,6 +498,13 @@ impl Owner {
         self.books.tasks.get(task).is_some_and(|task| task.run.is_some() && !task.is_asleep())
     }
 
+    /// `None` unless the task is being rebuilt.
+    pub fn is_paced(&self, task: TaskSeq) -> Option<bool> {
+        let task = self.books.tasks.get(task)?;
+        let run = task.run.as_ref().filter(|run| run.is_rebuild)?;
+        Some(matches!(run.phase, Phase::Waiting { input } if input as usize >= task.inputs().len()))
+    }
+
     pub(super) fn inputs_of(&self, task: TaskSeq) -> &[ResultId] {
         self.books.tasks.get(task).map_or(&[], |task| task.inputs())
     }

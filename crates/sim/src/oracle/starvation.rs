@@ -1,9 +1,9 @@
 //! No ready task waits 5 s while a healthy node that fits it is idle, unless a stated policy holds it back.
 //!
 //! A task is ready if it is pending, is not running, and each of its inputs has been made and is intact on a
-//! node that is up. A node is idle for it if its store can take the task's values, and the tasks that are
-//! really running there have left enough free, and some CPU, for the whole 5 s. Nothing here looks at a
-//! submitter's or a runner's queue.
+//! node that is up. A rebuild must also have its turn, which is all that its owner is asked. A node is idle
+//! for it if its store can take the task's values, and the tasks that are really running there have left
+//! enough free, and some CPU, for the whole 5 s. Nothing here looks at a submitter's or a runner's queue.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -123,7 +123,9 @@ impl Oracle {
 
     fn note_waits(&mut self, pending: &[Rc<Call>], plan: &Plan, machines: &Machines, env: &Env) {
         let now = env.now();
-        let ready = pending.iter().filter(|call| self.is_ready(call, machines));
+        let ready = pending
+            .iter()
+            .filter(|call| self.is_ready(call, machines) && !self.is_in_line(call, pending, machines));
         let since = |task| self.waits.ready_since.get(&task).copied().unwrap_or(now);
         self.waits.ready_since = ready.map(|call| (call.id, since(call.id))).collect();
         let is_overdue =
@@ -170,6 +172,19 @@ impl Oracle {
                 && self.results[&input].values.iter().any(is_intact)
         };
         !self.running.values().any(|&task| task == call.id) && call.inputs.iter().all(is_available)
+    }
+
+    /// Whether it is a rebuild that its owner keeps in line behind another. That other must not be waiting for a third, so
+    /// it is subject to this check itself.
+    fn is_in_line(&self, call: &Call, pending: &[Rc<Call>], machines: &Machines) -> bool {
+        let Some(machine) = machines.get(call.id.owner.node) else { return false };
+        let is_being_made = |&input: &ResultId| self.call(input).is_some_and(|it| machines.is_pending(it.id));
+        let is_ahead = |other: &Rc<Call>| {
+            other.id.owner == call.id.owner
+                && machine.core.is_paced(other.id) == Some(false)
+                && !other.inputs.iter().any(is_being_made)
+        };
+        machine.core.is_paced(call.id) == Some(true) && pending.iter().any(is_ahead)
     }
 
     /// `None` if the node takes no tasks, or is about to run one on a new worker.

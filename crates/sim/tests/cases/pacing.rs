@@ -266,6 +266,20 @@ fn tasks_that_first_ran_side_by_side_do_so_again_in_a_store_with_no_room_to_spar
     script.check(|report| saw(report, TIMED_OUT, ..1));
 }
 
+#[test]
+fn a_rebuild_whose_node_is_away_neither_holds_up_another_nor_has_its_side_inputs_made() {
+    let mut graph = Graph::default();
+    let stuck = chain(&mut graph, &work(1, 0.001), &work(2, 0.1));
+    let free = chain(&mut graph, &work(1, 0.001), &work(1, 0.1));
+    let steps = [graph.first_run(Link::Argument).0, vec![fork(&[stuck], [sleep(CRASH_AT), get(0)])]];
+    let away = Fault::CrashNode { slot: 2, manner: Plain, restart_after: Duration::from_secs(100) };
+    with_room(read_within(10.0, 2, steps.concat(), free), 5).at(CRASH_AT, away).check(|report| {
+        saw(report, "task: run again", graph.0.len() as u64..=graph.0.len() as u64);
+        saw(report, TIMED_OUT, ..1);
+        saw(report, "error", ..1);
+    });
+}
+
 /// An older chain, whose first step takes this long to run again, and then a newer one.
 fn two_chains(stall_seconds: f32) -> (Graph, [usize; 2]) {
     let mut graph = Graph::default();
