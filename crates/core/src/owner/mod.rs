@@ -21,6 +21,8 @@
 //! | `pacing`, `nested_reads` | when each rebuild starts, and what it waits for besides its inputs |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
+//! | `hangs` | attempts that hang |
+//! | `repeats` | attempts of tasks that have already returned |
 //! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
@@ -41,6 +43,7 @@ mod entry;
 mod estates;
 mod exceptions;
 mod failing;
+mod hangs;
 mod hedging;
 mod hints;
 mod holders;
@@ -51,6 +54,7 @@ mod packs;
 mod parking;
 mod poison;
 mod read_ahead;
+mod repeats;
 mod replicas;
 mod results;
 mod retries;

@@ -29,6 +29,13 @@ pub struct Process {
 
 /// The usage of each of these workers, by its pid. It may block for long.
 pub fn measure(workers: &[u32]) -> FxHashMap<u32, Usage> {
+    let usage =
+        |worker, subprocesses: Vec<_>| Usage { bytes: total_bytes(worker, &subprocesses), subprocesses };
+    subprocesses(workers).into_iter().map(|(worker, found)| (worker, usage(worker, found))).collect()
+}
+
+/// The subprocesses of each of these workers, by its pid. It reads the machine's whole table of processes.
+pub fn subprocesses(workers: &[u32]) -> FxHashMap<u32, Vec<Process>> {
     let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
     let all = pids.filter_map(|entry| Process::read(entry.file_name().to_str()?.parse().ok()?));
     let all: FxHashMap<_, _> = all.map(|process| (process.pid, process)).collect();
@@ -41,17 +48,16 @@ pub fn measure(workers: &[u32]) -> FxHashMap<u32, Usage> {
             found.entry(worker).or_default().push(*process);
         }
     }
-    let usage =
-        |worker, subprocesses: Vec<_>| Usage { bytes: total_bytes(worker, &subprocesses), subprocesses };
-    found.into_iter().map(|(worker, subprocesses)| (worker, usage(worker, subprocesses))).collect()
+    found
 }
 
 /// Forked processes share pages, which must count once. That is slow to work out, so a lone worker is spared it.
 fn total_bytes(worker: u32, subprocesses: &[Process]) -> Option<u64> {
     if subprocesses.is_empty() {
-        return memory::private_bytes(worker);
+        return Some(memory::private_bytes(worker)? + memory::shared_bytes(worker));
     }
-    let share = |pid| memory::proportional_bytes(pid).or_else(|| memory::private_bytes(pid));
+    let private = |pid| memory::proportional_bytes(pid).or_else(|| memory::private_bytes(pid));
+    let share = |pid| Some(private(pid)? + memory::shared_bytes(pid));
     Some(share(worker)? + subprocesses.iter().filter_map(|process| share(process.pid)).sum::<u64>())
 }
 
@@ -68,6 +74,10 @@ impl Process {
         }
         let (parent, group) = (field(4)?.parse().ok()?, field(5)?.parse().ok()?);
         Some(Self { pid, parent, group, start_ticks: field(22)?.parse().ok()? })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
     }
 
     pub fn is_alive(&self) -> bool {
