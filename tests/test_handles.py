@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import copy
 import gc
 import os
@@ -235,7 +236,7 @@ def test_the_name_of_a_dead_drivers_result_gives_owner_lost(cluster, script):
 
 
 def load_while_its_owner_is_stopped(cluster, script, is_held: bool):
-    """Returns the handle, and a task that was given it inside a list before the owner was back."""
+    """Returns the handle, and two tasks from before the owner was back: one carries it, and one needs it."""
     driver = script(f"""
         import pickle, signal, tenure
         tenure.init(address={cluster.address!r})
@@ -249,23 +250,32 @@ def load_while_its_owner_is_stopped(cluster, script, is_held: bool):
     driver.wait_for_output("is its name")
     driver.process.send_signal(signal.SIGSTOP)
     handle = pickle.loads(bytes.fromhex(driver.stdout.split()[0]))
-    carrier = echo.remote([handle])
+    carrier, dependent = echo.remote([handle]), echo.remote(handle)
+    with pytest.raises(OwnerLostError):
+        get(dependent)
     driver.process.send_signal(signal.SIGCONT)
-    return handle, carrier
+    eventually(lambda: not is_lost(dependent), "the owner to answer")
+    return handle, carrier, dependent
+
+
+def is_lost(handle) -> bool:
+    with contextlib.suppress(ObjectFreedError):
+        return raises(OwnerLostError, lambda: get(handle))
+    return False
 
 
 def test_a_name_that_is_loaded_while_its_owner_seems_dead_reads_right_and_fails_no_carrier(cluster, script):
-    handle, carrier = load_while_its_owner_is_stopped(cluster, script, is_held=True)
+    handle, carrier, dependent = load_while_its_owner_is_stopped(cluster, script, is_held=True)
     (carried,), (again,) = get([carrier, echo.remote([handle])])
     assert carried == again == handle
-    assert get([handle, carried, echo.remote(handle)]) == [1, 1, 1]
+    assert get([handle, carried, dependent, echo.remote(handle)]) == [1] * 4
 
 
 def test_a_freed_name_that_is_loaded_while_its_owner_seems_dead_fails_no_carrier(cluster, script):
-    handle, carrier = load_while_its_owner_is_stopped(cluster, script, is_held=False)
+    handle, carrier, dependent = load_while_its_owner_is_stopped(cluster, script, is_held=False)
     (carried,), (again,), (stored,) = get([carrier, echo.remote([handle]), tenure.put([handle])])
     assert carried == again == stored == handle
-    for freed in (handle, carried, stored, echo.remote(handle)):
+    for freed in (handle, carried, stored, dependent, echo.remote(handle)):
         with pytest.raises(ObjectFreedError):
             get(freed)
 

@@ -148,6 +148,7 @@ impl Node {
             Message::Rejoined(peers) => {
                 peers.into_iter().for_each(|peer| self.learn_from_peer(peer));
             }
+            Message::WasOnlyCutOff => services.placement.outages.excuse(from),
             Message::Draining => services.placement.on_draining(from, &services.cx),
             Message::Parting => services.cx.send(from, Message::Farewell),
             Message::Farewell => self.runner.on_farewell(from),
@@ -221,7 +222,7 @@ impl Node {
         let Services { cx, locator, .. } = &mut self.services;
         let is_suspended_here = cx.roster.is_dead(job.driver());
         let is_told = |asker: Asker| is_suspended_here || self.owners.job_of(asker.process()) != Some(job);
-        locator.on_suspended(result, need, is_told, cx);
+        locator.on_suspended(result, need, job.driver(), is_told, cx);
     }
 
     fn on_ended(&mut self, from: NodeId, attempt: AttemptId, outcome: Outcome) {

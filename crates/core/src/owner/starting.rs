@@ -15,7 +15,7 @@ use super::books::Books;
 use super::entry::{Entry, Value};
 use super::pacing::Turn;
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{critical, failing, hints, pacing, packs, poison, repeats, verifying};
+use super::{critical, failing, hints, pacing, packs, poison, repeats, stalling, verifying};
 use crate::context::{Context, Services};
 use crate::locator::Asker;
 use crate::policy::{Backup, Choice, Ticket, Watched};
@@ -87,6 +87,7 @@ pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services)
 
 /// Sends a task back to look at all its inputs afresh.
 pub(super) fn restart(books: &mut Books, seq: TaskSeq) {
+    stalling::resume(books, seq);
     let run = books.tasks.run(seq);
     run.phase = Phase::Waiting { input: 0 };
     run.borrowed.retain(|_, answer| answer.is_none());
@@ -113,6 +114,7 @@ pub(super) fn begin(books: &mut Books, seq: TaskSeq, services: &mut Services) {
 
 /// Moves a waiting task on as far as its inputs allow.
 pub(super) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    stalling::resume(books, seq);
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     if books.is_suspended() || !poison::may_run(books, seq, services) {
         return;
@@ -215,7 +217,7 @@ pub(super) fn hurry_task(books: &mut Books, seq: TaskSeq, rank: Rank, services: 
         Phase::Ready => enqueue(books, seq, services),
         Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, rank }),
         Phase::Waiting { .. } if run.turn == Turn::Awaited => books.pacing.raise(rank),
-        Phase::Waiting { .. } | Phase::Resting | Phase::Securing { .. } => {}
+        Phase::Waiting { .. } | Phase::Resting | Phase::Stalled | Phase::Securing { .. } => {}
     }
     true
 }
@@ -225,6 +227,7 @@ fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let task = books.tasks.task(seq);
     services.placement.policy.enqueue(ticket, &task.template, task.constraints().cloned());
     books.tasks.run(seq).phase = Phase::Ready;
+    stalling::on_ready(books, seq);
     poison::on_ready(books, seq, services.cx.now);
 }
 
@@ -283,7 +286,7 @@ pub(super) fn on_located(
         books.tasks.run(seq).borrowed.remove(&input);
         return;
     }
-    let failure = failure_of(&answer, input);
+    let failure = failure_of(&answer, input, &services.cx);
     books.tasks.run(seq).borrowed.insert(input, Some(answer));
     let Phase::Waiting { input: awaited } = phase else { return };
     if let Some(failure) = failure {
@@ -384,6 +387,8 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
         && !repeats::is_too_late(books, seq)
+        // A rebuild on another kind of platform may well differ, and a follower would act on that value.
+        && ahead.made_on.is_none_or(|kind| services.placement.policy.platforms().of(node) == Some(kind))
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready)
@@ -411,14 +416,14 @@ fn readiness(
                 _ if packs::is_pack(input.seq) => return Readiness::Missing { input: index },
                 _ => None,
             },
+            // Its task has stalled.
+            Some(Entry { value: Value::Failed(failure), .. }) => Some(failure.clone()),
             Some(_) if leader.is_some() && books.results.task_of(input.seq) == leader => None,
             Some(_) => return Readiness::Missing { input: index },
             None => match task.run.as_ref().and_then(|run| run.borrowed.get(&input)?.as_ref()) {
                 // The answer may be old, and the handles inside a dead owner's value may have been freed.
-                Some(_) if services.borrows.is_owner_lost(input) => {
-                    Some(Refusal::OwnerLost.into_failure(input))
-                }
-                Some(answer) => failure_of(answer, input),
+                Some(_) if services.borrows.is_owner_lost(input) => Some(loss_of(input, &services.cx)),
+                Some(answer) => failure_of(answer, input, &services.cx),
                 None => return Readiness::Missing { input: index },
             },
         };
@@ -438,12 +443,18 @@ fn readiness_of_nested_reads(books: &Books, seq: TaskSeq, from: usize, cx: &Cont
     lost.map_or(Readiness::Ready, |(input, _)| Readiness::Missing { input })
 }
 
-fn failure_of(answer: &Answer, input: ResultId) -> Option<Arc<Failure>> {
+fn failure_of(answer: &Answer, input: ResultId, cx: &Context) -> Option<Arc<Failure>> {
     match answer {
         Answer::Failed(failure) => Some(failure.clone()),
+        Answer::Refused(Refusal::OwnerLost) => Some(loss_of(input, cx)),
         Answer::Refused(refusal) => Some(refusal.into_failure(input)),
         Answer::Finished | Answer::Inline(_) | Answer::Stored(_) => None,
     }
+}
+
+fn loss_of(input: ResultId, cx: &Context) -> Arc<Failure> {
+    let is_provisional = stalling::may_return(input.owner, cx);
+    Arc::new(Failure { is_provisional, ..Failure::of(input, Cause::OwnerLost) })
 }
 
 fn ask_for(books: &mut Books, seq: TaskSeq, index: usize, services: &mut Services) {

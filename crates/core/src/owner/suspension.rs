@@ -23,7 +23,7 @@ pub(super) fn suspend(books: &mut Books, services: &mut Services) {
         for &(node, attempt) in &run.attempts {
             services.cx.send(node, Message::Stop { attempt, how: Stop::IfQueued });
         }
-        if run.phase == Phase::Ready {
+        if matches!(run.phase, Phase::Ready | Phase::Stalled) {
             starting::restart(books, seq);
         }
     }

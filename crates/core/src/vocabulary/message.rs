@@ -123,6 +123,9 @@ pub enum Message {
     Want(Wanter, String),
     Supply(Wanter, Blob),
 
+    /// The sender was declared dead, but ran on throughout. So none of its tasks is to blame for that.
+    WasOnlyCutOff,
+
     // A draining node
     /// Send it no more attempts.
     Draining,
@@ -353,6 +356,8 @@ pub enum Outcome {
         /// The value of [`ResultId::exception`], unless the summary says it all or there was no room for it.
         exception: Option<Box<Output>>,
         retry: bool,
+        /// One of the attempt's reads had a failure that may pass, which is probably why it raised.
+        is_provisional: bool,
     },
     WorkerDied(Exit),
     /// Several workers in a row died before they could begin it, the last of them so.
