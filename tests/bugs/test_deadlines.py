@@ -179,7 +179,6 @@ def workers_cannot_be_forked():
     require(value == 1, f"with a healthy node idle, a task gave {value} in 45 s")
 
 
-@pytest.mark.xfail(reason="H12")
 def test_a_task_leaves_a_node_whose_fork_server_is_stuck(sandboxed):
     """The node's fork server and worker are stopped, as by `killall -STOP python` or a dead network disk.
     A task waits there for ever beside an idle node, and its `timeout=` never starts to count."""
@@ -249,7 +248,6 @@ def a_slow_task_kills_the_only_node():
     require(isinstance(task.exception(), tenure.exceptions.NodeCrashedError), repr(task.exception()))
 
 
-@pytest.mark.xfail(reason="H9")
 def test_a_slow_task_that_keeps_killing_the_only_node_fails(sandboxed):
     """A task that kills its node after 8 s does so over 16 times. One that takes over 80 s is retried for
     ever."""
@@ -351,7 +349,6 @@ def an_owner_dies_while_its_fork_server_is_stopped():
     require(answer == OWNER_LOST, f"{LIMIT_S} s after its owner's death, the read gave {answer}")
 
 
-@pytest.mark.xfail(reason="H12")
 def test_a_workers_death_is_noticed_while_the_fork_server_is_stuck(sandboxed):
     """Only the fork server reports a worker's death, so its handles go on reading as if it lived."""
     sandboxed(an_owner_dies_while_its_fork_server_is_stopped)
@@ -489,7 +486,6 @@ def the_last_holder_of_a_container_dies():
     require_reclaimed([home])
 
 
-@pytest.mark.xfail(reason="T6")
 def test_a_value_inside_another_owners_value_leaves_memory_with_no_head(sandboxed):
     """`ReclaimAwaitsHead`: the dead holder's container moves to disk, but what is inside it stays in
     memory."""
@@ -511,7 +507,6 @@ def a_value_contains_its_own_handle():
     require_reclaimed([node])
 
 
-@pytest.mark.xfail(reason="T6")
 def test_a_value_that_contains_its_own_handle_is_reclaimed(sandboxed):
     """Nothing else refers to it, and it stays in memory for as long as its owner lives. Failing the task
     would do."""
@@ -531,7 +526,6 @@ def a_view_is_dropped_after_shutdown():
     require(small.all(), "the remaining view has changed")
 
 
-@pytest.mark.xfail(reason="T6")
 def test_a_view_that_is_dropped_after_shutdown_gives_its_memory_back(sandboxed):
     """Every value that was viewed at `shutdown` stays in memory until the last of those views has gone."""
     sandboxed(a_view_is_dropped_after_shutdown)

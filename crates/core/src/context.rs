@@ -54,6 +54,8 @@ pub(crate) enum Signal {
     ReadEnded(ReadId, ReadEnd),
     /// The task that this read has blocked may go on.
     Resumed(ReadId),
+    /// A read is about to be answered with a failure that may pass.
+    PassingFailure(ReadId),
     /// Something that this node has borrowed has turned out to have a dead owner.
     LenderLost,
     Kill(ProcessId, Doom),

@@ -116,6 +116,9 @@ impl Node {
             Message::Free(copy) => self.on_free(from, copy),
             Message::Claim(copies) => services.store.on_claimed(copies, &mut services.cx),
             Message::Park(copies) => services.store.park_unused(copies, &mut services.cx),
+            Message::HeldForSilent(results) => {
+                self.parking.on_held_for_silent(from, results, services.cx.now)
+            }
             Message::Replicate(location) => services.store.replicate(&location, &mut services.cx),
             Message::Archive(copy) => services.store.archive(copy, &services.cx),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
@@ -145,6 +148,7 @@ impl Node {
             Message::Rejoined(peers) => {
                 peers.into_iter().for_each(|peer| self.learn_from_peer(peer));
             }
+            Message::WasOnlyCutOff => services.placement.outages.excuse(from),
             Message::Draining => services.placement.on_draining(from, &services.cx),
             Message::Parting => services.cx.send(from, Message::Farewell),
             Message::Farewell => self.runner.on_farewell(from),
@@ -218,7 +222,7 @@ impl Node {
         let Services { cx, locator, .. } = &mut self.services;
         let is_suspended_here = cx.roster.is_dead(job.driver());
         let is_told = |asker: Asker| is_suspended_here || self.owners.job_of(asker.process()) != Some(job);
-        locator.on_suspended(result, need, is_told, cx);
+        locator.on_suspended(result, need, job.driver(), is_told, cx);
     }
 
     fn on_ended(&mut self, from: NodeId, attempt: AttemptId, outcome: Outcome) {

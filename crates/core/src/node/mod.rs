@@ -48,8 +48,8 @@ use crate::runner::Runner;
 use crate::store::Store;
 use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
 use crate::{
-    CopyId, Effect, Event, Extent, Incarnation, JobId, NodeId, OwnerId, Peer, ProcessId, Profile, Remains,
-    Resources, ResultId, Sizes, TaskId, Time, ToHead, Usage,
+    CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
+    Remains, Resources, ResultId, Sizes, TaskId, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -79,6 +79,8 @@ pub struct Node {
     admission: Admission,
     bearings: Bearings,
     ticked: Time,
+    /// When it last woke from a long pause of its own.
+    stalled_at: Option<Time>,
     parking: Parking,
     last_warnings: Option<last_warnings::LastWarnings>,
     repeats: Repeats,
@@ -121,6 +123,7 @@ impl Node {
             admission: Admission::default(),
             bearings: Bearings::default(),
             ticked: now,
+            stalled_at: None,
             parking: Parking::default(),
             has_had_events: false,
             is_drained: false,
@@ -199,6 +202,8 @@ impl Node {
     pub fn leave(&mut self, now: Time) {
         self.services.cx.now = now;
         self.owners.close(ProcessId::DRIVER, &mut self.services);
+        // The verdict will not say that it left by choice, and its tasks would be suspected of bringing it down.
+        self.runner.submitters().for_each(|node| self.services.cx.send(node, Message::Draining));
         self.services.cx.effects.push(Effect::ToHead(ToHead::Leave));
         self.has_left = true;
     }
@@ -215,9 +220,14 @@ impl Node {
         self.is_drained
     }
 
-    /// What the driver has pinned. These bytes must outlast the node.
+    /// What the driver has pinned, once for each pin. These bytes must outlast the node.
     pub fn drivers_views(&self) -> Vec<Extent> {
-        self.services.processes.get(ProcessId::DRIVER).iter().flat_map(|it| it.pins.distinct()).collect()
+        self.services
+            .processes
+            .get(ProcessId::DRIVER)
+            .iter()
+            .flat_map(|it| it.pins.clone().into_each())
+            .collect()
     }
 
     /// The workers for which [`Event::Stalled`] is wanted.
@@ -305,6 +315,11 @@ impl Node {
     /// sleeps until its driver is back holds nothing, and does not count.
     pub fn is_pending(&self, task: TaskId) -> bool {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
+    }
+
+    /// For a task that this node is rebuilding, whether it waits for its turn, or for what it will read through a carried handle.
+    pub fn is_paced(&self, task: TaskId) -> Option<bool> {
+        self.owners.get(task.owner)?.is_paced(task.seq)
     }
 
     /// Whether that node is in this one's roster, alive or dead.
@@ -423,6 +438,7 @@ impl Node {
         let now = self.services.cx.now;
         let gap = now - std::mem::replace(&mut self.ticked, now);
         self.has_had_events = false;
+        self.note_own_stall(gap);
         self.watch_peers(gap);
         // After this node's own pause, attempts only seem late: their outcomes have yet to be read.
         if gap < OWN_PAUSE {

@@ -30,6 +30,7 @@ impl Node {
                 Signal::Created { process, request, extent } => self.on_created(process, request, extent),
                 Signal::ReadEnded(read, end) => self.on_read_ended(read, end),
                 Signal::Resumed(read) => self.reads.answer(read, services),
+                Signal::PassingFailure(read) => self.runner.on_passing_failure(read),
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),
                 Signal::CancelChildren { process, children, how } => {

@@ -21,6 +21,7 @@
 //! | `pacing`, `nested_reads` | when each rebuild starts, and what it waits for besides its inputs |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
+//! | `stalling` | tasks that wait for a failure to pass |
 //! | `hangs` | attempts that hang |
 //! | `repeats` | attempts of tasks that have already returned |
 //! | `poison` | tasks whose nodes fail under them |
@@ -60,6 +61,7 @@ mod results;
 mod retries;
 mod securing;
 mod seq_map;
+mod stalling;
 mod stand_ins;
 mod starting;
 mod suspension;
@@ -76,12 +78,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use books::Tally;
 use estates::Estates;
 pub(crate) use holders::Departure;
+pub(crate) use stalling::may_return;
 pub(crate) use table::Owner;
 pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
-use crate::{JobId, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop, TaskId, Time};
+use crate::{
+    JobId, Map, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop, TaskId, Time,
+};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -205,9 +210,14 @@ impl Owners {
         }
     }
 
-    /// A suspect has spoken, so its copies can be used again.
+    /// A suspect has spoken, so what waited for it can go on.
     pub fn on_cleared(&mut self) {
         self.each().for_each(Owner::on_cleared);
+    }
+
+    /// A node has joined or come back, and may be what some provisional failure was for want of.
+    pub fn on_joined(&mut self) {
+        self.each().for_each(Owner::on_joined);
     }
 
     pub fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {
@@ -227,10 +237,19 @@ impl Owners {
         self.living.values().flat_map(|owner| owner.parts().1.listed_nodes())
     }
 
-    pub fn park_for(&self, silent: &Set<NodeId>, gated: &Set<ResultId>, services: &mut Services) {
+    /// `on_behalf` has the results that each live node holds only for the sake of silent ones. `borrowed` has this
+    /// node's holds of that kind, other than its owners'.
+    pub fn park_for(
+        &self,
+        silent: &Set<NodeId>,
+        on_behalf: &Map<NodeId, Set<ResultId>>,
+        mut borrowed: Vec<ResultId>,
+        services: &mut Services,
+    ) {
         for (books, holders) in self.living.values().map(Owner::parts) {
-            parking::park_for(books, holders, silent, gated, services);
+            borrowed.extend(parking::park_for(books, holders, silent, on_behalf, services));
         }
+        parking::tell_lenders(borrowed, services);
     }
 
     /// Does at most `budget` small pieces of work for each owner, so that no event takes long.

@@ -18,7 +18,7 @@ use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
     copies, disowning, ending, failing, hangs, hedging, lineage, pacing, packs, poison, repeats, replicas,
-    retries, starting, suspension, unread, verifying,
+    retries, stalling, starting, suspension, unread, verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::{Abandon, Ended};
@@ -181,6 +181,7 @@ impl Owner {
     }
 
     pub fn report_unread(&mut self, services: &mut Services) {
+        stalling::on_ending(&mut self.books, services);
         self.books.unread.report_early(self.books.results.job, services);
     }
 
@@ -409,6 +410,12 @@ impl Owner {
 
     pub(super) fn on_cleared(&mut self) {
         self.books.waiters.wake_stranded();
+        stalling::look_again(&mut self.books);
+    }
+
+    pub(super) fn on_joined(&mut self) {
+        failing::on_joined(&mut self.books);
+        stalling::look_again(&mut self.books);
     }
 
     pub(super) fn strike_holder(&mut self, node: NodeId, departure: Departure, now: Time) {
@@ -443,6 +450,7 @@ impl Owner {
 
     /// Tells all who need to know that the process has died.
     pub(super) fn die(mut self, services: &mut Services) -> Estate {
+        stalling::on_ending(&mut self.books, services);
         std::mem::take(&mut self.books.unread).report_all(self.books.results.job, services);
         let Books { results, tasks, waiters, attempts_outstanding, sites, .. } = &mut self.books;
         let Context { memoirs, roster, .. } = &mut services.cx;
@@ -502,6 +510,9 @@ impl Owner {
             if let Some(task) = swept.task {
                 books.tasks.lose_dependent(task, &mut books.results);
             }
+            if let Some(task) = swept.task.or(books.results.task_of(swept.seq)).filter(|_| !is_suspended) {
+                stalling::on_released(books, task, services);
+            }
         } else {
             return replicas::step(books, services) || pacing::step(books, services);
         }
@@ -521,6 +532,7 @@ impl Owner {
         lineage::expire(books, services.cx.now);
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
+        stalling::tick(books, services.cx.now);
         retries::tick(books, services);
         poison::tick(books, services);
         repeats::tick(books, services);
@@ -536,6 +548,13 @@ impl Owner {
 
     pub fn is_pending(&self, task: TaskSeq) -> bool {
         self.books.tasks.get(task).is_some_and(|task| task.run.is_some() && !task.is_asleep())
+    }
+
+    /// `None` unless the task is being rebuilt.
+    pub fn is_paced(&self, task: TaskSeq) -> Option<bool> {
+        let task = self.books.tasks.get(task)?;
+        let run = task.run.as_ref().filter(|run| run.is_rebuild)?;
+        Some(matches!(run.phase, Phase::Waiting { input } if input as usize >= task.inputs().len()))
     }
 
     pub(super) fn inputs_of(&self, task: TaskSeq) -> &[ResultId] {

@@ -50,6 +50,8 @@ pub(super) struct Slot {
     pub halt: Option<Halt>,
     /// A node that it was told was lost, with no verdict.
     pub missed: Option<NodeId>,
+    /// One of its reads had a failure that may pass.
+    pub met_passing_failure: bool,
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,
@@ -103,6 +105,7 @@ impl Slot {
             stall_limit: None,
             halt: None,
             missed: None,
+            met_passing_failure: false,
             false_starts: 0,
             activity: Activity::None,
             admitted: Default::default(),

@@ -97,6 +97,8 @@ pub enum Message {
     Claim(Vec<CopyId>),
     /// Move these to disk: only silent nodes hold them.
     Park(Vec<CopyId>),
+    /// The sender holds these only on behalf of silent nodes. It says so again for as long as that is true.
+    HeldForSilent(Vec<ResultId>),
     /// Fetch this second copy, if there is plenty of room. `Copied` follows if it arrives.
     Replicate(Location),
     /// Only a rebuild would read this copy. Move it to disk soon, and drop it if its room is wanted.
@@ -120,6 +122,9 @@ pub enum Message {
     // A worker's node and its job's driver
     Want(Wanter, String),
     Supply(Wanter, Blob),
+
+    /// The sender was declared dead, but ran on throughout. So none of its tasks is to blame for that.
+    WasOnlyCutOff,
 
     // A draining node
     /// Send it no more attempts.
@@ -351,6 +356,8 @@ pub enum Outcome {
         /// The value of [`ResultId::exception`], unless the summary says it all or there was no room for it.
         exception: Option<Box<Output>>,
         retry: bool,
+        /// One of the attempt's reads had a failure that may pass, which is probably why it raised.
+        is_provisional: bool,
     },
     WorkerDied(Exit),
     /// Several workers in a row died before they could begin it, the last of them so.

@@ -1,9 +1,9 @@
 //! No ready task waits 5 s while a healthy node that fits it is idle, unless a stated policy holds it back.
 //!
 //! A task is ready if it is pending, is not running, and each of its inputs has been made and is intact on a
-//! node that is up. A node is idle for it if its store can take the task's values, and the tasks that are
-//! really running there have left enough free, and some CPU, for the whole 5 s. Nothing here looks at a
-//! submitter's or a runner's queue.
+//! node that is up. A rebuild must also have its turn, which is all that its owner is asked. A node is idle
+//! for it if its store can take the task's values, and the tasks that are really running there have left
+//! enough free, and some CPU, for the whole 5 s. Nothing here looks at a submitter's or a runner's queue.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -43,6 +43,9 @@ const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 
 /// A task that may be what brings its nodes down is held back for this long, from when the last was missed.
 const HELD_BACK_FOR: Duration = Duration::from_secs(60).saturating_add(VERDICT_AFTER);
+
+/// A stalled task looks again at least this often.
+const LONGEST_STALL_PAUSE: Duration = Duration::from_secs(30);
 
 /// A late answer counts for 6 s, and the overload that it is part of lasts 6 s more.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(12);
@@ -123,7 +126,11 @@ impl Oracle {
 
     fn note_waits(&mut self, pending: &[Rc<Call>], plan: &Plan, machines: &Machines, env: &Env) {
         let now = env.now();
-        let ready = pending.iter().filter(|call| self.is_ready(call, machines));
+        let ready = pending.iter().filter(|call| {
+            self.is_ready(call, machines)
+                && !has_just_missed_a_value(call, env)
+                && !self.is_in_line(call, pending, machines)
+        });
         let since = |task| self.waits.ready_since.get(&task).copied().unwrap_or(now);
         self.waits.ready_since = ready.map(|call| (call.id, since(call.id))).collect();
         let is_overdue =
@@ -167,9 +174,30 @@ impl Oracle {
         let is_available = |&input: &ResultId| {
             !self.history.is_dead(input.owner)
                 && self.call(input).is_none_or(|maker| !machines.is_pending(maker.id))
-                && self.results[&input].values.iter().any(is_intact)
+                && self.values_that_stand(input).any(is_intact)
         };
         !self.running.values().any(|&task| task == call.id) && call.inputs.iter().all(is_available)
+    }
+
+    /// A rebuild's value that differs from the one that was handed out, or else from the first, may have been refused.
+    fn values_that_stand(&self, result: ResultId) -> impl Iterator<Item = &Rc<Value>> {
+        let entry = &self.results[&result];
+        let first = entry.handed_out.or(entry.values.first().map(|value| value.digest));
+        let fixed = first.filter(|_| entry.call.as_ref().is_some_and(|call| call.task.verify));
+        entry.values.iter().filter(move |value| fixed.is_none_or(|digest| digest == value.digest))
+    }
+
+    /// Whether it is a rebuild that its owner keeps in line behind another. That other must not be waiting for a third, so
+    /// it is subject to this check itself.
+    fn is_in_line(&self, call: &Call, pending: &[Rc<Call>], machines: &Machines) -> bool {
+        let Some(machine) = machines.get(call.id.owner.node) else { return false };
+        let is_being_made = |&input: &ResultId| self.call(input).is_some_and(|it| machines.is_pending(it.id));
+        let is_ahead = |other: &Rc<Call>| {
+            other.id.owner == call.id.owner
+                && machine.core.is_paced(other.id) == Some(false)
+                && !other.inputs.iter().any(is_being_made)
+        };
+        machine.core.is_paced(call.id) == Some(true) && pending.iter().any(is_ahead)
     }
 
     /// `None` if the node takes no tasks, or is about to run one on a new worker.
@@ -217,7 +245,8 @@ impl Oracle {
 
     pub(super) fn largest_value(&self, call: &Call) -> u64 {
         let inputs = self.input_values(call).map(|value| value.size);
-        inputs.chain(call.task.outputs.iter().map(|output| output.size)).max().unwrap_or(0)
+        let outputs = call.task.outputs.iter().map(|output| output.size);
+        inputs.chain(outputs).fold(call.fate.get().largest_refused, u64::max)
     }
 
     fn input_values(&self, call: &Call) -> impl Iterator<Item = &Rc<Value>> {
@@ -325,10 +354,11 @@ impl Oracle {
     fn keeps_from_ancestor(&self, call: &Call, node: NodeId, machines: &Machines, env: &Env) -> bool {
         let mut family = std::iter::once(call).chain(self.ancestors(call));
         let struck_at = self.struck_attempts(call, machines, env).into_iter().map(|(_, at)| at);
+        let strikes = self.count_strikes(call, machines, env);
+        let kept_for = KEPT_APART_FOR + if strikes > 1 { EXPECTED_BACK_FOR } else { Duration::ZERO };
         family.any(|it| it.id.owner.node == node && !crate::is_driver(it.id.owner))
-            && self.count_strikes(call, machines, env) > 0
-            && struck_at.fold(self.waits.ready_since[&call.id], Time::max)
-                > env.ago(KEPT_APART_FOR + WAIT_LIMIT)
+            && strikes > 0
+            && struck_at.fold(self.waits.ready_since[&call.id], Time::max) > env.ago(kept_for + WAIT_LIMIT)
     }
 
     /// Whether the submitter has lately had cause to take the fleet for overloaded, and so has neither suspected the
@@ -420,9 +450,12 @@ impl Oracle {
                     || self.may_await_verdict(other, &[call.id.owner.node], machines, env))
         };
         let false_starts = self.history.false_starts(call.job, env.ago(LONGEST_EXCLUSION + WAIT_LIMIT));
+        // An attempt that stays on its owner's node is not seen on any link.
+        let may_have_been_refused = call.fate.get().found_no_room || node == call.id.owner.node;
         let has_cause = has_failed(FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
             || false_starts.filter(|&it| it == node).count() >= FAILURES_TO_EXCLUDE as usize
             || (is_retry && has_failed_lately)
+            || (may_have_been_refused && self.may_have_had_no_room(node, call.submitted))
             || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
         has_cause && self.history.plans.iter().any(is_alternative)
     }
@@ -503,6 +536,12 @@ impl Oracle {
         self.is_unjudged(node, machines, env)
             || (!machines.is_running(node) && hearers.iter().any(had_no_head))
     }
+}
+
+/// A task that has raised for want of a value that it read for itself is not ready, until it next looks for that.
+fn has_just_missed_a_value(call: &Call, env: &Env) -> bool {
+    call.fate.get().met_passing_failure
+        && call.attempts.borrow().last_failure() > Some(env.ago(LONGEST_STALL_PAUSE))
 }
 
 fn is_allocated(call: &Call, node: NodeId, machines: &Machines) -> bool {
