@@ -327,7 +327,6 @@ def test_a_node_that_other_machines_cannot_reach_does_not_hang_a_job_in_silence(
 # A driver's death
 
 
-@pytest.mark.xfail(reason="T5")
 def test_a_killed_driver_is_known_to_be_dead_though_a_forked_child_lives(site):
     """If descriptors are closed while a driver dials its head, as its dials to standby heads are, a forked
     child keeps that connection open. The killed driver then passes for a silent one, and its job goes on

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
+use tenure_store::ForkGuard;
 use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsStream;
@@ -103,7 +104,10 @@ impl Wire {
 
     /// Another descriptor for its socket, which stays open for as long as that does.
     pub(crate) fn duplicate_socket(&self) -> io::Result<OwnedFd> {
-        self.stream.get_ref().0.socket().as_fd().try_clone_to_owned()
+        let guard = ForkGuard::for_new_socket();
+        let duplicate = self.stream.get_ref().0.socket().as_fd().try_clone_to_owned()?;
+        guard.close_on_fork(&duplicate);
+        Ok(duplicate)
     }
 
     /// `None` through a tunnel, or once it has broken.
