@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 
 def test_tree_of_tasks_finishes_beside_one_long_task(site):
     """At d808c23 it stops at the limit on workers until the unrelated task ends, with three CPUs of four
