@@ -40,3 +40,8 @@ No test was replaced.
 - Chains that are linked inside arguments now get replicas, at the same price as other chains.
 
 None of this was measured.
+
+## Independent review
+
+A developer who had not written the fix tried handles that are read by a future, a thread, a polling `get`, a loop of `wait`s, a child
+and a grandchild, and out of another result. None took more runs than its first run.

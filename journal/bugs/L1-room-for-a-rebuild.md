@@ -49,6 +49,14 @@ while another of the same owner is ahead of it and is subject to the check. The 
   only one that has no node, or that has been running for a second or two.
 - Giving way costs the store's 3 s of patience, and the runs of what is dropped.
 - Measured: `rebuild_storm` makes 40 runs for 40 lost steps and spills nothing.
+- The budget counts only a task's outputs. Tasks with small outputs that use much room inside, in children or `put`s, all run ahead.
+  The review saw up to 1.5 times the runs for that, and as many processes as the tasks' own needs allow.
+- Archived values use idle room in the store and on the disk. If results that share a history are read one by one *backwards*, and
+  the states do not all fit, the history is replayed once for each storeful.
 
-Results that are read one after another are still rebuilt one after another. An ancestor that they share, and that nothing
-holds, is made again for each read, back to the nearest replica.
+## Independent review
+
+A developer who had not written the fix read it, and ran 30 other shapes on real processes, with no wrong value, error or hang. One
+finding was a bug. Snapshots of a chain of 25 steps that were read one by one took 675 runs to rebuild, against 75, since each read
+replayed the chain. Now, while other held results are still lost, a rebuilt value that other recipes name is archived like a replica
+(`on_rebuilt`, in `owner/replicas.rs`). `…read_one_by_one…` shows that, in the simulator and on real processes.

@@ -70,6 +70,28 @@ def test_graph_is_rebuilt_in_the_room_and_the_runs_of_its_first_run(site, shape,
     assert len(runs.read_text()) <= 2 * first_runs + 4
 
 
+@pytest.mark.parametrize(("order", "store_mib"), [("list", 60), ("reversed", 256)])
+def test_snapshots_that_are_read_one_by_one_do_not_each_replay_their_chain(site, order, store_mib):
+    node, runs = add_node(site, store_mib=store_mib, disk_mib=4, cpus=2), site.write("runs")
+    driver = site.start(f"""{PRELUDE.format(runs=runs, nested=False)}
+        state, snapshots = make(), []
+        for _ in range(20):
+            state = make(state, make())
+            snapshots.append(tenure.remote(lambda state: state[:1000].copy()).remote(state))
+        tenure.wait(snapshots, num_returns=20, fetch_local=False)
+        del state
+        report("made")
+        pause()
+        report(sorted(int(tenure.get(snapshot, timeout=30)[0]) for snapshot in {order}(snapshots)))
+        """)
+    assert driver.read() == "made"
+    node.kill()
+    node.start()
+    driver.go_on()
+    assert driver.read() == list(range(3, 43, 2)), driver.output()[-500:]
+    assert len(runs.read_text()) <= 3 * 41
+
+
 def test_rebuild_whose_node_is_away_neither_holds_up_another_nor_fills_the_store(site):
     """The steps of the older chain need a node that is down. Their side inputs could be made meanwhile."""
     node, runs = add_node(site, store_mib=60, disk_mib=4, cpus=2), site.write("runs")

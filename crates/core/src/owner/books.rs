@@ -30,6 +30,8 @@ pub(super) struct Books {
     pub repeats: Repeats,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
+    /// Results that were lost with a node while no task held them. Some may have been rebuilt or dropped since.
+    pub lost: Vec<Seq>,
     /// Results whose rebuild has failed, and when each may be tried again.
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
@@ -70,6 +72,7 @@ impl Books {
             waiters: Waiters::default(),
             chain_lengths: ChainLengths::default(),
             stirred: VecDeque::new(),
+            lost: Vec::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),
             stalled: Timers::default(),

@@ -89,6 +89,8 @@ pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Servi
         // Left until the task's turn came, the rebuild would run alone at the end of the job.
         if books.results.entry(seq).task_holds > 0 {
             starting::demand_in_turn(books, seq, services);
+        } else if books.results.entry(seq).stored().is_none() {
+            books.lost.push(seq);
         }
     }
     firsts.into_iter().for_each(|seq| promote_next(books, seq, &mut services.cx));

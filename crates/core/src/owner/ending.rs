@@ -55,11 +55,15 @@ pub(super) fn on_ended(
                 repeats::review(books, seq, services);
             } else {
                 repeats::on_returned(books, runner, ended, services);
-                if !books.tasks.run(seq).is_rebuild {
+                let is_rebuild = books.tasks.run(seq).is_rebuild;
+                if !is_rebuild {
                     books.tasks.task(seq).first_run = FirstRun::new(outputs, ran_us, services.cx.now);
                 }
                 accept(books, runner, ended, outputs, (reach, read), services);
                 replicas::on_made(books, seq, runner, (outputs, ran_us), services);
+                if is_rebuild {
+                    replicas::on_rebuilt(books, seq);
+                }
             }
             can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, outputs);
         }

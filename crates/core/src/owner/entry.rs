@@ -53,7 +53,8 @@ pub(super) struct Stored {
     pub is_irreplaceable: bool,
     /// It has been rebuilt for a slow reader. If that gave no second copy, nor would another try.
     pub is_hedged: bool,
-    /// Another node has been asked for a second copy. Its copies outlast its holds, until it is superseded.
+    /// Another node has been asked for a second copy, or it has been rebuilt and other rebuilds may want it. Its copies
+    /// outlast its holds, until it is superseded.
     pub is_replicated: bool,
     /// It lost its holds only because its driver was away. Its copies are archived until it is held again.
     pub is_spared: bool,

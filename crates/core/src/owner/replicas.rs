@@ -8,7 +8,7 @@
 //! So each new replica frees those behind it, and a chain has one or two at a time.
 
 use super::books::Books;
-use super::entry::{Entry, Stored};
+use super::entry::{Entry, Stored, Value};
 use super::results::Results;
 use crate::context::{Context, Services};
 use crate::policy::{Outputs, Replay, replica_node};
@@ -50,6 +50,33 @@ pub(super) fn on_made(
         replication.on_replicating(outputs);
         task.outputs(seq).for_each(|result| replicate(results, result, node, &mut services.cx));
     }
+}
+
+/// A rebuild's outputs have been accepted. While more lost results may yet be read, those that other recipes name too are
+/// archived like replicas. Otherwise results that share a history, and are read one by one, would each replay all of it.
+pub(super) fn on_rebuilt(books: &mut Books, seq: TaskSeq) {
+    prune_lost(books);
+    if books.lost.is_empty() {
+        return;
+    }
+    let Books { results, tasks, .. } = books;
+    for result in tasks.task(seq).outputs(seq) {
+        let is_shared = |entry: &&mut Entry| {
+            entry.output.is_some() && entry.holds == entry.task_holds && entry.retains > entry.task_holds
+        };
+        if let Some(stored) = results.get_mut(result).filter(is_shared).and_then(Entry::stored_mut) {
+            stored.is_replicated = true;
+        }
+    }
+}
+
+/// Shortens [`Books::lost`] until it ends with a result that is still held and lost, and that nobody has asked for.
+pub(super) fn prune_lost(Books { results, tasks, lost, .. }: &mut Books) {
+    let may_yet_be_read = |seq| {
+        results.get(seq).is_some_and(|entry| entry.holds > 0 && matches!(entry.value, Value::Absent))
+            && results.task_of(seq).is_some_and(|task| tasks.phase(task).is_none())
+    };
+    while lost.pop_if(|seq| !may_yet_be_read(*seq)).is_some() {}
 }
 
 /// The value, if it is wanted and its loss would run its task again.

@@ -536,6 +536,7 @@ impl Owner {
         retries::tick(books, services);
         poison::tick(books, services);
         repeats::tick(books, services);
+        replicas::prune_lost(books);
         pacing::tick(books, services.cx.now);
         suspension::tick(books, services);
     }

@@ -210,6 +210,28 @@ fn a_chain_of_diamonds() {
 }
 
 #[test]
+fn results_that_share_a_history_and_are_read_one_by_one_do_not_each_replay_it() {
+    let mut graph = Graph::default();
+    let mut state = graph.add(&[]);
+    for _ in 0..LINKS {
+        let side = graph.add(&[]);
+        state = graph.add(&[side, state]);
+        graph.add_task(leaf(1), &[state]);
+    }
+    let (steps, mut snapshots) = graph.first_run(Link::Argument);
+    // Backwards, the states that are wanted last have to last longest.
+    for room in [4, 2 * LINKS as u64] {
+        let reads = snapshots.iter().map(|&place| get(place));
+        let steps: Vec<_> = steps.iter().cloned().chain([sleep(CRASH_AT)]).chain(reads).collect();
+        with_room(Script::new(1, steps), room).at(CRASH_AT, crash(1, Plain)).check(|report| {
+            saw(report, "task: run again", ..=graph.0.len() as u64);
+            saw(report, "error", ..1);
+        });
+        snapshots.reverse();
+    }
+}
+
+#[test]
 fn a_history_that_was_packed() {
     let mut graph = Graph::default();
     chain(&mut graph, &work(1, 0.001), &work(1, 0.1));
