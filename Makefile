@@ -19,7 +19,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 # Fault tests measure promised time limits, so nothing may run beside them.
 .NOTPARALLEL:
 .PHONY: help install demo test lint test-rust test-sim test-python test-bugs test-acceptance \
-	test-saturation test-slurm test-chaos test-audit test-sim-long model-check fuzz fuzz-core pin-protocol format lock clean
+	test-saturation test-slurm test-chaos test-audit test-promises test-sim-long model-check fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s%s\n", $$1, $$2 }' Makefile
@@ -76,6 +76,9 @@ test-audit: install $(VENV)/.tools ## Long: 10 runs of the audit, from CHAOS_SEE
 	@for seed in $$(seq $(CHAOS_SEED) $$(( $(CHAOS_SEED) + 9 ))); do \
 		$(PRIVILEGED) $(BIN)/python acceptance/audit.py --seed $$seed || exit; \
 	done
+
+test-promises: install $(VENV)/.tools ## Long: load and faults on seed CHAOS_SEED, judged against check/PROMISES.md (needs root)
+	@$(PRIVILEGED) $(BIN)/python check/check.py --seed $(CHAOS_SEED) --jobs $(JOBS)
 
 test-sim-long: ## Long: a million simulator seeds, then planted bugs
 	$(MAKE) test-sim SEEDS=1000000
