@@ -75,12 +75,14 @@ WRITER = """
     def rows():
         return path.read_bytes().count(b"\\n")
 
-    def write(delay_s=0):
+    def write(delay_s=0, runs_awaited=1):
         with open(path.with_suffix(".runs"), "a") as runs: print(os.environ["ACCEPTANCE_NODE"], file=runs)
         for _ in range(int(100 * delay_s)): time.sleep(0.01)
         with open(path, "w") as file:
             for row in range(300):
                 print(row, file=file, flush=True)
+                while row == 250 and len(path.with_suffix(".runs").read_text().split()) < runs_awaited:
+                    time.sleep(0.01)
                 time.sleep(0.01)
         return bytes(1 << 20)
 
@@ -110,15 +112,15 @@ def rows_of(driver):
 @pytest.mark.parametrize(
     "read",
     [
-        "tenure.get(task.remote()) and rows()",
-        "tenure.get(tenure.remote(lambda _: rows()).remote(task.remote()))",
-        "tenure.get(nested.remote(lambda: task.remote())) and rows()",
+        "tenure.get(task.remote(0, 2)) and rows()",
+        "tenure.get(tenure.remote(lambda _: rows()).remote(task.remote(0, 2)))",
+        "tenure.get(nested.remote(lambda: task.remote(0, 2))) and rows()",
     ],
     ids=["driver", "next task", "nested"],
 )
 def test_a_file_is_whole_once_its_task_has_returned_though_two_attempts_overlapped(site, read):
     driver, runs, node = start_writer(site, f"    report({read})")
-    eventually(lambda: (driver.folder / "out").exists() and rows_of(driver) > 50, "some rows")
+    eventually(lambda: (driver.folder / "out").exists() and rows_of(driver) > 250, "most rows")
     node.pause()
     eventually(lambda: len(runs()) == 2, "the second run")
     node.resume()
