@@ -2,7 +2,9 @@
 
 import _thread
 import contextlib
+import itertools
 import logging
+import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Generator
@@ -12,8 +14,13 @@ from weakref import WeakValueDictionary
 
 from tenure import _session, _waiting
 from tenure._native import Client, ObjectRef
+from tenure.exceptions import OutOfMemoryError, TaskError, TaskTimeoutError, WorkerCrashedError
 
 T = TypeVar("T")
+
+_FAILURES = (OutOfMemoryError, TaskError, TaskTimeoutError, WorkerCrashedError)
+_MOST_WARNINGS = 20
+_warnings = itertools.count()
 
 
 class _Condition(_thread.RLock):  # type: ignore[misc]
@@ -31,6 +38,31 @@ def interruptible(future: Future[T]) -> Future[T]:
     """Makes sure that an interrupt in one of its methods does not block the thread that will settle it."""
     future._condition = _Condition()  # type: ignore[assignment]
     return future
+
+
+class _HandleFuture(Future[T]):
+    """A driver's. The runtime takes its failure as read once it is settled, so it gives the warning itself."""
+
+    _is_read = False
+
+    def result(self, timeout: float | None = None) -> T:
+        try:
+            return super().result(timeout)
+        finally:
+            self._is_read = self.done()
+            del self  # The error's traceback would keep it in a cycle.
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        error = super().exception(timeout)
+        self._is_read = True
+        return error
+
+    def __del__(self) -> None:
+        with contextlib.suppress(Exception):  # The interpreter may be ending.
+            is_unread = not self._is_read and isinstance(self._exception, _FAILURES)
+            if is_unread and next(_warnings) < _MOST_WARNINGS:
+                text = f"tenure: warning: a task failed, and nobody read its future. {self._exception}"
+                print(text, file=sys.stderr)
 
 
 class OnDemandThread:
@@ -69,7 +101,8 @@ class _Resolver:
         self._pending: dict[int, tuple[ObjectRef[Any], Future[Any]]] = {}
 
     def watch(self, ref: ObjectRef[T]) -> Future[T]:
-        future: Future[T] = interruptible(_waiting.new_future(self.client))
+        future: Future[T] = _waiting.new_future(self.client) if self.client.is_worker else _HandleFuture()
+        interruptible(future)
         with self._lock:
             # One native call does both, so that no interrupt can come between the request and its entry.
             self._pending.update(zip(map(self.client.watch, [ref]), [(ref, future)], strict=True))
