@@ -46,7 +46,76 @@ def limit(): return LIMITS["desk"]
 def positions(): return pathlib.Path("positions").read_text()
 """
 
+CONFIG = """
+import numpy as np
+RATE, SHOCKS, PRICERS, GENERATOR = 1, {"rate": [1]}, [], np.random.default_rng(5)
+class Model:
+    volatility = 1
+def read(shocks=SHOCKS): return RATE, shocks, Model.volatility, len(PRICERS)
+def shift(by):
+    global RATE
+    RATE += by
+"""
+
+PRICER = """
+import config
+from config import RATE
+config.PRICERS.append(__name__)
+def read(): return RATE, config.RATE
+"""
+
 PROGRAMS = {
+    "what the script has changed in a module is there in the workers": """
+        import config, early
+        config.RATE, config.Model.volatility = 2, 3
+        config.SHOCKS["rate"].append(4)
+        import late
+        from config import SHOCKS
+        def read(): return config.read(), early.read(), late.read(), SHOCKS is config.SHOCKS
+        def nested():
+            config.shift(100)
+            with Pool() as pool:
+                return pool.submit(config.read).result()
+        start()
+        for _ in range(2):
+            with Pool(2) as pool:
+                print(pool.submit(read).result(), pool.submit(nested).result())
+            config.shift(10)
+        """,
+    "the script's settings of libraries hold in the workers": """
+        import decimal, sklearn
+        decimal.getcontext().prec = 4
+        np.seterr(divide="raise")
+        sklearn.set_config(transform_output="pandas")
+        def read(): return decimal.Decimal(1) / 3, np.geterr(), sklearn.get_config()
+        start()
+        with Pool() as pool:
+            print(pool.submit(read).result())
+        """,
+    "a call looks up globals that it does not mention": """
+        SHOCK = 2
+        class Product: pass
+        class Swap(Product): pass
+        def price_swap(): return 5
+        def price(kind): return globals().get(f"price_{kind}", int)() * eval("SHOCK")
+        def shock(): return getattr(sys.modules[__name__], "SHOCK", 0)
+        def products(): return [kind.__name__ for kind in Product.__subclasses__()]
+        start()
+        with Pool() as pool:
+            print(pool.submit(shock).result())
+        with Pool() as pool:
+            print(pool.submit(products).result(), list(pool.map(price, ["swap", "bond"])))
+        """,
+    "an initializer assigns the value that a global had already": """
+        SHOCK = 0
+        def set_up(shock):
+            global SHOCK
+            SHOCK = shock
+        def read(): return SHOCK
+        start()
+        with Pool(initializer=set_up, initargs=[0]) as pool:
+            print(pool.submit(read).result(), set_up(5), pool.submit(read).result())
+        """,
     "a global generator goes on from call to call": """
         GENERATOR = np.random.default_rng(7)
         def draw(_): return GENERATOR.normal()
@@ -318,7 +387,8 @@ THROUGH_A_FAULT = """
 @pytest.fixture
 def run(script, tmp_path):
     """Starts a program with the "standard" pools or with those of "tenure"."""
-    (tmp_path / "market.py").write_text(MARKET)
+    for name, source in {"market": MARKET, "config": CONFIG, "early": PRICER, "late": PRICER}.items():
+        (tmp_path / f"{name}.py").write_text(source)
 
     def start(program: str, pools: str, **environment: str):
         environment |= {"POOLS": pools, "FOLDER": str(tmp_path), "GIVEN": "1", "DASK_NUM_WORKERS": "2"}
@@ -343,6 +413,120 @@ def test_it_does_so_too_if_a_node_is_killed(cluster, run, tmp_path, library):
     cluster.add_nodes(1, cpus=2)
     (tmp_path / "go").touch()
     assert program.succeed(within_s=90) == expected
+
+
+WITH_ONE_WORKER = """
+    import config, pathlib, signal, threading
+    BOOK, TABLE = {"trades": [], "limits": {"desk": 1}}, None
+    TRADES, LIMITS = BOOK["trades"], BOOK["limits"]
+    @dataclasses.dataclass
+    class Trade:
+        size: float
+        made: typing.ClassVar[int] = 0
+    def set_up():
+        global GENERATOR, LOCK
+        GENERATOR, LOCK = np.random.default_rng(1), threading.Lock()
+        random.seed(2), np.random.seed(3)
+    def trade():
+        global TABLE
+        TABLE = np.arange(100_000) if TABLE is None else TABLE
+        Trade.made += 1
+        BOOK["trades"].append(Trade(GENERATOR.normal() + TABLE[1]))
+        config.shift(1)
+        os.environ["TRADES"] = os.getenv("TRADES", "") + "x"
+    def draw(): return random.random(), np.random.random(), config.GENERATOR.random(), config.RATE
+    def desk(): return os.environ["TRADES"]
+    def report(): return TRADES, TRADES[0] == Trade(TRADES[0].size), Trade.made, LIMITS is BOOK["limits"]
+    def lose_the_worker(pool):
+        if IS_STANDARD: return
+        if "TENURE_ADDRESS" not in os.environ: return os.kill(pool.submit(os.getpid).result(), signal.SIGKILL)
+        pathlib.Path(FOLDER, "stopped").touch()
+        while not os.path.exists(f"{FOLDER}/go"): time.sleep(0.02)
+    start()
+    with Pool(initializer=set_up) as pool:
+        for call in (trade, draw, draw, trade, report, trade, report, draw, desk):
+            print(pool.submit(call).result())
+            lose_the_worker(pool)
+    """
+
+
+def test_a_pool_of_one_worker_goes_on_from_where_each_lost_worker_was(run):
+    assert run(WITH_ONE_WORKER, "tenure").succeed(within_s=90) == run(WITH_ONE_WORKER, "standard").succeed()
+
+
+def test_a_pool_of_one_worker_goes_on_from_where_a_lost_node_was(cluster, run, tmp_path):
+    [first] = cluster.add_nodes(1, cpus=1)
+    program = run(WITH_ONE_WORKER, "tenure", TENURE_ADDRESS=cluster.address)
+    eventually((tmp_path / "stopped").exists, "the first call to end")
+    first.kill()
+    cluster.add_nodes(2, cpus=1)
+    (tmp_path / "go").touch()
+    assert program.succeed(within_s=90) == run(WITH_ONE_WORKER, "standard").succeed()
+
+
+def test_a_pool_of_one_worker_breaks_if_what_its_calls_made_cannot_move(run):
+    program = """
+        import signal, sqlite3
+        def connect():
+            global DATABASE
+            DATABASE = sqlite3.connect(":memory:")
+            return os.getpid()
+        start()
+        with Pool() as pool:
+            os.kill(pool.submit(connect).result(), signal.SIGKILL)
+            assert isinstance(pool.submit(int).exception(), concurrent.futures.BrokenExecutor)
+        """
+    run(program, "tenure").succeed()
+
+
+STILL_DIFFERENT = {
+    "W5e": """
+        class Model:
+            rate, table = 1, None
+        MODEL = Model()
+        def price(day):
+            if day: MODEL.table = [1]
+            return MODEL.rate
+        start()
+        with Pool() as pool:
+            rates = []
+            for MODEL.rate in range(4):
+                rates.append(pool.submit(price, MODEL.rate).result())
+        print(rates in ([0, 0, 0, 0], [0, 1, 2, 3]))
+        """,
+    "W5g": """
+        import config
+        config.GENERATOR.bit_generator.state = np.random.default_rng(9).bit_generator.state
+        def draw(): return config.GENERATOR.random()
+        start()
+        print(Pool().submit(draw).result())
+        """,
+    "W10c": """
+        import warnings
+        warnings.simplefilter("error", RuntimeWarning)
+        start()
+        print(repr(Pool().submit(np.log, 0).exception()))
+        """,
+    "W4d": """
+        import signal
+        def stress():
+            os.chdir("/usr")
+            return os.getpid()
+        start()
+        with Pool() as pool:
+            worker = pool.submit(stress).result()
+            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
+            read = pool.submit(os.getcwd)
+            print(read.exception() is not None or read.result() == "/usr")
+        """,
+}
+
+
+@pytest.mark.parametrize(
+    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+)
+def test_a_known_difference_from_the_standard_pool_is_gone(run, bug):
+    assert run(STILL_DIFFERENT[bug], "tenure").succeed() == run(STILL_DIFFERENT[bug], "standard").succeed()
 
 
 def test_a_call_has_the_globals_that_the_caller_had_when_it_was_submitted(run):
@@ -486,6 +670,14 @@ def test_dask_refuses_a_lock_only_for_writing(local, tmp_path):
     assert len(list(tmp_path.glob("from *"))) == 2
 
 
+def test_dask_refuses_to_hdf_before_it_writes(local, tmp_path):
+    import dask.dataframe as dd
+
+    frame = dd.from_dict({"loss": [1, 2]}, npartitions=2)
+    with pytest.raises(ValueError, match="lock=False"):
+        frame.to_hdf(tmp_path / "losses.h5", "/part-*", scheduler=tenure.dask.get)
+
+
 def test_a_callback_that_blocks_holds_up_no_other_future(local, trace):
     with tenure.Executor(1) as blocked, tenure.Executor(1) as other:
         blocked.submit(trace.stop_at, "call").add_done_callback(lambda _: trace.stop_at("callback"))
@@ -493,3 +685,16 @@ def test_a_callback_that_blocks_holds_up_no_other_future(local, trace):
         trace.wait_for("callback")
         assert other.submit(abs, -1).result(PATIENCE_S) == tenure.put(1).future().result(PATIENCE_S)
         trace.open("callback")
+
+
+def test_a_failure_is_warned_of_only_if_its_future_is_dropped_unread(run):
+    program = """
+        import io
+        start()
+        sys.stderr = io.StringIO()
+        tenure.remote(int).remote("was read").future().exception()
+        tenure.remote(int).remote("was dropped").future()
+        while "was dropped" not in sys.stderr.getvalue(): time.sleep(0.02)
+        assert "was read" not in sys.stderr.getvalue()
+        """
+    run(program, "tenure").succeed()

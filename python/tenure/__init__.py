@@ -12,7 +12,7 @@ tenure.get([square.remote(x) for x in range(4)])  # [0, 1, 4, 9]
 import importlib
 from typing import TYPE_CHECKING
 
-from tenure import _lacking, exceptions
+from tenure import _lacking, _modules, exceptions
 from tenure._cluster import RuntimeContext, available_resources, cluster_resources, get_runtime_context, nodes
 from tenure._completion import as_completed, progress
 from tenure._insight import Explanation, dashboard_url, explain, timeline
@@ -35,6 +35,8 @@ else:
         why = _lacking.ATTRIBUTES.get(name)
         raise AttributeError(f"module 'tenure' has no attribute {name!r}" + (f". {why}" if why else ""))
 
+
+_modules.watch()
 
 __all__ = [
     "Executor",

@@ -20,7 +20,7 @@ from queue import SimpleQueue
 from typing import Any, ParamSpec, TypeVar, Unpack
 from weakref import WeakSet
 
-from tenure import _futures, _pool, _session, _task_errors
+from tenure import _checkpoints, _futures, _pool, _session, _task_errors
 from tenure._native import ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import remote
@@ -58,7 +58,8 @@ class Executor(concurrent.futures.Executor):
             raise ValueError("max_workers must be greater than 0")
         # Each result is read once, so there is no second reader to disagree with.
         # Code that was written for the standard library does not expect to run twice when nothing has failed.
-        self._task = remote(backup=False)(_run).options(**options).options(verify=False)
+        run = _run_in_turn if max_workers == 1 else _run
+        self._task = remote(backup=False)(run).options(**options).options(verify=False)
         self._name = options.get("name")
         self._client = _session.client()
         self._max_workers = max_workers or 2 * max(_pool.count_cpus(), os.cpu_count() or 1)
@@ -70,6 +71,8 @@ class Executor(concurrent.futures.Executor):
         self._events: SimpleQueue[tuple[Future[Any], Future[Any]] | None] = SimpleQueue()
         self._thread = _futures.OnDemandThread("tenure-executor")
         self._is_shut_down = False
+        self._checkpoint: _checkpoints.Checkpoint | None = None
+        self._has_checkpoints = max_workers == 1
         self._broken: str | None = None
         _executors.add(self)
 
@@ -130,6 +133,7 @@ class Executor(concurrent.futures.Executor):
 
     def _end_pool(self) -> None:
         self._pool.end()
+        self._checkpoint = None
 
     def _has_work(self) -> bool:
         return bool(self._queued or self._running)
@@ -164,19 +168,28 @@ class Executor(concurrent.futures.Executor):
         if self._broken is not None:
             raise BrokenProcessPool(self._broken)
         self._check_session()
-        handle = call.submit(self._task.options(name=name))
+        handle = call.submit(self._task.options(name=name), *[self._checkpoint] * self._has_checkpoints)
         events = self._events
         handle.future().add_done_callback(lambda outcome: events.put((future, outcome)))
         self._running[future] = handle
 
     def _on_done(self, future: Future[Any], outcome: Future[Any]) -> None:
         try:
-            if (error := outcome.exception()) is None:
-                future.set_result(outcome.result())
-            else:
+            if (error := outcome.exception()) is not None:
                 future.set_exception(self._as_raised(error))
+            elif self._has_checkpoints:
+                self._on_result_in_turn(future, *outcome.result())
+            else:
+                future.set_result(outcome.result())
         finally:
             del self._running[future]
+
+    def _on_result_in_turn(self, future: Future[Any], value: object, new: _checkpoints.Checkpoint) -> None:
+        try:
+            self._checkpoint = new.following(self._checkpoint)
+        except Exception as error:  # The store is full, say.
+            self._checkpoint = new._replace(variables=str(error))
+        future.set_result(value)
 
     def _as_raised(self, error: BaseException) -> BaseException:
         if isinstance(error, _pool.InitializerError):
@@ -191,8 +204,28 @@ _executors: WeakSet[Executor] = WeakSet()
 
 def _run(start: _pool.Start, state: State | None, load: Callable[[], Callable[[], object]]) -> Writable:
     _pool.prepare(start, state)
+    return _call(lambda: load()())
+
+
+def _run_in_turn(
+    start: _pool.Start,
+    state: State,
+    load: Callable[[], Callable[[], object]],
+    last: _checkpoints.Checkpoint | None,
+) -> tuple[Writable, _checkpoints.Checkpoint]:
+    tracker = _checkpoints.tracker()
+    _pool.prepare(start, None)
+    tracker.resume(last)
+    _pool.prepare(start, state)
+    call = load()
+    with tracker.watching(state):
+        result = _call(call)
+    return result, tracker.checkpoint(last)
+
+
+def _call(call: Callable[[], object]) -> Writable:
     try:
-        return _pool.pack_result(load()())
+        return _pool.pack_result(call())
     except SystemExit as request:  # It would end the worker, and the call would be tried again.
         raise _ExitError(request.code) from request
 

@@ -16,7 +16,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
-from tenure import _classes, _native, _script, _script_copy, _session
+from tenure import _classes, _modules, _native, _script, _script_copy, _session, _settings
 from tenure._cluster import cluster_resources
 from tenure._native import ObjectRef
 from tenure._options import Options
@@ -42,6 +42,8 @@ class Start(NamedTuple):
     is_stateful: bool
     load_initializer: Any = None
     """A `Deferred` of the first call's state, the initializer's state, and the initializer's piece."""
+    load_inheritance: Any = None
+    """A `Deferred` of the calls that make the caller's settings, and its changes to its modules."""
 
 
 # The caller's side
@@ -61,6 +63,7 @@ class Pool:
             raise TypeError("initializer must be a callable")
         self._initializer = None if initializer is None else functools.partial(initializer, *initargs)
         self._script = _script.Script() if is_stateful or initializer is not None else None
+        self._is_like_a_fork = is_stateful
         self._lock = threading.RLock()
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
@@ -93,12 +96,15 @@ class Pool:
 
     def _begin(self, initializer: Deferred | None) -> None:
         start = Start(Changes.of_this_process(), self._script is not None, initializer)
+        steps = _modules.steps_to_repeat() if self._is_like_a_fork else []
+        if self._is_like_a_fork:
+            start = start._replace(load_inheritance=Deferred((_settings.of_this_process(), steps)))
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
         elif start.changes != Changes():
             self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
-        self.start = start if initializer is None else put(start)
+        self.start = start if initializer is None and not steps else put(start)
 
 
 def _end_group(group: int) -> None:
@@ -169,7 +175,9 @@ def prepare(start: Start, state: State | None) -> None:
     global _started
     if _started is None:
         start.changes.apply()
-        _started = start._replace(load_initializer=None)
+        if start.load_inheritance is not None:
+            _inherit(*start.load_inheritance())
+        _started = start._replace(load_initializer=None, load_inheritance=None)
     if start.load_initializer is not None and _initializer is None:
         _initialize(*start.load_initializer())
     if state is not None:
@@ -177,10 +185,17 @@ def prepare(start: Start, state: State | None) -> None:
         _script_copy.current.has_run_code = True
 
 
+def _inherit(settings: list[Callable[[], object]], steps: list[_modules.Step]) -> None:
+    _modules.repeat(steps)
+    for make in settings:
+        make()
+
+
 def _initialize(of_first_call: State, state: State, number: int) -> None:
     global _initializer
     try:
         piece = _script_copy.current.update(state, number)
+        _script_copy.current.note_initializer(state)
         with contextlib.suppress(Exception):  # If that call's state cannot be loaded, it alone fails.
             _script_copy.current.update(of_first_call)
         _script_copy.current.has_run_code = True

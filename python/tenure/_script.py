@@ -19,7 +19,7 @@ import logging
 import pickle
 import sys
 from collections.abc import Iterator
-from types import BuiltinFunctionType, CellType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -194,9 +194,38 @@ def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
 
 
 def _globals_of(function: FunctionType) -> list[str]:
-    return [
-        name for name in cloudpickle._extract_code_globals(function.__code__) if name in function.__globals__
-    ]
+    namespace, names = function.__globals__, list(cloudpickle._extract_code_globals(function.__code__))
+    if namespace.get("__name__") == "__main__" and _looks_names_up(function.__code__):
+        others = [name for name in namespace.copy() if not name.startswith("__") and name not in names]
+        names += [name for name in others if _can_be_sent(namespace.get(name))]
+    return [name for name in names if name in namespace]
+
+
+def _looks_names_up(code: CodeType) -> bool:
+    """Whether it may use globals that it does not mention, as in `globals().get(f"price_{kind}")`."""
+    if {"globals", "eval", "exec"}.intersection(cloudpickle._extract_code_globals(code)):
+        return True
+    if "__main__" in code.co_names or {"modules", "__name__"} <= set(code.co_names):
+        return True
+    if "modules" in code.co_names and "__main__" in code.co_consts:
+        return True
+    inner = (constant for constant in code.co_consts if isinstance(constant, CodeType))
+    return "__subclasses__" in code.co_names or any(map(_looks_names_up, inner))
+
+
+def _can_be_sent(value: object) -> bool:
+    """A script has much that no call could use, such as the pool itself."""
+    with contextlib.suppress(Exception):
+        _pickling.dump_value(value, _TrialPickler)
+        return True
+    return False
+
+
+class _TrialPickler(CallPickler):
+    def reducer_override(self, obj: Any) -> Any:
+        if isinstance(obj, functools._lru_cache_wrapper) and obj.__module__ == "__main__":
+            raise pickle.PicklingError("It would be pickled by a name that no worker has.")
+        return super().reducer_override(obj)
 
 
 def _is_by_value(obj: object) -> bool:
@@ -275,7 +304,7 @@ class ArgumentPickler(_HolderPickler):
         if not isinstance(obj, FunctionType) or not _is_by_value(obj) or self._script.is_kept(obj):
             return super().reducer_override(obj)
         make, (code, _, *rest), (attributes, slots), *setter = CallPickler.reducer_override(self, obj)
-        self._globals += ((obj.__globals__, name) for name in slots["__globals__"])
+        self._globals += ((obj.__globals__, name) for name in _globals_of(obj))
         state = attributes, {**slots, "__globals__": {}}
         return make, (code, _Reference(obj.__globals__), *rest), state, *setter
 

@@ -7,13 +7,14 @@ object in two, the call raises.
 
 import builtins
 import contextlib
+import dis
 import functools
 import importlib
 import io
 import pickle
 import sys
 import zlib
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterator
 from types import CellType, CodeType, FunctionType
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
@@ -25,6 +26,9 @@ from tenure._native import ObjectRef
 from tenure._results import get
 
 _MISSING: Any = object()
+
+_assigned_by_code: set[tuple[int, str]] = set()
+"""The globals that the initializer's code assigns to, each with the `id` of its namespace."""
 
 
 class Parcel(NamedTuple):
@@ -121,6 +125,34 @@ class Copy:
             self._holders[key] = self._piece(self._state.holders[key]).value
         return self._holders[key]
 
+    def note_initializer(self, state: State) -> None:
+        for function in (self._holders[key] for key in state.holders):
+            if isinstance(function, FunctionType):
+                stores = (it for it in dis.get_instructions(function) if it.opname == "STORE_GLOBAL")
+                _assigned_by_code.update((id(function.__globals__), it.argval) for it in stores)
+
+    def keys_by_id(self) -> dict[int, int]:
+        return {id(holder): key for key, holder in self._holders.items()}
+
+    def pieces(self) -> dict[int, _Piece]:
+        return dict(self._pieces)
+
+    def variables(self) -> Iterator[tuple[int, str, object]]:
+        """Holder, name and value. They include those that only this worker has."""
+        names = dict.fromkeys(self._variables)
+        for key, holder in self._holders.items():
+            own = holder if isinstance(holder, dict) else getattr(holder, "__dict__", ["cell_contents"])
+            names |= dict.fromkeys((key, name) for name in list(own) if not name.startswith("__"))
+        values = ((key, name, _read(self._holders[key], name)) for key, name in names)
+        return (variable for variable in values if variable[2] is not _MISSING)
+
+    def load(self, parcel: Parcel) -> Any:
+        """A value that may refer to any piece that is loaded."""
+        return _Unpickler(parcel, self.pieces()).load()
+
+    def assign(self, key: int, name: str, value: object) -> None:
+        _write(self._holders[key], name, value)
+
     def _update_variable(self, key: int, name: str, number: int, assignments: int) -> None:
         last = self._variables.get((key, name))
         if last is not None and last.number == number:
@@ -183,6 +215,8 @@ def _is_workers(holder: object, name: str, last: _Variable, assignments: int) ->
         return True
     if last.piece is None:
         return False
+    if assignments != last.assignments and (id(holder), name) in _assigned_by_code:
+        return True  # An assignment of the value that it had already cannot be seen.
     if assignments == last.assignments:
         return last.piece.has_any_change()
     if last.piece.is_changed():
@@ -244,6 +278,13 @@ def fingerprint(value: object, left_out: Container[int] = ()) -> object:
     return _native.checksum(data), [zlib.crc32(each) for each in buffers], [each.hex() for each in handles]
 
 
+def _look_up(namespace: dict[str, Any], name: str) -> object:
+    """So that `getattr(sys.modules[__name__], name)` finds the script's globals."""
+    if name.startswith("__") or name not in namespace:
+        raise AttributeError(f"module '__main__' has no attribute {name!r}")
+    return namespace[name]
+
+
 current = Copy()
 """A worker serves one pool."""
 
@@ -268,6 +309,8 @@ def make_function(
 ) -> FunctionType:
     """The last argument has the submodules that it uses, which are imported by being loaded."""
     namespace.setdefault("__builtins__", vars(builtins))
+    if namespace.get("__name__") == "__main__":
+        vars(sys.modules["__main__"])["__getattr__"] = functools.partial(_look_up, namespace)
     function = FunctionType(code, namespace, None, None, cells)
     for name, value in names.items():
         setattr(function, name, value)

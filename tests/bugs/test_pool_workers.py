@@ -1,4 +1,4 @@
-"""Where an Executor's workers still differ from those of `ProcessPoolExecutor`."""
+"""Where an Executor's workers still differ, or differed, from those of `ProcessPoolExecutor`."""
 
 import pytest
 
@@ -18,10 +18,8 @@ def test_shutdown_waits_for_the_threads_that_calls_have_left(site):
     assert driver.read() is True
 
 
-@pytest.mark.xfail(reason="W4c")
 def test_executor_with_one_worker_does_not_repeat_its_draws_after_a_crash(site):
-    """The worker's successor runs the initializer again, and so starts from the same seed. The standard pool
-    breaks instead."""
+    """The worker's successor runs the initializer again, which sets the same seed."""
     site.add_nodes()
     driver = site.start("""
         import random, signal

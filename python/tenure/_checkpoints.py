@@ -1,0 +1,201 @@
+"""An executor with `max_workers=1` is one process to its program, though its calls may meet several workers.
+
+So each result comes with what the calls have changed so far: the global random generators, settings, the
+environment, and the variables of the script and of the user's modules. A call that meets another worker puts
+that in place first. If it cannot, it raises, as the standard pool does when it has lost its worker.
+"""
+
+import contextlib
+import functools
+import importlib
+import os
+import random
+import sys
+from collections.abc import Callable, Iterator
+from concurrent.futures.process import BrokenProcessPool
+from typing import Any, NamedTuple
+
+from tenure import _modules, _native, _pickling, _script_copy, _settings
+from tenure._results import put
+from tenure._script_copy import Parcel, State, fingerprint
+from tenure._surroundings import Changes
+from tenure._writable import SMALL_BYTES, WritablePickler
+
+_Place = tuple[int | str | None, Any]
+"""A holder's key and a name, a module's name and a path, or `None` and the number of a piece."""
+
+
+class _Process(NamedTuple):
+    generators: tuple[Any, Any]
+    settings: list[Callable[[], object]]
+    environment: dict[str, str | None]
+    """The variables that calls have set or deleted."""
+
+    def restore(self) -> None:
+        random.setstate(self.generators[0])
+        if self.generators[1] is not None:
+            importlib.import_module("numpy.random").set_state(self.generators[1])
+        for make in self.settings:
+            make()
+        Changes(tuple(self.environment.items())).apply()
+
+
+class Checkpoint(NamedTuple):
+    worker: bytes
+    process: _Process
+    version: str
+    """Of the variables."""
+    states: list[State]
+    """What a worker must have loaded before it can be given the variables."""
+    variables: Parcel | str | None
+    """A string says why they cannot be pickled. `None` says that they are as in the last checkpoint."""
+
+    def following(self, last: "Checkpoint | None") -> "Checkpoint":
+        """The form in which the caller keeps it."""
+        parcel = self.variables
+        if parcel is None and last is not None:
+            return self._replace(states=last.states, variables=last.variables)
+        if (
+            isinstance(parcel, Parcel)
+            and sum(map(len, [parcel.pickled[0], *parcel.pickled[1]])) > SMALL_BYTES
+        ):
+            return self._replace(variables=parcel._replace(pickled=put(parcel.pickled)))
+        return self
+
+
+class _Tracker:
+    def __init__(self) -> None:
+        self._worker = os.urandom(16)
+        self._seen: dict[_Place, tuple[object, object]] = {}
+        """Each variable's value and fingerprint."""
+        self._changed: set[_Place] = set()
+        self._states: list[State] = []
+        self._environment: set[str] = set()
+
+    def resume(self, last: Checkpoint | None) -> None:
+        if last is None or last.worker == self._worker:
+            return
+        try:
+            self._restore(last)
+        except Exception as error:
+            raise BrokenProcessPool(
+                "This executor's call has met a new worker, which cannot be given what earlier calls changed "
+                f"in the old one: {error}. Set that up in the initializer instead."
+            ) from error
+        last.process.restore()
+        self._environment = set(last.process.environment)
+
+    def _restore(self, last: Checkpoint) -> None:
+        if isinstance(last.variables, str):
+            raise TypeError(last.variables)
+        if last.variables is not None:
+            for state in last.states:
+                _script_copy.current.update(state)
+            values = _script_copy.current.load(last.variables)
+            for place, value in values.items():
+                _write(place, value)
+            self._changed, self._states = set(values), last.states
+
+    @contextlib.contextmanager
+    def watching(self, state: State) -> Iterator[None]:
+        """Notes what a call changes, also if it fails."""
+        before, environment = _look(known=self._seen), dict(os.environ)
+        try:
+            yield
+        finally:
+            # An import adds this node's own folders to the path.
+            differences = environment.items() ^ dict(os.environ).items()
+            self._environment |= {name for name, _ in differences} - {"PYTHONPATH"}
+            self._seen = _look(known={})
+            changed = {
+                place
+                for place, (value, mark) in self._seen.items()
+                if (place not in before and not isinstance(place[0], str))
+                or (place in before and (before[place][0] is not value or before[place][1] != mark))
+            }
+            holders = {key for earlier in self._states for key in earlier.holders}
+            if changed - self._changed or (changed and state.holders.keys() - holders):
+                self._states = [*self._states, state]
+            self._changed |= changed
+
+    def checkpoint(self, last: Checkpoint | None) -> Checkpoint:
+        changed = {place: it for place, it in self._seen.items() if place in self._changed}
+        version = _native.checksum(repr([(place, mark) for place, (_, mark) in changed.items()]).encode())
+        numpy = sys.modules.get("numpy.random")
+        generators = random.getstate(), numpy and numpy.get_state(legacy=False)
+        environment = {name: os.environ.get(name) for name in self._environment}
+        process = _Process(generators, _settings.of_this_process(), environment)
+        if last is not None and (last.worker, last.version) == (self._worker, version):
+            return Checkpoint(self._worker, process, version, [], None)
+        return Checkpoint(self._worker, process, version, self._states, _pack(changed))
+
+
+@functools.cache
+def tracker() -> _Tracker:
+    """This worker's."""
+    return _Tracker()
+
+
+def _variables() -> Iterator[tuple[_Place, object]]:
+    copy = _script_copy.current
+    yield from (((key, name), value) for key, name, value in copy.variables())
+    yield from (((None, number), piece.value) for number, piece in copy.pieces().items() if piece.objects)
+    for module in _modules.names():
+        yield from (((module, path), value) for path, value in _modules.variables_of(module))
+
+
+def _look(known: dict[_Place, tuple[object, object]]) -> dict[_Place, tuple[object, object]]:
+    marks = {id(value): mark for value, mark in known.values()}
+    variables = dict(_variables())
+    for value in variables.values():
+        if id(value) not in marks:
+            marks[id(value)] = _fingerprint(value)
+    return {place: (value, marks[id(value)]) for place, value in variables.items()}
+
+
+def _fingerprint(value: object) -> object:
+    with contextlib.suppress(Exception):
+        return fingerprint(value)
+    return id(value), _modules.summary_of(value)
+
+
+def _pack(changed: dict[_Place, tuple[object, object]]) -> Parcel | str:
+    pieces = _script_copy.current.pieces()
+    values = {place: value for place, (value, _) in changed.items()}
+    values |= {(key, it): (values[key, it], pieces[it].objects) for key, it in changed if key is None}
+    others = {
+        id(each): (number, position)
+        for number, piece in pieces.items()
+        if (None, number) not in changed
+        for position, each in enumerate(piece.objects)
+    }
+    try:
+        data, buffers, handles = _pickling.dump_value(values, functools.partial(_Pickler, others))
+    except Exception as error:
+        return str(error)
+    return Parcel((data, [bytes(buffer) for buffer in buffers]), handles, [], frozenset(), [])
+
+
+class _Pickler(WritablePickler):
+    """Refers to the holders and the unchanged pieces, of which the next worker has its own."""
+
+    def __init__(self, others: dict[int, tuple[int, int]], *args: Any, **kwargs: Any) -> None:
+        self.persistent_id = lambda obj: others.get(id(obj))
+        super().__init__(*args, **kwargs)
+        self._keys = _script_copy.current.keys_by_id()
+
+    def reducer_override(self, obj: Any) -> Any:
+        if id(obj) in self._keys:
+            return _script_copy.find_holder, (self._keys[id(obj)],)
+        return super().reducer_override(obj)
+
+
+def _write(place: _Place, value: Any) -> None:
+    key, name = place
+    if key is None:
+        if (piece := _script_copy.current.pieces().get(name)) is not None:
+            piece.value, piece.objects = value
+    elif isinstance(key, str):
+        setattr(functools.reduce(getattr, name[:-1], importlib.import_module(key)), name[-1], value)
+    else:
+        _script_copy.current.assign(key, name, value)
