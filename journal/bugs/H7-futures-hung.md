@@ -22,3 +22,7 @@ takes, so starting one too many or too few does no lasting harm. Each Executor h
 ## Cost
 
 Each call passes between threads twice more. W4 has the measurement, which includes this.
+
+## Review
+
+An independent search. Ctrl-C during `map`, and then a new pool. A `Parallel` that is used again after an error, nested, and as a generator. None hung. A failure behind a `future()` that nobody read gave no warning: see H7b.

@@ -19,3 +19,7 @@ Both asked the head for the number of CPUs.
 ## Cost
 
 Reasoned: a process's first pool may wait 10 s for a head, and is narrower than the cluster if none comes.
+
+## Review
+
+An independent search. The code was read, and nothing was found. No new program restarted the head.

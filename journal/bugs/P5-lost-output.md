@@ -19,3 +19,7 @@ C's `stdout` is buffered by line. When a task ends, the worker flushes it, reads
 ## Cost
 
 Reasoned: one `poll` that does not wait, for each task.
+
+## Review
+
+An independent search. Only the Python side was read, and nothing was found. No new program was run.

@@ -24,3 +24,7 @@ a node lacks any other, the call raises. The variables that the driver inherited
 
 Reasoned: variables that the script or its libraries set now travel to pools' workers. joblib and Dask then have other workers than the job's
 ordinary tasks, and start new ones after each change. A program that moves to a folder that nodes lack now fails even if it reads nothing there.
+
+## Review
+
+An independent search. Other state that a fork inherits. The decimal context, `np.seterr` and warning filters were ignored (W10b, W10c). NumPy's global generator is left to differ between workers, as under `spawn`.

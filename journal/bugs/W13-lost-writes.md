@@ -17,8 +17,12 @@ They arrive read-only, so a write raises.
 ## Tests
 
 `store_with_a_lock` and `writes_to_a_mapped_file` in `tests/bugs`. `write_to_shared_memory_raises` and `refuses_a_lock_only_for_writing` in
-`tests/test_pools.py`. `to_hdf` is not tested, since PyTables is not installed.
+`tests/test_pools.py`. `refuses_to_hdf_before_it_writes` needs no PyTables, since nothing runs.
 
 ## Cost
 
 `lock=True` is the default of `da.store`, so a plain call now raises, and says to pass `lock=False` or a real lock. A call that used such an array as scratch space must copy it.
+
+## Review
+
+An independent search. `multiprocessing.Value`, `RawValue`, `RawArray` and a file that is open for writing, each as a global. All raise. So does `to_hdf`.

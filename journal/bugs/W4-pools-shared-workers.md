@@ -21,8 +21,7 @@ When the pool ends or is collected, `EndGroup` goes to the nodes that its proces
 worker runs its `multiprocessing` finalizers and waits for its threads, as a process pool's does, and its node inherits the
 results that it owns. Until then an idle one is kept, unless its node is crowded.
 
-Two differences from `ProcessPoolExecutor` are left, each with a test that is expected to fail: `shutdown` does not wait for those
-threads, and a call whose worker has died is tried again in a new one, which starts from the initializer, where the standard pool would break.
+`shutdown` does not wait for those threads (W4b). W4c is about the worker that replaces a lost one.
 
 ## Tests
 
@@ -43,3 +42,7 @@ Measured once, on a loaded machine with 2 CPUs, and with a less optimised build 
 | A call of `abs` | 0.18 ms | 0.31 ms |
 | A call of a script's function that uses a dataclass | 0.55 ms | 0.85 ms |
 | A call that reads a global of 32 MiB | 33 ms | 19 ms |
+
+## Review
+
+An independent search. Executors with seeding initializers: one beside a busy pool and ordinary tasks, twenty at once on three CPUs, and with a worker or a node killed. Only the last differed. See W4c and W4d.

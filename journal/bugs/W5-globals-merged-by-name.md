@@ -33,3 +33,7 @@ classes, decorators, nested pools, SQLite and scikit-learn with `ProcessPoolExec
 
 An Executor without an initializer now keeps state between calls, as the standard one does. A program in which the caller assigns to a global that calls have
 changed in place now raises. A large global is stored once, but is still pickled and hashed at each call. See W4 for the measurements.
+
+## Review
+
+An independent search. Caches, counters, generators, `np.vectorize`, `singledispatch`, changed modules, names that are looked up at run time, and Dask arrays, frames and bags. It found W5b to W5g. A script's `lru_cache` or `singledispatch` function cannot be sent, and raises.

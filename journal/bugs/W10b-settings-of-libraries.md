@@ -1,0 +1,21 @@
+# W10b: an Executor ignored the decimal context and `np.seterr`
+
+## How it showed
+
+A script that set a precision of 4 got 28 digits, and one that asked NumPy to raise got `inf`.
+
+## Cause
+
+A fork inherits these settings. Workers did not.
+
+## Fix
+
+`_settings.py` sends the decimal context, NumPy's error modes, scikit-learn's configuration and the recursion limit.
+
+## Tests
+
+"the script's settings of libraries hold in the workers" in `tests/test_pools.py`.
+
+## Cost
+
+Reasoned: a few hundred bytes with each call.
