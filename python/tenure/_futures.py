@@ -41,7 +41,7 @@ def interruptible(future: Future[T]) -> Future[T]:
 
 
 class _HandleFuture(Future[T]):
-    """A driver's. The runtime takes its failure as read once it is settled, so it gives the warning itself."""
+    """For a driver. Settling it counts as reading the failure, so it gives the warning itself."""
 
     _is_read = False
 
