@@ -24,3 +24,7 @@ after a write through a view.
 
 Native code that writes through one mention of a loaded value now changes the other mentions of the same read, as it does for a value
 in shared memory. An ended session that still has views keeps one file descriptor. Neither was measured.
+
+## Independent review
+
+A developer who had not written the fix read it, and found no way for a live view to lose its bytes. No new program was run.

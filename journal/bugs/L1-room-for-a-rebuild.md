@@ -38,7 +38,8 @@ so with slow side inputs each step of a chain tried all the earlier ones again. 
 
 The simulator's check for idle nodes took every rebuild whose inputs exist to be ready, which is the bug itself: it demanded
 that all the side inputs be made while a chain's first step could not run. It now passes over a rebuild that is kept in line, but only
-while another of the same owner is ahead of it and is subject to the check. The `pacing` cases pin how parallel rebuilds must be.
+while another of the same owner, whose first run ended no later, is ahead of it and is subject to the check. So the check is weaker than it was,
+and takes the owner's word for the order. The `pacing` cases pin how parallel rebuilds must be.
 
 ## Cost
 
@@ -59,4 +60,5 @@ while another of the same owner is ahead of it and is subject to the check. The 
 A developer who had not written the fix read it, and ran 30 other shapes on real processes, with no wrong value, error or hang. One
 finding was a bug. Snapshots of a chain of 25 steps that were read one by one took 675 runs to rebuild, against 75, since each read
 replayed the chain. Now, while other held results are still lost, a rebuilt value that other recipes name is archived like a replica
-(`on_rebuilt`, in `owner/replicas.rs`). `…read_one_by_one…` shows that, in the simulator and on real processes.
+(`on_rebuilt`, in `owner/replicas.rs`). `…read_one_by_one…` shows that, in the simulator and on real processes. The review also found that the
+changed check for idle nodes excused a rebuild behind a *later* one, which it no longer does.

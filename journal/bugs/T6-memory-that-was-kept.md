@@ -40,3 +40,7 @@ No test was replaced.
 
 Protocol: the new message `HeldForSilent`, which is sent only while a holder is silent. A value may move to disk up to 20 s after
 its silent holder has come back. Neither was measured.
+
+## Independent review
+
+A developer who had not written the fix read it, and found no way for a live view to lose its bytes. No new program was run.

@@ -317,9 +317,10 @@ impl Node {
         self.owners.get(task.owner).is_some_and(|owner| owner.is_pending(task.seq))
     }
 
-    /// For a task that this node is rebuilding, whether it waits for its turn, or for what it will read through a carried handle.
-    pub fn is_paced(&self, task: TaskId) -> Option<bool> {
-        self.owners.get(task.owner)?.is_paced(task.seq)
+    /// For a task that this node is rebuilding: when its first run ended, and whether it waits for its turn or for what it
+    /// will read through a carried handle.
+    pub fn place_in_line(&self, task: TaskId) -> Option<(Time, bool)> {
+        self.owners.get(task.owner)?.place_in_line(task.seq)
     }
 
     /// Whether that node is in this one's roster, alive or dead.

@@ -552,10 +552,11 @@ impl Owner {
     }
 
     /// `None` unless the task is being rebuilt.
-    pub fn is_paced(&self, task: TaskSeq) -> Option<bool> {
+    pub fn place_in_line(&self, task: TaskSeq) -> Option<(Time, bool)> {
         let task = self.books.tasks.get(task)?;
         let run = task.run.as_ref().filter(|run| run.is_rebuild)?;
-        Some(matches!(run.phase, Phase::Waiting { input } if input as usize >= task.inputs().len()))
+        let is_paced = matches!(run.phase, Phase::Waiting { input } if input as usize >= task.inputs().len());
+        Some((task.first_run.ended(), is_paced))
     }
 
     pub(super) fn inputs_of(&self, task: TaskSeq) -> &[ResultId] {

@@ -187,17 +187,21 @@ impl Oracle {
         entry.values.iter().filter(move |value| fixed.is_none_or(|digest| digest == value.digest))
     }
 
-    /// Whether it is a rebuild that its owner keeps in line behind another. That other must not be waiting for a third, so
+    /// Whether it is a rebuild that its owner keeps in line behind an earlier one. That one must not be waiting for a third, so
     /// it is subject to this check itself.
     fn is_in_line(&self, call: &Call, pending: &[Rc<Call>], machines: &Machines) -> bool {
         let Some(machine) = machines.get(call.id.owner.node) else { return false };
+        let Some((ended, true)) = machine.core.place_in_line(call.id) else { return false };
         let is_being_made = |&input: &ResultId| self.call(input).is_some_and(|it| machines.is_pending(it.id));
         let is_ahead = |other: &Rc<Call>| {
             other.id.owner == call.id.owner
-                && machine.core.is_paced(other.id) == Some(false)
+                && machine
+                    .core
+                    .place_in_line(other.id)
+                    .is_some_and(|(other, is_paced)| other <= ended && !is_paced)
                 && !other.inputs.iter().any(is_being_made)
         };
-        machine.core.is_paced(call.id) == Some(true) && pending.iter().any(is_ahead)
+        pending.iter().any(is_ahead)
     }
 
     /// `None` if the node takes no tasks, or is about to run one on a new worker.

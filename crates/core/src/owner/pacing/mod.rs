@@ -54,6 +54,10 @@ impl FirstRun {
         Self { ended_us: now.micros, ran_us, output_kib }
     }
 
+    pub fn ended(self) -> Time {
+        Time { micros: self.ended_us }
+    }
+
     fn began_us(self) -> u64 {
         self.ended_us.saturating_sub(self.ran_us.into())
     }
