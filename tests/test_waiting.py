@@ -85,6 +85,81 @@ report(run(parent, resources=dict(licence=1), max_retries=0))
     assert driver.read() == 3, driver.output()
 
 
+@pytest.mark.parametrize(
+    "wait",
+    [
+        "tenure.wait([child], timeout=1)",
+        "tenure.wait([child, tenure.remote(time.sleep).remote(1)])",
+        "tenure.wait([child], timeout=1), tenure.get(tenure.remote(time.sleep).remote(0.2))",
+    ],
+)
+def test_task_can_still_cancel_an_endless_child_that_has_borrowed_its_licence(site, wait):
+    site.add_nodes(cpus=3, resources={"licence": 1})
+    driver = site.start(f"""{LICENCE}
+def parent():
+    child = licensed(time.sleep).remote(3600)
+    {wait}
+    tenure.cancel(child, force=True)
+    return "done"
+
+report(run(parent, resources=dict(licence=1), timeout=45))
+""")
+    assert driver.read() == "done"
+
+
+def test_task_that_holds_only_memory_gets_its_child_no_licence_of_anothers(site):
+    site.add_nodes(cpus=4, resources={"licence": 1})
+    driver = site.start(f"""{LICENCE}
+def holder(mark=sys.argv[1] + "/in use"):
+    os.mkdir(mark)
+    tenure.get(tenure.remote(time.sleep).remote(3))
+    os.rmdir(mark)
+
+held = licensed(holder).remote()
+while not os.path.exists(sys.argv[1] + "/in use"):
+    time.sleep(0.05)
+report(run(lambda: tenure.get(licensed(use).remote(0)), memory=1000))
+""")
+    assert driver.read() == 1, driver.output()
+
+
+@pytest.mark.parametrize(
+    ("seconds", "wait"),
+    [(20, "tenure.wait([child], timeout=1)"), (4, "child.future().add_done_callback(id), time.sleep(2)")],
+    ids=["long borrower", "callback"],
+)
+@pytest.mark.xfail(reason="P1")
+def test_task_that_goes_on_without_its_child_does_not_share_its_licence(site, seconds, wait):
+    site.add_nodes(cpus=2, resources={"licence": 1})
+    driver = site.start(f"""{LICENCE}
+def parent():
+    child = licensed(use).remote({seconds})
+    {wait}
+    return use(0) + tenure.get(child)
+
+report(run(parent, resources=dict(licence=1), max_retries=0, timeout=60))
+""")
+    assert driver.read() == 2
+
+
+def test_tasks_that_look_at_a_flag_while_they_compute_keep_their_cpus(site):
+    site.add_nodes(cpus=2)
+    driver = site.start("""
+        @tenure.remote
+        def compute(box):
+            start = time.time()
+            for _ in range(6):
+                time.sleep(0.1)
+                tenure.wait(box, timeout=0)
+            return start, time.time()
+
+        stop = tenure.remote(resources={"absent": 1})(abs).remote(0)
+        runs = tenure.get([compute.remote([stop]) for _ in range(16)])
+        report(max(sum(start <= moment < end for start, end in runs) for moment, _ in runs))
+        """)
+    assert driver.read() <= 6  # Any read of a borrowed handle may block for a round trip.
+
+
 def test_tasks_that_poll_at_different_times_let_a_task_have_all_that_they_hold(site):
     site.add_nodes(cpus=3, resources={"gpu": 3})
     driver = site.start(f"""{WAYS}

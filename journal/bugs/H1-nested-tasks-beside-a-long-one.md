@@ -42,7 +42,8 @@ a verdict doubles the pause too, since each leaves a worker behind.
   `make test-sim`. Only a job that is alone floods, since the oracle knows a node's limit and not each job's part of it.
   They found four more holes while this was built: three in H2's file, and the need for turns between queues.
 
-No test was replaced.
+No test was replaced. An independent review ran 10 random nested programs, a recursion of callbacks 70 deep, and wide trees,
+beside long tasks and with nodes killed or paused. It found no hang in the limit. P1's and H2's files have what it did find.
 
 ## Cost
 

@@ -15,6 +15,12 @@ Polling is a state of the task (`runner/lending.rs`), under the rule in H1's fil
 0.1 s, a task lends its CPU between them too, and hurries what it polls for. It stops when a read succeeds, or when it has
 not polled for twice its last gap. `Future.done()` is a poll as well.
 
+It may be computing between its polls, so at first it keeps its CPU from tasks at its own depth, which it cannot be waiting for.
+After 4 s it lends to them too, or after 16 s if such tasks use the CPUs twice over, and so on. (Keeping it from all shallower
+tasks deadlocked a random program.)
+ An independent review found that without this, 16 tasks that
+looked at a stop flag now and then all computed at once on 2 CPUs (`look_at_a_flag` in `tests/test_waiting.py`).
+
 Named resources cannot be lent between reads, since the task runs then. So a poll is not answered while an awaited task
 lacks only what polling tasks hold. The simulator's random programs found three ways for that task still to starve:
 
@@ -30,5 +36,5 @@ lacks only what polling tasks hold. The simulator's random programs found three 
 ## Cost
 
 Reasoned: the node cannot tell a task that sleeps between polls from one that computes, so tasks that do compute can
-oversubscribe the CPUs, up to the limit on workers. Polling tasks that share a licence must take turns to sleep with it.
+oversubscribe the CPUs: twice over after 4 s, and six times over after an hour. Polling tasks that share a licence must take turns to sleep with it.
 In the simulator, a recursion 70 deep of such tasks takes up to two minutes.

@@ -13,8 +13,8 @@ A read was answered without a look at what its task had lent. And any open read 
 
 The answer is held until the task has back what it lent (`runner/lending.rs`).
 
-- Named resources: always, whether the read succeeded, failed or timed out. It waits only for tasks that are not blocked,
-  so this cannot deadlock.
+- Named resources: whether the read succeeded, failed or timed out. It waits only for tasks that are not blocked. A task that
+  is awaited by a holder of nothing but memory may borrow only memory.
 - The CPU: ahead of every task that has yet to start. A timeout or an error does not wait for it. Nor does a task wait for
   those that have run for 4 s, because it cannot move to another node, and that would be H1 again. The 4 s become four times
   as long for each time over that the CPUs are in use.
@@ -22,7 +22,12 @@ The answer is held until the task has back what it lent (`runner/lending.rs`).
 A future, or `as_completed`, is now a `Watch`, which blocks nothing. The worker says when a thread really waits for one
 (`_waiting.py`). That also ends the deadlock of a task that waits on a future made by an earlier task.
 
-What remains: the node cannot see every thread. A task counts as blocked while *any* thread waits, and while it has a
+**It is only partly fixed.** The first version held every answer without a bound. Then a parent that timed out in order to cancel
+its child, which had its licence and would never end, hung. One of three things must give there. Not to lend in a timed wait
+brings back H2. To kill the borrower repeats its side effects with no fault, which is W1. So a task that has left a wait early
+waits 10 s for a long borrower, and then runs beside it. `OwnerLostError` does not wait, for promise 4.
+
+The node also cannot see every thread. A task counts as blocked while *any* thread waits, and while it has a
 callback on an unfinished future, since it may be asleep on anything. If it computes meanwhile, it shares what it has lent,
 as before. Not to lend would deadlock `await`, joblib and Executors inside tasks.
 
@@ -31,11 +36,15 @@ as before. Not to lend would deadlock `await`, joblib and Executors inside tasks
 `one_licence` and `compute_at_once` in `tests/bugs`. In `tests/test_waiting.py`: `every_way_to_wait`,
 `uses_its_licence_between_waits`, `future_made_by_an_earlier_task` and `cpu_has_gone_to_a_long_one`. The simulator checks
 on every seed that running tasks hold no more than their node has (`ResourcesSuffice`). None was replaced.
+What is left is shown by the tests in `tests/test_waiting.py` that are expected to fail.
+
+An independent review ran random nested programs on one node and on three, with a node killed or paused, and found one holder
+throughout. It found the hang above, a licence lent for the sake of a task that held only memory, and the two cases that are left.
+The first two are fixed: `can_still_cancel` and `holds_only_memory`.
 
 ## Cost
 
-- A lender's timeout, interrupt or error, `OwnerLostError` included, is late for as long as a borrower is running with its
-  named resource. The only other way to keep one holder would be to kill the borrower.
+- A lender's timeout, interrupt or error is up to 10 s late while a borrower is running with its named resource.
 - Reasoned: a `get` in a task may take up to 4 s longer when its CPU has gone to a long task. In a task, waiting on a future
   costs one more round trip to the node.
-- Protocol: workers have three new requests, `Watch`, `Block` and `Unblock`.
+- Protocol: `Rank` has a new flag. Workers have three new requests, `Watch`, `Block` and `Unblock`.

@@ -55,9 +55,13 @@ pub(crate) struct Item {
 /// Why a read could be answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReadEnd {
-    Ready,
-    /// It has failed, or it is a `wait` that has met a lost owner. Promise 4 gives that a deadline.
+    /// It has all its results.
+    Complete,
+    /// It has enough, and others may still be on their way.
+    Enough,
     Failed,
+    /// It has failed for a lost owner, or it is a `wait` that has met one. Promise 4 gives that a deadline.
+    OwnerLost,
     Expired,
 }
 
@@ -87,6 +91,7 @@ struct Read {
     is_overdue: bool,
     /// How many more must be ready.
     short: usize,
+    wants_all: bool,
     /// The first error. A `wait` reports none.
     failure: Option<Arc<Failure>>,
     opened: Time,
@@ -125,6 +130,7 @@ impl Reads {
         let mut read = Read {
             mode,
             items: Vec::with_capacity(results.len()),
+            wants_all: enough >= results.len(),
             unseen: results.into(),
             unasked: VecDeque::new(),
             unfetched: VecDeque::new(),
@@ -195,7 +201,7 @@ impl Reads {
     /// Ends a read of no results, which was there only to block its task.
     pub fn unblock(&mut self, id: ReadId, services: &mut Services) {
         if self.open.get(&id).is_some_and(|read| read.items.is_empty()) {
-            services.cx.signal(Signal::ReadEnded(id, ReadEnd::Ready));
+            services.cx.signal(Signal::ReadEnded(id, ReadEnd::Enough));
         }
     }
 
@@ -270,9 +276,7 @@ impl Reads {
     fn end_if_done(&mut self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
         let read = self.open.get_mut(&id).expect("it is open");
         read.failure = read.failure.take().or(failure);
-        let has_failed = read.failure.is_some();
-        if read.short == 0 || (has_failed && read.mode == ReadMode::Get) {
-            let end = if has_failed { ReadEnd::Failed } else { ReadEnd::Ready };
+        if let Some(end) = read.end() {
             services.cx.signal(Signal::ReadEnded(id, end));
         } else if read.has_steps() {
             self.busy.insert(id);
@@ -281,6 +285,16 @@ impl Reads {
 }
 
 impl Read {
+    fn end(&self) -> Option<ReadEnd> {
+        match &self.failure {
+            _ if self.short > 0 && (self.failure.is_none() || self.mode != ReadMode::Get) => None,
+            Some(failure) if failure.cause == Cause::OwnerLost => Some(ReadEnd::OwnerLost),
+            Some(_) => Some(ReadEnd::Failed),
+            None if self.wants_all => Some(ReadEnd::Complete),
+            None => Some(ReadEnd::Enough),
+        }
+    }
+
     fn is_opening(&self) -> bool {
         !self.unseen.is_empty() || !self.unasked.is_empty()
     }

@@ -186,10 +186,10 @@ fn start(
     true
 }
 
-/// Hands back the attempts that the limit on workers is delaying, since they may be keeping a deeper one out of their
+/// Hands back the attempts that the limit on workers or a task that polls is delaying, since they may be keeping a deeper one out of their
 /// submitters' windows. That is likely if a task of their job has blocked since they came.
 fn hand_back_delayed(slots: &mut Slots, pool: &Pool, services: &mut Services) {
-    if slots.queue.len() == 0 || !pool.is_crowded() {
+    if slots.queue.len() == 0 || !(pool.is_crowded() || pool.iter().any(Worker::lends_for_polling)) {
         return;
     }
     let now = services.cx.now;
@@ -201,7 +201,9 @@ fn hand_back_delayed(slots: &mut Slots, pool: &Pool, services: &mut Services) {
         let has_blocked = |it: &Worker| it.job.id == job && !it.reads.is_empty() && it.blocked_since > since;
         let is_due = now - since >= PAUSE || pool.iter().any(has_blocked);
         let has_worker = || pool.idle_for(&slot.template).is_some();
-        let is_delayed = || limit.admit(job, needs, slot.attempt.rank.depth, has_worker()).is_none();
+        let depth = slot.attempt.rank.depth;
+        let is_delayed =
+            || !pool.has_cpu_at(needs.cpu, depth) || limit.admit(job, needs, depth, has_worker()).is_none();
         (is_due && is_delayed()).then_some((id, since))
     });
     for (id, since) in delayed.collect::<Vec<_>>() {

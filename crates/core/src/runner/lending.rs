@@ -3,14 +3,15 @@
 //! A blocked task lends its CPU to any task. It lends its memory and custom resources only to *heirs*: the tasks that
 //! a blocked holder of such resources is waiting for. The answer to its read is then held back, to keep two rules:
 //!
-//! - **Tasks that are not blocked never hold more of a named resource than the node has.** Not even a timeout or an
-//!   error lets a task go on without it.
+//! - **Tasks that are not blocked never hold more of a named resource than the node has.** The one exception is a task that
+//!   has given up on a wait, or has lost an owner. Its borrower may run until that task cancels it, so it cannot wait long.
 //! - A task that has got its values waits for a CPU, ahead of every task that has yet to start. A timeout or an error is
 //!   not delayed for that. Nor is a task delayed by long ones, since it cannot move to another node.
 //!
 //! A held answer waits only for tasks that are not blocked, so it cannot be part of a deadlock.
 //!
-//! A task that *polls*, with reads that time out, is waiting too. So it goes on lending its CPU between its reads, and
+//! A task that *polls*, with reads that time out, is waiting too. It may also be computing, so between its reads it
+//! keeps its CPU from the tasks at its own depth, which it cannot be waiting for, until it has run for long. And
 //! a read of its is not answered while an heir lacks only what such tasks hold. They are soon all blocked at once.
 
 use std::collections::BTreeSet;
@@ -19,19 +20,25 @@ use std::time::Duration;
 use super::Runner;
 use super::demand::Activity;
 use super::running::{HURRY_AFTER, HURRY_AGAIN_AFTER};
+use super::worker::Worker;
 use crate::context::{Context, Signal};
 use crate::reads::{ReadEnd, ReadId};
-use crate::{ProcessId, Resources, ResultId, Time};
+use crate::{Map, ProcessId, Resources, ResultId, Time};
 
 /// A task that has had its CPU for this long no longer keeps a blocked one from going on. It takes four times as long
 /// for each time over that the node's CPUs are in use already.
 const LONG_HOLD: Duration = Duration::from_secs(4);
 
+/// A task that has given up on a wait goes on after this long, if its borrower has been running for as long.
+const LONGEST_LOAN: Duration = Duration::from_secs(10);
+
 /// A read that could be answered, if its task had back what it has lent.
 #[derive(Clone, Debug)]
 pub(super) struct HeldAnswer {
     read: ReadId,
+    since: Time,
     needs_cpu: bool,
+    is_owner_lost: bool,
     /// It has timed out, and its task has been polling for long enough to be taken for waiting.
     is_poll: bool,
     /// A poll lets heirs go first.
@@ -43,7 +50,12 @@ pub(super) struct HeldAnswer {
 pub(super) struct Polling {
     since: Time,
     /// How long it last ran between two reads.
-    pub gap: Duration,
+    gap: Duration,
+    depth: u32,
+    /// Whether a read has yet to time out.
+    is_waiting: bool,
+    /// See [`LONG_HOLD`].
+    is_long: bool,
     /// While it lends its CPU without being blocked.
     pub lends_until: Option<Time>,
     /// The results that have been hurried for it lately, and when to forget that.
@@ -53,8 +65,16 @@ pub(super) struct Polling {
 
 impl Polling {
     fn new(now: Time) -> Self {
-        let (gap, lends_until, hurried) = Default::default();
-        Self { since: now, gap, lends_until, hurried, hurry_again_at: now }
+        let (gap, depth, is_waiting, is_long, lends_until, hurried) = Default::default();
+        Self { since: now, gap, depth, is_waiting, is_long, lends_until, hurried, hurry_again_at: now }
+    }
+
+    pub fn on_blocked(&mut self, gap: Duration, depth: u32) {
+        (self.gap, self.depth, self.is_waiting) = (gap, depth, true);
+    }
+
+    pub fn keeps_cpu_from(&self, depth: u32) -> bool {
+        !self.is_waiting && !self.is_long && depth == self.depth
     }
 
     /// A read has been answered. If it timed out, the task is expected to poll again about as soon as it did before.
@@ -71,15 +91,24 @@ impl Runner {
         if !worker.reads.contains(&read.request) {
             return false;
         }
+        let (needs_cpu, is_owner_lost) =
+            (matches!(end, ReadEnd::Complete | ReadEnd::Enough), end == ReadEnd::OwnerLost);
+        worker.has_given_up |= end != ReadEnd::Complete;
         if let Some(held) = self.held_answers.iter_mut().find(|held| held.read == read) {
-            held.needs_cpu &= end == ReadEnd::Ready;
+            (held.needs_cpu, held.is_owner_lost) =
+                (held.needs_cpu && needs_cpu, held.is_owner_lost || is_owner_lost);
             return true;
         }
-        let is_poll = end == ReadEnd::Expired
-            && now - worker.polling.get_or_insert(Polling::new(now)).since >= HURRY_AFTER;
+        let polling = (end == ReadEnd::Expired).then(|| worker.polling.get_or_insert(Polling::new(now)));
+        let is_poll = polling.is_some_and(|polling| {
+            polling.is_waiting = false;
+            now - polling.since >= HURRY_AFTER
+        });
         self.held_answers.push(HeldAnswer {
             read,
-            needs_cpu: end == ReadEnd::Ready,
+            since: now,
+            needs_cpu,
+            is_owner_lost,
             is_poll,
             yields: is_poll,
         });
@@ -118,12 +147,29 @@ impl Runner {
         }
     }
 
-    /// The tasks that have stopped polling have their CPUs back.
+    /// Call it on every tick. The tasks that have stopped polling have their CPUs back.
     pub(super) fn end_polling(&mut self, now: Time) {
+        self.note_long_pollers(now);
         let stopped = self.pool.iter_mut().filter(|worker| worker.reads.is_empty()).filter_map(|worker| {
             worker.polling.as_mut()?.lends_until.take_if(|until| *until <= now).map(|_| worker.id)
         });
         stopped.collect::<Vec<_>>().into_iter().for_each(|process| self.return_cpu(process, now));
+    }
+
+    /// Only the tasks at a task's own depth count against it, or a deep recursion would never lend to anything.
+    fn note_long_pollers(&mut self, now: Time) {
+        let mut cpu_by_depth = Map::<u32, u64>::default();
+        for worker in self.pool.iter().filter(|worker| worker.lends_for_polling()) {
+            if let (Some(polling), Some(grant)) = (&worker.polling, &worker.grant) {
+                *cpu_by_depth.entry(polling.depth).or_default() += grant.needs.cpu;
+            }
+        }
+        let offer = self.pool.offer.cpu;
+        for Worker { polling, since, .. } in self.pool.iter_mut() {
+            let Some(polling) = polling else { continue };
+            let in_use = cpu_by_depth.get(&polling.depth).copied().unwrap_or(0);
+            polling.is_long = now - *since >= long_hold(in_use, offer);
+        }
     }
 
     /// Returns whether the answer is no longer held.
@@ -135,10 +181,13 @@ impl Runner {
             && let (Some(id), Some(template)) = (worker.running(), worker.grant.clone())
         {
             let (needs, is_last) = (&template.needs, worker.reads.len() == 1);
-            if answer.yields {
+            if answer.yields && !answer.is_owner_lost {
                 return false;
             }
-            if !needs.named.is_empty() && !self.pool.is_lent(needs) {
+            if !needs.named.is_empty()
+                && !self.pool.is_lent(needs)
+                && !self.must_share(answer, worker, needs, cx.now)
+            {
                 // Tasks that poll would take turns for ever. But a claim must not keep others waiting for a long task.
                 if self.pool.will_be_lent(needs) {
                     self.pool.claimed.add_named(needs);
@@ -155,6 +204,16 @@ impl Runner {
         }
         cx.signal(Signal::Resumed(answer.read));
         true
+    }
+
+    /// Whether a task must go on beside its borrower, because waiting could hang its program or break promise 4.
+    fn must_share(&self, answer: &HeldAnswer, worker: &Worker, needs: &Resources, now: Time) -> bool {
+        let is_recent = |it: &Worker| it.reads.is_empty() && now - it.since.max(it.resumed) < LONGEST_LOAN;
+        let has_waited = worker.has_given_up && now - answer.since >= LONGEST_LOAN;
+        answer.is_owner_lost
+            || (has_waited
+                && !self.pool.will_be_lent(needs)
+                && self.pool.offer.has_named(needs, &self.pool.held_by(is_recent)))
     }
 
     fn unblock(&mut self, &HeldAnswer { read, is_poll, .. }: &HeldAnswer, now: Time) {
@@ -181,8 +240,7 @@ impl Runner {
         if pool.has_cpu(cpu) {
             return true;
         }
-        let times_over = (pool.in_use.cpu / pool.offer.cpu.max(1)).saturating_sub(1);
-        let long = LONG_HOLD.saturating_mul(4_u32.saturating_pow(times_over.try_into().unwrap_or(u32::MAX)));
+        let long = long_hold(pool.in_use.cpu, pool.offer.cpu);
         let recent = pool.held_by(|worker| now - worker.since.max(worker.resumed) < long);
         recent.cpu + pool.claimed.cpu + cpu <= pool.offer.cpu
     }
@@ -199,4 +257,10 @@ impl Runner {
                     && self.pool.awaits_polls(needs, rank)
             })
     }
+}
+
+/// See [`LONG_HOLD`].
+fn long_hold(cpu_in_use: u64, offer: u64) -> Duration {
+    let times_over = (cpu_in_use / offer.max(1)).saturating_sub(1);
+    LONG_HOLD.saturating_mul(4_u32.saturating_pow(times_over.try_into().unwrap_or(u32::MAX)))
 }

@@ -74,11 +74,29 @@ impl Pool {
 
     /// Whether an attempt could start now.
     pub fn fits(&self, needs: &Resources, rank: Rank) -> bool {
-        self.has_cpu(needs.cpu) && self.has_named(needs, rank)
+        self.has_cpu_at(needs.cpu, rank.depth) && self.has_named(needs, rank)
+    }
+
+    /// Whether the CPU is free for a task of this depth, to which some of the tasks that poll do not lend theirs.
+    pub fn has_cpu_at(&self, cpu: u64, depth: u32) -> bool {
+        let keeps = |it: &&Worker| {
+            it.polling.as_ref().is_some_and(|polling| polling.keeps_cpu_from(depth))
+                && !self.running.contains(&it.id)
+        };
+        let kept =
+            || self.iter().filter(keeps).filter_map(|it| Some(it.grant.as_ref()?.needs.cpu)).sum::<u64>();
+        cpu == 0 || (self.has_cpu(cpu) && self.has_cpu(cpu + kept()))
+    }
+
+    fn may_borrow(&self, needs: &Resources, rank: Rank) -> bool {
+        let is_free = |(name, need): (&String, &u64)| {
+            need.saturating_add(self.in_use.amount(name)) <= self.offer.amount(name)
+        };
+        rank.inherits_resources && (rank.inherits_custom || needs.custom().all(is_free))
     }
 
     pub fn has_named(&self, needs: &Resources, rank: Rank) -> bool {
-        self.offer.has_named(needs, &self.in_use) || (rank.inherits_resources && self.is_lent(needs))
+        self.offer.has_named(needs, &self.in_use) || (self.may_borrow(needs, rank) && self.is_lent(needs))
     }
 
     /// Whether the named resources are free of all but blocked tasks, and of older claims.
@@ -96,7 +114,7 @@ impl Pool {
 
     /// Whether an attempt is an heir that lacks only what tasks that poll hold. Their answers wait while it is queued.
     pub fn awaits_polls(&self, needs: &Resources, rank: Rank) -> bool {
-        rank.inherits_resources && !self.has_named(needs, rank) && self.will_be_lent(needs)
+        self.may_borrow(needs, rank) && !self.has_named(needs, rank) && self.will_be_lent(needs)
     }
 
     /// Whether an attempt could start if only these workers kept what they have.

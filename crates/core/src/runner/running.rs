@@ -71,7 +71,8 @@ impl Runner {
         let hurry_at = cx.now + HURRY_AFTER;
         if worker.reads.is_empty() {
             worker.hurry_at = hurry_at;
-            worker.polling.iter_mut().for_each(|polling| polling.gap = cx.now - worker.resumed);
+            let (gap, depth) = (cx.now - worker.resumed, self.slots.slot(id).attempt.rank.depth);
+            worker.polling.iter_mut().for_each(|polling| polling.on_blocked(gap, depth));
         }
         worker.hurry_at = worker.hurry_at.min(hurry_at);
         worker.reads.insert(request);
@@ -110,6 +111,8 @@ impl Runner {
         let slot = self.slots.get(worker.running()?)?;
         let rank = Rank {
             inherits_resources: slot.attempt.rank.inherits_resources || !slot.template.needs.named.is_empty(),
+            inherits_custom: slot.attempt.rank.inherits_custom
+                || slot.template.needs.custom().next().is_some(),
             depth: slot.attempt.rank.depth.saturating_add(1),
             rebuild: false,
         };

@@ -42,6 +42,8 @@ pub(super) struct Worker {
     /// The process's unanswered watches, whichever task made them.
     pub watches: BTreeSet<RequestId>,
     pub polling: Option<Polling>,
+    /// The running task has stopped waiting for something that may still be running, with what it has lent.
+    pub has_given_up: bool,
     /// When it last gave up its CPU.
     pub blocked_since: Time,
     /// When the last of those reads was answered.
@@ -125,6 +127,7 @@ impl Worker {
             reads: BTreeSet::new(),
             watches: BTreeSet::new(),
             polling: None,
+            has_given_up: false,
             blocked_since: now,
             resumed: now,
             hurry_at: now,
@@ -177,7 +180,7 @@ impl Worker {
     /// Its task has ended. Any read that is left belongs to a thread that has outlived the task, and blocks nothing.
     pub fn stop_waiting(&mut self) {
         self.reads.clear();
-        self.polling = None;
+        (self.polling, self.has_given_up) = (None, false);
     }
 
     pub fn is_stateful(&self) -> bool {

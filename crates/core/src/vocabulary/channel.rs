@@ -70,8 +70,8 @@ pub enum Request {
     Block(RequestId),
     /// The task has what it waited for, and wants to go on.
     Unblock(RequestId),
-    /// Makes the node answer this read or `Create` now, unless it has already. A blocked task must first have its named
-    /// resources back.
+    /// Makes the node answer this read or `Create` now, unless it has already. A blocked task may first have to wait
+    /// for its named resources.
     Expire(RequestId),
     Cancel(ResultId, Cancellation),
     /// The worker has finished the oldest assignment that it claimed. It first releases the handles

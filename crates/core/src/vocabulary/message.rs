@@ -312,6 +312,8 @@ pub struct Rank {
     /// A blocked task that holds memory or a custom resource is waiting for this one, which may therefore use what
     /// blocked tasks hold. Otherwise each could wait for the other for ever.
     pub inherits_resources: bool,
+    /// That task holds more than memory. If not, this one may borrow only memory.
+    pub inherits_custom: bool,
     /// How many tasks, one upon another, are taken to wait for this one: its ancestors, or more if others
     /// have been blocked on it.
     pub depth: u32,
@@ -324,6 +326,7 @@ impl Rank {
     pub(crate) fn raised_to(self, other: Self) -> Self {
         Self {
             inherits_resources: self.inherits_resources || other.inherits_resources,
+            inherits_custom: self.inherits_custom || other.inherits_custom,
             depth: self.depth.max(other.depth),
             rebuild: self.rebuild || other.rebuild,
         }

@@ -63,6 +63,9 @@ pub struct WorkerGroup {
 /// One whole CPU, or one of any other resource. Amounts are integers so that they add up exactly.
 pub const UNIT: u64 = 10_000;
 
+/// The one named resource that is not a custom one.
+const MEMORY: &str = "memory";
+
 /// An amount as users count it, in [`UNIT`]s. One that is too small for a unit still counts as one.
 pub fn to_units(amount: f64) -> u64 {
     ((amount * UNIT as f64).round() as u64).max((amount > 0.0).into())
@@ -119,6 +122,11 @@ impl Resources {
             let total = self.named.get_mut(name).expect("it was added before");
             *total = total.saturating_sub(*amount);
         }
+    }
+
+    /// The named resources other than memory.
+    pub(crate) fn custom(&self) -> impl Iterator<Item = (&String, &u64)> {
+        self.named.iter().filter(|(name, _)| *name != MEMORY)
     }
 
     pub(crate) fn amount(&self, name: &str) -> u64 {
