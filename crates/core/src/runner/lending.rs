@@ -11,8 +11,8 @@
 //! A held answer waits only for tasks that are not blocked, so it cannot be part of a deadlock.
 //!
 //! A task that *polls*, with reads that time out, is waiting too. It may also be computing, so between its reads it
-//! keeps its CPU from the tasks at its own depth, which it cannot be waiting for, until it has run for long. And
-//! a read of its is not answered while an heir lacks only what such tasks hold. They are soon all blocked at once.
+//! keeps its CPU from the tasks at its own depth, which it cannot be waiting for, until it has run for long.
+//! None of its reads is answered while an heir lacks only what such tasks hold. They are soon all blocked at once.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
