@@ -152,7 +152,7 @@ def test_task_that_holds_what_an_earlier_rebuild_needs_can_read_a_later_one(site
 def test_chain_is_rebuilt_on_a_few_workers_wherever_its_handles_are(site, link):
     (node,) = site.add_nodes()
     driver = site.start(f"""
-        add_one = lambda value: (int.from_bytes(value) + 1).to_bytes(4096)
+        add_one = lambda value: time.sleep(0.02) or (int.from_bytes(value) + 1).to_bytes(4096)
         step = tenure.remote(lambda handles: add_one(tenure.get(handles[0])))
         state = tenure.put(bytes(4096))
         for _ in range(40):
@@ -167,8 +167,10 @@ def test_chain_is_rebuilt_on_a_few_workers_wherever_its_handles_are(site, link):
     node.kill()
     node.start()
     driver.go_on()
+    processes = [0]
+    site.watch(lambda: processes.append(len(node.processes())) or len(driver.reports()) > 1, 60)
     assert driver.read() == 40, driver.output()
-    assert len(node.processes()) <= before + 4
+    assert max(processes) <= before + 4
 
 
 def test_handle_that_a_task_only_carried_is_not_waited_for(site):
