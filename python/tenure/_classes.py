@@ -10,7 +10,6 @@ import abc
 import contextlib
 import enum
 import functools
-import hashlib
 import importlib
 import itertools
 import math
@@ -62,8 +61,7 @@ class Task:
 
     def next_id(self, digest: int) -> str:
         self.made[digest] = self.made.get(digest, 0) + 1
-        key = hashlib.sha256(f"{self.lineage} {digest} {self.made[digest]}".encode())
-        return _MADE_BY_A_TASK + key.hexdigest()[:32]
+        return _MADE_BY_A_TASK + _native.checksum(f"{self.lineage} {digest} {self.made[digest]}".encode())
 
 
 running: Task | None = None
