@@ -173,7 +173,7 @@ def withheld_from(name: str, paths: list[str]) -> set[str]:
     """The data files of a package that git ignores. Hidden files are taken to be those of tools."""
     found: set[str] = set()
     for folder in paths:
-        for parent, folders, names in os.walk(folder):
+        for parent, folders, names in os.walk(folder, followlinks=True):
             folders[:] = [each for each in folders if _may_have_data(os.path.join(parent, each))]
             visible = (each for each in names if not each.startswith(".") and not each.endswith(".pyc"))
             found.update(named((os.path.join(parent, each) for each in visible), folder, name))
@@ -182,7 +182,16 @@ def withheld_from(name: str, paths: list[str]) -> set[str]:
 
 def _may_have_data(folder: str) -> bool:
     is_for_tools = os.path.basename(folder).startswith((".", "__pycache__"))
-    return not is_for_tools and not os.path.exists(os.path.join(folder, "pyvenv.cfg"))
+    return not (is_for_tools or os.path.exists(os.path.join(folder, "pyvenv.cfg")) or _is_loop(folder))
+
+
+def _is_loop(folder: str) -> bool:
+    """Whether it is a link to a folder that the path has already led through."""
+    if not os.path.islink(folder):
+        return False
+    target, parts = os.path.realpath(folder), folder.split("/")
+    above = (os.path.realpath("/".join(parts[:length]) or "/") for length in range(1, len(parts)))
+    return any(os.path.commonpath([target, each]) == target for each in above)
 
 
 def named(paths: Iterable[str], folder: str, name: str) -> dict[str, str]:
