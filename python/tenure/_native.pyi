@@ -62,6 +62,7 @@ class ObjectRef(Generic[_T_co]):
 @final
 class Code:
     def __new__(cls, function: Callable[..., object], name: str, identity: int, time: int) -> Self: ...
+    def has_pickle_of(self, other: Code) -> bool: ...
 
 @final
 class Template:

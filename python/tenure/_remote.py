@@ -1,15 +1,19 @@
 """`remote`, and the functions that it makes.
 
 A function is pickled once, at its first call, and each set of options makes one template of it. After
-that a call costs two looks at a set here and one call into Rust.
+that a call costs two looks at a set here and one call into Rust. A worker pickles it again for each task that
+calls it, or a child would get the globals that an earlier task on that worker had.
 """
 
+import builtins
 import functools
 import inspect
 import os
 from collections.abc import Callable
-from types import FunctionType
+from types import FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, TypeVar, Unpack, overload
+
+from cloudpickle import cloudpickle
 
 from tenure import _classes, _globals, _lacking, _loaded, _session
 from tenure._code import reloads, sender
@@ -36,6 +40,9 @@ class _Function:
         self.accepted_shapes: set[object] = set()
         self._pickled_in: str | None = None
         self._code: Code | None = None
+        self._is_current = False
+        self.expires = False
+        """Whether its pickle is good only until the running task ends."""
         self._templates: dict[Options, Template] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -62,21 +69,49 @@ class _Function:
     def template(self, client: Client, options: Options) -> Template:
         if self._pickled_in != client.worker_id:  # What an earlier session pickled may contain its handles.
             self._pickled_in, self._code, self._templates = client.worker_id, None, {}
+        code = self._current_code()
         if (template := self._templates.get(options)) is not None:
             return template
         if options.num_returns == 1 and inspect.isgeneratorfunction(self.function):
             raise TypeError(f"{self.name} yields, and {_lacking.GENERATORS}")
-        if self._code is None:
-            self._code = Code(self.function, self.name, self._identity, _classes.now())
         if len(self._templates) >= _TEMPLATES_PER_FUNCTION:
             self._templates.clear()
-        template = client.define(self._code, options.name or self.name, options)
+        template = client.define(code, options.name or self.name, options)
         if not _is_kept_by_a_worker(template):
             self._templates[options] = template
         elif _classes.running is not None:
             self._templates[options] = template
             _loaded.at_end.append(self._templates.clear)
         return template
+
+    def _current_code(self) -> Code:
+        if self._code is None or not self._is_current:
+            code = Code(self.function, self.name, self._identity, _classes.now())
+            if self._code is None or not code.has_pickle_of(self._code):
+                self._code, self._templates = code, {}
+            self._is_current = True
+            self.expires = _classes.running is not None and _has_state(self.function, set())
+            if self.expires:
+                _loaded.at_end.append(functools.partial(setattr, self, "_is_current", False))
+        return self._code
+
+
+def _has_state(value: object, seen: set[int]) -> bool:
+    """False if it leads only to code. Pickling that again would double the cost of a small task."""
+    if issubclass(type(value), ModuleType) or id(value) in seen:
+        return False
+    seen.add(id(value))
+    if type(value) is RemoteFunction:
+        return _has_state(value._function.function, seen)
+    if type(value) is not FunctionType:
+        return True
+    if value.__closure__ or value.__defaults__ or value.__kwdefaults__ or vars(value):
+        return True
+    namespace, names = value.__globals__, cloudpickle._extract_code_globals(value.__code__)
+    return any(
+        _has_state(namespace[name], seen) if name in namespace else name not in vars(builtins)
+        for name in names
+    )
 
 
 def _is_kept_by_a_worker(template: Template) -> bool:
@@ -108,6 +143,8 @@ class RemoteFunction(Generic[Handles_co]):
         if template is None or not client.defined(template):
             template = self._function.template(client, self._options)
             self._template = None if _is_kept_by_a_worker(template) else template
+            if self._function.expires and _classes.running is not None:
+                _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
         handles: Handles_co = client.submit(template, args, kwargs)
         return handles
 

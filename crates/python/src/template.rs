@@ -50,6 +50,13 @@ impl Code {
         })?;
         Ok(Self { pickle, handles, identity, time })
     }
+
+    /// Whether the two have equal pickles, which mention the same handles.
+    fn has_pickle_of(&self, py: Python<'_>, other: &Self) -> bool {
+        let is_same = |(ours, theirs): (&Py<ObjectRef>, &Py<ObjectRef>)| ours.is(theirs);
+        self.pickle.as_bytes(py) == other.pickle.as_bytes(py)
+            && self.handles.iter().zip(&other.handles).all(is_same)
+    }
 }
 
 /// `tenure._options.Options`, which has been checked.
