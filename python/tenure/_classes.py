@@ -93,8 +93,16 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if type(cls) in (type, abc.ABCMeta) and body.get("__slots__") and "__dict__" not in vars(cls):
         # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
         arguments[3]["__slots__"] = body["__slots__"]
-    state = body, {"time": now()} if is_dated else {}
+    extras: dict[str, Any] = {"time": now()} if is_dated else {}
+    if issubclass(cls, enum.Enum):
+        extras["members"] = {member.name: _own_attributes(member) for member in cls}
+    state = body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
+
+
+def _own_attributes(member: enum.Enum) -> Attributes:
+    """Those that its class's `__init__` or `__new__` gave it, which cloudpickle leaves out."""
+    return {name: value for name, value in vars(member).items() if not name[0] == name[-1] == "_"}
 
 
 def is_made_by_a_task(tracking_id: str) -> bool:
@@ -127,6 +135,11 @@ def _place_in_a_module(cls: type) -> str | None:
                 if value is cls:
                     return f"{name}:{attribute}"
     return None
+
+
+def modules_of_the_job() -> list[ModuleType]:
+    modules = sys.modules.copy()
+    return [modules[name] for name in sorted(filter(_is_of_the_job, modules)) if is_importable(modules[name])]
 
 
 @functools.cache
@@ -186,13 +199,15 @@ def _find_in_module(tracking_id: str) -> type | None:
     return None
 
 
-def set_state(cls: type, state: tuple[Attributes, dict[str, int]]) -> None:
+def set_state(cls: type, state: tuple[Attributes, dict[str, Any]]) -> None:
     task, time = running, state[1].get("time", 0)
     if cls not in _empty:
         if task is None or not _may_replace(task, cls, time):
             return
         _delete_all_but(cls, state[0])
     cloudpickle._class_setstate(cls, state)
+    for name, attributes in state[1].get("members", {}).items():
+        vars(vars(cls)["_member_map_"][name]).update(attributes)
     _empty.discard(cls)
     if task is not None:
         task.settled[cls], task.time = time, max(task.time, time)
@@ -220,7 +235,8 @@ def _may_replace(task: Task, cls: type, time: int) -> bool:
 
 def _delete_all_but(cls: type, sent: Attributes) -> None:
     get_state = cloudpickle._enum_getstate if issubclass(cls, enum.Enum) else cloudpickle._class_getstate
-    for name in get_state(cls)[0].keys() - sent.keys():
+    # A pickle leaves out a `__module__` that is its base's too. Deleting it would change the class's digest.
+    for name in get_state(cls)[0].keys() - sent.keys() - {"__module__"}:
         with contextlib.suppress(AttributeError, TypeError):
             type.__delattr__(cls, name)
 
