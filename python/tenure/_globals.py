@@ -3,16 +3,22 @@
 In a worker it gets its module's own namespace, which the functions beside it use too. The globals that it
 mentions travel with it all the same. If one differs from what importing the module gave, the caller has
 changed it, and it stands in for the worker's while the function runs.
+
+A script's function has a copy of its globals. One that it took from a module of the job's, and that the
+caller has not changed, gives way to the object that the module has in the worker.
 """
 
 import builtins
 import contextlib
+import dis
 import importlib
 import inspect
+import os
 import sys
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from types import BuiltinFunctionType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
@@ -25,6 +31,8 @@ HOME = "__tenure_home__"
 """In a copy of a module's globals, the name of that module."""
 
 _MISSING = object()
+
+_TABLES = {list, dict, set, defaultdict, deque, OrderedDict}
 
 _as_imported: dict[tuple[str, str], object] = {}
 """The fingerprints of this worker's globals, by module and name, from before its tasks changed them."""
@@ -47,7 +55,7 @@ def home_of(function: object) -> str | None:
     module = sys.modules.get(name) if isinstance(name, str) else None
     if getattr(module, "__dict__", None) is not namespace or not _classes.is_importable(module):
         return None
-    if str(name).partition(".")[0] == "tenure" or not _data_names(function):
+    if str(name).partition(".")[0] == "tenure" or not _data_names(function) or _has_loaded_table(function):
         return None
     if any(map(_is_remote, namespace.copy().values())):
         return name
@@ -65,6 +73,42 @@ def _data_names(function: FunctionType) -> list[str]:
         for name in cloudpickle._extract_code_globals(function.__code__)
         if (not _is_code(namespace[name]) if name in namespace else name not in vars(builtins))
     ]
+
+
+def _has_loaded_table(function: FunctionType) -> bool:
+    """Whether a loader has filled a table that it mentions, and set a flag that would not travel with it.
+
+    In the worker that loader would fill the table a second time, so it must not get this one.
+    """
+    namespace, names = function.__globals__.copy(), set(_data_names(function))
+    tables = {name for name in names if type(namespace.get(name)) in _TABLES and namespace[name]}
+    flags = {name for name, value in namespace.items() if value is True} - names
+    return any(
+        step.opname == "STORE_GLOBAL" and step.argval in flags
+        for each in (namespace.values() if tables and flags else ())
+        if type(each) is FunctionType and not tables.isdisjoint(each.__code__.co_names)
+        for step in dis.get_instructions(each)
+    )
+
+
+def imported_by(function: FunctionType) -> list[tuple[str, str, str]]:
+    """Its globals that are objects of the job's other modules: each name, module, and name in that module."""
+    namespace = function.__globals__
+    names = {
+        id(namespace[name]): name for name in _data_names(function) if _has_identity(namespace.get(name))
+    }
+    return [
+        (names[id(value)], module.__name__, attribute)
+        for module in (_classes.modules_of_the_job() if names else ())
+        if vars(module) is not namespace
+        for attribute, value in vars(module).copy().items()
+        if id(value) in names
+    ]
+
+
+def _has_identity(value: object) -> bool:
+    """Equal numbers and strings may be one object by chance."""
+    return not isinstance(value, int | float | str | bytes | tuple | None)
 
 
 def _is_code(value: object) -> bool:
@@ -110,20 +154,58 @@ def _fingerprint(value: object) -> object:
     return None
 
 
+class _Move(NamedTuple):
+    """The folders from which the caller and this worker import a module.
+
+    A path that was made from the caller's `__file__` leads nowhere on this machine, or into an old checkout.
+    """
+
+    callers: str
+    here: str
+
+    @classmethod
+    def between(cls, callers_file: str, file: str, module: str) -> "_Move | None":
+        if not callers_file or not file or callers_file == file:
+            return None
+        depth = module.count(".") + file.endswith("/__init__.py") + 1
+        return cls(callers_file.rsplit("/", depth)[0], file.rsplit("/", depth)[0])
+
+    def apply(self, values: Namespace) -> None:
+        """Also looks into dicts, since settings are often kept in one."""
+        for table in (values, *(value for value in values.values() if type(value) is dict)):
+            for key, value in table.items():
+                is_path = type(value) is str or type(value).__name__ == "PosixPath"
+                if is_path and (path := self._moved(str(value))) is not None:
+                    table[key] = type(value)(path)
+
+    def _moved(self, path: str) -> str | None:
+        """`None` unless it leads to something that was sent. Only `working_dir` sends the folder itself."""
+        if not f"{path}/".startswith(f"{self.callers}/"):
+            return None
+        moved = self.here + path.removeprefix(self.callers)
+        is_sent = os.path.normpath(moved) != self.here or self.here == os.getcwd()
+        return moved if is_sent and os.path.exists(moved) else None
+
+
 class Overlay:
     """The globals of one module that a loaded function has for itself."""
 
-    def __init__(self, namespace: Namespace) -> None:
+    def __init__(self, namespace: Namespace, callers_file: str) -> None:
         self.namespace = namespace
+        self._move = _Move.between(callers_file, namespace.get("__file__") or "", namespace["__name__"])
         self.own: Namespace = {}
         self.functions: list[FunctionType] = []
         self._covered: Namespace | None = None
         self._is_private = False
+        self._sizes: dict[str, int] = {}
 
     def drop_unchanged(self) -> None:
         """The worker's own values are used if they can be, since other modules may refer to them."""
+        if self._move is not None:
+            self._move.apply(self.own)
         unchanged = [name for name, value in self.own.items() if self._is_unchanged(name, value)]
-        originals = {id(self.own[name]): self.namespace[name] for name in unchanged if self._is_object(name)}
+        objects = [name for name in unchanged if _has_identity(self.own[name])]
+        originals = {id(self.own[name]): self.namespace[name] for name in objects}
         for function in self.functions:
             _replace_in(function, originals)
         for name in unchanged:
@@ -140,20 +222,19 @@ class Overlay:
             return value is current or _is_equal(value, _fingerprint(current))
         return _is_equal(value, _fingerprint_as_imported(self.namespace, name))
 
-    def _is_object(self, name: str) -> bool:
-        """Equal numbers and strings may be one object by chance."""
-        return not isinstance(self.own[name], int | float | str | bytes | tuple | None)
-
     def apply(self) -> None:
         names = self.namespace if self._is_private else self.own.keys() & self.namespace.keys()
         self._covered = {name: self.namespace[name] for name in list(names)}
         self.namespace.update(self.own)
+        if self._is_private:
+            self._sizes = _sizes_of_tables(self.namespace)
 
     def lift(self) -> None:
         covered, self._covered = self._covered, None
         if covered is None:  # The task was interrupted before it began.
             return
-        for name in list(self.namespace if self._is_private else self.own):
+        is_private = self._is_private and not self._has_filled_only_shared_tables(covered)
+        for name in list(self.namespace if is_private else self.own):
             value, before = self.namespace.get(name, _MISSING), covered.get(name, _MISSING)
             is_new_import = name not in self.own and isinstance(value, ModuleType)
             if value is before or value is _MISSING or is_new_import:
@@ -162,6 +243,17 @@ class Overlay:
             if before is _MISSING:
                 del self.namespace[name]
         self.namespace.update({name: covered[name] for name in self.own if name in covered})
+
+    def _has_filled_only_shared_tables(self, covered: Namespace) -> bool:
+        """Then the flag that says so must be shared too, or the next function would fill them again."""
+        sizes = _sizes_of_tables(self.namespace)
+        filled = [name for name, size in self._sizes.items() if sizes.get(name, size) != size]
+        is_shared = any(self.namespace[name] is covered.get(name) for name in filled)
+        return is_shared and self.own.keys().isdisjoint(filled)
+
+
+def _sizes_of_tables(namespace: Namespace) -> dict[str, int]:
+    return {name: len(it) for name, it in namespace.copy().items() if type(it) in _TABLES}
 
 
 def _is_equal(value: object, fingerprint: object) -> bool:
@@ -190,7 +282,7 @@ def make_function(home: str, code: Any, copy: Namespace, *rest: Any) -> Any:
         except (Exception, SystemExit):  # Then no code here shares the globals, so a copy will do.
             copy[HOME] = home
         else:
-            loading.setdefault(id(namespace), Overlay(namespace))
+            loading.setdefault(id(namespace), Overlay(namespace, copy.get("__file__") or ""))
             return cloudpickle._make_function(code, namespace, *rest)
     return cloudpickle._make_function(code, copy, *rest)
 
@@ -202,3 +294,37 @@ def set_function_state(function: FunctionType, state: Any) -> None:
         overlay.functions.append(function)
         slots["__globals__"] = {}
     cloudpickle._function_setstate(function, state)
+
+
+class Imported(NamedTuple):
+    """A global in a copy of a script's, as after `from market import CURVE`."""
+
+    copy: Namespace
+    name: str
+    module: str
+    attribute: str
+
+    def share(self) -> bool:
+        """Returns false while the module is not loaded. Importing it for this could repeat all its work."""
+        if (module := sys.modules.get(self.module)) is None:
+            return False
+        namespace = vars(module)
+        may_share = self.attribute in namespace and self._is_only_reference()
+        if may_share and _is_equal(self.copy[self.name], _fingerprint_as_imported(namespace, self.attribute)):
+            self.copy[self.name] = namespace[self.attribute]
+        return True
+
+    def _is_only_reference(self) -> bool:
+        """Otherwise the script's other objects, such as `Model(CURVE)`, would be left with the copy."""
+        alone = {self.name: object()}
+        return sys.getrefcount(self.copy.get(self.name)) == sys.getrefcount(alone.get(self.name))
+
+
+imported: list[Imported] = []
+"""Those of the task's function that is being loaded."""
+
+
+def set_state_of_copy(function: FunctionType, state: tuple[Any, list[tuple[str, str, str]]]) -> None:
+    cloudpickle._function_setstate(function, state[0])
+    if loading is not None:
+        imported.extend(Imported(function.__globals__, *each) for each in state[1])

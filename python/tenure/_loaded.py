@@ -20,13 +20,15 @@ class Loaded:
         self._time = 0
         self._in_use: list[type] = []
         """The classes that have this function's attributes, and not those of an argument."""
-        _globals.loading = {}
+        self._imported: list[_globals.Imported] = []
+        _globals.loading, _globals.imported = {}, []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
         assert _classes.running is not None and _globals.loading is not None
         self._function = function
         self._classes = {cls: dict(vars(cls)) for cls in _classes.running.settled}
         overlays, _globals.loading = _globals.loading.values(), None
+        self._imported, _globals.imported = _globals.imported, []
         for overlay in overlays:
             overlay.drop_unchanged()
         self._overlays = [overlay for overlay in overlays if overlay.own]
@@ -57,6 +59,8 @@ class Loaded:
         task.has_started = True
         if self._classes:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
+        if self._imported:  # Only now, since the arguments may have brought their modules in.
+            self._imported = [each for each in self._imported if not each.share()]
         return self._function
 
     def leave(self) -> None:

@@ -95,10 +95,12 @@ class _TaskPickler(FunctionPickler):
         home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(
             obj
         )
-        if home is None:
-            return reduced
-        _, arguments, state, *_ = reduced
-        return _globals.make_function, (home, *arguments), state, None, None, _globals.set_function_state
+        make, arguments, state, *_ = reduced
+        if home is not None:
+            return _globals.make_function, (home, *arguments), state, None, None, _globals.set_function_state
+        if imported := _globals.imported_by(obj):
+            return make, arguments, (state, imported), None, None, _globals.set_state_of_copy
+        return reduced
 
 
 MakePickler = Callable[..., ValuePickler]
