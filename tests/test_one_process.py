@@ -43,6 +43,46 @@ MODULES = {
     "market": """
         CURVE = {"rate": 0.0}
         def shift(rate): CURVE["rate"] = rate
+
+        MISSING, VOLATILITY, PARAMETERS = object(), 0.1, {"paths": 1}
+        def rate(): return CURVE["rate"]
+        def volatility(): return VOLATILITY
+        def find(default=MISSING): return default
+        class Loan:
+            def price(self): return 100 / (1 + CURVE["rate"])
+    """,
+    "dice": """
+        import random
+        RNG = random.Random(0)
+        def seed(number): RNG.seed(number)
+    """,
+    "book": """
+        import tenure, uuid
+        RUN, TRADES, IS_LOADED, SHOCK = uuid.uuid4().hex, [], False, 0
+        def load():
+            global IS_LOADED
+            if not IS_LOADED:
+                TRADES.append(7)
+                IS_LOADED = True
+            return TRADES
+
+        @tenure.remote
+        def total(): return [len(RUN), sum(load())]
+
+        @tenure.remote
+        def count(): return [len(RUN), len(load())]
+
+        @tenure.remote
+        def largest(): return load() and max(TRADES) * len(TRADES)
+
+        @tenure.remote
+        def shock(): return SHOCK
+
+        @tenure.remote
+        def stress(size):
+            global SHOCK
+            SHOCK = size
+            return tenure.get(shock.remote())
     """,
     "pricing": """
         import collections, dataclasses, enum, functools, os, tenure
@@ -248,6 +288,66 @@ PROGRAMS = {
         pricing.SPREAD = 0.0
         see(call(pricing.spread))
     """,
+    "a module's table is loaded once": """
+        import book
+        see([get(task.remote()) for task in (book.total, book.count, book.total)])
+    """,
+    "a table that the driver has loaded is not loaded again": """
+        import book
+        book.load()
+        see(get(book.largest.remote()))
+    """,
+    "what a script takes from a module is the module's": """
+        from dice import RNG, seed
+        from market import CURVE, MISSING, PARAMETERS, Loan, find, rate, shift
+        see(call(lambda loan: CURVE.update(rate=0.25) or loan.price(), Loan()))
+        see(call(lambda: shift(0.3) or CURVE["rate"]))
+        see(call(lambda: CURVE.update(rate=0.4) or rate()))
+        see(call(lambda: find() is MISSING))
+        model = {"parameters": PARAMETERS}
+        see(call(lambda: model["parameters"] is PARAMETERS))
+        PARAMETERS["paths"] = 2
+        see(call(lambda: PARAMETERS["paths"]))
+        draw = remote(lambda number: large(seed(number) or RNG.random()))
+        results = [draw.remote(number) for number in (1, 2)]
+        see(get([first.remote(each) for each in results]))
+        fault()
+        see([value for value, _ in get(results)])
+    """,
+    "a child gets the globals that its own parent has": """
+        import book
+        MARKET = {}
+        price = remote(lambda: large(MARKET["rate"]))
+        @remote
+        def scenario(rate):
+            MARKET["rate"] = rate
+            return get(price.remote())
+        results = [scenario.remote(rate) for rate in (1, 2, 3)]
+        see([get(first.remote(each)) for each in results])
+        see([get(book.stress.remote(size)) for size in (1, 2, 3)])
+        fault()
+        see([get(each)[0] for each in reversed(results)])
+    """,
+    "an abstract class's instance is rebuilt on a fresh worker": """
+        import abc
+        class Product(abc.ABC): pass
+        class Bond(Product): face = 100
+        for _ in range(2):
+            see(call(lambda bond: bond.face, remote(lambda bond: bond).remote(Bond())))
+        result = remote(lambda: large(Bond())).remote()
+        see(call(lambda pair: pair[0].face, result))
+        fault()
+        see(get(result)[0].face)
+    """,
+    "an enum's members keep their attributes": """
+        class Tenor(enum.Enum):
+            MONTH, YEAR = (1, "m"), (12, "y")
+            def __init__(self, months, label): self.months = months
+            def years(self): return getattr(self, "months", 0) / 12
+        class Access(enum.Flag): READ, WRITE = 1, 2
+        see([call(lambda: Tenor.YEAR.years()), call(lambda tenor: tenor.years(), Tenor.MONTH)])
+        see(call(lambda: Access.READ | Access.WRITE) is Access(3))
+    """,
     "a module's class with another name is itself": """
         import pricing
         result = remote(lambda: large((pricing.Row(1, 2), pricing.Side.BUY))).remote()
@@ -331,7 +431,47 @@ def in_one_process(site, program: str) -> object:
 
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_a_program_gives_what_it_gives_in_one_process(site, name):
-    program = START + textwrap.dedent(PROGRAMS[name])
+    compare(site, PROGRAMS[name])
+
+
+@pytest.mark.xfail(reason="W17")
+@pytest.mark.parametrize(
+    "task", ["lambda: market.VOLATILITY", "market.volatility", "lambda: [CURVE['rate'], market.rate()]"]
+)
+def test_a_task_sees_what_the_driver_changed_in_a_module(site, task):
+    program = f"""
+        import market
+        from market import CURVE
+        market.VOLATILITY, CURVE["rate"] = 0.5, 0.25
+        see(call({task}))
+        """
+    compare(site, program)
+
+
+@pytest.mark.xfail(reason="W18")
+def test_the_methods_of_an_argument_share_the_scripts_globals_with_the_task(site):
+    program = """
+        MARKET = {"rate": 0.0}
+        class Bond:
+            def price(self): return 100 / (1 + MARKET["rate"])
+        see(call(lambda bond: MARKET.update(rate=0.25) or bond.price(), Bond()))
+        """
+    compare(site, program)
+
+
+@pytest.mark.xfail(reason="W19")
+def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
+    program = """
+        class Model: rate = 0
+        task = remote(lambda inside: [Model.__name__, get(inside[0]).rate])
+        for Model.rate in (1, 2):
+            see(get(task.remote([put(Model())])))
+        """
+    compare(site, program)
+
+
+def compare(site, body: str) -> None:
+    program = START + textwrap.dedent(body)
     for module, source in MODULES.items():
         site.write(f"home/job/{module}.py", source)
     (node,) = site.add_nodes()

@@ -145,3 +145,52 @@ def test_script_that_a_task_runs_is_not_taken_from_the_nodes_old_checkout(site):
         report(run(lambda: subprocess.check_output([sys.executable, "price.py"], text=True)))
         """)
     assert driver.read() in ("new", "error"), driver.output()
+
+
+def test_ignored_data_behind_a_link_does_not_silently_vanish(site):
+    site.write("home/job/risk/__init__.py", RISK)
+    data = site.write("home/data/crash.csv", "40").parent
+    (data / "again").symlink_to(data)
+    site.write("home/job/risk/.gitignore", "scenarios").with_name("scenarios").symlink_to(data)
+    site.add_nodes()
+    driver = site.start("import risk; report(run(risk.total_loss))")
+    assert driver.read() == "error" and "risk/scenarios/crash.csv" in driver.finish()
+
+
+@pytest.mark.parametrize(
+    ("module", "runtime_env"),
+    [("risk/__init__", {}), ("risk/model", {}), ("model", {"working_dir": "."})],
+    ids=str,
+)
+def test_path_made_from_a_modules_file_does_not_lead_into_the_nodes_old_checkout(site, module, runtime_env):
+    source = """
+        import os, pathlib, tenure
+        HERE, SETTINGS = pathlib.Path(__file__).parent, {"file": os.path.join(os.path.dirname(__file__), "rate")}
+        def configured(): return open(SETTINGS["file"]).read()
+        @tenure.remote
+        def rates(): return [(HERE / "rate").read_text(), SETTINGS and configured()]
+        """
+    for home, rate in (("home", "new"), ("node/home", "old")):
+        site.write(f"{home}/job/risk/__init__.py")
+        site.write(f"{home}/job/{module}.py", source).with_name("rate").write_text(rate)
+    site.add_nodes()
+    driver = site.start(f"""
+        from {module.removesuffix("/__init__").replace("/", ".")} import rates
+        tenure.init(runtime_env={runtime_env})
+        report(tenure.get(rates.remote(), timeout=30))
+        """)
+    assert driver.read() == ["new", "new"], driver.output()
+
+
+@pytest.mark.xfail(reason="W20")
+@pytest.mark.parametrize("folder", ["Path(__file__).parent", "Path()"], ids=["beside a module", "relative"])
+def test_data_outside_any_package_does_not_silently_vanish(site, folder):
+    source = f"""
+        from pathlib import Path
+        def total_loss(): return sum(int(file.read_text()) for file in {folder}.glob("scenarios/*.csv"))
+        """
+    for home in ("home", "node/home"):
+        site.write(f"{home}/job/model.py", source)
+        site.write(f"{home}/job/scenarios/crash.csv", "40")
+    site.add_nodes()
+    assert site.start("import model; report(run(model.total_loss))").read() in (40, "error")
