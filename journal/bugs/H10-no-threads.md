@@ -21,3 +21,7 @@ So is a drain, on SIGTERM. A node whose task for calling the head has ended stop
 ## Cost
 
 One short thread for each look-up of a head's name. An address that is a number needs none.
+
+## Review
+
+An independent search read the change, ran nothing against it, and found no mistake.

@@ -22,3 +22,7 @@ logged, and the node starts, since workers verify all that they use. The cache m
 ## Cost
 
 One walk of each unused slot. Room is still made only when a node fetches a new parcel or working directory.
+
+## Review
+
+An independent search read the change, ran nothing against it, and found no mistake.

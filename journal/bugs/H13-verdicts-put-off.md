@@ -21,3 +21,7 @@ connection of a visitor to its dashboard or metrics.
 ## Cost
 
 Cuts that follow each other within a verdict's 6 s, while some member stays silent, share one allowance of 5 minutes.
+
+## Review
+
+An independent search read the change, ran nothing against it, and found no mistake.

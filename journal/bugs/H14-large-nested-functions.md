@@ -20,3 +20,7 @@ A worker drops such a template when the task ends (`_remote.py`). The calls in f
 ## Cost
 
 By reasoning: each parent task hashes the pickle again, and stores it again if it has been freed since.
+
+## Review
+
+An independent search read the change, and found nothing. Since W21, each parent also pickles such a function again.

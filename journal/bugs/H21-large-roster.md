@@ -19,3 +19,7 @@ They are batched by a bound on their size, 256 KiB to a request.
 ## Cost
 
 More requests for a large roster. A single profile over etcd's limit is still refused by it.
+
+## Review
+
+An independent search read the change, ran nothing against it, and found no mistake.

@@ -20,3 +20,7 @@ SIGTERM, and the child is the node. Waiting for any child within the node would 
 ## Cost
 
 One more idle process in such a container.
+
+## Review
+
+An independent search read the change, ran nothing against it, and found no mistake.

@@ -33,3 +33,8 @@ Also `test_tables_still_find_none_once_its_hash_is_fixed`, and "results do not d
 
 Polars uses one thread in a task, unless the node or `env_vars` says otherwise. On Python 3.11 a fork server, and a worker that
 restarts for `env_vars`, takes about 30 ms more CPU to start (measured).
+
+## Review
+
+An independent search read the change of the hash, and tried `None` in constants, `typing` and pandas. It found only
+that `None.__hash__()`, called by name, still gives the address.

@@ -19,3 +19,7 @@ A node finds the address to advertise from its route to the head, before it list
 ## Cost
 
 A node with a misspelt head now warns and waits, where it used to exit.
+
+## Review
+
+An independent search read the change, ran nothing against it, and found no mistake.

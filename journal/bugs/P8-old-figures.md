@@ -19,3 +19,7 @@ The head ignores heartbeats and demands on a connection that is older than the m
 ## Cost
 
 None.
+
+## Review
+
+An independent search read the change, ran nothing against it, and found no mistake.

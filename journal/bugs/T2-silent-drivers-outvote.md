@@ -19,3 +19,7 @@ A machine's silent drivers count once. Those that are heard each count, as befor
 ## Cost
 
 A head that is cut off with half of the other members, from a machine with many drivers, now gives verdicts.
+
+## Review
+
+An independent search read the change, ran nothing against it, and found no mistake.

@@ -30,3 +30,7 @@ and relative paths that it writes lead to the node's directory. It needs `workin
 shared file system that `_code/folders.py` does not know.
 
 The answer to `module/NAME` has a new format.
+
+## Review
+
+An independent search read the change, and tried paths into a node's checkout. It found W23, and W20, which is open.

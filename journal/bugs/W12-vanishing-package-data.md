@@ -28,3 +28,9 @@ arrive without its data. It now requires that none of a package over the limit a
 
 Up to 64 MiB of data is now packed and sent, where it was 16. A larger package, whose tasks never read its data, used to
 work on other machines, and now needs a `.gitignore` or `py_modules`. A parcel may have a list of withheld files.
+
+## Review
+
+An independent search tried data behind a link (W25) and outside any package (W20). It judged the replaced test as
+strict: it still compares the exact set of files, and the sizes that it no longer covers are in
+`test_package_with_much_data_is_sent_whole`.

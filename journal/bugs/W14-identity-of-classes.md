@@ -24,3 +24,8 @@ outlast a rebuild" and "a module's class with another name is itself".
 
 A call's arguments have a new field, of one byte from a driver and up to eleven from a task. A class that a task makes is
 pickled once more.
+
+## Review
+
+An independent search tried local classes that differ only in a closure, and one that changes after a `put`, the last
+with a node killed. It found nothing.

@@ -26,3 +26,9 @@ generator of the program's own keeps its state".
 
 A seed that only the driver sets no longer reaches a task through such a name. It never did through `np.random.normal()`.
 The global generators of other libraries, such as PyTorch's, are not recognised.
+
+## Review
+
+An independent search tried a script's own SciPy distribution, a frozen multivariate one and a seeded random forest, the
+last with a node killed. All agreed with one process. A generator that a script imports from its own module did not
+(W22).

@@ -29,3 +29,7 @@ classes", and `test_a_task_that_is_retried_starts_from_its_closure_as_it_was_sen
 
 A template's code has a new field. A loop that calls `remote(f)` each time round now defines and loads a function for
 each call. On a busy machine that took 88 to 210 µs a call, against 71 to 134 µs before. A large function is still stored once.
+
+## Review
+
+An independent search tried nested calls from parents that change a global, and found W21.

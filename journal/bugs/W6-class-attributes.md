@@ -34,3 +34,8 @@ class outlasts what it reads".
 The pickle of such a class names other functions, and a template's code has a new field. Each task makes six more calls
 into Python. They take about 2 µs of CPU, measured by themselves.
 What a task assigns to a class no longer reaches the driver with its result.
+
+## Review
+
+An independent search tried slots, attrs, generics, flags, metaclasses, abstract classes and a script's scikit-learn
+estimator, with a node killed. It found W26 and W27, which are fixed, and W18 and W19, which are open.

@@ -29,3 +29,8 @@ share its globals", "what the driver gave a module travels, and does not stay" a
 
 By reasoning: a worker now imports the module of a decorated function that mentions any data, and takes the digest of
 each such global once for the module and once for each load of the function.
+
+## Review
+
+An independent search tried loaders with flags, paths, objects shared by two modules, and closures. It found W22, W23
+and W24, which are fixed as far as their files say, and W17, which is open.

@@ -21,3 +21,7 @@ in `tests/test_one_process.py`.
 ## Cost
 
 By reasoning: the early values take room in the store while the generator runs, rather than in the worker's own memory.
+
+## Review
+
+An independent search read the change, and ran a generator that reads a global of the driver's. It found nothing.

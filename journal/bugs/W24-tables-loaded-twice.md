@@ -1,0 +1,28 @@
+# W24: a module's table was loaded twice
+
+## How it showed
+
+A helper appended to a table unless a flag said that it had. A total of 7 came out as 14, if the driver had loaded the
+table, or if two decorated functions each mentioned a global that differs in every process. The fix of
+[W7](W7-module-globals.md) caused both.
+
+## Cause
+
+The table and its flag were parted. The driver's table stood in beside the worker's flag, or a function kept the flag
+for itself and filled the worker's table.
+
+## Fix
+
+If a task has changed the length of the worker's tables, and of none of its function's own, what it assigned stays in
+the module. A function keeps a plain copy of its globals, as before W7, if it mentions a table whose loader has set a
+flag to `True`. Both rules go by appearances, so a loader that changes an array in place, or has another kind of flag,
+is not recognised.
+
+## Tests
+
+"a module's table is loaded once" and "a table that the driver has loaded is not loaded again" in
+`tests/test_one_process.py`.
+
+## Cost
+
+By reasoning: two more passes over the module's namespace for each task that has values of the driver's.

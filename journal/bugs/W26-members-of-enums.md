@@ -1,0 +1,22 @@
+# W26: an enum's members lost their attributes
+
+## How it showed
+
+A script's enum set `self.months` in `__init__`. In a task that raised `AttributeError`, or gave the default of a
+`getattr`.
+
+## Cause
+
+Cloudpickle sends only the name and value of each member.
+
+## Fix
+
+Their attributes travel with those of the class (`_classes.py`).
+
+## Tests
+
+"an enum's members keep their attributes" in `tests/test_one_process.py`.
+
+## Cost
+
+By reasoning: an enum whose members have an unpicklable attribute can no longer be sent.
