@@ -41,6 +41,8 @@ the store once for each mapping.
 No node was declared dead, and nothing was rebuilt. The longest silence comes as the answer is made. At a load of 100 an earlier build took
 92 s in a task, and that silence was 2 s, which is enough for suspicion but not for a verdict.
 
+An independent review read the change and ran long reads with repeats, with timeouts, from ten threads, and with their source killed or paused. It found no fault in it.
+
 ## Tests
 
 `half_a_million_small_results` in `tests/bugs/test_store.py`, and `long_reads_exceed_the_store` and `repeated_with_a_timeout` in `tests/bugs/test_full_stores.py`.

@@ -32,6 +32,11 @@ loses the first copy that it lists, it now has the next one's node adopt that co
 (`owner/copies.rs`). That protects cached copies in memory too. Until the verdict on a silent node its copies still count, so a copy
 that is evicted in those 6 s is rebuilt.
 
+An independent review read the change and ran ten more programs on real processes. It found that a copy could be spare without being
+cached: the original of a value that its owner's node keeps, and the older copy of one that was made twice, as after a pause. Both still
+filled a disk and failed tasks. The owner now relies on one such copy, and tells the other's node that it is `Spare` (`add_lasting`). A spare
+copy is still spilled rather than dropped, since it can repair a damaged one, and goes only when the disk is full.
+
 A related fault: a disk that granted blocks and then failed to write them was taken for a broken connection, and the download was
 tried again every 50 ms for ever. It now counts as a refusal by the disk, so a task moves elsewhere and a `get` raises after 3 s.
 
@@ -39,7 +44,7 @@ tried again every 50 ms for ever. It now counts as a refusal by the disk, so a t
 
 - `tests/bugs/test_store.py`: `give_way_on_its_disk`, `leaves_a_driver_room`.
 - `tests/bugs/test_full_stores.py`: outputs that need the disk, spare copies behind 10,000 pinned ones, a `get` that really is too large,
-  and the failing disk.
+  the review's two cases, and the failing disk.
 - `crates/sim/tests/cases/spares.rs`: puts after a `wait`, a put behind slow downloads, and a last copy.
 - Every simulator seed now checks that each cached copy can be found by a search (`validate_lines`).
 
@@ -47,10 +52,12 @@ None was replaced.
 
 ## Cost
 
-All reasoned, not measured. No message changed.
+All reasoned, not measured.
 
+- Protocol: a new message, `Spare`. One is sent for each output that its owner keeps, and for each duplicate.
 - A value that was evicted from a disk is downloaded again if it is read again.
-- `ObjectStoreFullError` comes only once the running downloads have ended.
+- `ObjectStoreFullError` comes only once the running downloads have ended. With memory and disk both full, one crawling download
+  therefore holds up every request for room on that node, for as long as it runs.
 - While downloads run and the disk is full, small outputs can overdraw memory by as much as those downloads take.
 - A node's death costs an `Adopt` and its answer for each held value that it made and that has a copy elsewhere. Those copies are then
   spilled rather than dropped.

@@ -18,6 +18,8 @@
 - A worker is also charged its share of anonymous shared mappings, `/dev/shm`, System V segments and memory files other than tenure's own
   (`shared_bytes`, in `crates/node/src/memory.rs`). Files in memory that nobody has mapped, and mappings of a `tmpfs` elsewhere, are still not counted.
 
+An independent review read the first half, and found no fault in it. Nobody else has checked the second.
+
 ## Tests
 
 `stays_near_its_size` in `tests/bugs/test_store.py`, `fills_shared_memory` in `tests/bugs/test_documented.py`, and a unit test beside each

@@ -14,6 +14,8 @@ memory. So the value stayed until its last duplicate had been written.
 A copy notes that it is queued for the disk, and is not queued again (`spill`, in `store/shelf.rs`). That covers every caller: parking,
 the archive, and a silent driver's results.
 
+An independent review read the change, and found no fault in it.
+
 ## Tests
 
 `written_to_a_slow_disk_once` in `tests/bugs/test_store.py`. None was replaced.

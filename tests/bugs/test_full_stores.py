@@ -24,6 +24,42 @@ def test_outputs_take_the_disk_from_inputs_that_have_been_read(site):
     assert driver.read() == sum(range(1000)), driver.output()[-500:]
 
 
+def test_outputs_that_their_owner_keeps_give_way_on_the_node_that_made_them(site):
+    """They have a handle inside, so each is fetched to the driver. Together they exceed the node's store and disk."""
+    add_node(site, store_mib=16, disk_mib=24)
+    driver = site.start("""
+        import numpy as np
+        [inner] = run(lambda: [tenure.put(1)])
+        make = tenure.remote(lambda handles, n: (handles, np.full(1 << 17, n)))
+        report(outcome(lambda: [int(tenure.get(ref)[1][0]) for ref in [make.remote([inner], n) for n in range(60)]]))
+        """)
+    assert driver.read() == list(range(60)), driver.output()[-500:]
+
+
+def test_results_that_were_rebuilt_during_a_pause_give_way_on_the_node_that_returns(site):
+    first = add_node(site, store_mib=16, disk_mib=24)
+    driver = site.start("""
+        import numpy as np
+        make = tenure.remote(lambda n: np.full(1 << 17, n))
+        refs = [make.remote(n) for n in range(30)]
+        tenure.wait(refs, num_returns=30, fetch_local=False)
+        report("made")
+        pause()
+        report(run(lambda *arrays: len(arrays), *refs, resources={"n1": 1}, timeout=60))
+        pause()
+        more = [make.options(resources={"n0": 1}).remote(n) for n in range(25)]
+        report(outcome(lambda: [int(array[0]) for array in tenure.get(refs + more, timeout=60)]))
+        """)
+    assert driver.read() == "made"
+    add_node(site, store_mib=256)
+    first.pause()
+    driver.go_on()
+    assert driver.read() == 30
+    first.resume()
+    driver.go_on()
+    assert driver.read(80) == [*range(30), *range(25)], driver.output()[-500:]
+
+
 def test_small_copies_that_are_in_use_hide_no_spare_one(site):
     """A task keeps views of 10,000 results, and then reads the rest in batches: three times its node's disk."""
     add_node(site, store_mib=256)

@@ -36,6 +36,7 @@ impl Coverage {
             Message::ProbeAck(_) => "message: indirect probe answered",
             Message::Replicate(_) => "message: replicate",
             Message::Archive(_) => "message: archive",
+            Message::Spare(_) => "message: spare",
             Message::Park(_) => "message: park",
             Message::HeldForSilent(_) => "message: held for silent",
             Message::Doubt(_) => "message: doubt",

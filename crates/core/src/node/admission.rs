@@ -60,9 +60,10 @@ impl Node {
             }
             Message::Ended { attempt, outcome } => self.check_ended(from, *attempt, outcome),
             Message::Located { result, .. } | Message::Suspended { result, .. } => is_senders(result.owner),
-            Message::Free(copy) | Message::Archive(copy) | Message::Divert { copy, .. } => {
-                is_senders(copy.result.owner)
-            }
+            Message::Free(copy)
+            | Message::Archive(copy)
+            | Message::Spare(copy)
+            | Message::Divert { copy, .. } => is_senders(copy.result.owner),
             Message::Adopt(location) | Message::Replicate(location) => is_senders(location.copy.result.owner),
             Message::Denied(_, copies) | Message::Park(copies) | Message::Claim(copies) => {
                 copies.iter().try_for_each(|copy| is_senders(copy.result.owner))

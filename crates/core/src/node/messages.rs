@@ -121,6 +121,7 @@ impl Node {
             }
             Message::Replicate(location) => services.store.replicate(&location, &mut services.cx),
             Message::Archive(copy) => services.store.archive(copy, &services.cx),
+            Message::Spare(copy) => services.store.make_spare(copy),
             Message::Doubt(copy) => services.store.doubt(copy, &mut services.cx),
             Message::Crawling(crawl) => {
                 if let Some(owner) = self.owners.get_mut(crawl.copy.result.owner) {

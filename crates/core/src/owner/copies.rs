@@ -4,7 +4,8 @@
 //! staying has one.
 //!
 //! The first copy that is listed is the one that its store never evicts. If that is lost, the next is adopted by its
-//! own node, or else the last copy of a held value could be dropped as a spare.
+//! own node, or else the last copy of a held value could be dropped as a spare. Any other that a store would
+//! keep, because it was made or adopted there, is declared spare, so that it cannot fill that node's disk.
 
 use super::books::Books;
 use super::entry::Entry;
@@ -26,6 +27,25 @@ pub(super) fn on_copied(books: &mut Books, node: NodeId, copy: CopyId, cx: &mut 
     books.results.add_copy(copy, node, cx);
     replicas::on_copied(books, copy.result.seq);
     books.waiters.wake(copy.result.seq);
+}
+
+/// Lists a copy that its node will not evict. If the value had one already, one of the two is now spare.
+pub(super) fn add_lasting(books: &mut Books, copy: CopyId, node: NodeId, cx: &mut Context) {
+    let (me, was_listed) = (cx.me.node, is_listed(books, copy, node));
+    let has_recipe = books.results.task_of(copy.result.seq).is_some();
+    books.results.add_copy(copy, node, cx);
+    let Some(stored) = books.results.stored_as(copy).filter(|stored| stored.copies[0] != node) else {
+        return;
+    };
+    let first = stored.copies[0];
+    // The newcomer is known to be alive. But if it was listed, word that it is spare may be on its way to it.
+    let is_relied_on = node == me || (!was_listed && (has_recipe || first != me));
+    if is_relied_on {
+        stored.copies.sort_by_key(|&each| each != node);
+    } else if cx.suspicion.is_suspect(first) {
+        return;
+    }
+    cx.send_unhurried(if is_relied_on { first } else { node }, Message::Spare(copy), 0);
 }
 
 /// Asks a node that is staying to take over a value. One that has it already need fetch nothing.
@@ -61,6 +81,10 @@ fn promote_next(books: &mut Books, seq: Seq, cx: &mut Context) {
 
 pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) {
     let Services { cx, placement, .. } = services;
+    // A copy that was listed has been adopted to take the first one's place.
+    if !is_listed(books, copy, heir) {
+        add_lasting(books, copy, heir, cx);
+    }
     on_copied(books, heir, copy, cx);
     if is_listed(books, copy, heir) && !placement.is_draining(heir) {
         let me = cx.me.node;

@@ -10,8 +10,8 @@ use super::pacing::{self, FirstRun};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
 use super::{
-    exceptions, failing, hedging, lineage, nested_reads, poison, repeats, replicas, retries, securing,
-    starting, verifying,
+    copies, exceptions, failing, hedging, lineage, nested_reads, poison, repeats, replicas, retries,
+    securing, starting, verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
@@ -174,7 +174,7 @@ fn accept(
             books.results.hold(result);
             pending += if must_keep { securing::secure(books, ended, result, output, services) } else { 0 };
         } else if let Body::Stored { checksum, .. } = output.body {
-            books.results.add_copy(books.results.copy(result, checksum), runner, &mut services.cx);
+            copies::add_lasting(books, books.results.copy(result, checksum), runner, &mut services.cx);
         }
     }
     if let Prospect::Awaiting(input) = prospect {
@@ -297,7 +297,7 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
 /// Outputs that are not needed may still be copies of the values that stand.
 fn discard(books: &mut Books, runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
     for copy in outcome.copies(ended.task) {
-        books.results.add_copy(copy, runner, cx);
+        copies::add_lasting(books, copy, runner, cx);
         books.waiters.wake(copy.result.seq);
     }
     settle(runner, ended.id, outcome.values(ended.task).map(|(_, value)| value), cx);

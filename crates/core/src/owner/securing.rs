@@ -8,7 +8,7 @@ use super::books::Books;
 use super::entry::{Entry, Stage, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{ending, exceptions, failing, starting};
+use super::{copies, ending, exceptions, failing, starting};
 use crate::borrows::Gate;
 use crate::context::Services;
 use crate::lanes::Ended;
@@ -54,7 +54,7 @@ pub(super) fn on_fetched(books: &mut Books, copy: CopyId, extent: Extent, servic
     let is_wanted = books.results.stored_as(copy).is_some();
     if is_wanted {
         services.store.keep(copy, extent, books.results.job);
-        books.results.add_copy(copy, copy.result.owner.node, &mut services.cx);
+        copies::add_lasting(books, copy, copy.result.owner.node, &mut services.cx);
         books.waiters.wake(copy.result.seq);
     }
     is_wanted

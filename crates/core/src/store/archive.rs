@@ -22,7 +22,10 @@ pub(super) struct Archive {
 
 impl Archive {
     pub fn add(&mut self, id: CopyId, shelf: &mut Shelf, now: Time) {
-        let copy = shelf.copies.get(id).filter(|copy| matches!(copy.kind, Kind::Primary | Kind::Cached));
+        let copy = shelf
+            .copies
+            .get(id)
+            .filter(|copy| matches!(copy.kind, Kind::Primary | Kind::Spare | Kind::Cached));
         // The owner may have come to keep the value since it asked for this.
         if copy.is_some_and(|copy| !copy.is_kept) {
             shelf.copies.set_kind(id, Kind::Archived);

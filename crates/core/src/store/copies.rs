@@ -18,6 +18,8 @@ pub(super) enum Kind {
     Cached,
     /// Made here, or kept for a local owner. It may be the only one, so it is spilled instead.
     Primary,
+    /// It was primary, but its owner relies on another node's. It is spilled, and dropped only when the disk is full.
+    Spare,
     /// Its owner is a driver that has been declared dead, and may return (`orphans.rs`).
     Orphan,
     /// Only a rebuild would read it (`archive.rs`).
@@ -45,7 +47,7 @@ pub(super) struct Copy {
 pub(super) struct Copies {
     by_owner: Map<OwnerId, Owned>,
     shares: BTreeMap<JobId, Share>,
-    /// The cached copies that were downloaded to the disk.
+    /// The cached and spare copies on the disk.
     cached_on_disk: Line,
 }
 
@@ -64,10 +66,15 @@ struct Share {
     bytes: u64,
     count: usize,
     /// One for each kind.
-    lines: [Line; 4],
+    lines: [Line; 5],
 }
 
 impl Copy {
+    /// The kind of the line that it belongs in. On the disk, a spare copy gives way as a cached one does.
+    fn line_kind(&self) -> Kind {
+        if self.kind == Kind::Spare && self.extent.is_on_disk() { Kind::Cached } else { self.kind }
+    }
+
     pub fn is_orphan(&self) -> bool {
         self.kind == Kind::Orphan
     }
@@ -127,7 +134,10 @@ impl Copies {
 
     /// Puts a copy in line to leave shared memory, or the disk if it is only cached there.
     pub fn enqueue(&mut self, id: CopyId) {
-        let Some(&Copy { extent, kind, job, .. }) = self.get(id) else { return };
+        let Some((extent, kind, job)) = self.get(id).map(|copy| (copy.extent, copy.line_kind(), copy.job))
+        else {
+            return;
+        };
         if !extent.is_on_disk() {
             let mut line = std::mem::take(self.line(job, kind));
             self.compact(&mut line, kind, self.shares[&job].count);
@@ -220,7 +230,7 @@ impl Copies {
             entries.filter(|&&(id, offset)| self.is_current(id, offset, Kind::Cached)).map(|(id, _)| *id);
         let findable: Set<_> = in_line.chain(extents.copies_set_aside()).collect();
         for id in self.of_owners(|_| true) {
-            let is_cached = self.get(id).is_some_and(|copy| copy.kind == Kind::Cached);
+            let is_cached = self.get(id).is_some_and(|copy| copy.line_kind() == Kind::Cached);
             assert!(!is_cached || findable.contains(&id), "{id:?} can never be evicted");
         }
     }
@@ -253,7 +263,7 @@ impl Copies {
     }
 
     fn is_current(&self, id: CopyId, offset: u64, kind: Kind) -> bool {
-        self.get(id).is_some_and(|copy| copy.extent.offset == offset && copy.kind == kind)
+        self.get(id).is_some_and(|copy| copy.extent.offset == offset && copy.line_kind() == kind)
     }
 
     fn line(&mut self, job: JobId, kind: Kind) -> &mut Line {

@@ -213,6 +213,13 @@ impl Store {
         }
     }
 
+    /// The copy's owner relies on another node's.
+    pub fn make_spare(&mut self, copy: CopyId) {
+        if self.shelf.copies.get(copy).is_some_and(|found| found.kind == Kind::Primary && !found.is_kept) {
+            self.shelf.copies.set_kind(copy, Kind::Spare);
+        }
+    }
+
     /// Keeps a copy that is at hand under a second name. The two share an extent until one of them moves.
     pub fn duplicate(&mut self, original: CopyId, copy: CopyId, job: JobId) {
         let extent = self.shelf.copies.get(original).expect("it is at hand").extent;

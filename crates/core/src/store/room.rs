@@ -164,8 +164,10 @@ impl Room {
                 continue;
             }
             // While there is room on the disk, the largest job can go there rather than take a small job's cache.
+            let is_disk_full = shelf.is_disk_full(cx.now);
+            let spare = is_disk_full.then_some((Kind::Spare, false));
             let mut victims =
-                [(Kind::Archived, false), (Kind::Cached, !shelf.is_disk_full(cx.now))].into_iter();
+                [(Kind::Archived, false), (Kind::Cached, !is_disk_full)].into_iter().chain(spare);
             let next = |(kind, spares_small_jobs)| {
                 shelf.copies.next_victim(kind, spares_small_jobs, &mut shelf.extents)
             };
@@ -194,9 +196,8 @@ impl Room {
     fn spill_for(&mut self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
         let wanted = (self.bytes_with(size, shelf, cx.now) + self.margin()).saturating_sub(self.budget);
         while shelf.spilling_bytes < wanted && !shelf.is_disk_full(cx.now) {
-            let Some(victim) = shelf.copies.next_victim(Kind::Primary, false, &mut shelf.extents) else {
-                break;
-            };
+            let next = |kind| shelf.copies.next_victim(kind, false, &mut shelf.extents);
+            let Some(victim) = [Kind::Spare, Kind::Primary].into_iter().find_map(next) else { break };
             shelf.spill(victim, true, cx);
         }
         if shelf.spilling_bytes > 0 {

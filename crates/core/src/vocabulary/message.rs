@@ -103,6 +103,8 @@ pub enum Message {
     Replicate(Location),
     /// Only a rebuild would read this copy. Move it to disk soon, and drop it if its room is wanted.
     Archive(CopyId),
+    /// The owner relies on another node's copy, so drop this one if the disk is full.
+    Spare(CopyId),
     /// To a source: what it sent failed the checksum.
     Doubt(CopyId),
     /// To an owner, again and again while it lasts. It may be answered by `Divert`.
