@@ -25,6 +25,8 @@ Reading the code for other ways in which a spare copy could cause a refusal foun
   back, and the disk is tried again at once (`free_disk`, in `store/shelf.rs`).
 - The search misses nothing ([H4](H4-search-for-victims.md)), and spares no job while the disk is full.
 - A refused applicant keeps its place, and applicants are tried one at a time until one succeeds.
+- The refusal follows a try of the disk that was made after the 3 s of patience, and not one up to a second old. Simulator seed 2970 showed
+  that gap: with the 4 s that a task then rests, it went untried for over 5 s.
 - A small output cannot wait for running downloads, so their room does not count against it.
 
 Evicting from the disk made it likelier that the *last* copy of a value would go, after the node that made it had died. So when an owner
@@ -56,7 +58,7 @@ All reasoned, not measured.
 
 - Protocol: a new message, `Spare`. One is sent for each output that its owner keeps, and for each duplicate.
 - A value that was evicted from a disk is downloaded again if it is read again.
-- `ObjectStoreFullError` comes only once the running downloads have ended. With memory and disk both full, one crawling download
+- `ObjectStoreFullError` comes up to 1 s later, and only once the running downloads have ended. With memory and disk both full, one crawling download
   therefore holds up every request for room on that node, for as long as it runs.
 - While downloads run and the disk is full, small outputs can overdraw memory by as much as those downloads take.
 - A node's death costs an `Adopt` and its answer for each held value that it made and that has a copy elsewhere. Those copies are then

@@ -22,7 +22,7 @@ const HOLD_BACK: Duration = Duration::from_millis(200);
 /// Pressure that returns this soon after a spill is not going to pass by itself.
 const SUSTAINED_WITHIN: Duration = Duration::from_secs(1);
 
-/// How long an applicant waits with both memory and disk full before it is refused.
+/// How long an applicant waits with both memory and disk full. It is refused if the disk still refuses after that.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
@@ -110,7 +110,7 @@ impl Room {
             } else if can_fit && matches!(purpose, Purpose::Download(_)) && self.has_margin(shelf) {
                 // A full disk must not make held results unreadable.
                 Ok(shelf.extents.allocate_memory(size))
-            } else if cx.now - since >= PATIENCE && !is_downloading {
+            } else if shelf.has_refused_since(since + PATIENCE) && !is_downloading {
                 Err(self.full(size, shelf))
             } else {
                 return None;

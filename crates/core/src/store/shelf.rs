@@ -154,6 +154,11 @@ impl Shelf {
         now < self.disk_rests_until
     }
 
+    /// Ask only while the disk counts as full.
+    pub fn has_refused_since(&self, then: Time) -> bool {
+        self.disk_rests_until >= then + DISK_REST
+    }
+
     /// Drops the disk's cached copies that nothing is reading, for an applicant of this size. If that or anything else
     /// has freed blocks since the disk last refused, it may be tried again at once. Returns whether it may.
     pub fn free_disk(&mut self, size: u64, cx: &mut Context) -> bool {
