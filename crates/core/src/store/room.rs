@@ -22,7 +22,7 @@ const HOLD_BACK: Duration = Duration::from_millis(200);
 /// Pressure that returns this soon after a spill is not going to pass by itself.
 const SUSTAINED_WITHIN: Duration = Duration::from_secs(1);
 
-/// How long an applicant waits with both memory and disk full before it is refused.
+/// How long an applicant waits with both memory and disk full. It is refused if the disk still refuses after that.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
@@ -110,7 +110,7 @@ impl Room {
             } else if can_fit && matches!(purpose, Purpose::Download(_)) && self.has_margin(shelf) {
                 // A full disk must not make held results unreadable.
                 Ok(shelf.extents.allocate_memory(size))
-            } else if cx.now - since >= PATIENCE && !is_downloading {
+            } else if shelf.has_refused_since(since + PATIENCE) && !is_downloading {
                 Err(self.full(size, shelf))
             } else {
                 return None;
@@ -164,8 +164,10 @@ impl Room {
                 continue;
             }
             // While there is room on the disk, the largest job can go there rather than take a small job's cache.
+            let is_disk_full = shelf.is_disk_full(cx.now);
+            let spare = is_disk_full.then_some((Kind::Spare, false));
             let mut victims =
-                [(Kind::Archived, false), (Kind::Cached, !shelf.is_disk_full(cx.now))].into_iter();
+                [(Kind::Archived, false), (Kind::Cached, !is_disk_full)].into_iter().chain(spare);
             let next = |(kind, spares_small_jobs)| {
                 shelf.copies.next_victim(kind, spares_small_jobs, &mut shelf.extents)
             };
@@ -194,9 +196,8 @@ impl Room {
     fn spill_for(&mut self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
         let wanted = (self.bytes_with(size, shelf, cx.now) + self.margin()).saturating_sub(self.budget);
         while shelf.spilling_bytes < wanted && !shelf.is_disk_full(cx.now) {
-            let Some(victim) = shelf.copies.next_victim(Kind::Primary, false, &mut shelf.extents) else {
-                break;
-            };
+            let next = |kind| shelf.copies.next_victim(kind, false, &mut shelf.extents);
+            let Some(victim) = [Kind::Spare, Kind::Primary].into_iter().find_map(next) else { break };
             shelf.spill(victim, true, cx);
         }
         if shelf.spilling_bytes > 0 {
