@@ -6,6 +6,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -18,12 +19,13 @@ use crate::placement::Placement;
 use crate::policy::{ClusterView, Hubs, Trees};
 use crate::prints::Prints;
 use crate::processes::Processes;
+use crate::reads::ReadId;
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
-    Answer, Cancellation, CopyId, Effect, Extent, Happening, Incarnation, Message, NodeId, Peer, ProcessId,
-    Refusal, Reply, RequestId, ResultId, StoreFull, TaskId, TaskSeq, Time,
+    Answer, Cancellation, CopyId, Effect, Extent, Failure, Happening, Incarnation, Message, NodeId, Peer,
+    ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull, TaskId, TaskSeq, Time,
 };
 
 #[derive(Clone, Debug)]
@@ -52,6 +54,12 @@ pub(crate) enum Signal {
     Answered {
         process: ProcessId,
         request: RequestId,
+    },
+    /// A read is being answered with an owner's loss that may yet be undone.
+    ShownProvisionalLoss {
+        read: ReadId,
+        loss: Arc<Failure>,
+        has_waited: bool,
     },
     /// Something that this node has borrowed has turned out to have a dead owner.
     LenderLost,

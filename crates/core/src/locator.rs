@@ -65,10 +65,7 @@ impl Askers {
     ) {
         for asker in self.iter().filter(|&asker| is_told(asker)) {
             let failure = Failure { node: silent, ..Failure::of(result, Cause::OwnerLost) };
-            let answer = match asker {
-                Asker::Read(_) => Answer::Refused(Refusal::OwnerLost),
-                Asker::Task { .. } => Answer::Failed(failure.provisional().into()),
-            };
+            let answer = Answer::Failed(failure.provisional().into());
             cx.signal(Signal::Located { asker, result, answer });
         }
         self.retain(|asker| !is_told(asker));
@@ -197,10 +194,15 @@ impl Locator {
 
     /// Tells some of those who wait for the node's results that their owner is lost, and returns them. The questions
     /// stay, since the node may yet answer.
-    pub fn give_up(&mut self, node: NodeId, is_told: impl Fn(Asker) -> bool, cx: &mut Context) -> Vec<Asker> {
+    pub fn give_up(
+        &mut self,
+        node: NodeId,
+        is_told: impl Fn(Asker) -> bool,
+        cx: &mut Context,
+    ) -> Vec<(Asker, ResultId)> {
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
-            told.extend(askers.iter().filter(|&asker| is_told(asker)));
+            told.extend(askers.iter().filter(|&asker| is_told(asker)).map(|asker| (asker, result)));
             askers.give_up(result, node, &is_told, cx);
         }
         told
@@ -215,6 +217,10 @@ impl Locator {
                 cx.send(node, Message::Locate { result, need });
             }
         }
+    }
+
+    pub fn askers_of(&self, node: NodeId) -> impl Iterator<Item = Asker> {
+        self.by_node.get(&node).into_iter().flat_map(Map::values).flat_map(Askers::iter)
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> {

@@ -227,10 +227,13 @@ impl Read {
         let is_confirmation =
             !matches!(progress, Progress::Locating) || self.mode == Mode::Get && answer == Answer::Finished;
         if is_confirmation {
-            if answer == Answer::Refused(Refusal::OwnerLost) {
-                return Err(Refusal::OwnerLost.into_failure(*result));
+            match answer {
+                Answer::Refused(Refusal::OwnerLost) => return Err(Refusal::OwnerLost.into_failure(*result)),
+                Answer::Failed(loss) if loss.cause == Cause::OwnerLost && loss.result == *result => {
+                    return Err(loss);
+                }
+                _ => self.note_witness(item),
             }
-            self.note_witness(item);
             return Ok(());
         }
         let outcome = match answer {
@@ -302,6 +305,10 @@ impl Read {
 
     fn answer(self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
         let ReadId { process, request } = id;
+        if let Some(loss) = failure.clone().filter(|it| it.is_provisional && it.cause == Cause::OwnerLost) {
+            let has_waited = self.opened < services.cx.now;
+            services.cx.signal(Signal::ShownProvisionalLoss { read: id, loss, has_waited });
+        }
         let reply = match (self.mode, failure) {
             (Mode::Get, None) if self.short == 0 => {
                 Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }

@@ -33,6 +33,11 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
     };
     match cause {
         Cause::Raised { summary, .. } => raised(failure, PyBytes::new(py, summary).as_any()),
+        Cause::OwnerLost if failure.is_provisional => OwnerLostError::new_err(format!(
+            "{subject} cannot be read now, because node {node}, on which its owner depends, does not answer. That the \
+             owner is lost is not confirmed. Nothing has been discarded, so the read may be repeated, and will \
+             succeed if the node returns."
+        )),
         Cause::OwnerLost => OwnerLostError::new_err(format!(
             "{subject} is lost: its owner, the process on node {} that created the handle, has died or left. \
              To outlive a process, a result must be created by another, such as the driver.",

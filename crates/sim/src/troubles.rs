@@ -182,15 +182,6 @@ impl Troubles {
         arrears.max().unwrap_or_default()
     }
 
-    /// When a question and its answer between the two could last lie unread for this long in all.
-    pub fn slow_until(&self, one: NodeId, other: NodeId, long: Duration) -> Time {
-        let ends = self.all.iter().filter(|entry| matches!(entry.0, Trouble::Behind(..)));
-        let is_slow = |since| {
-            [one, other].map(|it| self.worst_arrears(Site::Node(it), since)).iter().sum::<Duration>() >= long
-        };
-        ends.map(|entry| entry.2).filter(|&end| is_slow(end)).max().unwrap_or_default()
-    }
-
     /// How long the troubles that match lasted between two times, added up.
     pub fn total(&self, since: Time, until: Time, matches: impl Fn(Trouble) -> bool) -> Duration {
         let matching = self.all.iter().filter(|entry| matches(entry.0));

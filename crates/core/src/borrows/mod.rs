@@ -260,9 +260,8 @@ impl Borrows {
         lender.ask(node, lender.loans.keys().copied().collect(), cx);
     }
 
-    /// Stops making the driver wait for an owner that it presumes lost. A name has no cover, so loading one
-    /// waits on: the owner may be alive, and would free the result under a handle that it never heard of.
-    pub fn presume_lost(&mut self, node: NodeId, cx: &mut Context) {
+    /// Stops making the driver wait for the handles inside a value, which its hold on that value still covers.
+    fn presume_lost(&mut self, node: NodeId, cx: &mut Context) {
         let claims = self.lenders.get(&node).into_iter().flat_map(|lender| lender.loans.values());
         for &claim in claims.flat_map(|loan| &loan.claims) {
             if let Some(Gate::Reply { process: ProcessId::DRIVER, by_name: false, .. }) =
@@ -273,9 +272,9 @@ impl Borrows {
         }
     }
 
-    /// Stops the waits for a driver in its grace period that protect no handle: those for a loan that has been let go,
+    /// Stops the waits for a silent lender that protect no handle: those for a loan that has been let go,
     /// and those for a name, whose hold stays unconfirmed. The others go on, since it may return and free results.
-    pub fn on_silent_driver(&mut self, node: NodeId, is_told: impl Fn(ProcessId) -> bool, cx: &mut Context) {
+    pub fn on_silent_lender(&mut self, node: NodeId, is_told: impl Fn(ProcessId) -> bool, cx: &mut Context) {
         self.presume_lost(node, cx);
         for (&result, loan) in self.lenders.get_mut(&node).into_iter().flat_map(|lender| &mut lender.loans) {
             let State::Asked { claims: covered } = &mut loan.state else { continue };

@@ -4,13 +4,13 @@
 //! results that are not lost, and they would all run when the cut heals. A missing head and a dead peer look the same
 //! as a cut, so the driver pings other members too, until one of them answers.
 //!
-//! Nor does it take an owner for dead while it hears nobody, since the error would end a job that has lost nothing.
-//! It waits out its own grace period first, unless the head's machine shows that the network works.
+//! Nor do its own tasks show an owner as lost while it hears nobody, since the error would end a job that has lost
+//! nothing. That is so unless the head's machine shows that the network works.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::timing::{DRIVER_GRACE_PERIOD, HEARTBEAT, PING_AFTER, TICK, VERDICT_AFTER};
+use crate::timing::{HEARTBEAT, PING_AFTER, TICK, VERDICT_AFTER};
 use crate::{Incarnation, Time};
 
 /// A shorter cut ends before TCP's third try, which would come after a peer is suspected.
@@ -81,10 +81,10 @@ impl Isolation {
 
     /// Whether an owner's long silence may be taken for its death. After a cut, owners and the head first have as long
     /// to reconnect as a head would give them.
-    pub fn may_presume_loss(&self, now: Time) -> bool {
+    pub fn is_in_touch(&self, now: Time) -> bool {
         let is_in_touch = self.silence < POSTPONE_AFTER || self.is_head_down;
         let has_settled = self.cut_off.is_none_or(|last| now - last >= VERDICT_AFTER);
-        (is_in_touch && has_settled) || self.silence >= DRIVER_GRACE_PERIOD
+        is_in_touch && has_settled
     }
 
     /// Returns whether a refused link shows at once that its peer is gone. A firewall round this driver refuses every

@@ -241,8 +241,9 @@ impl Suspicion {
         self.isolation.as_ref().is_some_and(|isolation| isolation.is_isolated(now))
     }
 
-    pub fn may_presume_loss(&self, now: Time) -> bool {
-        self.isolation.as_ref().is_none_or(|isolation| isolation.may_presume_loss(now))
+    /// False for a driver that is, or has lately been, cut off.
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_none_or(|isolation| isolation.is_in_touch(now))
     }
 
     /// Returns whether to suspect the peer at once. If not, [`take_refusals`](Self::take_refusals) may yet give it.

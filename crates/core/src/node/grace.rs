@@ -5,31 +5,30 @@
 //! that need those results stall, and run if it returns. What their workers make of the error counts.
 //!
 //! Nothing is freed, and every link and listing stays, so the driver has nothing to repair when it returns. Its own
-//! job is told nothing, and waits.
+//! job's reads give up only as they would with no head (`presumption.rs`), so no outcome depends on that.
 
 use std::time::Duration;
 
 use super::Node;
 use crate::context::Services;
 use crate::timing::PING_AFTER;
-use crate::{JobId, NodeId, ProcessId};
+use crate::{JobId, ProcessId};
 
 /// The head's report may be old. A driver that is back answers a ping within this time.
 const CONFIRM_FOR: Duration = PING_AFTER.saturating_mul(2);
 
 impl Node {
-    /// Fails what other jobs have asked of the drivers that are silent, and returns those drivers.
-    pub(super) fn give_up_on_silent_drivers(&mut self) -> Vec<NodeId> {
+    /// Fails what other jobs have asked of the drivers that are silent.
+    pub(super) fn give_up_on_silent_drivers(&mut self) {
         let Self { services: Services { cx, borrows, locator, .. }, membership, owners, runner, .. } = self;
         let unproven = cx.suspicion.unproven_for(CONFIRM_FOR, cx.now);
         let silent: Vec<_> = unproven.filter(|&node| membership.is_in_grace_period(node, cx)).collect();
-        for &driver in &silent {
+        for driver in silent {
             let is_of_another_job =
                 |process: ProcessId| owners.job_of(process) != Some(JobId::of_driver(driver));
             locator.give_up(driver, |asker| is_of_another_job(asker.process()), cx);
-            borrows.on_silent_driver(driver, is_of_another_job, cx);
+            borrows.on_silent_lender(driver, is_of_another_job, cx);
             runner.on_loss_confirmed(driver, cx);
         }
-        silent
     }
 }

@@ -5,8 +5,8 @@ use crate::context::Services;
 use crate::locator::Asker;
 use crate::runner::SlotId;
 use crate::{
-    Answer, AttemptId, CopyId, Incarnation, JobId, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
-    Reply, ResultId, Round, Violation, Wanter,
+    Answer, AttemptId, Cause, CopyId, Failure, Incarnation, JobId, Message, Need, NodeId, Outcome, Peer,
+    ProcessId, Refusal, Reply, ResultId, Round, Violation, Wanter,
 };
 
 impl Node {
@@ -95,6 +95,14 @@ impl Node {
             Message::UndefineAll => self.runner.undefine_all(from),
             Message::Run(attempt) => self.runner.on_run(from, attempt, services),
             Message::Ended { attempt, outcome } => self.on_ended(from, attempt, outcome),
+            Message::Shelved { attempt, missed, node } => {
+                if let Some(task) = services.placement.task_of(from, attempt)
+                    && let Some(owner) = self.owners.get_mut(task.owner)
+                {
+                    let loss = Failure { node, ..Failure::of(missed, Cause::OwnerLost) };
+                    owner.on_shelved(task.seq, (from, attempt), loss.provisional().into(), services);
+                }
+            }
             Message::Settled(attempt) => self.runner.on_settled(slot(attempt), services),
             Message::Stop { attempt, how } => self.runner.on_stop(slot(attempt), how, services),
             Message::Promote { attempt, rank } => {

@@ -27,6 +27,9 @@ impl Node {
                 Signal::Answered { process, request } => {
                     self.runner.on_answered(process, request, &services.cx)
                 }
+                Signal::ShownProvisionalLoss { read, loss, has_waited } => {
+                    self.on_provisional_loss(read, &loss, has_waited)
+                }
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),
                 Signal::CancelChildren { process, children, how } => {

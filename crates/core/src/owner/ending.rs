@@ -71,6 +71,21 @@ pub(super) fn on_ended(
     }
 }
 
+/// Has the tasks that were sent to follow this attempt look at their inputs again, without waiting for it to end.
+pub(super) fn take_back_followers(
+    books: &mut Books,
+    runner: NodeId,
+    leader: AttemptId,
+    services: &mut Services,
+) {
+    if let Some((follower, task)) = services.placement.follower_of(runner, leader)
+        && books.tasks.phase(task.seq) == Some(Phase::Placed(runner, follower))
+    {
+        services.cx.send(runner, Message::Stop { attempt: follower, how: Stop::IfQueued });
+        restart_followers(books, runner, follower, services);
+    }
+}
+
 /// Gives up on an attempt that follows another, and on all that follow it in turn.
 fn restart_followers(books: &mut Books, runner: NodeId, first: AttemptId, services: &mut Services) {
     for (attempt, task) in services.placement.void(runner, first) {
@@ -243,12 +258,8 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
     for (node, attempt) in run.attempts {
         services.cx.send(node, Message::Stop { attempt, how });
         // If it has started it may run for long yet, and its follower need not wait for a value that is ready.
-        if let Some((follower, task)) = services.placement.follower_of(node, attempt)
-            && matches!(end, RunEnd::Succeeded)
-            && books.tasks.phase(task.seq) == Some(Phase::Placed(node, follower))
-        {
-            services.cx.send(node, Message::Stop { attempt: follower, how });
-            restart_followers(books, node, follower, services);
+        if matches!(end, RunEnd::Succeeded) {
+            take_back_followers(books, node, attempt, services);
         }
     }
     if !run.is_rebuild {

@@ -4,7 +4,7 @@
 //! while its results show the provisional failure. Its dependents then stall too, whoever owns them. The failure is
 //! withdrawn whenever the task looks at its inputs again, and shown anew if nothing has changed.
 //!
-//! Invariant: a pending result has a failure only while its task is in [`Phase::Stalled`].
+//! Invariant: a pending result has a failure only while its task is in [`Phase::Stalled`], or its attempt is shelved.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,6 +68,19 @@ pub(super) fn resume(books: &mut Books, seq: TaskSeq) {
         let run = books.tasks.run(seq);
         run.phase = Phase::Waiting { input: 0 };
         run.borrowed.retain(|_, answer| answer.is_none());
+        show(books, seq, &Value::Absent);
+    }
+}
+
+/// The task's attempt has met a provisional loss, which its readers are shown until the task starts again.
+pub(super) fn on_shelved(books: &mut Books, seq: TaskSeq, loss: Arc<Failure>) {
+    books.tasks.run(seq).is_shelved = true;
+    show(books, seq, &Value::Failed(loss));
+}
+
+pub(super) fn on_restart(books: &mut Books, seq: TaskSeq) {
+    resume(books, seq);
+    if std::mem::take(&mut books.tasks.run(seq).is_shelved) {
         show(books, seq, &Value::Absent);
     }
 }

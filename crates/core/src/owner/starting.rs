@@ -74,7 +74,7 @@ pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services)
 
 /// Sends a task back to look at all its inputs afresh.
 pub(super) fn restart(books: &mut Books, seq: TaskSeq) {
-    stalling::resume(books, seq);
+    stalling::on_restart(books, seq);
     let run = books.tasks.run(seq);
     run.phase = Phase::Waiting { input: 0 };
     run.borrowed.retain(|_, answer| answer.is_none());

@@ -24,9 +24,9 @@ use crate::lanes::Ended;
 use crate::policy::{Choice, Strike, Ticket, Watched};
 use crate::store::{Keeping, Unavailable};
 use crate::{
-    Ancestry, Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message,
-    Need, NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site, SiteId,
-    Sizes, Stop, TaskSeq, Template, Time,
+    Ancestry, Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Failure, Happening, JobId,
+    Message, Need, NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, Sealed, Seq, Set, Setback, Site,
+    SiteId, Sizes, Stop, TaskSeq, Template, Time,
 };
 
 /// A chain is measured no further than this.
@@ -287,6 +287,20 @@ impl Owner {
             );
             starting::restart(&mut self.books, task);
             cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
+        }
+    }
+
+    /// An attempt has given up on an owner that is silent, and waits on its runner.
+    pub fn on_shelved(
+        &mut self,
+        task: TaskSeq,
+        (runner, attempt): (NodeId, AttemptId),
+        loss: Arc<Failure>,
+        services: &mut Services,
+    ) {
+        if self.books.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
+            stalling::on_shelved(&mut self.books, task, loss);
+            ending::take_back_followers(&mut self.books, runner, attempt, services);
         }
     }
 

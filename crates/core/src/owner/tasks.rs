@@ -107,6 +107,8 @@ pub(super) struct Run {
     pub times_input_missing: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
+    /// Its current attempt is void, and waits on its runner for a silent owner.
+    pub is_shelved: bool,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
@@ -389,6 +391,7 @@ impl Tasks {
             times_too_late: 0,
             times_input_missing: 0,
             is_acknowledged: false,
+            is_shelved: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),
             raised: None,

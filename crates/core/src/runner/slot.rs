@@ -6,6 +6,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::demand::Activity;
+use super::doubts::Miss;
 use super::halting::Halt;
 use super::queue::Place;
 use crate::context::Services;
@@ -39,7 +40,7 @@ pub(super) struct Slot {
     pub is_long: bool,
     pub halt: Option<Halt>,
     /// A node that it was told was lost, with no verdict.
-    pub missed: Option<NodeId>,
+    pub missed: Option<Miss>,
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,

@@ -59,6 +59,13 @@ pub enum Message {
         attempt: AttemptId,
         outcome: Outcome,
     },
+    /// The attempt is void, because its task could not read this result while that node was silent. It will be handed back
+    /// when there is a verdict or an answer.
+    Shelved {
+        attempt: AttemptId,
+        missed: ResultId,
+        node: NodeId,
+    },
     /// The owner's node is listed for the handles in this attempt's outputs, or does not want them.
     Settled(AttemptId),
     Stop {

@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::timing::{DORMANCY, DRIVER_GRACE_PERIOD, VERDICT_AFTER};
+use tenure_core::timing::DORMANCY;
 use tenure_core::{NodeId, OwnerId, ResultId, Time};
 
 use super::holds::Hold;
 use super::{Call, Exemption, Oracle, Read};
 use crate::env::Env;
+use crate::is_driver;
 use crate::plan::Plan;
 use crate::shell::{Machines, Transfers};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
-use crate::{driver_of, is_driver};
 
 const OWNER_LOST_LIMIT: Duration = Duration::from_secs(10);
 
@@ -22,9 +22,6 @@ pub(super) const AFTERMATH: Duration = Duration::from_secs(10);
 
 /// A worker that cannot reach the owner for nearly all the slack may be too late to be listed.
 const TOO_LONG: Duration = Duration::from_secs(8);
-
-/// A worker is out of touch with a driver whose answers take this long.
-const SLOWEST_ANSWER: Duration = Duration::from_millis(1500);
 
 impl Oracle {
     pub fn audit(
@@ -191,68 +188,14 @@ impl Oracle {
         let died_alone = !is_driver(owner) && !self.history.life(owner).died_with_node;
         let paused = env.troubles.end_of(|trouble| trouble == Trouble::Paused(here));
         let from_owner = if died_alone { env.troubles.parted_until(here, there) } else { Time::default() };
-        let (isolation, isolated) = if is_driver(reader) {
-            // However long the cut lasts, a driver waits no longer than its own grace period.
-            let latest = since.max(paused).max(from_owner) + DRIVER_GRACE_PERIOD;
-            let is_excused = !(is_driver(owner) && self.history.only_drivers.contains(&owner.node));
-            let deaf = if is_excused { self.deaf_until(reader.node, env) } else { Time::default() };
-            (Exemption::DriverIsolated, deaf.min(latest))
-        } else {
-            (Exemption::WorkerIsolated, self.isolated_until(reader, env))
-        };
-        let since = since.max(paused).max(from_owner).max(isolated);
+        let since = since.max(paused).max(from_owner);
         let unread = env.troubles.worst_arrears(here, since) + env.troubles.worst_arrears(there, since);
         let is_recent = |end: Time| env.now() - end <= OWNER_LOST_LIMIT;
-        let is_own_driver = owner == driver_of(self.history.life(reader).job.driver());
-        let has_grace = is_own_driver && self.history.only_drivers.contains(&owner.node);
-        // The grace period runs from the death, however late the read began.
-        let died = self.history.life(owner).died.unwrap_or(since);
-        let grace_began = died.max(paused).max(isolated);
-        let was_unseen = self.history.died_in_silence.contains(&owner.node)
-            || env.troubles.hindered_until(&[there, Site::Head]) > died;
         Exemption::first_of([
             (Exemption::ReaderPaused, is_recent(paused)),
             (Exemption::OwnersNodeUnreachable, is_recent(from_owner)),
-            (isolation, is_recent(isolated)),
             (Exemption::NodeBehind, died_alone && is_recent(since + unread)),
-            (
-                Exemption::OwnDriverInGracePeriod,
-                has_grace && was_unseen && is_recent(grace_began + (DRIVER_GRACE_PERIOD - VERDICT_AFTER)),
-            ),
         ])
-    }
-
-    /// When a driver with no CPUs could last reach neither the head's machine nor any member that it knows of.
-    fn deaf_until(&self, driver: NodeId, env: &Env) -> Time {
-        if !self.history.only_drivers.contains(&driver) {
-            return Time::default();
-        }
-        let shunned = self.history.outlawed_until(driver).unwrap_or_default();
-        let apart = |node: NodeId| {
-            let is_known = self.history.introduced(driver, node).is_some();
-            let end = env.troubles.hindered_until(&[Site::Node(driver), Site::Node(node)]).max(shunned);
-            let end = end.max(self.history.outlawed_until(node).unwrap_or_default());
-            (is_known && node != driver && !self.history.stopped.contains(&node)).then_some(end)
-        };
-        let members = self.history.plans.keys().filter_map(|&node| apart(node));
-        members.fold(env.troubles.cut_from_head_until(driver), Time::min)
-    }
-
-    /// A worker gives up on an owner while its driver answers, and otherwise waits for a verdict.
-    fn isolated_until(&self, worker: OwnerId, env: &Env) -> Time {
-        let apart = |other| env.troubles.parted_until(Site::Node(worker.node), other);
-        let head_caught_up = env.troubles.end_of(|trouble| matches!(trouble, Trouble::Behind(Site::Head, _)));
-        let (job, from_head) = (self.history.life(worker).job, apart(Site::Head).max(head_caught_up));
-        let from_head = from_head.max(env.troubles.minority_until());
-        if self.history.is_dead(driver_of(job.driver())) {
-            return from_head;
-        }
-        // Nobody answers a node that has been declared dead, and it hears no answers.
-        let shunned = self.history.outlawed_until(worker.node).max(self.history.outlawed_until(job.driver()));
-        // One whose welcome went astray may be given tasks, but says nothing until it has had another.
-        let mute = self.history.joined_at(worker.node).unwrap_or(env.now());
-        let slow = env.troubles.slow_until(worker.node, job.driver(), SLOWEST_ANSWER);
-        from_head.min(apart(Site::Node(job.driver())).max(shunned.unwrap_or_default()).max(mute).max(slow))
     }
 
     /// The nodes that own the handles that a task was given, came by or returned. Its outcome waits for their

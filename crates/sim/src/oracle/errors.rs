@@ -1,5 +1,6 @@
 //! When the contract allows a reader to be given each error.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -47,6 +48,22 @@ impl Oracle {
                 && env.exemptions.grant(ancestors.find_map(damage), failure.result);
             ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
             return Ok(());
+        }
+        if failure.is_provisional && failure.cause == Cause::OwnerLost {
+            let is_own_driver = failure.result.owner == driver_of(self.history.life(reader).job.driver());
+            let is_guess = |&result: &ResultId| match result == failure.result {
+                true => {
+                    is_own_driver
+                        && (self.may_seem_outlawed(result.owner, reader, env)
+                            || self.may_give_up(reader, result.owner, env))
+                }
+                false => self.may_pass_on_a_guess(reader, result, failure.result, env),
+            };
+            if read.results.iter().any(is_guess)
+                && env.exemptions.grant(Exemption::GaveUpWithoutHead, (reader, failure.result))
+            {
+                return Ok(());
+            }
         }
         let origin = self.call(failure.result).map_or(failure.result, |call| call.id.first_output());
         let is_origin = |result| self.call(result).map_or(result, |call| call.id.first_output()) == origin;
@@ -238,8 +255,34 @@ impl Oracle {
             || seemed_dead && may_be_told()
     }
 
-    fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
-        let (here, since) = (Site::Node(reader.node), env.ago(SILENCE_WINDOW));
+    pub(super) fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
+        self.may_have_given_up(reader, owner, env.ago(SILENCE_WINDOW), env)
+    }
+
+    /// Whether a task that the result waits for may have given up on that one's owner with no verdict, either for want of
+    /// an input or in its own `get`. The reader is never a driver that is told so of itself.
+    fn may_pass_on_a_guess(&self, reader: OwnerId, result: ResultId, lost: ResultId, env: &Env) -> bool {
+        let has_given_up = |call: &Rc<Call>| {
+            let is_silent_to = |process| {
+                self.history.is_dead(lost.owner)
+                    || self.may_have_given_up(process, lost.owner, env.ago(env.now() - call.submitted + SILENCE_WINDOW), env)
+            };
+            let has_read = |worker| self.holds.ever_on(lost).iter().any(|hold| hold.process == worker);
+            call.gave_up_on.borrow().contains(&lost)
+                || call.inputs.contains(&lost) && is_silent_to(call.id.owner)
+                || call
+                    .attempts
+                    .borrow()
+                    .runs
+                    .iter()
+                    .any(|run| has_read(run.worker) && is_silent_to(run.worker))
+        };
+        reader != lost.owner
+            && self.lineage(result).into_iter().filter_map(|it| self.call(it)).any(has_given_up)
+    }
+
+    fn may_have_given_up(&self, reader: OwnerId, owner: OwnerId, since: Time, env: &Env) -> bool {
+        let here = Site::Node(reader.node);
         let apart = |other| env.troubles.total(since, env.now(), |trouble| trouble.parts(here, other));
         // Nobody answers a node that has been declared dead.
         let is_shunned = self.history.outlawed_until(reader.node).is_some_and(|until| until > since);
@@ -257,8 +300,10 @@ impl Oracle {
 
     /// An exception does not count if its worker had been told of a loss that has not come about.
     fn raises(&self, call: &Call) -> u32 {
-        let is_false =
-            |told: &&Vec<OwnerId>| told.iter().any(|&owner| !self.history.has_been_reported_lost(owner));
+        let is_wrong = |&owner: &OwnerId| {
+            owner == driver_of(call.job.driver()) || !self.history.has_been_reported_lost(owner)
+        };
+        let is_false = |told: &&Vec<OwnerId>| told.iter().any(is_wrong);
         call.fate.get().raises - call.raised_after_being_told.borrow().iter().filter(is_false).count() as u32
     }
 

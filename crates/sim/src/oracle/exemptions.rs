@@ -58,9 +58,6 @@ exemptions! {
     // Promise 4: a read fails late, or succeeds.
     ReaderPaused,
     OwnersNodeUnreachable,
-    WorkerIsolated,
-    DriverIsolated,
-    OwnDriverInGracePeriod,
     NodeBehind,
     AnswerInFlight,
 

@@ -71,6 +71,8 @@ pub struct Call {
     fate: Cell<Fate>,
     /// For each of its exceptions, whom the worker had been misled about.
     raised_after_being_told: RefCell<Vec<Vec<OwnerId>>>,
+    /// The results whose owners its runs were provisionally told were lost.
+    gave_up_on: RefCell<Vec<ResultId>>,
 }
 
 impl Call {
@@ -217,6 +219,7 @@ impl Oracle {
             attempts: RefCell::default(),
             fate,
             raised_after_being_told,
+            gave_up_on: RefCell::default(),
         });
         for output in call.outputs() {
             self.results.entry(output).or_default().call = Some(call.clone());
@@ -467,7 +470,16 @@ impl Oracle {
             Got::Failed(failure) => {
                 self.judge(reader, &read, failure, env)?;
                 let owner = failure.result.owner;
-                if failure.cause == Cause::OwnerLost && !self.history.has_been_reported_lost(owner) {
+                if failure.cause == Cause::OwnerLost && failure.is_provisional {
+                    let unheard = &self.history.life(reader).claimed[self.history.life(reader).ends_heard..];
+                    for call in unheard.iter().filter_map(|&task| self.call_of(task)) {
+                        call.gave_up_on.borrow_mut().push(failure.result);
+                    }
+                }
+                let is_own_driver = owner == crate::driver_of(self.history.life(reader).job.driver());
+                if failure.cause == Cause::OwnerLost
+                    && (is_own_driver || !self.history.has_been_reported_lost(owner))
+                {
                     env.coverage.count("get: misled");
                     self.history.life_mut(reader).misled_about.push(owner);
                 }

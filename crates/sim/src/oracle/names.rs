@@ -12,7 +12,10 @@ use crate::shell::Machines;
 impl Oracle {
     /// A process has been given a handle for a name.
     pub fn loaded(&mut self, result: ResultId, process: OwnerId, env: &mut Env) {
-        if self.history.is_dead(result.owner) || self.may_seem_outlawed(result.owner, process, env) {
+        if self.history.is_dead(result.owner)
+            || self.may_seem_outlawed(result.owner, process, env)
+            || self.may_give_up(process, result.owner, env)
+        {
             env.coverage.count("hold: name's owner lost");
             self.unconfirmed.entry((process.node, result)).or_insert(env.now());
         }
