@@ -76,6 +76,8 @@ pub struct Node {
     admission: Admission,
     bearings: Bearings,
     ticked: Time,
+    /// When it last woke from a long pause of its own.
+    stalled_at: Option<Time>,
     parking: Parking,
     last_warnings: Option<last_warnings::LastWarnings>,
     /// Whether anything has happened since the last tick that the next may have to follow up.
@@ -117,6 +119,7 @@ impl Node {
             admission: Admission::default(),
             bearings: Bearings::default(),
             ticked: now,
+            stalled_at: None,
             parking: Parking::default(),
             has_had_events: false,
             is_drained: false,
@@ -154,7 +157,7 @@ impl Node {
             Event::Progressed(transfer, filled) => store.on_progressed(transfer, filled, cx),
             Event::Downloaded(transfer, result) => store.on_downloaded(transfer, result, cx),
             Event::UploadWanted(transfer, wanted) => store.on_upload_wanted(transfer, wanted, cx),
-            Event::Uploaded(transfer) => store.on_uploaded(transfer),
+            Event::Uploaded(transfer) => store.on_uploaded(transfer, cx),
             Event::Read(copy, extent, bytes) => {
                 store.unpin(extent);
                 self.on_pack_read(copy, bytes);
@@ -188,6 +191,8 @@ impl Node {
     pub fn leave(&mut self, now: Time) {
         self.services.cx.now = now;
         self.owners.close(ProcessId::DRIVER, &mut self.services);
+        // The verdict will not say that it left by choice, and its tasks would be suspected of bringing it down.
+        self.runner.submitters().for_each(|node| self.services.cx.send(node, Message::Draining));
         self.services.cx.effects.push(Effect::ToHead(ToHead::Leave));
         self.has_left = true;
     }
@@ -356,7 +361,7 @@ impl Node {
         let placing = self.place_tasks();
         let report = self.services.placement.report_demand(&self.membership, &mut self.services.cx);
         let recall = self.services.placement.rebalance(&mut self.services.cx);
-        let expiry = self.reads.poll(&mut self.services);
+        let expiry = self.reads.poll(requests::known_to(&mut self.owners), &mut self.services);
         self.services.store.poll(&mut self.services.cx);
         self.route_signals();
         let dispatch = self.runner.poll(&mut self.services);
@@ -366,7 +371,7 @@ impl Node {
             && self.owners.is_empty();
         let has_signals = !self.services.cx.signals.is_empty();
         self.route_signals();
-        if has_signals || !self.owners.is_idle() {
+        if has_signals || !self.owners.is_idle() || !self.reads.is_idle() {
             return now;
         }
         // A tick that can wait comes with the next heartbeat, and so needs no waking of its own.
@@ -402,6 +407,7 @@ impl Node {
         let now = self.services.cx.now;
         let gap = now - std::mem::replace(&mut self.ticked, now);
         self.has_had_events = false;
+        self.note_own_stall(gap);
         self.watch_peers(gap);
         // After this node's own pause, attempts only seem late: their outcomes have yet to be read.
         if gap < OWN_PAUSE {

@@ -30,6 +30,7 @@ impl Node {
                 Signal::ShownProvisionalLoss { read, loss, has_waited } => {
                     self.on_provisional_loss(read, &loss, has_waited)
                 }
+                Signal::PassingFailure(read) => self.runner.on_passing_failure(read),
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),
                 Signal::CancelChildren { process, children, how } => {
@@ -62,7 +63,7 @@ impl Node {
     fn on_acquired(&mut self, taker: Taker, extent: Result<Extent, Unavailable>) {
         let services = &mut self.services;
         match taker {
-            Taker::Read(item) => self.reads.on_acquired(item, extent, services),
+            Taker::Read(item) | Taker::LongWait(item) => self.reads.on_acquired(item, extent, services),
             Taker::Input { slot, index } => self.runner.on_input(slot, index, extent, services),
             Taker::Upload(transfer) => services.store.upload(transfer, extent.ok(), &mut services.cx),
             Taker::Owner { copy, keeping } => {

@@ -1,6 +1,7 @@
 //! One attempt on this node: how far it has got, and the inputs that it has pinned.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -34,6 +35,8 @@ pub(super) struct Slot {
     /// The handles that its worker took up under its cover.
     pub covered: Vec<ResultId>,
     pub reach: Reach,
+    /// What it has read since it took up any of those.
+    pub read: BTreeSet<ResultId>,
     /// How much longer its inputs took to come than they should. `None` once its time is no fair sample.
     pub delay_us: Option<u32>,
     /// It has been running for a second, and its submitter has been told so.
@@ -41,6 +44,8 @@ pub(super) struct Slot {
     pub halt: Option<Halt>,
     /// A node that it was told was lost, with no verdict.
     pub missed: Option<Miss>,
+    /// One of its reads had a failure that may pass.
+    pub met_passing_failure: bool,
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,
@@ -84,10 +89,12 @@ impl Slot {
             follower: None,
             covered: Vec::new(),
             reach: Reach::Inputs,
+            read: BTreeSet::new(),
             delay_us: Some(0),
             is_long: false,
             halt: None,
             missed: None,
+            met_passing_failure: false,
             false_starts: 0,
             activity: Activity::None,
             arrival,

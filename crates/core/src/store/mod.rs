@@ -62,6 +62,9 @@ const HELPED_ABOVE_BYTES: u64 = 8 * BLOCK_BYTES;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Taker {
     Read(Item),
+    /// A `wait` for more results than it fetches at once. It keeps no pins, so its later copies go to the disk rather
+    /// than evict its earlier ones. Otherwise such a wait that is repeated with a timeout might never have them all.
+    LongWait(Item),
     Input {
         slot: SlotId,
         index: u32,
@@ -91,7 +94,7 @@ pub(crate) enum Taker {
 impl Taker {
     fn access(&self) -> Access {
         match self {
-            Self::Upload(_) => Access::Upload,
+            Self::Upload(_) | Self::LongWait(_) => Access::Upload,
             Self::Read(_) | Self::Input { .. } => Access::View,
             Self::Owner { .. }
             | Self::Heir { .. }
@@ -153,7 +156,7 @@ impl Store {
 
     /// [`Signal::Created`] follows, unless it is withdrawn.
     pub fn create(&mut self, process: ProcessId, request: RequestId, size: u64, cx: &mut Context) {
-        self.room.apply(Applicant { size, purpose: Purpose::Create(process, request), since: cx.now });
+        self.room.apply(Applicant::new(size, Purpose::Create(process, request), cx.now));
         self.admit(cx);
     }
 
@@ -178,7 +181,9 @@ impl Store {
 
     /// Puts bytes in a new extent, pinned for the caller.
     pub fn write(&mut self, bytes: Blob, cx: &mut Context) -> Result<Extent, StoreFull> {
-        let extent = self.room.admit_now(bytes.len() as u64, &mut self.shelf, cx)?;
+        self.clear_disk_if_wanted(cx);
+        let is_downloading = self.arrivals.is_downloading();
+        let extent = self.room.admit_now(bytes.len() as u64, is_downloading, &mut self.shelf, cx)?;
         cx.effects.push(Effect::Write(extent, bytes));
         Ok(extent)
     }
@@ -223,7 +228,7 @@ impl Store {
         has_left
     }
 
-    /// Parks those that nothing is using. One that is on its way to disk is pinned, so it is not written twice.
+    /// Parks those that nothing is using.
     pub fn park_unused(&mut self, copies: Vec<CopyId>, cx: &mut Context) {
         for copy in copies {
             if self.shelf.copies.get(copy).is_some_and(|found| self.shelf.extents.pins(found.extent) == 1) {
@@ -263,6 +268,11 @@ impl Store {
         Some(View::of(copy, extent))
     }
 
+    /// Pins a copy, if it is at hand.
+    pub fn acquire_at_hand(&mut self, copy: CopyId, taker: Taker, cx: &Context) -> Option<Extent> {
+        self.try_acquire(copy, taker.access(), cx)
+    }
+
     fn try_acquire(&mut self, copy: CopyId, access: Access, cx: &Context) -> Option<Extent> {
         match self.shelf.look_up(copy, access, cx.now) {
             Lookup::Here(extent) => Some(extent),
@@ -272,7 +282,7 @@ impl Store {
 
     /// Pins a copy. If it is not at hand, [`Signal::Acquired`] follows.
     pub fn acquire(&mut self, location: &Location, taker: Taker, cx: &mut Context) -> Option<Extent> {
-        let extent = self.try_acquire(location.copy, taker.access(), cx);
+        let extent = self.acquire_at_hand(location.copy, taker, cx);
         if extent.is_none() {
             self.arrivals.want(location, taker, &mut self.shelf, &mut self.room, cx);
             self.admit(cx);
@@ -391,6 +401,7 @@ impl Store {
     }
 
     pub fn on_upload_wanted(&mut self, transfer: TransferId, wanted: Wanted, cx: &mut Context) {
+        self.handover.on_upload_wanted(transfer, wanted.copy);
         if wanted.hops > 0
             && !self.has(wanted.copy)
             && let Some(location) = self.deferred.take(wanted.copy)
@@ -432,9 +443,13 @@ impl Store {
     pub fn upload(&mut self, transfer: TransferId, extent: Option<Extent>, cx: &mut Context) {
         self.uploads.extend(extent.map(|extent| (transfer, extent)));
         cx.effects.push(Effect::Upload(transfer, extent));
+        if extent.is_none() {
+            self.handover.on_upload_ended(transfer, cx.now);
+        }
     }
 
-    pub fn on_uploaded(&mut self, transfer: TransferId) {
+    pub fn on_uploaded(&mut self, transfer: TransferId, cx: &Context) {
+        self.handover.on_upload_ended(transfer, cx.now);
         if let Some(extent) = self.uploads.remove(&transfer) {
             self.unpin(extent);
         }
@@ -465,7 +480,7 @@ impl Store {
         match self.shelf.on_disk_done(result, cx) {
             Finished::Spill => {}
             Finished::Reserve(applicant, Some(extent)) => self.decide(applicant.purpose, Ok(extent), cx),
-            Finished::Reserve(applicant, None) => self.room.apply(applicant),
+            Finished::Reserve(applicant, None) => self.room.take_back(applicant),
             Finished::Read(copy) => self.arrivals.advance(copy, &mut self.shelf, &mut self.room, cx),
             Finished::Unreadable(copy) => self.arrivals.retry_later(copy, cx.now),
         }
@@ -478,16 +493,24 @@ impl Store {
     }
 
     fn admit(&mut self, cx: &mut Context) {
-        while let Some((purpose, extent)) = self.room.admit(&mut self.shelf, cx) {
+        self.clear_disk_if_wanted(cx);
+        while let Some((purpose, extent)) =
+            self.room.admit(self.arrivals.is_downloading(), &mut self.shelf, cx)
+        {
             self.decide(purpose, extent, cx);
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    fn clear_disk_if_wanted(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.shelf.is_disk_wanted) {
             self.archive.clear_disk(&mut self.shelf, cx);
             self.orphans.drop_all(&mut self.shelf);
+            self.shelf.free_disk(0, cx);
         }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.shelf.copies.enqueue_released(&mut self.shelf.extents);
         self.archive.tick(self.room.budget, &mut self.shelf, cx);
         self.orphans.tick(&mut self.shelf, cx);
         self.arrivals.tick(&self.shelf, cx);
@@ -586,6 +609,7 @@ impl Store {
     }
 
     pub fn validate(&self) {
+        self.shelf.copies.validate_lines(&self.shelf.extents);
         for (result, copy) in self.shelf.copies.iter() {
             assert!(self.shelf.extents.pins(copy.extent) > 0, "the extent of {result:?} has been freed");
         }

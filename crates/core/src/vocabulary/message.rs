@@ -125,6 +125,9 @@ pub enum Message {
     Want(Wanter, String),
     Supply(Wanter, Blob),
 
+    /// The sender was declared dead, but ran on throughout. So none of its tasks is to blame for that.
+    WasOnlyCutOff,
+
     // A draining node
     /// Send it no more attempts.
     Draining,
@@ -329,6 +332,8 @@ pub enum Outcome {
     Returned {
         outputs: SmallVec<[Output; 1]>,
         reach: Reach,
+        /// Under [`Reach::Handles`], the results that it read, itself or through the tasks that it submitted.
+        read: Box<[ResultId]>,
         /// By its worker's clock, so a worker's start and a busy machine's delays do not make it seem long.
         ran_us: u32,
         /// How long it took, counting an undue wait for inputs. `None` if that says nothing of its node,
@@ -340,6 +345,8 @@ pub enum Outcome {
         /// The value of [`ResultId::exception`], unless the summary says it all or there was no room for it.
         exception: Option<Box<Output>>,
         retry: bool,
+        /// One of the attempt's reads had a failure that may pass, which is probably why it raised.
+        is_provisional: bool,
     },
     WorkerDied(Exit),
     /// Several workers in a row died before they could begin it, the last of them so.

@@ -265,7 +265,12 @@ impl Oracle {
         let has_given_up = |call: &Rc<Call>| {
             let is_silent_to = |process| {
                 self.history.is_dead(lost.owner)
-                    || self.may_have_given_up(process, lost.owner, env.ago(env.now() - call.submitted + SILENCE_WINDOW), env)
+                    || self.may_have_given_up(
+                        process,
+                        lost.owner,
+                        env.ago(env.now() - call.submitted + SILENCE_WINDOW),
+                        env,
+                    )
             };
             let has_read = |worker| self.holds.ever_on(lost).iter().any(|hold| hold.process == worker);
             call.gave_up_on.borrow().contains(&lost)

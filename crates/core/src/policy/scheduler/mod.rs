@@ -60,6 +60,13 @@ pub(crate) struct Scheduler {
     next_roll_call: Time,
 }
 
+/// The size of some nodes' stores, and how many tasks of one kind those nodes can run at a time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Capacity {
+    pub store_bytes: u64,
+    pub tasks: u64,
+}
+
 /// The best of the nodes that fit a task, and are not known to fail its job's tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Prospect {
@@ -313,6 +320,15 @@ impl Scheduler {
         profiles.any(|profile| profile.store_bytes >= size && profile.resources.can_run(&template.needs))
     }
 
+    /// What the live nodes that fit such a task offer in all. It looks at every node.
+    pub fn capacity_for(&self, needs: &Resources) -> Capacity {
+        let fitting = self.fleet.profiles().filter(|profile| profile.resources.can_run(needs));
+        fitting.fold(Capacity::default(), |sum, profile| Capacity {
+            store_bytes: sum.store_bytes.saturating_add(profile.store_bytes),
+            tasks: sum.tasks.saturating_add((profile.resources.cpu / needs.weight()).max(1)),
+        })
+    }
+
     /// Call it on every tick. Returns the exclusions that drivers should be warned of.
     pub fn review_health(&mut self, outstanding: &Outstanding, now: Time) -> Vec<Exclusion> {
         self.absentees.expire(now);
@@ -367,6 +383,11 @@ impl Scheduler {
     /// Whether the node runs tasks, and is neither dead nor draining.
     pub fn is_runner(&self, node: NodeId) -> bool {
         self.fleet.seat(node).is_some()
+    }
+
+    /// How many of the live nodes could run such a task.
+    pub fn runners_that_fit(&self, needs: &Resources) -> usize {
+        self.fleet.profiles().filter(|it| it.resources.can_run(needs)).count()
     }
 
     pub fn runners(&self) -> usize {
@@ -496,10 +517,16 @@ impl Scheduler {
         })
     }
 
-    /// Whether every live kind has been ruled out, and a node of the task's own may be restarting.
+    /// Whether no live kind will do, and a node of the task's own may be restarting.
     fn awaits_platform(&self, template: &Template, constraints: &Constraints) -> bool {
         let fits =
             |it: &Profile| it.resources.can_run(&template.needs) && it.store_bytes >= constraints.store_bytes;
+        if let Some(kind) = constraints.platform.filter(|_| constraints.insists_on_platform) {
+            return self.platforms.restarting(kind).any(fits)
+                && !self
+                    .fleet
+                    .can_run(&template.needs, |seat| seat.platform == Some(kind) && fits(&seat.profile));
+        }
         !constraints.ruled_out.is_empty()
             && !self.has_live_platform(template, constraints)
             && constraints.platform.is_some_and(|kind| self.platforms.expected(kind).any(fits))
