@@ -13,7 +13,7 @@ from harness import sandbox
 
 import tenure
 from support import MIB, OWNER_LOST_LIMIT_S, RECLAIM_LIMIT_S
-from support.tasks import digest, echo, finish, get, lend, noise
+from support.tasks import digest, echo, finish, get, is_readable, lend, noise
 from support.trace import eventually
 
 SATURATION_S = 300
@@ -32,7 +32,7 @@ def test_a_driver_that_is_cut_off_gets_the_right_answer_and_repeats_no_finished_
 
 @pytest.mark.privileged
 @pytest.mark.parametrize("how", ["unplugged", "drops_in", "drops_out", "resets_in", "resets_both"])
-def test_a_get_of_a_workers_handle_waits_out_a_cut_of_fifteen_seconds(how):
+def test_a_get_of_a_workers_handle_gives_up_in_a_cut_of_fifteen_seconds_and_is_right_afterwards(how):
     os.environ["ACCEPTANCE_ISOLATED"] = "1"
     passed, detail = sandbox.run("support.cut_off:read_through", [how, 15], "tenure", seconds=100)
     assert passed, detail
@@ -69,12 +69,14 @@ def test_a_worker_that_has_no_head_gives_up_on_an_owner_and_only_a_verdict_makes
     outcome = read.options(**reader.pin).remote([lent])
     trace.wait_for("gave up")
     assert get(echo.options(**reader.pin).remote(3)) == 3
-    assert tenure.wait([outcome], timeout=0) == ([], [outcome])
+    with pytest.raises(tenure.exceptions.OwnerLostError, match="not confirmed"):
+        tenure.get(outcome, timeout=2)
 
     if is_dead:
         cluster.head.start()
     else:
         victim.resume()
+    eventually(lambda: is_readable(outcome), "the task to run again")
     assert get(outcome) == ("lost" if is_dead else digest(noise(1, MIB)))
     assert digest(get(readers_own)) == digest(noise(2, MIB))
 

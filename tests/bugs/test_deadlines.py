@@ -224,7 +224,6 @@ def the_cluster_is_gone(outage):
 
 
 @pytest.mark.parametrize("outage", [POWER_CUT, NO_HEAD])
-@pytest.mark.xfail(reason="T7")
 def test_a_driver_is_told_that_no_node_is_left(sandboxed, outage):
     """The contract promises a warning within 10 s when no live node fits a task.
     If the nodes go without a verdict, `get` blocks and the driver prints nothing."""
@@ -269,7 +268,6 @@ def an_inner_handles_owner_is_silent():
     require(answer in (1, TIMED_OUT), f"get(timeout=1) gave {answer} in 4 s")
 
 
-@pytest.mark.xfail(reason="T7")
 def test_get_keeps_its_timeout_when_a_handle_inside_the_value_has_a_silent_owner(sandboxed):
     """`get(timeout=1)` returns only with the verdict, after 6 s, or after 8 s with no head."""
     sandboxed(an_inner_handles_owner_is_silent)
@@ -298,7 +296,6 @@ def an_owner_dies_with_no_verdict(outage, way):
 
 @pytest.mark.parametrize("way", ["as_an_argument", "by_get_in_a_task", "by_its_pickled_name"])
 @pytest.mark.parametrize("outage", [POWER_CUT, NO_HEAD])
-@pytest.mark.xfail(reason="T1")
 def test_every_way_to_read_a_dead_owners_handle_fails_in_time_with_no_verdict(sandboxed, outage, way):
     """A direct `get` fails after 8 s. These take 309 s after the power cut, and never end with no head."""
     sandboxed(an_owner_dies_with_no_verdict, outage, way)
@@ -335,7 +332,6 @@ def a_tasks_driver_dies(owner, is_head_lost):
 
 
 @pytest.mark.parametrize("owner", ["a_worker", "the_driver"])
-@pytest.mark.xfail(reason="T1")
 def test_a_tasks_read_of_a_dead_owners_handle_ends_when_head_and_driver_are_lost_too(sandboxed, owner):
     """`WorkerIsolated`: the task stays blocked in `get`, with its inputs pinned, until somebody starts a
     head."""
@@ -418,13 +414,11 @@ def the_whole_cluster_loses_power():
     require(answer == OWNER_LOST, f"the read gave {answer} in {LIMIT_S} s")
 
 
-@pytest.mark.xfail(reason="T4")
 def test_a_driver_that_hears_nobody_is_told_of_a_dead_owner_in_time(sandboxed):
     """`DriverIsolated`: the read fails after 19 s."""
     sandboxed(the_whole_cluster_loses_power)
 
 
-@pytest.mark.xfail(reason="T8")
 def test_a_tasks_read_of_its_dead_drivers_handle_ends_in_time(sandboxed):
     """`OwnDriverInGracePeriod`: the read never fails, and its worker is killed after 19 s."""
     sandboxed(a_tasks_driver_dies, "the_driver", False)

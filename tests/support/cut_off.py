@@ -11,11 +11,12 @@ from harness.stage import Stage
 from network import Host, Network
 
 import tenure
-from support import KIB, MIB, RECLAIM_LIMIT_S
+from support import KIB, MIB, OWNER_LOST_LIMIT_S, RECLAIM_LIMIT_S
 from support.tasks import digest, finish, get, lend, noise
 from support.trace import Trace, eventually
 
 CHAINS, DEPTH, STATE_BYTES = 12, 20, 256 * KIB
+GIVES_UP_AFTER_S = 8
 
 
 # What the driver's own firewall does with the packets that come in, and with those that go out.
@@ -42,7 +43,10 @@ def cut(network: Network, host: Host, how: str) -> Callable[[], None]:
 
 
 def read_through(how: str, outage_s: float) -> str:
-    """Gets of a worker's handles begin early in the cut, late in it, and just after it."""
+    """Gets of a worker's handles begin early in the cut, late in it, and just after it.
+
+    Only the first waits for long enough to give up, which it must do in time, and its second try is right.
+    """
     stage = Stage(seed=0, networked=True)
     stage.add_nodes(2)
     host = stage.network.add_host()
@@ -54,12 +58,15 @@ def read_through(how: str, outage_s: float) -> str:
 
     heal = cut(stage.network, host, how)
     driver.call(start_reading, 0)
-    time.sleep(outage_s - 1)
+    time.sleep(OWNER_LOST_LIMIT_S)
+    driver.call(has_given_up)
+    time.sleep(outage_s - OWNER_LOST_LIMIT_S - 1)
     driver.call(start_reading, 1)
     time.sleep(1)
     heal()
     driver.call(start_reading, 2)
-    assert driver.call(finish_reading) == [digest(noise(seed, MIB)) for seed in range(3)]
+    driver.call(start_reading, 0)
+    assert driver.call(finish_reading) == [digest(noise(seed, MIB)) for seed in (1, 2, 0)]
     return ""
 
 
@@ -71,12 +78,18 @@ def start_reading(index: int) -> None:
     puppet.held["reads"].append(in_background(get, puppet.held["lent"][index]))
 
 
+def has_given_up() -> None:
+    error = puppet.held["reads"].pop().exception(timeout=0)
+    assert isinstance(error, tenure.exceptions.OwnerLostError)
+    assert "not confirmed" in str(error)
+
+
 def finish_reading() -> list[str]:
     return [digest(read.result()) for read in puppet.held["reads"]]
 
 
 def play(outage_s: float, how: str = "unplugged") -> str:
-    """No finished step may run again. Nor may any other, if the driver is back within its grace period."""
+    """No finished step may run again. Within the grace period, nor may any but one that gave up on the driver."""
     stage, trace = Stage(seed=0, networked=True), Trace(scratch())
     stage.add_nodes(2)
     host = stage.network.add_host()
@@ -97,7 +110,8 @@ def play(outage_s: float, how: str = "unplugged") -> str:
     assert driver.call(read_job) == expected()
     before, after = trace.count("step before the cut"), trace.count("step")
     assert before == CHAINS * DEPTH // 2, "finished steps were run again"
-    assert (after > before) if outage_s > RECLAIM_LIMIT_S else (after == before), (
+    most_void = CHAINS if outage_s > GIVES_UP_AFTER_S else 0
+    assert (after > before) if outage_s > RECLAIM_LIMIT_S else (before <= after <= before + most_void), (
         f"{after} runs of {before} steps"
     )
     return f"{before + after} runs of {CHAINS * DEPTH} steps"

@@ -58,3 +58,10 @@ def fail(error: BaseException):
 def lend(seed: int = 0, size: int = MIB) -> tuple[int, tenure.ObjectRef]:
     """Makes its worker the owner of a handle, and returns both."""
     return os.getpid(), tenure.put(noise(seed, size))
+
+
+def is_readable(handle) -> bool:
+    try:
+        return get(handle) is not None
+    except tenure.exceptions.OwnerLostError:
+        return False

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 use std::thread;
+use std::time::Instant;
 
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
@@ -50,12 +51,18 @@ impl Claim {
         Self { channel: Arc::clone(channel), mentions, unanswered: Some(request) }
     }
 
-    pub fn wait(mut self, py: Python<'_>) -> PyResult<Granted> {
+    pub fn wait(self, py: Python<'_>) -> PyResult<Granted> {
+        Ok(self.wait_until(py, None)?.expect("it had no deadline"))
+    }
+
+    /// `None` if the deadline comes first.
+    pub fn wait_until(mut self, py: Python<'_>, deadline: Option<Instant>) -> PyResult<Option<Granted>> {
         let request = self.unanswered.expect("only this method takes it");
-        let refused = refusals(self.channel.answer(py, request, None)?);
+        let Some(reply) = self.channel.answer_by(py, request, deadline)? else { return Ok(None) };
+        let refused = refusals(reply);
         self.unanswered = None;
         let handles = into_python(py, adopt(&self.channel, &self.mentions, &refused))?;
-        Ok(Granted { handles, any_refused: !refused.is_empty() })
+        Ok(Some(Granted { handles, any_refused: !refused.is_empty() }))
     }
 }
 

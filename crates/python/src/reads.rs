@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
+use tenure_core::timing::HICCUP;
 use tenure_core::{Cause, Cover, Failure, Got, Reply, Request, RequestId, ResultId};
 
 use crate::errors::{self, GetTimeoutError};
@@ -97,7 +98,7 @@ pub fn values<'py>(
         Got::Values(views) => {
             let Some(sources) = session.sources(py, views)? else { return Ok(None) };
             cache_own(session, handles, &sources);
-            decode_all(py, session, handles, sources).map(Some)
+            decode_all(py, session, handles, sources, deadline).map(Some)
         }
         Got::Failed(failure) => error_of(py, session, handles, &failure, deadline)?.map(Err).transpose(),
         Got::Expired => Err(timed_out(session, handles)),
@@ -148,7 +149,10 @@ fn error_of(
     let handles = if exception.owner == session.owner || mentions.is_empty() {
         holds::take(py, &session.channel, &mentions, cover)?
     } else {
-        Claim::new(&session.channel, mentions, cover).wait(py)?.handles
+        match Claim::new(&session.channel, mentions, cover).wait_until(py, allow_for_listing(deadline))? {
+            Some(granted) => granted.handles,
+            None => return Ok(Some(timed_out(session, handles))),
+        }
     };
     Ok(Some(errors::raised(failure, &value::decode(py, source, handles)?)))
 }
@@ -209,19 +213,28 @@ fn decode_all<'py>(
     session: &Session,
     handles: &[Bound<'py, ObjectRef>],
     sources: Vec<Source>,
+    deadline: Option<Instant>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let outers = || handles.iter().map(|handle| handle.get().id);
     let inners = outers().zip(&sources).map(|(outer, source)| hold_inner(py, session, outer, source));
     let inners = inners.collect::<PyResult<Vec<_>>>()?;
+    let deadline = allow_for_listing(deadline);
     let decode = |((outer, source), inner)| match inner {
         Inner::Held(handles) => value::decode(py, source, handles),
-        Inner::Claimed(claim) => match Claim::wait(claim, py)? {
+        Inner::Claimed(claim) => match Claim::wait_until(claim, py, deadline)? {
+            None => Err(timed_out(session, handles)),
             // Only the death of the outer result's owner can have uncovered them.
-            granted if granted.any_refused => Err(errors::failed(py, &Failure::of(outer, Cause::OwnerLost))),
-            granted => value::decode(py, source, granted.handles),
+            Some(granted) if granted.any_refused => Err(errors::failed(py, &Failure::of(outer, Cause::OwnerLost))),
+            Some(granted) => value::decode(py, source, granted.handles),
         },
     };
     outers().zip(sources).zip(inners).map(decode).collect()
+}
+
+/// A value is at hand, and the owners of the handles inside it are being asked. Those that answer get their time, or a `get`
+/// with a short timeout could never succeed.
+fn allow_for_listing(deadline: Option<Instant>) -> Option<Instant> {
+    deadline.map(|deadline| deadline.max(Instant::now() + HICCUP))
 }
 
 fn hold_inner(py: Python<'_>, session: &Session, outer: ResultId, source: &Source) -> PyResult<Inner> {

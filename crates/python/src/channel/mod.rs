@@ -182,6 +182,19 @@ impl Channel {
         }
     }
 
+    /// The same, for a request that cannot be made to expire. `None` if the deadline comes first.
+    pub fn answer_by(&self, py: Python<'_>, id: RequestId, deadline: Option<Instant>) -> PyResult<Option<Reply>> {
+        loop {
+            let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            let slice = remaining.map_or(SIGNAL_CHECK, |remaining| remaining.min(SIGNAL_CHECK));
+            let reply = py.detach(|| self.receive(Topic::Answer(id), Some(slice)))?;
+            if reply.is_some() || slice.is_zero() {
+                return Ok(reply);
+            }
+            py.check_signals()?;
+        }
+    }
+
     /// Waits through any signals. `None` if the channel has closed. Call it without the GIL.
     pub fn receive_for_certain(&self, topic: Topic) -> Option<Reply> {
         loop {
