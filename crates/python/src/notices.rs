@@ -115,6 +115,10 @@ impl Notices {
                  ask for less.",
                 resources::to_amounts(&needs)
             ),
+            Warning::NoAnswer { task } => format!(
+                "task {task} is waiting, because no node that fits it answers. Check those nodes, the head and this \
+                 machine's network. It goes on once such a node is back."
+            ),
             Warning::NoWorkers { task, node, exit } => format!(
                 "task {task} cannot begin: {} A node that has left may only be restarting, so the task waits for \
                  that, for up to {} s.",

@@ -224,7 +224,9 @@ fn decode_all<'py>(
         Inner::Claimed(claim) => match Claim::wait_until(claim, py, deadline)? {
             None => Err(timed_out(session, handles)),
             // Only the death of the outer result's owner can have uncovered them.
-            Some(granted) if granted.any_refused => Err(errors::failed(py, &Failure::of(outer, Cause::OwnerLost))),
+            Some(granted) if granted.any_refused => {
+                Err(errors::failed(py, &Failure::of(outer, Cause::OwnerLost)))
+            }
             Some(granted) => value::decode(py, source, granted.handles),
         },
     };

@@ -10,6 +10,7 @@
 //! | `grace` | what other jobs are told of a silent driver, before its verdict |
 //! | `presumption` | reads that give up on an owner without a verdict |
 //! | `parking` | memory that silent peers hold without a verdict |
+//! | `unanswered` | the warning that only silent nodes fit a task |
 //! | `last_warnings` | unread failures, to a driver that is leaving |
 //! | `inquiries` | what people ask |
 
@@ -23,6 +24,7 @@ mod parking;
 mod presumption;
 mod requests;
 mod signals;
+mod unanswered;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -31,6 +33,7 @@ use std::time::Duration;
 use self::admission::Admission;
 use self::parking::Parking;
 use self::presumption::Bearings;
+use self::unanswered::Unanswered;
 use crate::borrows::Borrows;
 use crate::cluster::Membership;
 use crate::context::{Context, Services};
@@ -79,6 +82,7 @@ pub struct Node {
     /// When it last woke from a long pause of its own.
     stalled_at: Option<Time>,
     parking: Parking,
+    unanswered: Unanswered,
     last_warnings: Option<last_warnings::LastWarnings>,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     has_had_events: bool,
@@ -121,6 +125,7 @@ impl Node {
             ticked: now,
             stalled_at: None,
             parking: Parking::default(),
+            unanswered: Unanswered::default(),
             has_had_events: false,
             is_drained: false,
             last_warnings: None,
@@ -414,6 +419,7 @@ impl Node {
             self.back_up_stragglers();
         }
         self.park_for_silent_peers();
+        self.warn_if_unanswered();
         self.owners.tick(&mut self.services);
         let Services { cx, borrows, locator, placement, store, trees, .. } = &mut self.services;
         borrows.flush(cx);

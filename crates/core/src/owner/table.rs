@@ -524,6 +524,10 @@ impl Owner {
         self.books.tasks.get(task).is_some_and(|task| task.run.is_some() && !task.is_asleep())
     }
 
+    pub fn pending_template(&self, task: TaskSeq) -> Option<&Template> {
+        self.books.tasks.get(task).filter(|task| task.run.is_some()).map(|task| &*task.template)
+    }
+
     pub(super) fn inputs_of(&self, task: TaskSeq) -> &[ResultId] {
         self.books.tasks.get(task).map_or(&[], |task| task.inputs())
     }

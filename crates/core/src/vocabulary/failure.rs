@@ -113,6 +113,10 @@ pub enum Warning {
         task: String,
         needs: Resources,
     },
+    /// Every node that fits it is silent, and has had no verdict.
+    NoAnswer {
+        task: String,
+    },
     /// None that fits it can start a worker, but one that has left is expected back. The last to try ended so.
     NoWorkers {
         task: String,
@@ -182,6 +186,7 @@ impl Warning {
     pub fn heap_bytes(&self) -> usize {
         match self {
             Self::Unplaceable { task, .. }
+            | Self::NoAnswer { task }
             | Self::NoWorkers { task, .. }
             | Self::NoStore { task, .. }
             | Self::LastTryWaits { task } => task.len(),

@@ -183,7 +183,12 @@ impl Channel {
     }
 
     /// The same, for a request that cannot be made to expire. `None` if the deadline comes first.
-    pub fn answer_by(&self, py: Python<'_>, id: RequestId, deadline: Option<Instant>) -> PyResult<Option<Reply>> {
+    pub fn answer_by(
+        &self,
+        py: Python<'_>,
+        id: RequestId,
+        deadline: Option<Instant>,
+    ) -> PyResult<Option<Reply>> {
         loop {
             let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
             let slice = remaining.map_or(SIGNAL_CHECK, |remaining| remaining.min(SIGNAL_CHECK));

@@ -201,6 +201,10 @@ impl Process {
                 thread.answer(reply, &mut self.client, scene)?;
                 self.run(id, scene)
             }
+            Reply::Warn(Warning::NoAnswer { .. }) => {
+                scene.env.coverage.count("driver: warned that no node answers");
+                Ok(())
+            }
             Reply::Warn(Warning::Unplaceable { .. }) => {
                 scene.env.coverage.count("driver: warned of an unplaceable task");
                 Ok(())

@@ -28,7 +28,9 @@ fn pause(slot: usize) -> Fault {
 fn a_worker_gives_up_on_a_dead_owner_in_time_and_its_task_fails_once_there_is_a_verdict() {
     for manner in [Plain, Silent] {
         lent_to([get(0)], [get(2)]).at(2.0, crash(1, manner)).check(|report| {
-            saw(report, "error: owner lost", 2..=2);
+            // The worker's two runs, and the driver's read before the verdict.
+            saw(report, "error: owner lost", 3..=3);
+            saw(report, "error: raised", 1..=1);
             saw(report, "task: run again", 1..=1);
         });
     }
@@ -37,8 +39,9 @@ fn a_worker_gives_up_on_a_dead_owner_in_time_and_its_task_fails_once_there_is_a_
 #[test]
 fn a_task_that_was_wrongly_told_of_a_loss_runs_again_on_another_worker() {
     lent_to([get(0)], [get(2)]).at(2.0, pause(1)).check(|report| {
-        saw(report, "get: misled", 1..=1);
-        saw(report, "error", 1..=1);
+        // The worker and the driver are each told once, and the driver's last read is right.
+        saw(report, "get: misled", 2..=2);
+        saw(report, "error", 2..=2);
         saw(report, "task: run again", 1..=1);
         saw(report, "process: killed", ..1);
     });
@@ -53,11 +56,14 @@ fn a_task_that_goes_on_after_giving_up_counts_if_the_verdict_comes_first() {
 }
 
 #[test]
-fn a_worker_that_cannot_reach_its_driver_either_waits() {
+fn a_worker_that_cannot_reach_its_driver_either_gives_up_and_its_driver_sees_no_error() {
     let span = Duration::from_secs(20);
     lent_to([sleep(1.0), get(0)], [get(2)])
         .at(3.5, Fault::Cut { from: Some(Place::Node(2)), to: None, span })
-        .check(|report| saw(report, "error", ..1));
+        .check(|report| {
+            saw(report, "error", 1..=1);
+            saw(report, "task: run again", 1..=1);
+        });
 }
 
 #[test]
@@ -68,7 +74,7 @@ fn a_worker_gives_up_in_time_though_its_node_or_its_driver_is_a_second_behind() 
         lent_to([get(0)], [get(2)])
             .at(2.0, crash(1, Silent))
             .at(2.0, swamp)
-            .check(|report| saw(report, "error: owner lost", 2..=2));
+            .check(|report| saw(report, "error: owner lost", 3..=3));
     }
 }
 
@@ -122,4 +128,29 @@ fn five_hundred_tasks_that_give_up_do_not_need_five_hundred_processes() {
         .at(2.0, crash(1, Silent));
     let report = passes(&script.0);
     assert!(report.most_workers <= 32 + 8 * 2, "{} workers at once", report.most_workers);
+}
+
+/// The driver's read of place 2 must fail within 10 s of the owner's silence, which begins at 2 s.
+fn is_told_in_time(script: Script, owners_fate: Fault) {
+    script.at(2.0, owners_fate).check(|report| {
+        saw(report, "get: expired", ..1);
+        saw(report, "error: owner lost", 1..);
+    });
+}
+
+#[test]
+fn the_readers_of_a_task_that_needs_a_silent_owners_value_are_told_in_time() {
+    let lender = || submit(task_on(1, [put(SMALL, &[])], value(SMALL, &[0])), &[], &[]);
+    let reader = |inputs: &[usize], carried| submit(task_on(2, [get(0)], value(SMALL, &[])), inputs, carried);
+    let nested = |child| submit(task_on(2, [child, get(1)], value(SMALL, &[])), &[], &[1]);
+    let tasks = [reader(&[1], &[]), reader(&[], &[1]), nested(reader(&[0], &[])), nested(reader(&[], &[0]))];
+    for (task, fate) in
+        tasks.into_iter().flat_map(|task| [(task.clone(), crash(1, Silent)), (task, pause(1))])
+    {
+        let follower = submit(task_on(2, [], value(SMALL, &[])), &[2], &[]);
+        let peek = |place| Step::Peek(vec![Pick::At(place)], Duration::from_secs(9));
+        let steps = [lender(), get(0), sleep(3.0), task, follower, peek(3), peek(2), sleep(80.0)];
+        let no_head = Fault::CrashHead { manner: Silent, restart_after: OUTAGE, folder: Folder::Current };
+        is_told_in_time(Script::new(2, steps).at(1.0, no_head), fate);
+    }
 }

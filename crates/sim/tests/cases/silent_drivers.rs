@@ -55,6 +55,17 @@ fn loses_nothing(script: Script) {
     });
 }
 
+/// Only the task that reads the driver's value may give up on it, at most this often, and only that task runs again.
+fn loses_only_a_readers_run(script: Script, most: u64) {
+    script.check(|report| {
+        let gave_up = report.coverage.total("get: misled");
+        assert!(gave_up <= most, "{}", report.coverage);
+        saw(report, "error", gave_up..=gave_up);
+        saw(report, "task: run again", gave_up..=gave_up);
+        saw(report, "process: killed", ..1);
+    });
+}
+
 /// A job with a handle that a worker owns, tasks in flight and queued, and a worker that reads the driver's value.
 fn busy_job(then_sleeps: f32) -> Script {
     let nested = task_on(1, [submit(leaf(2), &[], &[]), put(LARGE, &[])], value(SMALL, &[0, 1]));
@@ -65,20 +76,16 @@ fn busy_job(then_sleeps: f32) -> Script {
 }
 
 #[test]
-fn a_silence_of_fifteen_seconds_costs_no_work_no_worker_and_no_handle() {
+fn a_silence_of_fifteen_seconds_costs_no_finished_work_no_worker_and_no_handle() {
     for (how, span) in SILENCES.into_iter().flat_map(|how| [3.0, 7.0, 10.0, 15.0].map(|span| (how, span))) {
-        busy_job(20.0).silence(how, 0, 2.0, span).check(|report| {
-            saw(report, "task: run again", ..1);
-            saw(report, "process: killed", ..1);
-            saw(report, "error", ..1);
-        });
+        loses_only_a_readers_run(busy_job(20.0).silence(how, 0, 2.0, span), u64::from(span > 8.0));
     }
 }
 
 #[test]
 fn a_second_silence_has_a_grace_period_of_its_own() {
     for how in SILENCES {
-        loses_nothing(busy_job(40.0).silence(how, 0, 2.0, 15.0).silence(how, 0, 19.0, 15.0));
+        loses_only_a_readers_run(busy_job(40.0).silence(how, 0, 2.0, 15.0).silence(how, 0, 19.0, 15.0), 2);
     }
 }
 
@@ -89,34 +96,53 @@ fn reading_a_workers_handle(nodes: usize, at: f32) -> Script {
     Script::new(nodes, [submit(nested, &[], &[]), get(0), sleep(at), get(1)])
 }
 
+/// The driver's read gives up at most this often. It reads the handle again at its end, and that is right.
+fn reads_right_again(mut script: Script, most: u64) {
+    let steps = script.0.nodes[0].driver.take().expect("it is the driver's");
+    script.0.nodes[0].driver = Some([&steps[..], &[sleep(20.0)]].concat().into());
+    script.check(|report| {
+        saw(report, "error", ..=most);
+        saw(report, "task: run again", ..1);
+    });
+}
+
 #[test]
-fn a_read_of_a_workers_handle_waits_out_a_silence_of_fifteen_seconds() {
+fn a_read_of_a_workers_handle_gives_up_only_after_eight_seconds_of_a_cut() {
     for (how, span) in SILENCES.into_iter().flat_map(|how| [7.0, 10.0, 15.0].map(|span| (how, span))) {
         for (nodes, at) in [(1, 0.0), (3, 0.0), (3, 3.0), (3, span)] {
-            loses_nothing(reading_a_workers_handle(nodes, at).silence(how, 0, 1.0, span));
+            let may_give_up = !matches!(how, Silence::Stall) && span - at >= 7.0;
+            reads_right_again(
+                reading_a_workers_handle(nodes, at).silence(how, 0, 1.0, span),
+                may_give_up.into(),
+            );
         }
     }
 }
 
 #[test]
-fn an_owners_silence_does_not_count_while_the_driver_hears_nobody() {
+fn an_owners_silence_fails_none_of_a_drivers_own_handles_while_it_hears_nobody() {
     // The way to the owner comes back last, and there is no head to vouch for it.
     let (from, to) = (Some(Place::Node(1)), Some(Place::Node(0)));
     let no_head = Fault::CrashHead { manner: Silent, restart_after: seconds(60.0), folder: Folder::Current };
-    let script = reading_a_workers_handle(3, 0.0).at(1.0, no_head).silence(Silence::Cut, 0, 1.0, 12.0);
-    loses_nothing(script.at(1.0, Fault::Cut { from, to, span: seconds(16.0) }));
+    for span in [12.0, 40.0] {
+        let mut script = reading_a_workers_handle(3, 0.0);
+        let steps = script.0.nodes[0].driver.take().expect("it is the driver's");
+        script.0.nodes[0].driver = Some([&steps[..2], &[submit(leaf(2), &[1], &[]), get(2)]].concat().into());
+        let script = script.at(1.0, no_head).silence(Silence::Cut, 0, 1.0, span);
+        loses_nothing(script.at(1.0, Fault::Cut { from, to, span: seconds(span + 4.0) }));
+    }
 }
 
 #[test]
-fn a_driver_gives_up_on_a_dead_owner_in_time_if_anything_shows_that_it_is_not_cut_off() {
+fn a_driver_gives_up_on_a_dead_owner_in_time_whatever_has_become_of_the_head() {
     let restart_after = seconds(60.0);
     let crash_head = |manner| Fault::CrashHead { manner, restart_after, folder: Folder::Current };
     for (nodes, head, limit) in [
         (3, crash_head(Silent), 10.0),
         (1, crash_head(Plain), 10.0),
         (1, Fault::Pause(Place::Head, restart_after), 10.0),
-        // Nothing tells this from a cut, so the driver waits out its grace period.
-        (1, crash_head(Silent), 20.0),
+        // Nothing tells this from a cut.
+        (1, crash_head(Silent), 10.0),
     ] {
         let mut script = reading_a_workers_handle(nodes, 0.0);
         let mut steps = script.0.nodes[0].driver.take().expect("it is the driver's").to_vec();
@@ -144,7 +170,7 @@ fn the_grace_period_outlasts_a_restart_of_the_head() {
     for (how, at) in SILENCES.into_iter().flat_map(|how| [1.5, 5.0, 9.0, 16.0].map(|at| (how, at))) {
         for folder in [Folder::Current, Folder::Empty] {
             let restart = Fault::CrashHead { manner: Plain, restart_after: seconds(1.0), folder };
-            loses_nothing(busy_job(25.0).silence(how, 0, 2.0, 15.0).at(at, restart));
+            loses_only_a_readers_run(busy_job(25.0).silence(how, 0, 2.0, 15.0).at(at, restart), 1);
         }
     }
 }
@@ -416,12 +442,16 @@ fn a_driver_that_has_no_head_does_not_take_its_only_nodes_death_for_a_cut() {
 
 #[test]
 fn the_workers_of_drivers_that_leave_the_head_in_a_minority_are_ended_after_both_waits() {
-    let reader = task_on(1, [sleep(3.0), get(0)], value(SMALL, &[]));
-    Script::new(1, [put(LARGE, &[]), submit(reader, &[], &[0]), get(1)])
+    let reader = submit(task_on(1, [sleep(3.0), get(0)], value(SMALL, &[])), &[], &[0]);
+    let sleeper = submit(task_on(1, [sleep(400.0)], value(SMALL, &[])), &[], &[]);
+    Script::new(1, [put(LARGE, &[]), reader, sleeper, get(1)])
         .driver([sleep(10.0)])
         .at(2.0, crash(0, Silent))
         .at(2.0, crash(2, Silent))
-        .check(|report| saw(report, "process: killed", 1..=1));
+        .check(|report| {
+            saw(report, "error: owner lost", 1..=1);
+            saw(report, "process: killed", 1..=1);
+        });
 }
 
 #[test]

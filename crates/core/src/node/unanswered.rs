@@ -1,0 +1,51 @@
+//! The warning that a task waits because every node that fits it is silent.
+//!
+//! After a verdict, the task fits no live node and its driver is warned of that. But there may be no head to give one.
+
+use std::time::Duration;
+
+use super::Node;
+use crate::context::Services;
+use crate::timing::{HICCUP, SUSPECT_AFTER, VERDICT_AFTER};
+use crate::{Message, Resources, Time, Warning};
+
+/// A head's verdict would have come by now.
+const WARN_AFTER: Duration = VERDICT_AFTER.saturating_add(HICCUP);
+
+/// Each look goes through the roster, so only this many of the silent nodes get one.
+const NODES_LOOKED_AT: usize = 16;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Unanswered {
+    review_at: Time,
+    /// There is one warning, until no peer is silent any more.
+    has_warned: bool,
+}
+
+impl Node {
+    pub(super) fn warn_if_unanswered(&mut self) {
+        let Self { services: Services { cx, placement, .. }, owners, unanswered, .. } = self;
+        if cx.now < unanswered.review_at {
+            return;
+        }
+        unanswered.review_at = cx.now + HICCUP;
+        let silent: Vec<_> = cx.suspicion.unproven_for(WARN_AFTER, cx.now).collect();
+        unanswered.has_warned &= !silent.is_empty();
+        if unanswered.has_warned {
+            return;
+        }
+        let may_run = |needs: &Resources| {
+            let live = cx.roster.members().filter(|member| member.verdict.is_none());
+            live.filter(|member| cx.suspicion.unproven(member.peer.incarnation.node, cx.now) < SUSPECT_AFTER)
+                .filter_map(|member| member.profile.as_ref())
+                .any(|profile| profile.resources.runs_tasks() && profile.resources.can_run(needs))
+        };
+        let tasks = silent.into_iter().flat_map(|node| placement.tasks_on(node).take(1));
+        let templates = tasks.filter_map(|task| owners.get(task.owner)?.pending_template(task.seq));
+        if let Some(template) = templates.take(NODES_LOOKED_AT).find(|template| !may_run(&template.needs)) {
+            unanswered.has_warned = true;
+            let warning = Warning::NoAnswer { task: template.name.clone() };
+            cx.send(template.job.id.driver(), Message::Warn(warning));
+        }
+    }
+}
