@@ -62,7 +62,7 @@ class ObjectLostError(TenureError):
 
 
 class OwnerLostError(ObjectLostError):
-    """The process that created the handle is dead."""
+    """The process that created the handle is dead, or silent: the error then says that it is not confirmed."""
 
 
 class ObjectFreedError(ObjectLostError):

@@ -388,6 +388,29 @@ def test_a_task_that_raised_because_it_read_a_paused_drivers_handle_runs_again(s
     sandboxed(task_reads_from_a_paused_lender)
 
 
+def length_or_zero(handles):
+    try:
+        return length_of_first(handles)
+    except tenure.exceptions.OwnerLostError:
+        return 0
+
+
+def task_catches_the_loss_of_a_paused_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()
+    with pytest.raises(tenure.exceptions.OwnerLostError, match="not confirmed"):
+        tenure.get(length := submit(length_or_zero, [borrowed], max_retries=0), timeout=15)
+    lender.machine.resume()
+    expect(length, MIB)
+
+
+def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count(sandboxed):
+    sandboxed(task_catches_the_loss_of_a_paused_lender)
+
+
 def needs_the_share():
     if flag("unmounted").exists():
         raise OSError("the share is not mounted")

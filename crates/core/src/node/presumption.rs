@@ -8,15 +8,14 @@
 //! itself waited for the full time, and no task shows the error, since a cut must not fail a job's own handles.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::Node;
 use crate::context::{Context, Services};
 use crate::locator::Asker;
-use crate::reads::{Item, ReadId};
+use crate::reads::Item;
 use crate::timing::{PRESUME_LOST_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
-use crate::{Failure, JobId, NodeId, ProcessId, Time};
+use crate::{JobId, NodeId, ProcessId, Time};
 
 /// A busy driver answers late. It is enough that it does so twice as fast as an owner must.
 const BREAK: Duration = PRESUME_LOST_AFTER.checked_div(2).unwrap();
@@ -27,9 +26,9 @@ pub(super) struct Bearings(BTreeMap<JobId, Time>);
 
 impl Node {
     pub(super) fn presume_losses(&mut self) {
-        self.give_up_on_silent_drivers();
+        let silent_drivers = self.give_up_on_silent_drivers();
         self.take_bearings();
-        let (lost, silent_drivers) = self.presumed_lost();
+        let lost = self.presumed_lost(&silent_drivers);
         let Self { services: Services { cx, borrows, locator, .. }, owners, reads, runner, bearings, .. } =
             self;
         let (now, is_driver_in_touch) = (cx.now, cx.suspicion.is_in_touch(cx.now));
@@ -44,37 +43,21 @@ impl Node {
             Asker::Task { owner, .. } => is_in_touch(owner),
         };
         for &node in &lost {
-            for (asker, result) in locator.give_up(node, is_told, cx) {
-                if let Asker::Read(Item { read, .. }) = asker {
-                    runner.on_presumed(read, result, cx);
-                }
-            }
+            runner.on_presumed(locator.give_up(node, is_told, cx), cx);
             borrows.on_silent_lender(node, |_| true, cx);
         }
         let Self { services, runner, bearings, .. } = self;
-        let is_lost = |node, job: JobId| {
-            lost.contains(&node) && (node == job.driver() || !silent_drivers.contains(&node))
-        };
-        runner.review_shelved(is_lost, |job| bearings.is_in_touch(job, now), services);
+        let is_lost = |node| lost.contains(&node) || silent_drivers.contains(&node);
+        let is_sure = |node, job| silent_drivers.contains(&node) || bearings.is_in_touch(job, now);
+        runner.review_shelved(is_lost, is_sure, services);
     }
 
-    /// A worker's `get` has failed provisionally. If that came down from a stalled task, it is as much of a guess.
-    pub(super) fn on_provisional_loss(&mut self, read: ReadId, failure: &Arc<Failure>, has_waited: bool) {
-        let Some(job) = self.runner.job_of(read.process) else { return };
-        let cx = &mut self.services.cx;
-        let is_reported =
-            failure.node != job.driver() && self.membership.is_in_grace_period(failure.node, cx);
-        if !cx.roster.is_dead(failure.node) && !is_reported {
-            self.runner.on_told(read, failure, has_waited, cx);
-        }
-    }
-
-    /// The nodes to give up on, and those of them that are drivers in their grace period, whose verdict would come too late.
-    fn presumed_lost(&self) -> (BTreeSet<NodeId>, Vec<NodeId>) {
-        let cx = &self.services.cx;
-        let silent = cx.suspicion.unproven_for(PRESUME_LOST_AFTER, cx.now);
-        let drivers: Vec<_> = silent.filter(|&node| self.membership.is_in_grace_period(node, cx)).collect();
-        (cx.suspicion.missing_for(PRESUME_LOST_AFTER, cx.now).chain(drivers.clone()).collect(), drivers)
+    /// The head vouches for a driver in its grace period, but its verdict would come too late.
+    fn presumed_lost(&self, silent_drivers: &[NodeId]) -> BTreeSet<NodeId> {
+        let Context { suspicion, now, .. } = &self.services.cx;
+        let drivers =
+            suspicion.unproven_for(PRESUME_LOST_AFTER, *now).filter(|node| silent_drivers.contains(node));
+        suspicion.missing_for(PRESUME_LOST_AFTER, *now).chain(drivers).collect()
     }
 
     fn take_bearings(&mut self) {

@@ -28,7 +28,7 @@ impl Node {
                     self.runner.on_answered(process, request, &services.cx)
                 }
                 Signal::ShownProvisionalLoss { read, loss, has_waited } => {
-                    self.on_provisional_loss(read, &loss, has_waited)
+                    self.runner.on_told(read, &loss, has_waited, &services.cx)
                 }
                 Signal::PassingFailure(read) => self.runner.on_passing_failure(read),
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),

@@ -6,7 +6,6 @@
 //!
 //! An attempt that would only meet the same error again is *shelved* here, and its task's readers are shown that error.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::Runner;
@@ -14,12 +13,13 @@ use super::demand::Activity;
 use super::slot::{SlotId, Stage};
 use super::worker::State;
 use crate::context::{Context, Services};
-use crate::reads::ReadId;
-use crate::timing::{PRESUME_LOST_AFTER, SUSPECT_AFTER};
+use crate::locator::Asker;
+use crate::reads::{Item, ReadId};
+use crate::timing::SUSPECT_AFTER;
 use crate::{Failure, JobId, Message, NodeId, Outcome, ResultId, Time};
 
-/// On another's word, an attempt is shelved for long enough that this node can find the owner silent by itself.
-const HEARSAY_LASTS: Duration = PRESUME_LOST_AFTER.saturating_add(SUSPECT_AFTER);
+/// On another's word, an attempt is shelved for long enough that this node can ask the owner by itself.
+const HEARSAY_LASTS: Duration = SUSPECT_AFTER.saturating_mul(2);
 
 /// What an attempt's task could not read.
 #[derive(Clone, Copy, Debug)]
@@ -27,23 +27,29 @@ pub(super) struct Miss {
     result: ResultId,
     /// The node that is presumed lost.
     node: NodeId,
-    /// If it was another node that gave up, until when that is believed.
+    /// If it was another node that gave up, until when that alone is believed.
     hearsay_until: Option<Time>,
     is_reported: bool,
 }
 
 impl Runner {
-    /// A process's read is about to fail because this node presumes the result's owner lost.
-    pub fn on_presumed(&mut self, read: ReadId, result: ResultId, cx: &Context) {
-        let miss = Miss { result, node: result.owner.node, hearsay_until: None, is_reported: false };
-        self.doubt(read, miss, true, cx);
+    /// These are about to be told that a result's owner is lost, which this node only presumes.
+    pub fn on_presumed(&mut self, told: Vec<(Asker, ResultId)>, cx: &Context) {
+        for (asker, result) in told {
+            if let Asker::Read(Item { read, .. }) = asker {
+                let miss = Miss { result, node: result.owner.node, hearsay_until: None, is_reported: false };
+                self.doubt(read, miss, true, cx);
+            }
+        }
     }
 
-    /// A worker's read has failed with a loss that some node presumes.
-    pub fn on_told(&mut self, read: ReadId, failure: &Arc<Failure>, has_waited: bool, cx: &Context) {
-        let hearsay_until = Some(cx.now + HEARSAY_LASTS);
-        let miss = Miss { result: failure.result, node: failure.node, hearsay_until, is_reported: false };
-        self.doubt(read, miss, has_waited, cx);
+    /// A `get` has failed with a provisional loss. One that has come down from a stalled task is as much of a guess.
+    pub fn on_told(&mut self, read: ReadId, loss: &Failure, has_waited: bool, cx: &Context) {
+        if !cx.roster.is_dead(loss.node) {
+            let hearsay_until = Some(cx.now + HEARSAY_LASTS);
+            let miss = Miss { result: loss.result, node: loss.node, hearsay_until, is_reported: false };
+            self.doubt(read, miss, has_waited, cx);
+        }
     }
 
     fn doubt(&mut self, read: ReadId, miss: Miss, has_waited: bool, cx: &Context) {
@@ -65,11 +71,9 @@ impl Runner {
         }
     }
 
-    /// The head has confirmed the loss, so the workers that were told of it are no longer in doubt. That never goes for a
-    /// driver's own job, which must get the same answers if it returns.
+    /// The head has confirmed the loss, so the workers that were told of it are no longer in doubt.
     pub fn on_loss_confirmed(&mut self, node: NodeId, cx: &Context) {
-        let others = self.pool.iter_mut().filter(|worker| worker.job.id.driver() != node);
-        let told = others.filter_map(|worker| worker.doubts.remove(&node).then_some(worker));
+        let told = self.pool.iter_mut().filter_map(|worker| worker.doubts.remove(&node).then_some(worker));
         let suspended: Vec<_> = told.filter(|it| it.state == State::Suspended).map(|it| it.id).collect();
         suspended.into_iter().for_each(|process| self.pool.rest(process, cx.now));
     }
@@ -92,11 +96,11 @@ impl Runner {
     }
 
     /// Hands back the attempts that waited on a node which has since answered, or is now for a head to judge. Tells the
-    /// others' submitters, unless this node may be the one that is cut off.
+    /// others' submitters, if it `is_sure` that this node is not the one that is cut off. A driver is never told of itself.
     pub fn review_shelved(
         &mut self,
-        is_lost: impl Fn(NodeId, JobId) -> bool,
-        is_in_touch: impl Fn(JobId) -> bool,
+        is_lost: impl Fn(NodeId) -> bool,
+        is_sure: impl Fn(NodeId, JobId) -> bool,
         services: &mut Services,
     ) {
         for (id, node) in std::mem::take(&mut self.slots.shelved) {
@@ -105,14 +109,15 @@ impl Runner {
             }
             let (slot, cx) = (self.slots.slot(id), &mut services.cx);
             let (job, miss) = (slot.template.job.id, slot.missed.as_mut().expect("it is shelved"));
-            let is_hearsay =
-                miss.hearsay_until.is_some_and(|until| cx.now < until) && !cx.roster.is_dead(node);
-            if !is_hearsay && !is_lost(node, job) {
+            let is_silent = cx.suspicion.unproven(node, cx.now) >= SUSPECT_AFTER;
+            let is_hearsay = miss.hearsay_until.is_some_and(|until| is_silent || cx.now < until)
+                && !cx.roster.is_dead(node);
+            if !is_hearsay && !is_lost(node) {
                 self.slots.end(id, Outcome::HandedBack, services);
                 continue;
             }
             cx.expect_owner(node);
-            if !miss.is_reported && node != job.driver() && (is_hearsay || is_in_touch(job)) {
+            if !miss.is_reported && node != job.driver() && (is_hearsay || is_sure(node, job)) {
                 miss.is_reported = true;
                 cx.send(id.submitter, Message::Shelved { attempt: id.attempt, missed: miss.result, node });
             }

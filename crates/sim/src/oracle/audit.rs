@@ -198,13 +198,18 @@ impl Oracle {
         ])
     }
 
-    /// The nodes that own the handles that a task was given, came by or returned. Its outcome waits for their
+    /// The nodes that own the handles that a task was given, came by, gave up on or returned. Its outcome waits for their
     /// answers.
     pub(super) fn lenders(&self, call: &Call) -> FxHashSet<NodeId> {
         let given = self.with_all_inside(call.handles().chain(call.outputs()), |_| true);
         let found = call.fate.get().last_ran_on.into_iter().flat_map(|worker| self.holds.ever_by(worker));
         let found = found.filter(|(_, hold)| hold.since >= call.submitted).map(|(result, _)| result);
-        given.into_iter().chain(found).map(|result| result.owner.node).collect()
+        given
+            .into_iter()
+            .chain(found)
+            .chain(call.gave_up_on.borrow().clone())
+            .map(|result| result.owner.node)
+            .collect()
     }
 
     /// Those of the results that count, and those that can be reached through their values.

@@ -305,9 +305,8 @@ impl Oracle {
 
     /// An exception does not count if its worker had been told of a loss that has not come about.
     fn raises(&self, call: &Call) -> u32 {
-        let is_wrong = |&owner: &OwnerId| {
-            owner == driver_of(call.job.driver()) || !self.history.has_been_reported_lost(owner)
-        };
+        let is_wrong =
+            |&owner: &OwnerId| owner == driver_of(call.job.driver()) || !self.history.has_looked_dead(owner);
         let is_false = |told: &&Vec<OwnerId>| told.iter().any(is_wrong);
         call.fate.get().raises - call.raised_after_being_told.borrow().iter().filter(is_false).count() as u32
     }

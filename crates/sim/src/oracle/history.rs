@@ -328,11 +328,6 @@ impl History {
     pub fn has_looked_dead(&self, process: OwnerId) -> bool {
         self.is_dead(process) || self.outlawed_until(process.node).is_some()
     }
-
-    /// The same, or it is a driver that has been reported as silent. That fails reads, but frees nothing.
-    pub fn has_been_reported_lost(&self, process: OwnerId) -> bool {
-        self.has_looked_dead(process) || self.reported_silent.contains_key(&process.node)
-    }
 }
 
 /// How long the node has lately been kept from the head, by troubles that were not the head's own.

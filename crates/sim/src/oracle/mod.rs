@@ -486,7 +486,7 @@ impl Oracle {
                 }
                 let is_own_driver = owner == crate::driver_of(self.history.life(reader).job.driver());
                 if failure.cause == Cause::OwnerLost
-                    && (is_own_driver || !self.history.has_been_reported_lost(owner))
+                    && (is_own_driver || !self.history.has_looked_dead(owner))
                 {
                     env.coverage.count("get: misled");
                     self.history.life_mut(reader).misled_about.push(owner);

@@ -174,7 +174,12 @@ impl Oracle {
                 && self.call(input).is_none_or(|maker| !machines.is_pending(maker.id))
                 && self.values_that_stand(input).any(is_intact)
         };
-        !self.running.values().any(|&task| task == call.id) && call.inputs.iter().all(is_available)
+        let driver = crate::driver_of(call.job.driver());
+        let is_away =
+            self.history.is_dead(driver) || self.history.outlawed_until(driver.node) > Some(self.audited_at);
+        !(is_away && self.was_suspended(call.id.owner))
+            && !self.running.values().any(|&task| task == call.id)
+            && call.inputs.iter().all(is_available)
     }
 
     /// A rebuild's value that differs from the one that was handed out, or else from the first, may have been refused.

@@ -337,13 +337,16 @@ fn fails_in_time(task: Task, inputs: &[usize], carried: &[usize]) -> [Step; 4] {
 #[test]
 fn tasks_of_other_jobs_fail_in_time_without_a_verdict() {
     let reader = task_on(1, [get(0)], value(SMALL, &[]));
-    for (steps, errors) in [(fails_in_time(leaf(1), &[0], &[]), 1), (fails_in_time(reader, &[], &[0]), 2)] {
+    for (steps, reads) in [(fails_in_time(leaf(1), &[0], &[]), 0), (fails_in_time(reader, &[], &[0]), 1)] {
         let script = || borrower(steps.clone());
-        for script in [script().at(2.0, crash(3, Silent)), script().silence(Silence::Stall, 3, 2.0, 15.0)] {
+        let (dies, stalls) =
+            (script().at(2.0, crash(3, Silent)), script().silence(Silence::Stall, 3, 2.0, 15.0));
+        // A task's own read is void, and is made once more when the driver is back or has had its verdict.
+        for (script, errors) in [(dies, 1 + 2 * reads), (stalls, 1 + reads)] {
             script.check(|report| {
                 saw(report, "get: expired", ..1);
                 saw(report, "error", errors..=errors);
-                saw(report, "task: run again", ..1);
+                saw(report, "task: run again", reads..=reads);
             });
         }
     }

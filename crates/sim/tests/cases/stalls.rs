@@ -57,7 +57,9 @@ fn a_task_that_raises_because_it_read_a_paused_drivers_value_runs_again() {
     for seconds in [12, 25] {
         let reader = submit(task_on(1, [get(0)], value(SMALL, &[])), &[], &[0]);
         lender_pauses(seconds, &[reader, peek(1), sleep(seconds as f32 + 10.0), get(1)]).check(|report| {
-            saw(report, "error: raised", 1..=1);
+            // The worker and the driver are told before the verdict, and after it only the worker is told again.
+            let errors = if seconds < 19 { 2 } else { 3 };
+            saw(report, "error", errors..=errors);
             saw(report, "get: expired", ..1);
         });
     }

@@ -1,0 +1,51 @@
+# T1, T4 and T8: reads of a dead owner's handle outlasted the 10 s
+
+## How it showed
+
+- **T1.** With no verdict, a task's argument, a `get` in a task and `pickle.loads` took 309 s, or for ever. Two machines of three losing power was enough.
+- **T4.** A driver that heard nobody learned of a worker's death after 19 s.
+- **T8.** A task's read of its dead driver's handle was never answered, and its worker was killed after 19 s.
+
+## Cause
+
+Only a direct read gave up without a verdict, and only if its reader had evidence that it was not itself cut off. The error was the same
+as for a real death, so each exception existed to keep a wrong guess from ending a job.
+
+## Fix
+
+One rule, in `node/presumption.rs`. A read that has waited 8 s on an owner that does not answer fails, wherever the reader is. The error is
+provisional: it says that it is not confirmed, and nothing is discarded.
+
+- A task that needs such an owner's value stalls, so its readers get the same error. A name is loaded, and keeps its hold (L6).
+- An attempt that was shown the error, directly or through a stalled task, is void and uses no retry. It waits on its runner, which tells
+  the task's owner (`Shelved`), so that the task's readers get the error too.
+- That now goes for another job's attempt during a driver's grace period as well. Its outcome used to count, so a task that caught the
+  error turned a pause of 7 s into a wrong number.
+- A driver that hears nobody, or a node that cannot reach a task's driver, is probably the one that is cut off. It stalls no task, so a cut
+  does not fail a driver's own handles.
+
+`DriverIsolated`, `WorkerIsolated` and `OwnDriverInGracePeriod` are gone from the oracle. `GaveUpWithoutHead` now covers the readers of a
+task that gave up, and a worker's read of its own silent driver's handle.
+
+**Left as it was:** the readers of a *task* wait for the verdict if the silent owner is the job's own driver, or if the task's node cannot
+reach that driver. The error would otherwise be waiting for the driver when it woke, and fail its `get` of its own handle.
+
+## Tests
+
+- `tests/bugs/test_deadlines.py`: `every_way_to_read`, `head_and_driver_are_lost_too`, `hears_nobody`, `its_dead_drivers_handle`.
+- New: `test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count`, and the simulator's `the_readers_of_a_task_that_needs_a_silent_owners_value`.
+- Replaced, since they required a read to wait. Each now requires the error, and that a later read is right:
+  - `test_outages.py`: `…waits_out_a_cut_of_fifteen_seconds`, and `…only_a_verdict_makes_that_count`.
+  - The simulator's `a_read_of_a_workers_handle_waits_out`, `an_owners_silence_does_not_count` (which now reads the driver's own task, through a longer cut
+    too), `cannot_reach_its_driver_either_waits`, `takes_no_handle_from_a_name` and `the_workers_of_drivers_that_leave`.
+  - `a_driver_gives_up_on_a_dead_owner_in_time` now allows 10 s in every case. Three cases in `headless.rs` count the driver's provisional error.
+- Replaced, since they required that nothing ran again. Each now allows only the attempts that gave up to do so, once for each silence:
+  `two_stalls_of_fifteen_seconds`, `cut_off_gets_the_right_answer[15]`, and the simulator's `a_silence_of_fifteen_seconds`, `a_second_silence`,
+  `the_grace_period_outlasts`, `tasks_of_other_jobs_fail_in_time` and `a_task_that_raises_because_it_read_a_paused_drivers_value`.
+
+## Cost
+
+- A script that is blocked on a worker's handle through a cut of 8 s or more gets an error, and must read again. It used to wait for 19 s.
+- With no verdict to be had, so does one that reads its own task while that waits for a silent owner.
+- An attempt that is blocked on a stalled driver for 8 s runs again, on a new worker. Measured: 10 runs of 6 such tasks, through two stalls of 15 s.
+- Protocol: the message `Shelved`.
