@@ -20,6 +20,8 @@ pub(crate) struct Constraints {
     pub avoid: BTreeSet<NodeId>,
     /// Its last try is kept for some other node, so it waits rather than go to one of these.
     pub barred: BTreeSet<NodeId>,
+    /// The nodes on which it has hung. Unlike a failure, a hang is not risked again because other nodes are busy.
+    pub stalled_on: BTreeSet<NodeId>,
     /// The kind of platform that made the value which it is to rebuild.
     pub platform: Option<PlatformId>,
     /// It descends from a rebuild. Nothing compares its own value, so trying another kind would prove nothing.
@@ -37,6 +39,7 @@ impl Constraints {
         store_bytes: 0,
         avoid: BTreeSet::new(),
         barred: BTreeSet::new(),
+        stalled_on: BTreeSet::new(),
         platform: None,
         insists_on_platform: false,
         ruled_out: BTreeSet::new(),
@@ -56,6 +59,7 @@ pub(super) struct Drawbacks {
     /// A suspect is waited for at first. But with no head, there may never be a verdict on it.
     is_long_silent: bool,
     fails_the_job: bool,
+    has_stalled: bool,
     is_failing: bool,
     is_avoided: bool,
     /// A task that has failed once, or has no retries, is not used to find out whether a node has recovered.
@@ -80,6 +84,7 @@ impl Drawbacks {
             is_ruled_out: constraints.rules_out(seat),
             is_long_silent: seat.is_long_silent(),
             fails_the_job: health.has(Reason::FailsTasks(job)) || health.has(Reason::NoWorkers(job)),
+            has_stalled: constraints.stalled_on.contains(node),
             is_failing: health.has(Reason::Failing(job)),
             is_avoided: avoid.contains(node),
             may_fail_again: (!avoid.is_empty() && has_failed())

@@ -60,7 +60,7 @@ pub enum Death {
 }
 
 pub struct Process {
-    client: Client,
+    pub client: Client,
     worker: Worker,
     threads: BTreeMap<ThreadId, Thread>,
     threads_started: u32,
@@ -203,6 +203,10 @@ impl Process {
             }
             Reply::Warn(Warning::NoAnswer { .. }) => {
                 scene.env.coverage.count("driver: warned that no node answers");
+                Ok(())
+            }
+            Reply::Warn(Warning::Hung { .. }) => {
+                scene.env.coverage.count("driver: warned of a task that hung");
                 Ok(())
             }
             Reply::Warn(Warning::Unplaceable { .. }) => {
