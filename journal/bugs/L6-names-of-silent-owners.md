@@ -16,7 +16,7 @@ The wait still ends, but the hold stays, and the owner lists it when it is back 
 
 The result may have been freed by then, and the handle may already be in a task's arguments or in a value. A worker that is refused a
 handle is killed, since that normally means a gap in the holding protocol, so such a task would have failed. The loading node therefore
-tells the owner that the hold is `Unconfirmed`. If the result has gone, the owner refuses it from then on as a `StaleName`. That kills no
+tells the owner that the hold is `Unconfirmed`, also by way of each node that runs such a task. If the result has gone, the owner refuses it from then on as a `StaleName`. That kills no
 worker and fails no task that only carries the handle, and a read raises `ObjectFreedError`, as for any name that is loaded too late.
 
 A task that needs the value during the silence waits for the owner, by the fix for L4.
@@ -36,5 +36,5 @@ when its owner heard of it.
 
 ## Cost
 
-Reasoned. A worker whose own request reaches the returning owner ahead of `Unconfirmed` is killed, and its task runs again with no retry used.
+Reasoned. A worker that comes by a stale name in some other way, and whose request reaches the owner ahead of `Unconfirmed`, is killed, and its task runs again with no retry used.
 The owner remembers eight bytes for each stale name. Protocol: the message `Unconfirmed`, and the refusal `StaleName`.

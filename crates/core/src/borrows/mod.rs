@@ -24,6 +24,8 @@ pub(crate) struct Borrows {
     gates: Gates,
     /// The lenders with news for the next tick.
     due: BTreeSet<NodeId>,
+    /// The loans whose handles were made from names, and whose owners have yet to say whether they are still held.
+    unconfirmed: BTreeSet<ResultId>,
 }
 
 /// The loans from the owners on one node.
@@ -43,8 +45,6 @@ struct Loan {
     holds: u32,
     state: State,
     claims: Vec<Claim>,
-    /// A handle has been made from its name, and the owner has yet to say whether the result is still held.
-    is_unconfirmed: bool,
     /// What the owner said when nobody was waiting any more.
     unclaimed: Option<Box<Answer>>,
 }
@@ -69,7 +69,7 @@ impl Borrows {
             self.due.insert(node);
             let state =
                 if cx.roster.is_dead(node) { State::Refused(Refusal::OwnerLost) } else { State::Unlisted };
-            Loan { holds: 0, state, claims: Vec::new(), is_unconfirmed: false, unclaimed: None }
+            Loan { holds: 0, state, claims: Vec::new(), unclaimed: None }
         });
         loan.holds += 1;
     }
@@ -148,15 +148,12 @@ impl Borrows {
 
     /// Tells the owner, so that it takes no handle that comes of this one for a gap, which would cost a worker.
     pub fn note_unconfirmed(&mut self, result: ResultId, cx: &mut Context) {
-        if let Some(loan) = self.loan_mut(result) {
-            loan.is_unconfirmed = true;
-            cx.send(result.owner.node, Message::Unconfirmed(result));
-        }
+        self.unconfirmed.insert(result);
+        cx.send(result.owner.node, Message::Unconfirmed(result));
     }
 
-    pub fn is_unconfirmed(&self, result: ResultId) -> bool {
-        let loan = self.lenders.get(&result.owner.node).and_then(|lender| lender.loans.get(&result));
-        loan.is_some_and(|loan| loan.is_unconfirmed)
+    pub fn unconfirmed(&self) -> &BTreeSet<ResultId> {
+        &self.unconfirmed
     }
 
     pub fn refusal(&self, result: ResultId) -> Option<Refusal> {
@@ -199,7 +196,8 @@ impl Borrows {
             let refusal = refused.get(&result).copied();
             let later = if refusal.is_some() { loan.claims.split_off(claims) } else { Vec::new() };
             self.gates.resolve(std::mem::replace(&mut loan.claims, later), result, refusal, cx);
-            (loan.state, loan.is_unconfirmed) = (refusal.map_or(State::Listed, State::Refused), false);
+            loan.state = refusal.map_or(State::Listed, State::Refused);
+            self.unconfirmed.remove(&result);
             if !loan.claims.is_empty() {
                 loan.state = State::Unlisted;
                 again.push(result);
@@ -222,6 +220,10 @@ impl Borrows {
                 self.lenders.remove(&node);
             }
         }
+        let has_loan = |it: &ResultId| {
+            self.lenders.get(&it.owner.node).is_some_and(|lender| lender.loans.contains_key(it))
+        };
+        self.unconfirmed.retain(has_loan);
     }
 
     /// A dead owner delays nothing: whatever waited for it goes ahead.
@@ -254,7 +256,7 @@ impl Borrows {
         let Some(lender) = self.lenders.get_mut(&node) else { return };
         lender.asked.clear();
         lender.loans.values_mut().for_each(|loan| loan.state = State::Unlisted);
-        for (&result, _) in lender.loans.iter().filter(|(_, loan)| loan.is_unconfirmed) {
+        for &result in self.unconfirmed.iter().filter(|result| result.owner.node == node) {
             cx.send(node, Message::Unconfirmed(result));
         }
         lender.ask(node, lender.loans.keys().copied().collect(), cx);

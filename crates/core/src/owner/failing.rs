@@ -165,7 +165,7 @@ pub(super) fn on_no_room_to_keep(books: &mut Books, seq: TaskSeq, full: &StoreFu
 pub(super) fn on_too_late(books: &mut Books, seq: TaskSeq, handle: ResultId, services: &mut Services) {
     let run = books.tasks.run(seq);
     // The owner may have refused the worker only because it has yet to hear that the handle came from a name.
-    run.times_too_late += u8::from(!services.borrows.is_unconfirmed(handle));
+    run.times_too_late += u8::from(!services.borrows.unconfirmed().contains(&handle));
     if run.times_too_late > TOO_LATE_LIMIT {
         fail(books, seq, Arc::new(Failure::of(handle, Cause::Freed)), services);
     }

@@ -527,11 +527,23 @@ fn send(
         rank: task.rank(),
     };
     services.cx.note_task(attempt.task, Happening::SentTo(node));
+    announce_names(books, task, node, services);
     services.placement.send(node, attempt, &task.template, &mut services.cx);
     if let Some(constraints) = task.constraints() {
         services.placement.constrain(node, id, Some(constraints.clone()));
     }
     id
+}
+
+/// The runner may reach a name's owner though this node cannot, and its worker must not be killed for a stale name.
+fn announce_names(books: &Books, task: &Task, runner: NodeId, services: &mut Services) {
+    let unconfirmed = services.borrows.unconfirmed();
+    for &handle in task.handles().iter().take_while(|_| !unconfirmed.is_empty()) {
+        let inside = books.results.own(handle).map(|_| books.results.borrowed_within(handle.seq));
+        for name in inside.into_iter().flatten().chain([handle]).filter(|it| unconfirmed.contains(it)) {
+            services.cx.send(runner, Message::Unconfirmed(name));
+        }
+    }
 }
 
 fn is_sole_reader(books: &Books, leader: TaskSeq, follower: &Task) -> bool {

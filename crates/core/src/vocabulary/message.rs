@@ -21,7 +21,8 @@ pub enum Message {
         refused: Vec<(ResultId, Refusal)>,
     },
     Release(Vec<ResultId>),
-    /// Goes with a `Hold`. The sender has made a handle from this name without waiting to be listed.
+    /// A handle has been made from this name without waiting to be listed. It goes to the owner with the `Hold`, and by
+    /// way of each runner that is given the handle.
     Unconfirmed(ResultId),
     /// Sent ahead of a `Release`: this silent driver may want the result again, as may its job's tasks.
     Retain {

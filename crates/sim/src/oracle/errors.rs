@@ -50,13 +50,8 @@ impl Oracle {
             return Ok(());
         }
         if failure.is_provisional && failure.cause == Cause::OwnerLost {
-            let is_own_driver = failure.result.owner == driver_of(self.history.life(reader).job.driver());
             let is_guess = |&result: &ResultId| match result == failure.result {
-                true => {
-                    is_own_driver
-                        && (self.may_seem_outlawed(result.owner, reader, env)
-                            || self.may_give_up(reader, result.owner, env))
-                }
+                true => self.may_give_up_on_own_driver(reader, result.owner, env),
                 false => self.may_pass_on_a_guess(reader, result, failure.result, env),
             };
             if read.results.iter().any(is_guess)
@@ -259,12 +254,19 @@ impl Oracle {
         self.may_have_given_up(reader, owner, env.ago(SILENCE_WINDOW), env)
     }
 
+    pub(super) fn may_give_up_on_own_driver(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
+        owner == driver_of(self.history.life(reader).job.driver())
+            && reader != owner
+            && (self.may_seem_outlawed(owner, reader, env) || self.may_give_up(reader, owner, env))
+    }
+
     /// Whether a task that the result waits for may have given up on that one's owner with no verdict, either for want of
     /// an input or in its own `get`. The reader is never a driver that is told so of itself.
     fn may_pass_on_a_guess(&self, reader: OwnerId, result: ResultId, lost: ResultId, env: &Env) -> bool {
         let has_given_up = |call: &Rc<Call>| {
             let is_silent_to = |process| {
                 self.history.is_dead(lost.owner)
+                    || self.history.seemed_dead_until(lost.owner.node) >= Some(call.submitted)
                     || self.may_have_given_up(
                         process,
                         lost.owner,

@@ -24,7 +24,10 @@ impl Oracle {
             Cause::StoreFull(ref full) => {
                 return self.no_room(Some(exception), failure.node, full, Time::default(), env);
             }
-            Cause::OwnerLost => self.may_be_told_lost(reader, exception, env),
+            Cause::OwnerLost => {
+                self.may_be_told_lost(reader, exception, env)
+                    || failure.is_provisional && self.may_give_up_on_own_driver(reader, exception.owner, env)
+            }
             // The owner of the failed result, or of one that the failure came through, has stopped holding it.
             _ => {
                 self.results.keys().any(|&result| {

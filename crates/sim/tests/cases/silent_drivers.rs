@@ -398,6 +398,7 @@ fn a_task_that_carries_a_freed_name_runs_though_the_name_was_loaded_during_a_sil
         script.driver(owner).silence(how, 2, 2.0, span).check(|report| {
             saw(report, "get: values", 2..=2);
             saw(report, "error", ..1);
+            saw(report, "message: holder killed as too late", ..1);
         });
     }
 }
