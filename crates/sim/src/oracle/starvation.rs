@@ -179,7 +179,8 @@ impl Oracle {
         let driver = crate::driver_of(call.job.driver());
         let is_away =
             self.history.is_dead(driver) || self.history.outlawed_until(driver.node) > Some(self.audited_at);
-        !(is_away && self.was_suspended(call.id.owner))
+        let is_suspended = is_away && self.was_suspended(call.id.owner);
+        !is_suspended
             && !self.running.values().any(|&task| task == call.id)
             && call.inputs.iter().all(is_available)
     }
