@@ -85,7 +85,9 @@ def finish_job(driver: Program, trace) -> str:
 
 
 @pytest.mark.parametrize("restarts_head", [False, True])
-def test_two_stalls_of_fifteen_seconds_cost_no_finished_work_and_no_handle(cluster, driver, trace, restarts_head):
+def test_two_stalls_of_fifteen_seconds_cost_no_finished_work_and_no_handle(
+    cluster, driver, trace, restarts_head
+):
     for _ in range(2):
         driver.process.send_signal(signal.SIGSTOP)
         ends = time.monotonic() + LONGEST_FREE_STALL_S
