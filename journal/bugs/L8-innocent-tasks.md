@@ -21,6 +21,10 @@ verdict was a strike, whatever had led to it.
 Four different nodes that are killed or frozen under one task, while no other is, still fail it. A guilty task shows exactly the same. So do four
 cuts of which none has healed yet.
 
+Still open: on four nodes with a fault every 4 s, an innocent parent was blamed in 2 of 600 seeds. The other outages had hit isolated attempts of other
+tasks, and so did not count as background. Counting them would let two slow poison tasks excuse each other for ever. The ignored case
+`nor_does_a_parent_on_four_nodes…` shows it.
+
 ## Tests
 
 `outlasts_four_outages` and `is_not_blamed` in `tests/bugs/test_lost_work.py`. In the simulator's `cases/poison.rs`, `the_calm_of_nodes…` and

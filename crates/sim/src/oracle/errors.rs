@@ -74,7 +74,9 @@ impl Oracle {
             Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
-                let may_be_final = !is_driver(origin.owner)
+                let may_be_final = (!is_driver(origin.owner)
+                    && self.history.outlawed_until(origin.owner.node).is_some())
+                    || self.is_disowned(origin)
                     || self.history.is_dead(origin.owner)
                     || env.now() - self.results[&origin].announced.unwrap_or_default() >= DORMANCY;
                 ensure!(

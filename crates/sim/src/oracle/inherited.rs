@@ -20,7 +20,9 @@ impl Oracle {
         let Some(entry) = self.results.get(&result) else { return false };
         let given = entry.call.iter().flat_map(|call| call.handles());
         let inside = entry.values.iter().flat_map(|value| value.inner.iter().copied());
-        let is_refused = |handle| self.refusals.contains(&(result.owner.node, handle));
+        let is_refused = |handle: ResultId| {
+            self.refusals.contains(&(result.owner.node, handle)) && !self.history.is_dead(handle.owner)
+        };
         self.history.life(result.owner).is_inherited && given.chain(inside).any(is_refused)
     }
 
