@@ -126,7 +126,6 @@ def orphans_fill_the_workers(outage):
 
 
 @pytest.mark.parametrize("outage", [POWER_CUT, NO_HEAD])
-@pytest.mark.xfail(reason="H8")
 def test_a_nested_job_finishes_after_its_parent_task_is_lost_with_no_verdict(sandboxed, outage):
     """The dead parent's children stay blocked, fill the surviving node's workers and outrank the parent's
     next attempt. The job then runs no task at all, for five minutes after a power cut, and for ever with no
@@ -158,7 +157,6 @@ def tasks_poll():
     require(value == 128, f"3 s of work gave {value} in 15 s")
 
 
-@pytest.mark.xfail(reason="H2")
 def test_tasks_that_wait_with_a_short_timeout_let_the_awaited_task_run(sandboxed):
     """With no fault at all, tasks that loop on `wait(timeout=0.01)` keep the task that they wait for from
     getting a worker. The job hangs with every CPU free, unless the machine happens to stall."""
@@ -181,7 +179,6 @@ def workers_cannot_be_forked():
     require(value == 1, f"with a healthy node idle, a task gave {value} in 45 s")
 
 
-@pytest.mark.xfail(reason="H12")
 def test_a_task_leaves_a_node_whose_fork_server_is_stuck(sandboxed):
     """The node's fork server and worker are stopped, as by `killall -STOP python` or a dead network disk.
     A task waits there for ever beside an idle node, and its `timeout=` never starts to count."""
@@ -352,7 +349,6 @@ def an_owner_dies_while_its_fork_server_is_stopped():
     require(answer == OWNER_LOST, f"{LIMIT_S} s after its owner's death, the read gave {answer}")
 
 
-@pytest.mark.xfail(reason="H12")
 def test_a_workers_death_is_noticed_while_the_fork_server_is_stuck(sandboxed):
     """Only the fork server reports a worker's death, so its handles go on reading as if it lived."""
     sandboxed(an_owner_dies_while_its_fork_server_is_stopped)
@@ -490,7 +486,6 @@ def the_last_holder_of_a_container_dies():
     require_reclaimed([home])
 
 
-@pytest.mark.xfail(reason="T6")
 def test_a_value_inside_another_owners_value_leaves_memory_with_no_head(sandboxed):
     """`ReclaimAwaitsHead`: the dead holder's container moves to disk, but what is inside it stays in
     memory."""
@@ -512,7 +507,6 @@ def a_value_contains_its_own_handle():
     require_reclaimed([node])
 
 
-@pytest.mark.xfail(reason="T6")
 def test_a_value_that_contains_its_own_handle_is_reclaimed(sandboxed):
     """Nothing else refers to it, and it stays in memory for as long as its owner lives. Failing the task
     would do."""
@@ -532,7 +526,6 @@ def a_view_is_dropped_after_shutdown():
     require(small.all(), "the remaining view has changed")
 
 
-@pytest.mark.xfail(reason="T6")
 def test_a_view_that_is_dropped_after_shutdown_gives_its_memory_back(sandboxed):
     """Every value that was viewed at `shutdown` stays in memory until the last of those views has gone."""
     sandboxed(a_view_is_dropped_after_shutdown)

@@ -220,9 +220,14 @@ impl Node {
         self.is_drained
     }
 
-    /// What the driver has pinned. These bytes must outlast the node.
+    /// What the driver has pinned, once for each pin. These bytes must outlast the node.
     pub fn drivers_views(&self) -> Vec<Extent> {
-        self.services.processes.get(ProcessId::DRIVER).iter().flat_map(|it| it.pins.distinct()).collect()
+        self.services
+            .processes
+            .get(ProcessId::DRIVER)
+            .iter()
+            .flat_map(|it| it.pins.clone().into_each())
+            .collect()
     }
 
     /// The workers for which [`Event::Stalled`] is wanted.
@@ -451,12 +456,10 @@ impl Node {
         }
         placement
             .tick(|ticket| self.owners.of(ticket.owner).is_some_and(|owner| owner.is_waiting(ticket)), cx);
-        for (read, rank) in self.runner.overdue_reads(now) {
-            self.reads
-                .awaited(read)
-                .for_each(|result| cx.send(result.owner.node, Message::Hurry { result, rank }));
+        for process in self.runner.overdue_workers(now) {
+            self.hurry_for(process, |_, _| true);
         }
-        self.runner.enforce_time_limits(gap, cx);
+        self.runner.enforce_time_limits(gap, &mut self.services.cx);
         self.runner.retire_dismissed(&mut self.services.cx);
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());

@@ -97,6 +97,8 @@ pub enum Message {
     Claim(Vec<CopyId>),
     /// Move these to disk: only silent nodes hold them.
     Park(Vec<CopyId>),
+    /// The sender holds these only on behalf of silent nodes. It says so again for as long as that is true.
+    HeldForSilent(Vec<ResultId>),
     /// Fetch this second copy, if there is plenty of room. `Copied` follows if it arrives.
     Replicate(Location),
     /// Only a rebuild would read this copy. Move it to disk soon, and drop it if its room is wanted.
@@ -312,7 +314,7 @@ pub struct Rank {
     pub inherits_resources: bool,
     /// How many tasks, one upon another, are taken to wait for this one: its ancestors, or more if others
     /// have been blocked on it.
-    pub depth: u16,
+    pub depth: u32,
     /// Somebody waits for every rebuild.
     pub rebuild: bool,
 }
