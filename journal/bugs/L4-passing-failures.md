@@ -21,9 +21,9 @@ A task may also read the value itself, from a handle inside its arguments. If th
 exception is provisional too, and the task runs again every 10 to 30 s. A task no longer follows a rebuild on another kind of platform, since it would act
 on a value that may be refused.
 
-A stalled task must end some time, because it holds its inputs. It lasts an hour for a driver or a platform, and otherwise 5 minutes. If nothing
-holds its results it lasts 5 minutes, or 15 s if its error has been read or a verdict has been given on its input's owner. So a task whose
-handle was dropped still does not run if its lender stays away beyond its verdict. The driver is warned of that as of any unread failure.
+A stalled task must end some time, because it holds its inputs. It lasts an hour for a driver, and for a platform while its result is held. Otherwise it lasts 5 minutes,
+or 15 s if nothing holds its results and its error has been read or is an exception. A driver that has had its verdict may really be dead, so
+a task that nothing holds then sleeps, as the tasks of [L5](L5-workers-that-the-runtime-ends.md) do, and keeps nothing in shared memory. `LoansOfSilentDriver` covers its table.
 
 The oracle now refuses a final `OwnerLostError` from a task whose input's owner is a living driver, and no longer excuses a task that never ran
 because a driver was only reported as silent. Its check at rest counts what a held, stalled task holds as referenced. A task that has raised for want of a value
@@ -38,3 +38,10 @@ In `tests/bugs/test_lost_work.py`: `reboot_of_the_only_node`, `belongs_to_a_paus
 
 All reasoned, not measured. The protocol has one more field in `Failure`, and one in `Outcome::Raised`. A provisional exception is abridged if it is large. A stalled task keeps its inputs in the store. A rebuild that keeps failing
 is tried again every 10 s for as long as a task is stalled on it. A handle that `wait` has called ready may be pending again.
+
+## Independent review
+
+The diff was read, and four new scenes and 12,000 seeds were run. Three faults were found, and are fixed. A task whose handle had been dropped was given
+up soon after its lender's verdict. So was one whose result only that lender held. And a provisional exception used up `retry_exceptions`' retries.
+
+Still open: a task that catches such an error after its lender's verdict, or catches a rebuild's provisional error, has its value accepted.

@@ -34,3 +34,7 @@ tasks, and so did not count as background. Counting them would let two slow pois
 
 A poison task that takes over a second costs the only node that fits it twelve restarts, where it cost four to six. One that cuts its machine off costs
 twelve more (reasoned). The protocol has one more message, `WasOnlyCutOff`.
+
+## Independent review
+
+The diff was read, and 12,000 seeds were run. Nothing was found.

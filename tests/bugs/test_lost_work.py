@@ -358,8 +358,7 @@ def chain_behind_a_paused_lender(seconds):
     expect(last, MIB)
     with pytest.raises(tenure.exceptions.TaskCancelledError):
         tenure.get(cancelled, timeout=10)
-    if seconds < 19:
-        wait_until(flag("ran").exists, 10, "the task whose handle was dropped")
+    wait_until(flag("ran").exists, 10, "the task whose handle was dropped")
 
 
 @pytest.mark.parametrize("seconds", [11, 24])

@@ -46,6 +46,15 @@ pub(super) fn on_setback(
     outcome: Outcome,
     services: &mut Services,
 ) -> Option<Arc<Failure>> {
+    // That is no fault of the task's or of its node's, so it counts against neither.
+    if let Outcome::Raised { summary, is_provisional: true, .. } = &outcome
+        && !books.tasks.run(seq).is_rebuild
+    {
+        let mut failure =
+            failure(books, seq, runner, Cause::Raised { summary: summary.clone(), exception: None });
+        Arc::make_mut(&mut failure).is_provisional = true;
+        return Some(failure);
+    }
     let failure = count(books, seq, runner, outcome, services);
     if failure.is_none() && books.tasks.phase(seq).is_some() {
         retries::keep_last_try(books, seq, services);
@@ -95,7 +104,6 @@ fn count(
     {
         return None;
     }
-    let may_pass = matches!(outcome, Outcome::Raised { is_provisional: true, .. });
     let must_rest = matches!(outcome, Outcome::NoWorker(_) | Outcome::NoRoom(_));
     let run = books.tasks.run(seq);
     let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
@@ -130,8 +138,7 @@ fn count(
     };
     *count += 1;
     let (count, uses_retry) = (*count, run.failures == times);
-    let mut failure = (count > limit).then(|| failure(books, seq, runner, cause));
-    failure.iter_mut().for_each(|failure| Arc::make_mut(failure).is_provisional |= may_pass);
+    let failure = (count > limit).then(|| failure(books, seq, runner, cause));
     if uses_retry {
         retries::on_counted(books, seq, runner);
     }

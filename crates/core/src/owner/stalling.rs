@@ -4,6 +4,9 @@
 //! while its results show the provisional failure. Its dependents then stall too, whoever owns them. The failure is
 //! withdrawn whenever the task looks at its inputs again, and shown anew if nothing has changed.
 //!
+//! If the driver that it waits for has had its verdict, that may really be dead. So unless something holds the task's results,
+//! it [sleeps](super::suspension) until the driver is back, and keeps nothing in shared memory.
+//!
 //! Invariant: a pending result has a failure only while its task is in [`Phase::Stalled`].
 
 use std::sync::Arc;
@@ -13,7 +16,7 @@ use super::books::Books;
 use super::entry::{Stage, Value};
 use super::holders::Departure;
 use super::tasks::Phase;
-use super::{failing, unread};
+use super::{failing, suspension, unread};
 use crate::context::{Context, Services};
 use crate::timing::{DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, UNWANTED_STALL_LASTS};
 use crate::{Cause, Failure, OwnerId, ProcessId, Seq, TaskSeq, Time};
@@ -49,7 +52,9 @@ pub(super) fn stall(
         return false;
     }
     let since = run.stall.as_ref().map_or(now, |stall| stall.since);
-    if now - since >= patience(books, seq, failure, &services.cx) {
+    let is_over =
+        books.tasks.task(seq).is_asleep() || now - since >= patience(books, seq, failure, &services.cx);
+    if is_over {
         return false;
     }
     let next_look = match failed_own_input(books, seq, failure) {
@@ -66,7 +71,37 @@ pub(super) fn stall(
     run.phase = Phase::Stalled;
     run.stall = Some(Box::new(Stall { since, next_look, failure: failure.clone() }));
     show(books, seq, &Value::Failed(failure.clone()));
+    sleep_if_unheld(books, seq, failure, services);
     true
+}
+
+fn sleep_if_unheld(books: &mut Books, seq: TaskSeq, failure: &Failure, services: &mut Services) {
+    let has_had_verdict = failure.cause == Cause::OwnerLost && services.cx.roster.is_dead(failure.node);
+    if has_had_verdict && !is_held(books, seq) && books.tasks.task(seq).may_sleep() {
+        suspension::put_to_sleep(books, seq, services);
+        // Its own inputs may be let go now, and would then not wake it.
+        look_later(books, seq, services.cx.now);
+    }
+}
+
+fn look_later(books: &mut Books, seq: TaskSeq, now: Time) {
+    let due = now + REBUILD_FAILURE_LASTS;
+    books.tasks.run(seq).stall.as_mut().expect("it has stalled").next_look = Some(due);
+    books.stalled.push(due, seq);
+}
+
+/// Has a stalled task look at its inputs again, unless it sleeps and its driver is still away.
+pub(super) fn look(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let Some(Stall { since, next_look, failure }) = current(books, seq).cloned() else { return };
+    let now = services.cx.now;
+    if !books.tasks.task(seq).is_asleep() || services.cx.roster.peer(failure.node).is_some() {
+        books.tasks.wake(seq, &mut books.results, services);
+        resume(books, seq);
+    } else if now - since >= patience(books, seq, &failure, &services.cx).min(DORMANCY) {
+        failing::fail(books, seq, failure, services);
+    } else if next_look.is_none_or(|due| due <= now) {
+        look_later(books, seq, now);
+    }
 }
 
 /// Withdraws a stalled task's failure, and has it wait for its inputs afresh.
@@ -90,8 +125,13 @@ pub(super) fn on_ready(books: &mut Books, seq: TaskSeq) {
 /// Nothing holds this result of the task's any more, so the task may have waited long enough.
 pub(super) fn on_released(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let Some(Stall { since, failure, .. }) = current(books, seq).cloned() else { return };
+    if books.tasks.task(seq).is_asleep() {
+        return;
+    }
     if services.cx.now - since >= patience(books, seq, &failure, &services.cx) {
         failing::fail(books, seq, failure, services);
+    } else {
+        sleep_if_unheld(books, seq, &failure, services);
     }
 }
 
@@ -150,17 +190,25 @@ fn pause(stalled_for: Duration, failure: &Failure) -> Duration {
 /// How long the task may stall in all.
 fn patience(books: &Books, seq: TaskSeq, failure: &Failure, cx: &Context) -> Duration {
     let task = books.tasks.get(seq).expect("it has a run");
-    let is_held = task.outputs(seq).any(|result| books.results.is_held(result));
+    let is_held = is_held(books, seq);
+    // A silent driver, or a task that sleeps, may want a result that nothing holds.
+    let is_retained =
+        task.outputs(seq).any(|result| books.results.get(result).is_some_and(|it| it.retains > 0));
     let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
     match failure.cause {
         // Only a head may decide that an owner is lost.
         Cause::OwnerLost if !cx.roster.is_dead(failure.node) => Duration::MAX,
         // The program has seen the error and let go, so it would not expect the task to run again.
         Cause::Raised { .. } if !is_held && was_read => Duration::ZERO,
-        // What the task holds for a dead owner's sake must be reclaimed in time, and so must what the program has given up.
-        Cause::OwnerLost | Cause::Raised { .. } if !is_held => UNWANTED_STALL_LASTS,
+        Cause::OwnerLost if is_held || is_retained || !was_read => DORMANCY,
+        // Its inputs must be reclaimed in time. A task that has raised may be waiting for a dead owner, and cannot tell.
+        Cause::Raised { .. } if !is_held => UNWANTED_STALL_LASTS,
         _ if !is_held && was_read => UNWANTED_STALL_LASTS,
-        Cause::OwnerLost | Cause::UnlikePlatform { .. } if is_held => DORMANCY,
+        Cause::UnlikePlatform { .. } if is_held => DORMANCY,
         _ => EXPECTED_BACK_FOR,
     }
+}
+
+fn is_held(books: &Books, seq: TaskSeq) -> bool {
+    books.tasks.get(seq).expect("it has a run").outputs(seq).any(|result| books.results.is_held(result))
 }

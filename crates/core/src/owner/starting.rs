@@ -114,7 +114,7 @@ pub(super) fn begin(books: &mut Books, seq: TaskSeq, services: &mut Services) {
 
 /// Moves a waiting task on as far as its inputs allow.
 pub(super) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    stalling::resume(books, seq);
+    stalling::look(books, seq, services);
     let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
     if books.is_suspended() || !poison::may_run(books, seq, services) {
         return;

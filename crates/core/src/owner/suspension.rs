@@ -35,10 +35,16 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
         return;
     }
     for seq in find(books, Task::may_sleep) {
-        let handles = books.tasks.get(seq).expect("it was just found").handles().iter().copied();
-        ask_to_retain(handles.filter(|&handle| books.results.own(handle).is_none()), &mut services.cx);
-        books.tasks.sleep(seq, &mut books.results, services);
+        put_to_sleep(books, seq, services);
     }
+}
+
+pub(super) fn put_to_sleep(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    for &handle in books.tasks.get(seq).expect("it has a run").handles() {
+        let inside = books.results.own(handle).map(|_| books.results.borrowed_within(handle.seq));
+        ask_to_retain(inside.unwrap_or_else(|| vec![handle]), &mut services.cx);
+    }
+    books.tasks.sleep(seq, &mut books.results, services);
 }
 
 pub(super) fn resume(books: &mut Books, services: &mut Services) {

@@ -4,7 +4,7 @@
 //! all that it was given, for as long as it has a run or any attempt of it is outstanding, even an
 //! abandoned one, and for the slack after one has died with its node: that hold is the cover for whoever
 //! the attempt hands them to. It is remembered while it holds them, and while any result depends on it.
-//! The exception is a task that sleeps while its driver is away (`suspension.rs`), which holds nothing.
+//! The exception is a task that sleeps while a driver is away (`suspension.rs`), which holds nothing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

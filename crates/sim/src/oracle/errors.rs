@@ -102,7 +102,8 @@ impl Oracle {
                     fate.missed
                 );
                 call.is_some_and(|call| {
-                    self.raises(call) > 0 && (!call.task.retry_exceptions || self.is_spent(call))
+                    self.raises(call) > 0
+                        && (!call.task.retry_exceptions || self.is_spent(call) || fate.has_ever_met_one)
                         || keeps_changing_files(call)
                 })
             }
@@ -157,6 +158,7 @@ impl Oracle {
         let has_used_retries = call.task.max_retries != Some(0)
             && self.is_spent(call)
             && (call.task.retry_exceptions || self.raises(call) == 0)
+            && !call.fate.get().has_ever_met_one
             && !keeps_changing_files(call);
         let is_repeat = runs.iter().all(|run| run.has_failed && run.worker.node == last);
         let is_untried = |node: &NodeId| {
@@ -362,7 +364,7 @@ impl Oracle {
             |host: &OwnerId| entry.values.iter().any(|it| it.size > self.history.store_bytes[&host.node]);
         let is_maker = |condition: &dyn Fn(&Call) -> bool| entry.call.as_deref().is_some_and(condition);
         let has_failed = |call: &Call| {
-            self.raises(call) > 0 && !call.task.retry_exceptions
+            self.raises(call) > 0 && (!call.task.retry_exceptions || call.fate.get().has_ever_met_one)
                 || self.is_spent(call)
                 || self.has_differed(call)
                 || is_poison(call.fate.get())

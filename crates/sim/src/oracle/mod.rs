@@ -100,6 +100,7 @@ struct Fate {
     found_no_room: bool,
     /// Whether a read of its latest run had a failure that may pass.
     met_passing_failure: bool,
+    has_ever_met_one: bool,
     /// The size of the largest value for which it has found no room, which may have been a `put`.
     largest_refused: u64,
     /// How many of its runs were void because files changed.
@@ -473,7 +474,9 @@ impl Oracle {
                 let may_pass =
                     failure.is_provisional || (failure.cause == Cause::OwnerLost && crate::is_driver(owner));
                 if let Some(&task) = self.running.get(&reader).filter(|_| may_pass) {
-                    self.update(task, |fate| fate.met_passing_failure = true);
+                    self.update(task, |fate| {
+                        (fate.met_passing_failure, fate.has_ever_met_one) = (true, true)
+                    });
                 }
                 if failure.cause == Cause::OwnerLost && !self.history.has_been_reported_lost(owner) {
                     env.coverage.count("get: misled");

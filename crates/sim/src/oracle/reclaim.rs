@@ -181,7 +181,12 @@ impl Oracle {
         let had = self.results.keys().copied().filter(was_held).chain(sent.flat_map(|call| call.handles()));
         let loaded =
             self.names_loaded.iter().filter(|(by, _)| silent.contains(by)).map(|&(_, result)| result);
-        let had = had.chain(loaded);
+        // So are the tasks that sleep until it is back, with what they were given.
+        let is_its = |it: ResultId| is_silent(it.owner);
+        let needs_it =
+            |call: &&Rc<Call>| call.inputs.iter().flat_map(|&input| self.lineage(input)).any(is_its);
+        let asleep = self.calls.iter().filter(needs_it).flat_map(|call| call.handles().chain(call.outputs()));
+        let had = had.chain(loaded).chain(asleep);
         silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
     }
 

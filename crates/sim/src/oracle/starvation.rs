@@ -308,7 +308,10 @@ impl Oracle {
                 is_unknown || runner_has_just_died || self.were_out_of_touch(&nodes, env),
             ),
             (Exemption::TaskAwaitsInput, transfers.has_moved(is_its_value, since, machines)),
-            (Exemption::TaskAwaitsDisk, hosts.any(|it| it.disk.busy_at(env.now()) > since)),
+            (
+                Exemption::TaskAwaitsDisk,
+                hosts.any(|it| it.disk.busy_at(env.now()) > since) || self.may_have_had_no_room(owner, since),
+            ),
             (Exemption::TaskAwaitsWorker, runners.iter().any(has_started_worker)),
             (
                 Exemption::TaskAwaitsVerdict,

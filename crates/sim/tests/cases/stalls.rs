@@ -63,19 +63,42 @@ fn a_task_that_raises_because_it_read_a_paused_drivers_value_runs_again() {
     }
 }
 
-/// The oracle checks that it runs.
+/// The oracle checks that they run, and that their other input leaves memory meanwhile.
 #[test]
-fn a_task_whose_handle_was_dropped_outlasts_its_lenders_grace_period() {
-    lender_pauses(15, &[submit(anywhere(), &[0], &[]), release(1), sleep(20.0)]).check(|report| {
-        assert!(!report.exemptions.contains_key(&Exemption::InputsOwnerLost), "{:?}", report.exemptions);
-    });
+fn tasks_whose_handles_were_dropped_outlast_their_lenders_silence() {
+    for seconds in [15, 24, 90, 1500] {
+        let tasks = [put(LARGE, &[]), submit(anywhere(), &[0, 1], &[]), submit(anywhere(), &[2], &[1])];
+        let steps =
+            [&tasks[..], &[release(1), release(2), release(3), sleep(seconds as f32 + 20.0)]].concat();
+        lender_pauses(seconds, &steps).check(|report| {
+            assert!(!report.exemptions.contains_key(&Exemption::InputsOwnerLost), "{:?}", report.exemptions);
+            saw(report, "driver: warned of an unread failure", ..1);
+            saw(report, "disk: spilled", u64::from(seconds > 30)..);
+        });
+    }
 }
 
-/// The oracle checks that its other input is reclaimed.
 #[test]
-fn a_task_that_nothing_holds_is_given_up_if_the_lender_stays_away() {
-    let steps = [put(LARGE, &[]), submit(anywhere(), &[0, 1], &[]), release(1), release(2), sleep(100.0)];
-    lender_pauses(90, &steps).check(|report| saw(report, "driver: warned of an unread failure", 1..=1));
+fn they_are_given_up_if_the_lender_is_dead() {
+    let steps =
+        [sleep(1.0), Step::Load(0), sleep(2.0), submit(anywhere(), &[0], &[]), release(0), release(1)];
+    let script = Script::new(2, steps).driver([put(LARGE, &[]), publish(0), sleep(30.0)]);
+    let script = script.at(2.0, crash(3, Manner::Silent));
+    script.check(|report| saw(report, "driver: warned of an unread failure", 1..=1));
+}
+
+#[test]
+fn a_task_whose_result_only_its_silent_lender_holds_runs_once_that_is_back() {
+    let task = task_on(1, [], value(LARGE, &[]));
+    let after_the_pause = submit(task_on(1, [sleep(4.0)], value(SMALL, &[])), &[], &[]);
+    let steps =
+        [sleep(0.5), Step::Load(0), after_the_pause, submit(task, &[1, 0], &[]), release(0), release(1)];
+    let hand_over = [Step::Publish(Pick::At(2)), sleep(1.0), release(2), sleep(100.0)];
+    let lender = [put(LARGE, &[]), publish(0), sleep(1.0), Step::Load(0), sleep(70.0), get(1)];
+    let script = Script::new(1, [&steps[..], &hand_over].concat()).driver(lender);
+    script
+        .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs(60)))
+        .check(|report| saw(report, "error", ..1));
 }
 
 /// Node 1 makes a value, which is seen, and is down from 10 s on. At 11 s a task is given that value, and is read twice.
