@@ -19,7 +19,7 @@ use crate::placement::Placement;
 use crate::policy::{ClusterView, Hubs, Trees};
 use crate::prints::Prints;
 use crate::processes::Processes;
-use crate::reads::ReadId;
+use crate::reads::{ReadEnd, ReadId};
 use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{PING_AFTER, TICK};
@@ -51,10 +51,10 @@ pub(crate) enum Signal {
         request: RequestId,
         extent: Result<Extent, StoreFull>,
     },
-    Answered {
-        process: ProcessId,
-        request: RequestId,
-    },
+    /// The read could be answered. This may be said again, until it has been.
+    ReadEnded(ReadId, ReadEnd),
+    /// The task that this read has blocked may go on.
+    Resumed(ReadId),
     /// A read is being answered with an owner's loss that may yet be undone.
     ShownProvisionalLoss {
         read: ReadId,

@@ -4,7 +4,7 @@
 //! all that it was given, for as long as it has a run or any attempt of it is outstanding, even an
 //! abandoned one, and for the slack after one has died with its node: that hold is the cover for whoever
 //! the attempt hands them to. It is remembered while it holds them, and while any result depends on it.
-//! The exception is a task that sleeps while its driver is away (`suspension.rs`), which holds nothing.
+//! The exception is a task that sleeps while a driver is away (`suspension.rs`), which holds nothing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -71,7 +71,7 @@ pub(super) struct Task {
     dependents: u32,
     /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
     safe_outputs: u32,
-    pub depth: u16,
+    pub depth: u32,
     /// One of its attempts has submitted tasks, which a backup attempt would submit again.
     pub has_submitted: bool,
     /// The kind of platform that made its results' values.
@@ -298,7 +298,7 @@ impl Tasks {
         self.new_code_units = template.code.len().div_ceil(CODE_UNIT_BYTES).try_into().unwrap_or(u16::MAX);
     }
 
-    pub fn insert(&mut self, call: Call, template: Arc<Template>, depth: u16, results: &mut Results) {
+    pub fn insert(&mut self, call: Call, template: Arc<Template>, depth: u32, results: &mut Results) {
         let inputs = call.inputs.len() as u32;
         let head_start = self.head_start(&call, results);
         let mut handles = call.inputs;

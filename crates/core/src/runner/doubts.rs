@@ -56,7 +56,8 @@ impl Runner {
         let Some(worker) = self.pool.get_mut(read.process) else { return };
         worker.doubts.insert(miss.node);
         // A read that began before the running task is some earlier task's.
-        if let Some(id) = worker.running().filter(|_| !has_waited || worker.reads.contains(&read.request)) {
+        let is_awaited = worker.reads.contains(&read.request) || worker.watches.contains(&read.request);
+        if let Some(id) = worker.running().filter(|_| !has_waited || is_awaited) {
             self.slots.slot(id).missed.get_or_insert(miss);
         }
         if worker.state == State::Idle {

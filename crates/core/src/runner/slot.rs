@@ -11,6 +11,7 @@ use super::demand::Activity;
 use super::doubts::Miss;
 use super::halting::Halt;
 use super::queue::Place;
+use super::worker_limit::Admission;
 use crate::context::Services;
 use crate::vocabulary::require;
 use crate::{
@@ -55,6 +56,8 @@ pub(super) struct Slot {
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,
+    /// When it was last given to a worker, and on what ground.
+    pub admitted: (Time, Admission),
     /// When its lane came. The submitter has put them in order already.
     pub arrival: u64,
 }
@@ -106,6 +109,7 @@ impl Slot {
             met_passing_failure: false,
             false_starts: 0,
             activity: Activity::None,
+            admitted: Default::default(),
             arrival,
         }
     }

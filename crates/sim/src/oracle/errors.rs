@@ -86,7 +86,9 @@ impl Oracle {
             Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
-                let may_be_final = !is_driver(origin.owner)
+                let may_be_final = (!is_driver(origin.owner)
+                    && self.history.outlawed_until(origin.owner.node).is_some())
+                    || self.is_disowned(origin)
                     || self.history.is_dead(origin.owner)
                     || env.now() - self.results[&origin].announced.unwrap_or_default() >= DORMANCY;
                 ensure!(
@@ -112,7 +114,8 @@ impl Oracle {
                     fate.missed
                 );
                 call.is_some_and(|call| {
-                    self.raises(call) > 0 && (!call.task.retry_exceptions || self.is_spent(call))
+                    self.raises(call) > 0
+                        && (!call.task.retry_exceptions || self.is_spent(call) || fate.has_ever_met_one)
                         || keeps_changing_files(call)
                 })
             }
@@ -167,6 +170,7 @@ impl Oracle {
         let has_used_retries = call.task.max_retries != Some(0)
             && self.is_spent(call)
             && (call.task.retry_exceptions || self.raises(call) == 0)
+            && !call.fate.get().has_ever_met_one
             && !keeps_changing_files(call);
         let is_repeat = runs.iter().all(|run| run.has_failed && run.worker.node == last);
         let is_untried = |node: &NodeId| {
@@ -411,7 +415,7 @@ impl Oracle {
             |host: &OwnerId| entry.values.iter().any(|it| it.size > self.history.store_bytes[&host.node]);
         let is_maker = |condition: &dyn Fn(&Call) -> bool| entry.call.as_deref().is_some_and(condition);
         let has_failed = |call: &Call| {
-            self.raises(call) > 0 && !call.task.retry_exceptions
+            self.raises(call) > 0 && (!call.task.retry_exceptions || call.fate.get().has_ever_met_one)
                 || self.is_spent(call)
                 || self.has_differed(call)
                 || is_poison(call.fate.get())
