@@ -28,7 +28,8 @@ provisional: it says that it is not confirmed, and nothing is discarded.
 task that gave up, and a worker's read of its own silent driver's handle.
 
 **Left as it was:** the readers of a *task* wait for the verdict if the silent owner is the job's own driver, or if the task's node cannot
-reach that driver. The error would otherwise be waiting for the driver when it woke, and fail its `get` of its own handle.
+reach that driver. The error would otherwise be waiting for the driver when it woke, and fail its `get` of its own handle. They wait too if the task
+keeps or returns a silent owner's handle, since its outcome is held back until its node is listed.
 
 ## Tests
 

@@ -55,7 +55,7 @@ pub(crate) enum Signal {
     ReadEnded(ReadId, ReadEnd),
     /// The task that this read has blocked may go on.
     Resumed(ReadId),
-    /// A read is being answered with an owner's loss that may yet be undone.
+    /// A `get` is about to fail with an owner's loss that may yet be undone.
     ShownProvisionalLoss {
         read: ReadId,
         loss: Arc<Failure>,

@@ -85,7 +85,7 @@ type Questions = Map<(ResultId, Need), Askers>;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Locator {
     by_node: BTreeMap<NodeId, Questions>,
-    /// The questions that a suspended table has turned away. They are put again at the next tick.
+    /// The questions whose answers were not for their askers. They are put again at the next tick.
     deferred: Vec<(ResultId, Need)>,
 }
 
@@ -126,6 +126,13 @@ impl Locator {
         let node = result.owner.node;
         let Some(questions) = self.by_node.get_mut(&node) else { return };
         let Some(askers) = questions.remove(&(result, need)) else { return };
+        // A task elsewhere has given up on this very node. It will soon know better, and is asked again then.
+        let is_of_me =
+            |it: &Failure| it.is_provisional && it.cause == Cause::OwnerLost && it.node == cx.me.node;
+        if matches!(&answer, Answer::Failed(failure) if is_of_me(failure)) && node != cx.me.node {
+            questions.insert((result, need), askers);
+            return self.deferred.push((result, need));
+        }
         // "Freed" may answer an earlier asker, and a rebuild may have revived the result since. Only a
         // refusal to list this node is to be believed, and that also stops a worker from seeing it.
         if matches!(answer, Answer::Refused(Refusal::Freed | Refusal::Lapsed | Refusal::StaleName))

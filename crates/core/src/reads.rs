@@ -138,6 +138,7 @@ impl Reads {
         };
         let failure = read.take_bite(id, &mut known, services).err();
         if failure.is_some() || read.short == 0 {
+            note_if_provisional(id, failure.as_ref(), false, &mut services.cx);
             return read.answer(id, failure, services);
         }
         if may_outlast_owner {
@@ -269,6 +270,9 @@ impl Reads {
 
     fn end_if_done(&mut self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
         let read = self.open.get_mut(&id).expect("it is open");
+        if read.failure.is_none() && read.mode == ReadMode::Get {
+            note_if_provisional(id, failure.as_ref(), true, &mut services.cx);
+        }
         read.failure = read.failure.take().or(failure);
         let has_failed = read.failure.is_some();
         if read.short == 0 || (has_failed && read.mode == ReadMode::Get) {
@@ -458,10 +462,6 @@ impl Read {
 
     fn answer(self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
         let ReadId { process, request } = id;
-        if let Some(loss) = failure.clone().filter(|it| it.is_provisional && it.cause == Cause::OwnerLost) {
-            let has_waited = self.opened < services.cx.now;
-            services.cx.signal(Signal::ShownProvisionalLoss { read: id, loss, has_waited });
-        }
         let reply = match (self.mode, failure) {
             (ReadMode::Get, None) if self.short == 0 => {
                 Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }
@@ -520,6 +520,12 @@ impl Read {
                 Progress::Fetching(_) | Progress::Ready(None) => {}
             }
         }
+    }
+}
+
+fn note_if_provisional(read: ReadId, failure: Option<&Arc<Failure>>, has_waited: bool, cx: &mut Context) {
+    if let Some(loss) = failure.filter(|it| it.is_provisional && it.cause == Cause::OwnerLost) {
+        cx.signal(Signal::ShownProvisionalLoss { read, loss: loss.clone(), has_waited });
     }
 }
 

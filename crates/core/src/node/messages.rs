@@ -100,7 +100,8 @@ impl Node {
             Message::Run(attempt) => self.runner.on_run(from, attempt, services),
             Message::Ended { attempt, outcome } => self.on_ended(from, attempt, outcome),
             Message::Shelved { attempt, missed, node } => {
-                if let Some(task) = services.placement.task_of(from, attempt)
+                if let Some(task) =
+                    services.placement.task_of(from, attempt).filter(|_| node != services.cx.me.node)
                     && let Some(owner) = self.owners.get_mut(task.owner)
                 {
                     let loss = Failure { node, ..Failure::of(missed, Cause::OwnerLost) };

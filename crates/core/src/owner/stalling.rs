@@ -19,7 +19,7 @@ use super::tasks::Phase;
 use super::{failing, suspension, unread};
 use crate::context::{Context, Services};
 use crate::timing::{DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, UNWANTED_STALL_LASTS};
-use crate::{Cause, Failure, OwnerId, ProcessId, Seq, TaskSeq, Time};
+use crate::{Cause, Failure, NodeId, OwnerId, ProcessId, Seq, TaskSeq, Time};
 
 /// A borrowed input is asked for again after this share of the stall so far, but no sooner than [`LEAST_PAUSE`].
 const PAUSE_DIVISOR: u32 = 16;
@@ -76,7 +76,7 @@ pub(super) fn stall(
 }
 
 fn sleep_if_unheld(books: &mut Books, seq: TaskSeq, failure: &Failure, services: &mut Services) {
-    let has_had_verdict = failure.cause == Cause::OwnerLost && services.cx.roster.is_dead(failure.node);
+    let has_had_verdict = failure.cause == Cause::OwnerLost && is_away(failure.node, &services.cx);
     if has_had_verdict && !is_held(books, seq) && books.tasks.task(seq).may_sleep() {
         suspension::put_to_sleep(books, seq, services);
         // Its own inputs may be let go now, and would then not wake it.
@@ -210,7 +210,7 @@ fn patience(books: &Books, seq: TaskSeq, failure: &Failure, cx: &Context) -> Dur
     let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
     match failure.cause {
         // Only a head may decide that an owner is lost.
-        Cause::OwnerLost if !cx.roster.is_dead(failure.node) => Duration::MAX,
+        Cause::OwnerLost if !is_away(failure.node, cx) => Duration::MAX,
         // The program has seen the error and let go, so it would not expect the task to run again.
         Cause::Raised { .. } if !is_held && was_read => Duration::ZERO,
         Cause::OwnerLost if is_held || is_retained || !was_read => DORMANCY,
@@ -220,6 +220,12 @@ fn patience(books: &Books, seq: TaskSeq, failure: &Failure, cx: &Context) -> Dur
         Cause::UnlikePlatform { .. } if is_held => DORMANCY,
         _ => EXPECTED_BACK_FOR,
     }
+}
+
+/// Whether the node has had its verdict, and may yet return. If it is gone for good, a provisional failure that names it is
+/// out of date, and whoever showed it is about to withdraw it or make it final.
+fn is_away(node: NodeId, cx: &Context) -> bool {
+    cx.roster.get(node).is_some_and(|it| it.verdict.is_some() && Departure::of(it) != Departure::Final)
 }
 
 fn is_held(books: &Books, seq: TaskSeq) -> bool {

@@ -487,7 +487,8 @@ impl Oracle {
                         call.gave_up_on.borrow_mut().push(failure.result);
                     }
                 }
-                let is_own_driver = owner == crate::driver_of(self.history.life(reader).job.driver());
+                let is_own_driver = failure.is_provisional
+                    && owner == crate::driver_of(self.history.life(reader).job.driver());
                 if failure.cause == Cause::OwnerLost
                     && (is_own_driver || !self.history.has_looked_dead(owner))
                 {
