@@ -22,7 +22,7 @@ provisional: it says that it is not confirmed, and nothing is discarded.
 - That now goes for another job's attempt during a driver's grace period as well. Its outcome used to count, so a task that caught the
   error turned a pause of 7 s into a wrong number.
 - A driver that hears nobody, or a node that cannot reach a task's driver, is probably the one that is cut off. It stalls no task, so a cut
-  does not fail a driver's own handles.
+  does not fail a driver's own handles. A node that is told that it is itself lost asks again.
 
 `DriverIsolated`, `WorkerIsolated` and `OwnDriverInGracePeriod` are gone from the oracle. `GaveUpWithoutHead` now covers the readers of a
 task that gave up, and a worker's read of its own silent driver's handle.
@@ -39,6 +39,7 @@ keeps or returns a silent owner's handle, since its outcome is held back until i
   - `test_outages.py`: `…waits_out_a_cut_of_fifteen_seconds`, and `…only_a_verdict_makes_that_count`.
   - The simulator's `a_read_of_a_workers_handle_waits_out`, `an_owners_silence_does_not_count` (which now reads the driver's own task, through a longer cut
     too), `cannot_reach_its_driver_either_waits`, `takes_no_handle_from_a_name` and `the_workers_of_drivers_that_leave`.
+  - `test_heads.py`'s `the_limits_hold_*` read again after a provisional error, and keep their limits.
   - `a_driver_gives_up_on_a_dead_owner_in_time` now allows 10 s in every case. Three cases in `headless.rs` count the driver's provisional error.
 - Replaced, since they required that nothing ran again. Each now allows only the attempts that gave up to do so, once for each silence:
   `two_stalls_of_fifteen_seconds`, `cut_off_gets_the_right_answer[15]`, and the simulator's `a_silence_of_fifteen_seconds`, `a_second_silence`,

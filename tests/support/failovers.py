@@ -16,7 +16,7 @@ import tenure
 from support import GLANCE_S, KIB, MIB, OWNER_LOST_LIMIT_S, RECLAIM_LIMIT_S
 from support.clusters import members
 from support.standbys import Site
-from support.tasks import digest, finish, get, lend, noise
+from support.tasks import digest, finish, get, is_readable, lend, noise
 from support.trace import Trace, eventually
 
 CHAINS, DEPTH, STATE_BYTES = 12, 10, 64 * KIB
@@ -208,6 +208,8 @@ def limits(fault: str, target: str, head_lasts_s: float, is_second: bool = False
         trace.open("read")
         time.sleep(max(0, died + head_lasts_s - time.monotonic()))
         FAULTS[fault](site, *struck)
+        # If the verdict takes over 8 s, the task's readers are shown a provisional error until it has run again.
+        eventually(lambda: is_readable(told), "the reader's outcome to count")
         lost_s = get(told) - died
     eventually(lambda: not holds_it(), "the dead borrower's hold to end")
     reclaimed_s = time.monotonic() - died

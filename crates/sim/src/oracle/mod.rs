@@ -489,7 +489,10 @@ impl Oracle {
                 }
                 let is_own_driver = failure.is_provisional
                     && owner == crate::driver_of(self.history.life(reader).job.driver());
+                // A suspended table's loss names its driver, who has had a verdict.
+                let is_guess = failure.node == owner.node;
                 if failure.cause == Cause::OwnerLost
+                    && is_guess
                     && (is_own_driver || !self.history.has_looked_dead(owner))
                 {
                     env.coverage.count("get: misled");
