@@ -38,6 +38,12 @@ Not changed: a node that has been declared dead for its own silence still drops 
 - Replaced: `test_finished_results_wait_on_disk_through_two_verdicts` required the worker's handle to be lost. It now requires the right
   value, with the same count of runs.
 
+## Independent review
+
+Somebody who did not write it found the replaced tests as strict, and played new scenes on real processes: tasks nested three deep through stalls of 23 to
+25 s, two verdicts, a wiped head, and a borrowing job. Another job's task that read a suspended table's pending result failed for good, which the
+fixes for L4 and T1 have mended. Two of the oracle's allowances were wider than they needed to be, and were narrowed.
+
 ## Cost
 
 All reasoned, and none measured.

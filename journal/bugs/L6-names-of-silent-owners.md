@@ -34,6 +34,12 @@ when its owner heard of it.
   - `a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed`, by `a_name_that_is_freed_before_its_silent_driver_hears_of_it_reads_as_freed`,
     with the same script. Its planted bug was the new behaviour, and is now one that omits `Unconfirmed`.
 
+## Independent review
+
+Somebody who did not write it found the replaced tests as strict, and loaded names late and inside tasks on real processes, with no failure. One thing
+is left: the oracle takes a name for unconfirmed until its owner gets a later `Hold` from that node. If none follows, it does not check that
+result's later holders.
+
 ## Cost
 
 Reasoned. A worker that comes by a stale name in some other way, and whose request reaches the owner ahead of `Unconfirmed`, is killed, and its task runs again with no retry used.

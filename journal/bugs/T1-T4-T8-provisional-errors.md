@@ -45,6 +45,14 @@ keeps or returns a silent owner's handle, since its outcome is held back until i
   `two_stalls_of_fifteen_seconds`, `cut_off_gets_the_right_answer[15]`, and the simulator's `a_silence_of_fifteen_seconds`, `a_second_silence`,
   `the_grace_period_outlasts`, `tasks_of_other_jobs_fail_in_time` and `a_task_that_raises_because_it_read_a_paused_drivers_value`.
 
+## Independent review
+
+Somebody who did not write it read the change and the replaced tests, and played 13 new scenes on real processes, shared with L5 and L6. T4 and
+T8 were only read. One replaced case did not require the error, and now does. Two things are left:
+
+- A task that catches the error still has its value accepted if the driver's pause outlasts the verdict. A head has then decided. See L4.
+- The oracle accepts a provisional error that comes down from a task for as long as that task is pending, so it would miss one that is never withdrawn.
+
 ## Cost
 
 - A script that is blocked on a worker's handle through a cut of 8 s or more gets an error, and must read again. It used to wait for 19 s.

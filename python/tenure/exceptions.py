@@ -62,7 +62,7 @@ class ObjectLostError(TenureError):
 
 
 class OwnerLostError(ObjectLostError):
-    """The process that created the handle is dead, or silent: the error then says that it is not confirmed."""
+    """The process that created the handle is dead, or, if the error says "not confirmed", silent."""
 
 
 class ObjectFreedError(ObjectLostError):

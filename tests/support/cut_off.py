@@ -89,7 +89,7 @@ def finish_reading() -> list[str]:
 
 
 def play(outage_s: float, how: str = "unplugged") -> str:
-    """No finished step may run again. Within the grace period, nor may any but one that gave up on the driver."""
+    """No finished step may run again. In the grace period, only one that gave up on the driver may."""
     stage, trace = Stage(seed=0, networked=True), Trace(scratch())
     stage.add_nodes(2)
     host = stage.network.add_host()

@@ -208,7 +208,7 @@ def limits(fault: str, target: str, head_lasts_s: float, is_second: bool = False
         trace.open("read")
         time.sleep(max(0, died + head_lasts_s - time.monotonic()))
         FAULTS[fault](site, *struck)
-        # If the verdict takes over 8 s, the task's readers are shown a provisional error until it has run again.
+        # If the verdict takes over 8 s, the task's readers get a provisional error meanwhile.
         eventually(lambda: is_readable(told), "the reader's outcome to count")
         lost_s = get(told) - died
     eventually(lambda: not holds_it(), "the dead borrower's hold to end")

@@ -1,5 +1,6 @@
 //! A driver that stalls or is cut off: its grace period, what is kept after its verdict, and what other jobs are told.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tenure_sim::Exemption;
@@ -96,12 +97,12 @@ fn reading_a_workers_handle(nodes: usize, at: f32) -> Script {
     Script::new(nodes, [submit(nested, &[], &[]), get(0), sleep(at), get(1)])
 }
 
-/// The driver's read gives up at most this often. It reads the handle again at its end, and that is right.
-fn reads_right_again(mut script: Script, most: u64) {
+/// The driver's read gives up this often. It reads the handle again at its end, and that is right.
+fn reads_right_again(mut script: Script, times: RangeInclusive<u64>) {
     let steps = script.0.nodes[0].driver.take().expect("it is the driver's");
     script.0.nodes[0].driver = Some([&steps[..], &[sleep(20.0)]].concat().into());
     script.check(|report| {
-        saw(report, "error", ..=most);
+        saw(report, "error", times.clone());
         saw(report, "task: run again", ..1);
     });
 }
@@ -110,10 +111,10 @@ fn reads_right_again(mut script: Script, most: u64) {
 fn a_read_of_a_workers_handle_gives_up_only_after_eight_seconds_of_a_cut() {
     for (how, span) in SILENCES.into_iter().flat_map(|how| [7.0, 10.0, 15.0].map(|span| (how, span))) {
         for (nodes, at) in [(1, 0.0), (3, 0.0), (3, 3.0), (3, span)] {
-            let may_give_up = !matches!(how, Silence::Stall) && span - at >= 7.0;
+            let waits = if matches!(how, Silence::Stall) { 0.0 } else { span - at };
             reads_right_again(
                 reading_a_workers_handle(nodes, at).silence(how, 0, 1.0, span),
-                may_give_up.into(),
+                u64::from(waits >= 10.0)..=u64::from(waits >= 7.0),
             );
         }
     }
