@@ -45,3 +45,4 @@ The diff was read, and four new scenes and 12,000 seeds were run. Three faults w
 up soon after its lender's verdict. So was one whose result only that lender held. And a provisional exception used up `retry_exceptions`' retries.
 
 Still open: a task that catches such an error after its lender's verdict, or catches a rebuild's provisional error, has its value accepted.
+Otherwise it could never finish while the lender is really dead. `does_not_count_after_its_verdict` shows it, and is expected to fail.

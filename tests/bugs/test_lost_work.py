@@ -409,6 +409,24 @@ def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count(sandboxed):
     sandboxed(task_catches_the_loss_of_a_paused_lender)
 
 
+def task_catches_the_loss_after_the_verdict():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()
+    length = submit(length_or_zero, [borrowed])
+    time.sleep(30)
+    lender.machine.resume()
+    expect(length, MIB)
+
+
+@pytest.mark.xfail(reason="L4")
+def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count_after_its_verdict(sandboxed):
+    """The error is then confirmed, as it must be for a driver that is dead. So the task's fallback stands."""
+    sandboxed(task_catches_the_loss_after_the_verdict)
+
+
 def needs_the_share():
     if flag("unmounted").exists():
         raise OSError("the share is not mounted")
