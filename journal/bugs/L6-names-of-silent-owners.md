@@ -16,7 +16,7 @@ The wait still ends, but the hold stays, and the owner lists it when it is back 
 
 The result may have been freed by then, and the handle may already be in a task's arguments or in a value. A worker that is refused a
 handle is killed, since that normally means a gap in the holding protocol, so such a task would have failed. The loading node therefore
-tells the owner that the hold is `Unconfirmed`. If the result has gone, the owner refuses it from then on as a `StaleName`. That kills no
+tells the owner that the hold is `Unconfirmed`, also by way of each node that runs such a task. If the result has gone, the owner refuses it from then on as a `StaleName`. That kills no
 worker and fails no task that only carries the handle, and a read raises `ObjectFreedError`, as for any name that is loaded too late.
 
 A task that needs the value during the silence waits for the owner, by the fix for L4.
@@ -34,7 +34,13 @@ when its owner heard of it.
   - `a_name_that_is_loaded_while_its_driver_seems_dead_gives_no_handle_to_be_freed`, by `a_name_that_is_freed_before_its_silent_driver_hears_of_it_reads_as_freed`,
     with the same script. Its planted bug was the new behaviour, and is now one that omits `Unconfirmed`.
 
+## Independent review
+
+Somebody who did not write it found the replaced tests as strict, and loaded names late and inside tasks on real processes, with no failure. One thing
+is left: the oracle takes a name for unconfirmed until its owner gets a later `Hold` from that node. If none follows, it does not check that
+result's later holders.
+
 ## Cost
 
-Reasoned. A worker whose own request reaches the returning owner ahead of `Unconfirmed` is killed, and its task runs again with no retry used.
+Reasoned. A worker that comes by a stale name in some other way, and whose request reaches the owner ahead of `Unconfirmed`, is killed, and its task runs again with no retry used.
 The owner remembers eight bytes for each stale name. Protocol: the message `Unconfirmed`, and the refusal `StaleName`.

@@ -358,8 +358,7 @@ def chain_behind_a_paused_lender(seconds):
     expect(last, MIB)
     with pytest.raises(tenure.exceptions.TaskCancelledError):
         tenure.get(cancelled, timeout=10)
-    if seconds < 19:
-        wait_until(flag("ran").exists, 10, "the task whose handle was dropped")
+    wait_until(flag("ran").exists, 10, "the task whose handle was dropped")
 
 
 @pytest.mark.parametrize("seconds", [11, 24])
@@ -385,6 +384,47 @@ def task_reads_from_a_paused_lender():
 
 def test_a_task_that_raised_because_it_read_a_paused_drivers_handle_runs_again(sandboxed):
     sandboxed(task_reads_from_a_paused_lender)
+
+
+def length_or_zero(handles):
+    try:
+        return length_of_first(handles)
+    except tenure.exceptions.OwnerLostError:
+        return 0
+
+
+def task_catches_the_loss_of_a_paused_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()
+    with pytest.raises(tenure.exceptions.OwnerLostError, match="not confirmed"):
+        tenure.get(length := submit(length_or_zero, [borrowed], max_retries=0), timeout=15)
+    lender.machine.resume()
+    expect(length, MIB)
+
+
+def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count(sandboxed):
+    sandboxed(task_catches_the_loss_of_a_paused_lender)
+
+
+def task_catches_the_loss_after_the_verdict():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()
+    length = submit(length_or_zero, [borrowed])
+    time.sleep(30)
+    lender.machine.resume()
+    expect(length, MIB)
+
+
+@pytest.mark.xfail(reason="L4")
+def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count_after_its_verdict(sandboxed):
+    """The error is then confirmed, as it must be for a driver that is dead. So the task's fallback stands."""
+    sandboxed(task_catches_the_loss_after_the_verdict)
 
 
 def needs_the_share():

@@ -6,6 +6,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -23,8 +24,8 @@ use crate::runner::Doom;
 use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
-    Answer, Cancellation, CopyId, Effect, Extent, Happening, Incarnation, Message, NodeId, Peer, ProcessId,
-    Refusal, Reply, RequestId, ResultId, StoreFull, TaskId, TaskSeq, Time,
+    Answer, Cancellation, CopyId, Effect, Extent, Failure, Happening, Incarnation, Message, NodeId, Peer,
+    ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull, TaskId, TaskSeq, Time,
 };
 
 #[derive(Clone, Debug)]
@@ -54,6 +55,12 @@ pub(crate) enum Signal {
     ReadEnded(ReadId, ReadEnd),
     /// The task that this read has blocked may go on.
     Resumed(ReadId),
+    /// A `get` is about to fail with an owner's loss that may yet be undone.
+    ShownProvisionalLoss {
+        read: ReadId,
+        loss: Arc<Failure>,
+        has_waited: bool,
+    },
     /// A read is about to be answered with a failure that may pass.
     PassingFailure(ReadId),
     /// Something that this node has borrowed has turned out to have a dead owner.

@@ -65,10 +65,7 @@ impl Askers {
     ) {
         for asker in self.iter().filter(|&asker| is_told(asker)) {
             let failure = Failure { node: silent, ..Failure::of(result, Cause::OwnerLost) };
-            let answer = match asker {
-                Asker::Read(_) => Answer::Refused(Refusal::OwnerLost),
-                Asker::Task { .. } => Answer::Failed(failure.provisional().into()),
-            };
+            let answer = Answer::Failed(failure.provisional().into());
             cx.signal(Signal::Located { asker, result, answer });
         }
         self.retain(|asker| !is_told(asker));
@@ -88,7 +85,7 @@ type Questions = Map<(ResultId, Need), Askers>;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Locator {
     by_node: BTreeMap<NodeId, Questions>,
-    /// The questions that a suspended table has turned away. They are put again at the next tick.
+    /// The questions whose answers were not for their askers. They are put again at the next tick.
     deferred: Vec<(ResultId, Need)>,
 }
 
@@ -129,6 +126,13 @@ impl Locator {
         let node = result.owner.node;
         let Some(questions) = self.by_node.get_mut(&node) else { return };
         let Some(askers) = questions.remove(&(result, need)) else { return };
+        // A task elsewhere has given up on this very node. It will soon know better, and is asked again then.
+        let is_of_me =
+            |it: &Failure| it.is_provisional && it.cause == Cause::OwnerLost && it.node == cx.me.node;
+        if matches!(&answer, Answer::Failed(failure) if is_of_me(failure)) && node != cx.me.node {
+            questions.insert((result, need), askers);
+            return self.deferred.push((result, need));
+        }
         // "Freed" may answer an earlier asker, and a rebuild may have revived the result since. Only a
         // refusal to list this node is to be believed, and that also stops a worker from seeing it.
         if matches!(answer, Answer::Refused(Refusal::Freed | Refusal::Lapsed | Refusal::StaleName))
@@ -197,10 +201,15 @@ impl Locator {
 
     /// Tells some of those who wait for the node's results that their owner is lost, and returns them. The questions
     /// stay, since the node may yet answer.
-    pub fn give_up(&mut self, node: NodeId, is_told: impl Fn(Asker) -> bool, cx: &mut Context) -> Vec<Asker> {
+    pub fn give_up(
+        &mut self,
+        node: NodeId,
+        is_told: impl Fn(Asker) -> bool,
+        cx: &mut Context,
+    ) -> Vec<(Asker, ResultId)> {
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
-            told.extend(askers.iter().filter(|&asker| is_told(asker)));
+            told.extend(askers.iter().filter(|&asker| is_told(asker)).map(|asker| (asker, result)));
             askers.give_up(result, node, &is_told, cx);
         }
         told
@@ -215,6 +224,10 @@ impl Locator {
                 cx.send(node, Message::Locate { result, need });
             }
         }
+    }
+
+    pub fn askers_of(&self, node: NodeId) -> impl Iterator<Item = Asker> {
+        self.by_node.get(&node).into_iter().flat_map(Map::values).flat_map(Askers::iter)
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> {

@@ -144,6 +144,7 @@ impl Reads {
         };
         let failure = read.take_bite(id, &mut known, services).err();
         if failure.is_some() || read.short == 0 {
+            note_if_provisional(id, failure.as_ref(), false, &mut services.cx);
             return read.answer(id, failure, services);
         }
         if may_outlast_owner {
@@ -275,6 +276,9 @@ impl Reads {
 
     fn end_if_done(&mut self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
         let read = self.open.get_mut(&id).expect("it is open");
+        if read.failure.is_none() && read.mode == ReadMode::Get {
+            note_if_provisional(id, failure.as_ref(), true, &mut services.cx);
+        }
         read.failure = read.failure.take().or(failure);
         if let Some(end) = read.end() {
             services.cx.signal(Signal::ReadEnded(id, end));
@@ -386,10 +390,13 @@ impl Read {
         let is_confirmation = !matches!(progress, Progress::Locating)
             || self.mode == ReadMode::Get && answer == Answer::Finished;
         if is_confirmation {
-            if answer == Answer::Refused(Refusal::OwnerLost) {
-                return Err(Refusal::OwnerLost.into_failure(*result));
+            match answer {
+                Answer::Refused(Refusal::OwnerLost) => return Err(Refusal::OwnerLost.into_failure(*result)),
+                Answer::Failed(loss) if loss.cause == Cause::OwnerLost && loss.result == *result => {
+                    return Err(loss);
+                }
+                _ => self.note_witness(item),
             }
-            self.note_witness(item);
             return Ok(());
         }
         let outcome = match answer {
@@ -527,6 +534,12 @@ impl Read {
                 Progress::Fetching(_) | Progress::Ready(None) => {}
             }
         }
+    }
+}
+
+fn note_if_provisional(read: ReadId, failure: Option<&Arc<Failure>>, has_waited: bool, cx: &mut Context) {
+    if let Some(loss) = failure.filter(|it| it.is_provisional && it.cause == Cause::OwnerLost) {
+        cx.signal(Signal::ShownProvisionalLoss { read, loss: loss.clone(), has_waited });
     }
 }
 

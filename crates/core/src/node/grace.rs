@@ -1,11 +1,10 @@
 //! Promise 4 during a silent driver's grace period.
 //!
-//! The head puts off its verdict on a driver, because a verdict ends the job's workers and their tasks. It reports
-//! the silence at the usual time instead, and other jobs are then told that the driver's results are lost. Their tasks
-//! that need those results stall, and run if it returns. What their workers make of the error counts.
+//! The head puts off its verdict on a driver, because a verdict ends the job's workers and their tasks. It reports the
+//! silence at the usual time instead, and other jobs then give up on the driver as they would with no head
+//! (`presumption.rs`), only sooner. The driver's own job takes the full time.
 //!
-//! Nothing is freed, and every link and listing stays, so the driver has nothing to repair when it returns. Its own
-//! job is told nothing, and waits.
+//! Nothing is freed, and every link and listing stays, so the driver has nothing to repair when it returns.
 
 use std::time::Duration;
 
@@ -26,9 +25,9 @@ impl Node {
         for &driver in &silent {
             let is_of_another_job =
                 |process: ProcessId| owners.job_of(process) != Some(JobId::of_driver(driver));
-            locator.give_up(driver, |asker| is_of_another_job(asker.process()), cx);
-            borrows.on_silent_driver(driver, is_of_another_job, cx);
-            runner.on_loss_confirmed(driver, cx);
+            let told = locator.give_up(driver, |asker| is_of_another_job(asker.process()), cx);
+            runner.on_presumed(told, cx);
+            borrows.on_silent_lender(driver, is_of_another_job, cx);
         }
         silent
     }

@@ -5,8 +5,8 @@ use crate::context::Services;
 use crate::locator::Asker;
 use crate::runner::SlotId;
 use crate::{
-    Answer, AttemptId, CopyId, Incarnation, JobId, Message, Need, NodeId, Outcome, Peer, ProcessId, Refusal,
-    Reply, ResultId, Round, RunState, Violation, Wanter,
+    Answer, AttemptId, Cause, CopyId, Failure, Incarnation, JobId, Message, Need, NodeId, Outcome, Peer,
+    ProcessId, Refusal, Reply, ResultId, Round, RunState, Violation, Wanter,
 };
 
 impl Node {
@@ -57,6 +57,9 @@ impl Node {
             Message::Hold(results) => self.on_holder(from, results),
             Message::Listed { refused } => services.borrows.on_listed(from, refused, &mut services.cx),
             Message::Release(results) => self.on_release(from, results),
+            Message::Unconfirmed(result) if result.owner.node != services.cx.me.node => {
+                services.cx.send(result.owner.node, Message::Unconfirmed(result))
+            }
             Message::Unconfirmed(result) => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.on_unconfirmed(result.seq);
@@ -96,6 +99,15 @@ impl Node {
             Message::EndGroup(group) => self.runner.end_group(group),
             Message::Run(attempt) => self.runner.on_run(from, attempt, services),
             Message::Ended { attempt, outcome } => self.on_ended(from, attempt, outcome),
+            Message::Shelved { attempt, missed, node } => {
+                if let Some(task) =
+                    services.placement.task_of(from, attempt).filter(|_| node != services.cx.me.node)
+                    && let Some(owner) = self.owners.get_mut(task.owner)
+                {
+                    let loss = Failure { node, ..Failure::of(missed, Cause::OwnerLost) };
+                    owner.on_shelved(task.seq, (from, attempt), loss.provisional().into(), services);
+                }
+            }
             Message::Settled(attempt) => self.runner.on_settled(slot(attempt), services),
             Message::Stop { attempt, how } => self.runner.on_stop(slot(attempt), how, services),
             Message::Promote { attempt, rank } => {

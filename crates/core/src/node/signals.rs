@@ -30,6 +30,9 @@ impl Node {
                 Signal::Created { process, request, extent } => self.on_created(process, request, extent),
                 Signal::ReadEnded(read, end) => self.on_read_ended(read, end),
                 Signal::Resumed(read) => self.reads.answer(read, services),
+                Signal::ShownProvisionalLoss { read, loss, has_waited } => {
+                    self.runner.on_told(read, &loss, has_waited, &services.cx)
+                }
                 Signal::PassingFailure(read) => self.runner.on_passing_failure(read),
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),

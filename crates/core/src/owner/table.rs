@@ -25,9 +25,9 @@ use crate::lanes::{Abandon, Ended};
 use crate::policy::{Choice, Scheduler, Strike, Ticket, Watched};
 use crate::store::{Keeping, Unavailable};
 use crate::{
-    Ancestry, Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Happening, JobId, Message,
-    Need, NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, RunState, Sealed, Seq, Set, Setback, Site,
-    SiteId, Sizes, Stop, TaskSeq, Template, Time,
+    Ancestry, Answer, AttemptId, Blob, Call, Cancellation, CopyId, Crawl, Extent, Failure, Happening, JobId,
+    Message, Need, NodeId, Outcome, OwnerId, Payload, Refusal, ResultId, RunState, Sealed, Seq, Set, Setback,
+    Site, SiteId, Sizes, Stop, TaskSeq, Template, Time,
 };
 
 /// A chain is measured no further than this.
@@ -329,6 +329,20 @@ impl Owner {
         cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
     }
 
+    /// An attempt has given up on an owner that is silent, and waits on its runner.
+    pub fn on_shelved(
+        &mut self,
+        task: TaskSeq,
+        (runner, attempt): (NodeId, AttemptId),
+        loss: Arc<Failure>,
+        services: &mut Services,
+    ) {
+        if self.books.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
+            stalling::on_shelved(&mut self.books, task, loss);
+            ending::take_back_followers(&mut self.books, runner, attempt, services);
+        }
+    }
+
     pub fn on_strike(&mut self, task: TaskSeq, strike: Strike) {
         poison::on_strike(&mut self.books, task, strike);
     }
@@ -549,6 +563,10 @@ impl Owner {
 
     pub fn is_pending(&self, task: TaskSeq) -> bool {
         self.books.tasks.get(task).is_some_and(|task| task.run.is_some() && !task.is_asleep())
+    }
+
+    pub fn pending_template(&self, task: TaskSeq) -> Option<&Template> {
+        self.books.tasks.get(task).filter(|task| task.run.is_some()).map(|task| &*task.template)
     }
 
     /// `None` unless the task is being rebuilt.

@@ -4,7 +4,7 @@
 //! all that it was given, for as long as it has a run or any attempt of it is outstanding, even an
 //! abandoned one, and for the slack after one has died with its node: that hold is the cover for whoever
 //! the attempt hands them to. It is remembered while it holds them, and while any result depends on it.
-//! The exception is a task that sleeps while its driver is away (`suspension.rs`), which holds nothing.
+//! The exception is a task that sleeps while a driver is away (`suspension.rs`), which holds nothing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -114,6 +114,8 @@ pub(super) struct Run {
     pub times_input_missing: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
+    /// Its current attempt is void, and waits on its runner for a silent owner.
+    pub is_shelved: bool,
     /// The latest backup attempt to have been sent.
     pub backup: Option<AttemptId>,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
@@ -429,6 +431,7 @@ impl Tasks {
             times_too_late: 0,
             times_input_missing: 0,
             is_acknowledged: false,
+            is_shelved: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),
             raised: None,

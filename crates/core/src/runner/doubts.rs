@@ -2,24 +2,63 @@
 //!
 //! The owner may be alive, and a task can turn the error into a value, or keep it for the next task. So until
 //! the verdict comes such a worker is given no work, and every attempt that it ends is void. It is not killed,
-//! since that would lose what it owns for others.
+//! since threads of its earlier tasks may still be at work.
+//!
+//! An attempt that would only meet the same error again is *shelved* here, and its task's readers are shown that error.
+
+use std::time::Duration;
 
 use super::Runner;
 use super::demand::Activity;
 use super::slot::{SlotId, Stage};
 use super::worker::State;
 use crate::context::{Context, Services};
-use crate::reads::ReadId;
-use crate::{NodeId, Outcome};
+use crate::locator::Asker;
+use crate::reads::{Item, ReadId};
+use crate::timing::SUSPECT_AFTER;
+use crate::{Failure, JobId, Message, NodeId, Outcome, ResultId, Time};
+
+/// On another's word, an attempt is shelved for long enough that this node can ask the owner by itself.
+const HEARSAY_LASTS: Duration = SUSPECT_AFTER.saturating_mul(2);
+
+/// What an attempt's task could not read.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Miss {
+    result: ResultId,
+    /// The node that is presumed lost.
+    node: NodeId,
+    /// If it was another node that gave up, until when that alone is believed.
+    hearsay_until: Option<Time>,
+    is_reported: bool,
+}
 
 impl Runner {
-    /// A worker's read is about to fail because this node presumes that one lost.
-    pub fn on_presumed(&mut self, read: ReadId, lost: NodeId, cx: &mut Context) {
-        let worker = self.pool.worker(read.process);
-        worker.doubts.insert(lost);
+    /// These are about to be told that a result's owner is lost, which this node only presumes.
+    pub fn on_presumed(&mut self, told: Vec<(Asker, ResultId)>, cx: &Context) {
+        for (asker, result) in told {
+            if let Asker::Read(Item { read, .. }) = asker {
+                let miss = Miss { result, node: result.owner.node, hearsay_until: None, is_reported: false };
+                self.doubt(read, miss, true, cx);
+            }
+        }
+    }
+
+    /// A `get` has failed with a provisional loss. One that has come down from a stalled task is as much of a guess.
+    pub fn on_told(&mut self, read: ReadId, loss: &Failure, has_waited: bool, cx: &Context) {
+        if !cx.roster.is_dead(loss.node) {
+            let hearsay_until = Some(cx.now + HEARSAY_LASTS);
+            let miss = Miss { result: loss.result, node: loss.node, hearsay_until, is_reported: false };
+            self.doubt(read, miss, has_waited, cx);
+        }
+    }
+
+    fn doubt(&mut self, read: ReadId, miss: Miss, has_waited: bool, cx: &Context) {
+        let Some(worker) = self.pool.get_mut(read.process) else { return };
+        worker.doubts.insert(miss.node);
+        // A read that began before the running task is some earlier task's.
         let is_awaited = worker.reads.contains(&read.request) || worker.watches.contains(&read.request);
-        if let Some(id) = worker.running().filter(|_| is_awaited) {
-            self.slots.slot(id).missed = Some(lost);
+        if let Some(id) = worker.running().filter(|_| !has_waited || is_awaited) {
+            self.slots.slot(id).missed.get_or_insert(miss);
         }
         if worker.state == State::Idle {
             self.pool.rest(read.process, cx.now);
@@ -44,22 +83,46 @@ impl Runner {
     pub(super) fn void(&mut self, id: SlotId, services: &mut Services) {
         let slot = self.slots.slot(id);
         match slot.missed.filter(|_| slot.halt.is_none()) {
-            Some(lost) => {
+            Some(miss) => {
                 slot.stage = Stage::Shelved;
                 self.slots.set_activity(id, Activity::Blocked);
-                self.slots.shelved.push((id, lost));
+                self.slots.shelved.push((id, miss.node));
             }
             None => self.slots.end(id, Outcome::HandedBack, services),
         }
     }
 
-    /// Hands back the attempts that waited on a node which has since answered, or is now for a head to judge.
-    pub fn unshelve(&mut self, presumed_lost: &[NodeId], services: &mut Services) {
-        let freed = self.slots.shelved.extract_if(.., |(_, lost)| !presumed_lost.contains(lost));
-        for (id, _) in freed.collect::<Vec<_>>() {
-            if self.slots.get(id).is_some_and(|slot| slot.stage == Stage::Shelved) {
-                self.slots.end(id, Outcome::HandedBack, services);
+    pub fn shelved_jobs(&self) -> impl Iterator<Item = JobId> {
+        self.slots.shelved.iter().filter_map(|&(id, _)| Some(self.slots.get(id)?.template.job.id))
+    }
+
+    /// Hands back the attempts that waited on a node which has since answered, or is now for a head to judge. Tells the
+    /// others' submitters, if it `is_sure` that this node is not the one that is cut off. A driver is never told of itself.
+    pub fn review_shelved(
+        &mut self,
+        is_lost: impl Fn(NodeId) -> bool,
+        is_sure: impl Fn(NodeId, JobId) -> bool,
+        services: &mut Services,
+    ) {
+        for (id, node) in std::mem::take(&mut self.slots.shelved) {
+            if self.slots.get(id).is_none_or(|slot| slot.stage != Stage::Shelved) {
+                continue;
             }
+            let (slot, cx) = (self.slots.slot(id), &mut services.cx);
+            let (job, miss) = (slot.template.job.id, slot.missed.as_mut().expect("it is shelved"));
+            let is_silent = cx.suspicion.unproven(node, cx.now) >= SUSPECT_AFTER;
+            let is_hearsay = miss.hearsay_until.is_some_and(|until| is_silent || cx.now < until)
+                && !cx.roster.is_dead(node);
+            if !is_hearsay && !is_lost(node) {
+                self.slots.end(id, Outcome::HandedBack, services);
+                continue;
+            }
+            cx.expect_owner(node);
+            if !miss.is_reported && node != job.driver() && (is_hearsay || is_sure(node, job)) {
+                miss.is_reported = true;
+                cx.send(id.submitter, Message::Shelved { attempt: id.attempt, missed: miss.result, node });
+            }
+            self.slots.shelved.push((id, node));
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::demand::Activity;
+use super::doubts::Miss;
 use super::halting::Halt;
 use super::queue::Place;
 use super::worker_limit::Admission;
@@ -49,7 +50,7 @@ pub(super) struct Slot {
     pub stall_limit: Option<Duration>,
     pub halt: Option<Halt>,
     /// A node that it was told was lost, with no verdict.
-    pub missed: Option<NodeId>,
+    pub missed: Option<Miss>,
     /// One of its reads had a failure that may pass.
     pub met_passing_failure: bool,
     /// How many workers died before they could start it.

@@ -21,7 +21,8 @@ pub enum Message {
         refused: Vec<(ResultId, Refusal)>,
     },
     Release(Vec<ResultId>),
-    /// Goes with a `Hold`. The sender has made a handle from this name without waiting to be listed.
+    /// A handle has been made from this name without waiting to be listed. It goes to the owner with the `Hold`, and by
+    /// way of each runner that is given the handle.
     Unconfirmed(ResultId),
     /// Sent ahead of a `Release`: this silent driver may want the result again, as may its job's tasks.
     Retain {
@@ -61,6 +62,13 @@ pub enum Message {
     Ended {
         attempt: AttemptId,
         outcome: Outcome,
+    },
+    /// The attempt is void, because its task could not read this result while that node was silent. It will be handed back
+    /// when there is a verdict or an answer.
+    Shelved {
+        attempt: AttemptId,
+        missed: ResultId,
+        node: NodeId,
     },
     /// The owner's node is listed for the handles in this attempt's outputs, or does not want them.
     Settled(AttemptId),

@@ -1,5 +1,6 @@
 //! When the contract allows a reader to be given each error.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -48,6 +49,17 @@ impl Oracle {
             ensure!(is_allowed, ErrorsHaveCause, read.results[0], "{failure:?} is of no known result");
             return Ok(());
         }
+        if failure.is_provisional && failure.cause == Cause::OwnerLost {
+            let is_guess = |&result: &ResultId| match result == failure.result {
+                true => self.may_give_up_on_own_driver(reader, result.owner, env),
+                false => self.may_pass_on_a_guess(reader, result, failure.result, env),
+            };
+            if read.results.iter().any(is_guess)
+                && env.exemptions.grant(Exemption::GaveUpWithoutHead, (reader, failure.result))
+            {
+                return Ok(());
+            }
+        }
         let origin = self.call(failure.result).map_or(failure.result, |call| call.id.first_output());
         let is_origin = |result| self.call(result).map_or(result, |call| call.id.first_output()) == origin;
         let mut verdict = Err(violation!(ErrorsHaveCause, read.results[0], "{failure:?} is no ancestor's"));
@@ -74,7 +86,9 @@ impl Oracle {
             Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
-                let may_be_final = !is_driver(origin.owner)
+                let may_be_final = (!is_driver(origin.owner)
+                    && self.history.outlawed_until(origin.owner.node).is_some())
+                    || self.is_disowned(origin)
                     || self.history.is_dead(origin.owner)
                     || env.now() - self.results[&origin].announced.unwrap_or_default() >= DORMANCY;
                 ensure!(
@@ -100,7 +114,8 @@ impl Oracle {
                     fate.missed
                 );
                 call.is_some_and(|call| {
-                    self.raises(call) > 0 && (!call.task.retry_exceptions || self.is_spent(call))
+                    self.raises(call) > 0
+                        && (!call.task.retry_exceptions || self.is_spent(call) || fate.has_ever_met_one)
                         || keeps_changing_files(call)
                 })
             }
@@ -155,6 +170,7 @@ impl Oracle {
         let has_used_retries = call.task.max_retries != Some(0)
             && self.is_spent(call)
             && (call.task.retry_exceptions || self.raises(call) == 0)
+            && !call.fate.get().has_ever_met_one
             && !keeps_changing_files(call);
         let is_repeat = runs.iter().all(|run| run.has_failed && run.worker.node == last);
         let is_untried = |node: &NodeId| {
@@ -238,8 +254,46 @@ impl Oracle {
             || seemed_dead && may_be_told()
     }
 
-    fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
-        let (here, since) = (Site::Node(reader.node), env.ago(SILENCE_WINDOW));
+    pub(super) fn may_give_up(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
+        self.may_have_given_up(reader, owner, env.ago(SILENCE_WINDOW), env)
+    }
+
+    pub(super) fn may_give_up_on_own_driver(&self, reader: OwnerId, owner: OwnerId, env: &Env) -> bool {
+        owner == driver_of(self.history.life(reader).job.driver())
+            && reader != owner
+            && (self.may_seem_outlawed(owner, reader, env) || self.may_give_up(reader, owner, env))
+    }
+
+    /// Whether a task that the result waits for may have given up on that one's owner with no verdict, either for want of
+    /// an input or in its own `get`. The reader is never a driver that is told so of itself.
+    fn may_pass_on_a_guess(&self, reader: OwnerId, result: ResultId, lost: ResultId, env: &Env) -> bool {
+        let has_given_up = |call: &Rc<Call>| {
+            let is_silent_to = |process| {
+                self.history.is_dead(lost.owner)
+                    || self.history.seemed_dead_until(lost.owner.node) >= Some(call.submitted)
+                    || self.may_have_given_up(
+                        process,
+                        lost.owner,
+                        env.ago(env.now() - call.submitted + SILENCE_WINDOW),
+                        env,
+                    )
+            };
+            let has_read = |worker| self.holds.ever_on(lost).iter().any(|hold| hold.process == worker);
+            call.gave_up_on.borrow().contains(&lost)
+                || call.inputs.contains(&lost) && is_silent_to(call.id.owner)
+                || call
+                    .attempts
+                    .borrow()
+                    .runs
+                    .iter()
+                    .any(|run| has_read(run.worker) && is_silent_to(run.worker))
+        };
+        reader != lost.owner
+            && self.lineage(result).into_iter().filter_map(|it| self.call(it)).any(has_given_up)
+    }
+
+    fn may_have_given_up(&self, reader: OwnerId, owner: OwnerId, since: Time, env: &Env) -> bool {
+        let here = Site::Node(reader.node);
         let apart = |other| env.troubles.total(since, env.now(), |trouble| trouble.parts(here, other));
         // Nobody answers a node that has been declared dead.
         let is_shunned = self.history.outlawed_until(reader.node).is_some_and(|until| until > since);
@@ -257,8 +311,9 @@ impl Oracle {
 
     /// An exception does not count if its worker had been told of a loss that has not come about.
     fn raises(&self, call: &Call) -> u32 {
-        let is_false =
-            |told: &&Vec<OwnerId>| told.iter().any(|&owner| !self.history.has_been_reported_lost(owner));
+        let is_wrong =
+            |&owner: &OwnerId| owner == driver_of(call.job.driver()) || !self.history.has_looked_dead(owner);
+        let is_false = |told: &&Vec<OwnerId>| told.iter().any(is_wrong);
         call.fate.get().raises - call.raised_after_being_told.borrow().iter().filter(is_false).count() as u32
     }
 
@@ -360,7 +415,7 @@ impl Oracle {
             |host: &OwnerId| entry.values.iter().any(|it| it.size > self.history.store_bytes[&host.node]);
         let is_maker = |condition: &dyn Fn(&Call) -> bool| entry.call.as_deref().is_some_and(condition);
         let has_failed = |call: &Call| {
-            self.raises(call) > 0 && !call.task.retry_exceptions
+            self.raises(call) > 0 && (!call.task.retry_exceptions || call.fate.get().has_ever_met_one)
                 || self.is_spent(call)
                 || self.has_differed(call)
                 || is_poison(call.fate.get())

@@ -71,6 +71,8 @@ pub struct Call {
     fate: Cell<Fate>,
     /// For each of its exceptions, whom the worker had been misled about.
     raised_after_being_told: RefCell<Vec<Vec<OwnerId>>>,
+    /// The results whose owners its runs were provisionally told were lost.
+    gave_up_on: RefCell<Vec<ResultId>>,
 }
 
 impl Call {
@@ -100,6 +102,7 @@ struct Fate {
     found_no_room: bool,
     /// Whether a read of its latest run had a failure that may pass.
     met_passing_failure: bool,
+    has_ever_met_one: bool,
     /// The size of the largest value for which it has found no room, which may have been a `put`.
     largest_refused: u64,
     /// How many of its runs were void because files changed.
@@ -219,6 +222,7 @@ impl Oracle {
             attempts: RefCell::default(),
             fate,
             raised_after_being_told,
+            gave_up_on: RefCell::default(),
         });
         for output in call.outputs() {
             self.results.entry(output).or_default().call = Some(call.clone());
@@ -473,9 +477,24 @@ impl Oracle {
                 let may_pass =
                     failure.is_provisional || (failure.cause == Cause::OwnerLost && crate::is_driver(owner));
                 if let Some(&task) = self.running.get(&reader).filter(|_| may_pass) {
-                    self.update(task, |fate| fate.met_passing_failure = true);
+                    self.update(task, |fate| {
+                        (fate.met_passing_failure, fate.has_ever_met_one) = (true, true)
+                    });
                 }
-                if failure.cause == Cause::OwnerLost && !self.history.has_been_reported_lost(owner) {
+                if failure.cause == Cause::OwnerLost && failure.is_provisional {
+                    let unheard = &self.history.life(reader).claimed[self.history.life(reader).ends_heard..];
+                    for call in unheard.iter().filter_map(|&task| self.call_of(task)) {
+                        call.gave_up_on.borrow_mut().push(failure.result);
+                    }
+                }
+                let is_own_driver = failure.is_provisional
+                    && owner == crate::driver_of(self.history.life(reader).job.driver());
+                // A suspended table's loss names its driver, who has had a verdict.
+                let is_guess = failure.node == owner.node;
+                if failure.cause == Cause::OwnerLost
+                    && is_guess
+                    && (is_own_driver || !self.history.has_looked_dead(owner))
+                {
                     env.coverage.count("get: misled");
                     self.history.life_mut(reader).misled_about.push(owner);
                 }

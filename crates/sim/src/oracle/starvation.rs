@@ -176,7 +176,13 @@ impl Oracle {
                 && self.call(input).is_none_or(|maker| !machines.is_pending(maker.id))
                 && self.values_that_stand(input).any(is_intact)
         };
-        !self.running.values().any(|&task| task == call.id) && call.inputs.iter().all(is_available)
+        let driver = crate::driver_of(call.job.driver());
+        let is_away =
+            self.history.is_dead(driver) || self.history.outlawed_until(driver.node) > Some(self.audited_at);
+        let is_suspended = is_away && self.was_suspended(call.id.owner);
+        !is_suspended
+            && !self.running.values().any(|&task| task == call.id)
+            && call.inputs.iter().all(is_available)
     }
 
     /// A rebuild's value that differs from the one that was handed out, or else from the first, may have been refused.
@@ -312,7 +318,10 @@ impl Oracle {
                 is_unknown || runner_has_just_died || self.were_out_of_touch(&nodes, env),
             ),
             (Exemption::TaskAwaitsInput, transfers.has_moved(is_its_value, since, machines)),
-            (Exemption::TaskAwaitsDisk, hosts.any(|it| it.disk.busy_at(env.now()) > since)),
+            (
+                Exemption::TaskAwaitsDisk,
+                hosts.any(|it| it.disk.busy_at(env.now()) > since) || self.may_have_had_no_room(owner, since),
+            ),
             (Exemption::TaskAwaitsWorker, runners.iter().any(has_started_worker)),
             (
                 Exemption::TaskAwaitsVerdict,
