@@ -1,0 +1,96 @@
+"""More faults that check/check.py found, cut down. Each scene comes just before its test."""
+
+import pickle
+import time
+
+import pytest
+from cluster import MIB, Cluster, wait_until
+from harness.calls import submit
+from harness.sandbox import scratch
+from harness.stage import Stage
+from network import Network
+
+import tenure
+
+from .test_lost_work import expect, flag, lend
+from .test_promises import hear, start_driver
+
+
+def tidies_up_before_it_raises(handles):
+    try:
+        return len(tenure.get(handles[0]))
+    except tenure.exceptions.OwnerLostError:
+        flag("told").touch()
+        wait_until(flag("back").exists, 60, "the lender's return")
+        raise
+
+
+def task_raises_after_its_lender_is_back(seconds):
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()
+    time.sleep(seconds)
+    length = submit(tidies_up_before_it_raises, [borrowed])
+    wait_until(flag("told").exists, 15, "the error")
+    lender.machine.resume()
+    expect(borrowed, bytes(MIB))
+    time.sleep(1)
+    flag("back").touch()
+    time.sleep(5)
+    assert tenure.get(length, timeout=30) == MIB
+
+
+@pytest.mark.parametrize("seconds", [7, pytest.param(22, marks=pytest.mark.xfail(reason="K1"))])
+def test_a_task_that_raises_after_its_lender_is_back_runs_again_at_once(sandboxed, seconds):
+    """Once the lender has had its verdict, the task stalls for 10 s, since the return that would wake it is past."""
+    sandboxed(task_raises_after_its_lender_is_back, seconds)
+
+
+def driver_is_cut_off_as_its_lender_returns():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "reader", """
+            def read(seconds):
+                try:
+                    return str(tenure.get(length, timeout=seconds))
+                except Exception as error:
+                    return type(error).__name__
+
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            hear("paused")
+            length = tenure.remote(lambda handles: len(tenure.get(handles[0]))).remote([curve])
+            tell("first", read(20))
+            hear("cut")
+            tell("second", read(1))
+            hear("healed")
+            tell("third", read(30))
+        """)  # fmt: skip
+        hear("loaded")
+        lender.pause()
+        (scratch() / "paused").touch()
+        assert hear("first") == "OwnerLostError"
+        heal = network.unplug(second)
+        lender.resume()
+        time.sleep(8)
+        (scratch() / "cut").touch()
+        assert hear("second") == "GetTimeoutError", f"8 s after the lender's return: {hear('second')}"
+        heal()
+        time.sleep(5)
+        (scratch() / "healed").touch()
+        assert hear("third") == "1000000"
+
+
+@pytest.mark.xfail(reason="K2")
+def test_a_driver_that_hears_nobody_is_not_shown_its_tasks_old_provisional_error(sandboxed):
+    """The lender has long been back. The driver's own handle fails all the same, for as long as its cut lasts."""
+    sandboxed(driver_is_cut_off_as_its_lender_returns)
