@@ -94,3 +94,45 @@ def driver_is_cut_off_as_its_lender_returns():
 def test_a_driver_that_hears_nobody_is_not_shown_its_tasks_old_provisional_error(sandboxed):
     """The lender has long been back. The driver's own handle fails all the same, for as long as its cut lasts."""
     sandboxed(driver_is_cut_off_as_its_lender_returns)
+
+
+def driver_misses_its_lenders_return(fault):
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        reader = start_driver(cluster, second, "reader", """
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            is_cut = hear("read") == "cut"
+            try:
+                tenure.get(tenure.remote(len).remote(curve) if is_cut else curve, timeout=2)
+                tell("outcome", "right")
+            except Exception as error:
+                tell("outcome", type(error).__name__)
+        """)  # fmt: skip
+        hear("loaded")
+        lender.pause()
+        time.sleep(21)
+        network.unplug(second) if fault == "cut" else reader.pause()
+        time.sleep(1)
+        lender.resume()
+        time.sleep(8 if fault == "cut" else 21)
+        (scratch() / "read.new").write_text(fault)
+        (scratch() / "read.new").rename(scratch() / "read")
+        reader.resume()
+        assert hear("outcome") in ("right", "GetTimeoutError"), (
+            f"a live lender's value gave {hear('outcome')}"
+        )
+
+
+@pytest.mark.xfail(reason="K3", strict=False)
+@pytest.mark.parametrize("fault", ["cut", "pause"])
+def test_a_driver_that_has_been_out_of_touch_does_not_act_on_an_old_verdict(sandboxed, fault):
+    """The lender has long been back. Behind a cut the driver's own task fails, and after a pause its first read does."""
+    sandboxed(driver_misses_its_lenders_return, fault)
