@@ -12,7 +12,7 @@ from network import Network
 
 import tenure
 
-from .test_lost_work import expect, flag, lend
+from .test_lost_work import expect, finish, flag, lend
 from .test_promises import hear, start_driver
 
 
@@ -136,3 +136,31 @@ def driver_misses_its_lenders_return(fault):
 def test_a_driver_that_has_been_out_of_touch_does_not_act_on_an_old_verdict(sandboxed, fault):
     """The lender has long been back. Behind a cut the driver's own task fails, and after a pause its first read does."""
     sandboxed(driver_misses_its_lenders_return, fault)
+
+
+def step(state, side):
+    time.sleep(0.1)
+    return bytes([state[0] + side[0]]) * MIB
+
+
+def side_inputs_are_rebuilt_on_many_nodes():
+    stage = Stage(0)
+    stage.add_nodes(6, store_bytes=64 * MIB)
+    state = tenure.put(bytes(MIB))
+    for _ in range(40):
+        finish(state := submit(step, state, submit(lambda: b"\1" * (12 * MIB))))
+    assert stage.cluster.usage().spilled_bytes_total == 0, "the first run spilled"
+    for node in stage.cluster.nodes:
+        node.kill()
+    for node in stage.cluster.nodes:
+        node.start()
+    stage.cluster.wait_for_nodes()
+    expect(state, bytes([40]) * MIB)
+    time.sleep(1.5)  # for the next heartbeats
+    assert not (spilled := stage.cluster.usage().spilled_bytes_total), f"it spilled {spilled // MIB} MiB"
+
+
+@pytest.mark.xfail(reason="K4", strict=False)
+def test_a_rebuild_on_many_nodes_spills_nothing_if_the_first_run_did_not(sandboxed):
+    """It may run ahead by a quarter of all the stores together, and most of that lands in one of them."""
+    sandboxed(side_inputs_are_rebuilt_on_many_nodes)
