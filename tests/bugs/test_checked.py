@@ -12,7 +12,7 @@ from network import Network
 
 import tenure
 
-from .test_lost_work import expect, finish, flag, lend
+from .test_lost_work import expect, finish, flag, lend, nodes_are_taken_away
 from .test_promises import hear, start_driver
 
 
@@ -164,3 +164,9 @@ def side_inputs_are_rebuilt_on_many_nodes():
 def test_a_rebuild_on_many_nodes_spills_nothing_if_the_first_run_did_not(sandboxed):
     """It may run ahead by a quarter of all the stores together, and most of that lands in one of them."""
     sandboxed(side_inputs_are_rebuilt_on_many_nodes)
+
+
+@pytest.mark.xfail(reason="L8", strict=False)
+def test_an_innocent_task_outlasts_four_nodes_that_are_killed_under_it(sandboxed):
+    """It fails with NodeCrashedError. A task that kills its nodes after as long would look the same."""
+    sandboxed(nodes_are_taken_away, "restarted")
