@@ -49,7 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [filling-the-store](filling-the-store.md) | The cheapest way to write to pages that another process made warm. |
 | [driver-reads](driver-reads.md) | Cache a process's own small results, read ahead of reads in order, and commit pages before a writer needs them. |
 | [spreading](spreading.md) | A large value flows down a pipelined tree. |
-| [backup-attempts](backup-attempts.md) | A task that runs far longer than others of its function races a second attempt, within a budget. |
+| [backup-attempts](backup-attempts.md) | A task that runs far longer than others of its function may race a second attempt, within a budget. [It must now ask](bugs/W1-racing-backups.md). |
 | [draining-and-slow-nodes](draining-and-slow-nodes.md) | Owners find new homes for a leaving node's copies, run a slow node's work again, and rebuild what is slow to fetch. |
 | [node-health](node-health.md) | One health state for each node, and how to tell a sick node from a job that fails. |
 | [allocation](allocation.md) | The head allocates nodes to jobs. Each job deciding for itself was built too, and lost. |
@@ -76,5 +76,6 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [model-check](model-check.md) | The holding protocol in every interleaving. |
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |
+| [bugs](bugs) | One page for each reproduced bug: how it showed, its cause, its fix, its test, and what the fix cost. |
 | [known-bugs](known-bugs.md) | Listed limits that were bugs, how each was mended, and one that is not. |
 | [review](review.md) | The code, read as by its next maintainer: the core, and then all round it. |
