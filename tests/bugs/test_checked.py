@@ -170,3 +170,36 @@ def test_a_rebuild_on_many_nodes_spills_nothing_if_the_first_run_did_not(sandbox
 def test_an_innocent_task_outlasts_four_nodes_that_are_killed_under_it(sandboxed):
     """It fails with NodeCrashedError. A task that kills its nodes after as long would look the same."""
     sandboxed(nodes_are_taken_away, "restarted")
+
+
+def write_rows(path, rows):
+    with open(path, "wb", buffering=0) as file:
+        for _ in range(rows):
+            file.write(b"\n")
+            time.sleep(0.01)
+
+
+def attempts_are_held_up_by_a_cut():
+    """Each cut heals about when the kernel sends the held-up attempts again. The last outlasts the verdict."""
+    stage = Stage(0, networked=True)
+    stage.add_node()
+    write = tenure.remote(write_rows).options(scheduling_strategy="SPREAD")
+    for seconds in (3.2, 3.0, 6.6):
+        node = stage.add_node()
+        tenure.get([write.remote(flag(f"warm-{n}"), 20) for n in range(12)])
+        heal, healing = stage.unplug(node), time.monotonic() + seconds
+        paths = [flag(f"{seconds}-{n}") for n in range(4)]
+        tenure.get([write.remote(path, 50) for path in paths], timeout=30)
+        time.sleep(max(0, healing - time.monotonic()))
+        heal()
+        for _ in range(200):
+            rows = [path.stat().st_size for path in paths]
+            assert rows == [50] * 4, f"after a cut of {seconds} s, finished files have {rows} rows"
+            time.sleep(0.01)
+        node.kill()
+
+
+@pytest.mark.xfail(reason="K5", strict=False)
+def test_an_attempt_that_a_cut_held_up_does_not_empty_the_file_of_a_finished_task(sandboxed):
+    """It begins seconds after `get` has returned. If its node then hears its own verdict, the file stays short."""
+    sandboxed(attempts_are_held_up_by_a_cut)
