@@ -37,7 +37,7 @@ pub fn framed(header: &impl Serialize, payload: &[u8]) -> Vec<u8> {
 
 /// A line of the roster file, with the checksum that it needs.
 pub fn roster_record(line: &[u8]) -> Vec<u8> {
-    framed(&xxh3_64_with_seed(line, 3), line)
+    framed(&xxh3_64_with_seed(line, 4), line)
 }
 
 /// Reads a worker's channel as it comes in two pieces, and then reads back what that gave.

@@ -50,7 +50,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         me: member(),
         version: Some(RosterVersion(1)),
         known: vec![member()],
-        horizon: Horizon(100),
+        horizon: Horizon([(TermId(1), 100)].into()),
         unheard,
     });
     let line = encode(&RosterRecord::Line(member()));
@@ -101,7 +101,10 @@ fn blob() -> Blob {
 }
 
 fn peer() -> Peer {
-    Peer { incarnation: Incarnation { node: NODE, number: 1 }, address: ([127, 0, 0, 1], 7411).into() }
+    Peer {
+        incarnation: Incarnation { number: 1, ..Incarnation::unassigned(NODE) },
+        address: ([127, 0, 0, 1], 7411).into(),
+    }
 }
 
 fn resources() -> Resources {

@@ -141,7 +141,6 @@ def give_the_cluster_a_history(site):
 
 
 @pytest.mark.parametrize("leftover", ["folder", "node"])
-@pytest.mark.xfail(reason="L14")
 def test_what_is_left_of_an_earlier_cluster_costs_a_running_job_no_value(site, leftover):
     """When the head gets back a folder from before the whole cluster was restarted, or a node from then wakes
     up, every healthy node is declared dead and kills its workers, and the handles that tasks made raise

@@ -8,7 +8,7 @@ use tenure_link::frame;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Seeds the checksums. Change it with the encoding of [`RosterRecord`], and older rosters read as empty.
-const FORMAT: u64 = 3;
+const FORMAT: u64 = 4;
 
 /// Each is a frame, whose header is the checksum of its payload.
 pub(crate) fn encode_records(records: &[RosterRecord]) -> Vec<u8> {
@@ -36,19 +36,23 @@ pub fn decode_records(bytes: &[u8]) -> (Vec<RosterRecord>, usize) {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use tenure_core::{Horizon, Incarnation, Member, NodeId, Peer, Verdict};
+    use tenure_core::{Horizon, Incarnation, Member, NodeId, Peer, TermId, Verdict};
 
     use super::*;
 
     pub(crate) fn line(node: u64, verdict: Option<Verdict>) -> RosterRecord {
-        let incarnation = Incarnation { node: NodeId(node), number: 0 };
+        let incarnation = Incarnation::unassigned(NodeId(node));
         let peer = Peer { incarnation, address: ([127, 0, 0, 1], 1).into() };
         RosterRecord::Line(Member { peer, profile: None, verdict })
     }
 
     #[test]
     fn any_cut_or_flipped_bit_loses_only_the_records_from_there_on() {
-        let records = [line(1, None), line(2, Some(Verdict::Silent)), RosterRecord::Horizon(Horizon(1))];
+        let records = [
+            line(1, None),
+            line(2, Some(Verdict::Silent)),
+            RosterRecord::Horizon(Horizon([(TermId(1), 1)].into())),
+        ];
         let bytes = encode_records(&records);
         for bit in 0..8 * bytes.len() {
             let mut flipped = bytes.clone();

@@ -13,7 +13,7 @@ use tenure_core::election::Deposed;
 use tenure_core::timing::{LONGEST_CUT, REMEMBRANCE};
 use tenure_core::{
     ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
-    RosterRecord, Time, Verdict,
+    RosterRecord, TermId, Time, Verdict,
 };
 use tenure_link::{Absence, ArrearsGauge, Credentials};
 use tokio::runtime::Handle;
@@ -60,8 +60,9 @@ pub(crate) struct Shell {
 impl Shell {
     pub(crate) fn new(origin: Origin, host: IpAddr, term: Box<dyn Term>, credentials: Credentials) -> Self {
         let (post, inbox) = mpsc::channel(INBOX_EVENTS);
+        let config = HeadConfig { origin, term: TermId(fastrand::u32(1..)), host, remembrance: REMEMBRANCE };
         Self {
-            core: Head::new(HeadConfig { origin, host, remembrance: REMEMBRANCE }, Time::default()),
+            core: Head::new(config, Time::default()),
             started: Instant::now(),
             term,
             credentials,
@@ -184,7 +185,7 @@ fn log_quorum(withheld_verdicts: bool, head: &Head) {
 }
 
 fn log(Member { peer: Peer { incarnation, address }, verdict, profile }: &Member) {
-    let Incarnation { node, number: incarnation } = incarnation;
+    let Incarnation { node, number: incarnation, .. } = incarnation;
     match verdict {
         None => info!(%node, incarnation, %address, "a node is alive"),
         Some(Verdict::Gone) if profile.as_ref().is_some_and(|profile| profile.has_driver) => {

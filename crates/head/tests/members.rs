@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 use std::time::Duration;
 
-use tenure_core::{Event, FromHead, Hello, Incarnation, Member, NodeId, Peer, ToHead};
+use tenure_core::{Event, FromHead, Hello, Incarnation, Member, NodeId, Peer, TermId, ToHead};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_link::greeting::Rebuff;
 use tenure_link::{
@@ -42,7 +42,7 @@ async fn next_event(network: &mut Network) -> Event {
 }
 
 fn peer(number: u32, address: SocketAddr) -> Peer {
-    Peer { incarnation: Incarnation { node: NODE, number }, address }
+    Peer { incarnation: Incarnation { node: NODE, number, term: TermId(1) }, address }
 }
 
 fn member(peer: Peer) -> Member {

@@ -37,7 +37,8 @@ mod tests {
     #[test]
     fn only_the_lately_dead_take_up_room() {
         let (mut departed, start) = (Departed::default(), Instant::now());
-        let incarnation = |node: u32| Incarnation { node: NodeId(node.into()), number: 1 };
+        let incarnation =
+            |node: u32| Incarnation { number: 1, ..Incarnation::unassigned(NodeId(node.into())) };
         (0..10_000).for_each(|nth| departed.add(incarnation(nth), start + REMEMBRANCE / 10 * nth));
         assert!((9_991..10_000).all(|nth| departed.contains(incarnation(nth))));
         assert!(departed.latest.len() < 100);

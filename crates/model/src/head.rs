@@ -44,12 +44,11 @@ pub fn peer(incarnation: Incarnation) -> Peer {
 
 /// In hexadecimal, the nodes in seat `'b'` are `b`, `1b`, `2b` and so on.
 pub fn founder(seat: char) -> Incarnation {
-    Incarnation { node: NodeId(seat.to_digit(16).expect("a seat is a hex digit").into()), number: 0 }
+    Incarnation::unassigned(NodeId(seat.to_digit(16).expect("a seat is a hex digit").into()))
 }
 
 pub fn successor(crashed: Incarnation) -> Option<Incarnation> {
-    (seat(crashed.node) != DRIVER_SEAT)
-        .then_some(Incarnation { node: NodeId(crashed.node.0 + 16), number: 0 })
+    (seat(crashed.node) != DRIVER_SEAT).then_some(Incarnation::unassigned(NodeId(crashed.node.0 + 16)))
 }
 
 pub fn seat(node: NodeId) -> char {

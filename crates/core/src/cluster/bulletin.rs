@@ -8,12 +8,14 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use super::changelog::{Changelog, Position};
 use super::{HeadEffect, Roster};
-use crate::{Horizon, Map, Member, NodeId, RosterRecord, RosterVersion};
+use crate::{Map, Member, NodeId, RosterRecord, RosterVersion};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Bulletin {
     unsaved: Vec<Member>,
-    saved_horizon: Horizon,
+    is_horizon_unsaved: bool,
+    /// A member that has been told this much has the horizon.
+    horizon_posted: Position,
     changes: Changelog,
     lines: Map<NodeId, Posted>,
     version: RosterVersion,
@@ -32,8 +34,9 @@ impl Bulletin {
     /// Also returns the roster that was saved.
     pub fn replay(saved: Vec<RosterRecord>) -> (Self, Roster) {
         let mut bulletin = Self::default();
+        bulletin.versions.insert(bulletin.version, bulletin.changes.end());
         let roster = Roster::restore(saved, |line| bulletin.note(line));
-        (Self { saved_horizon: roster.horizon(), ..bulletin }, roster)
+        (bulletin, roster)
     }
 
     pub fn post(&mut self, line: Member) {
@@ -50,6 +53,7 @@ impl Bulletin {
         }
         self.versions.retain(|_, position| *position >= oldest);
         self.changes.advance();
+        (self.is_horizon_unsaved, self.horizon_posted) = (true, self.changes.end());
         self.versions.insert(self.version, self.changes.end());
         oldest
     }
@@ -59,8 +63,7 @@ impl Bulletin {
         if !self.unsaved.is_empty() {
             effects.push(HeadEffect::Save(std::mem::take(&mut self.unsaved)));
         }
-        if self.saved_horizon < roster.horizon() {
-            self.saved_horizon = roster.horizon();
+        if std::mem::take(&mut self.is_horizon_unsaved) {
             effects.push(HeadEffect::Replace(roster.records()));
         }
     }
@@ -85,6 +88,10 @@ impl Bulletin {
             Some(if is_described(node) { Member { profile: None, ..*line } } else { line.clone() })
         });
         changed.chain(wanted.iter().filter_map(|&node| roster.get(node).cloned())).collect()
+    }
+
+    pub fn has_horizon_since(&self, told: Position) -> bool {
+        told < self.horizon_posted
     }
 
     fn note(&mut self, line: &Member) {

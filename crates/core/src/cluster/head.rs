@@ -16,7 +16,7 @@ use crate::policy::Allocator;
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
     ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, RosterRecord,
-    RosterUpdate, Time, ToHead, Usage, Verdict, Violation,
+    RosterUpdate, TermId, Time, ToHead, Usage, Verdict, Violation,
 };
 
 const TICK: Duration = Duration::from_millis(250);
@@ -30,6 +30,8 @@ const WITNESSES_PER_TICK: usize = 16;
 #[derive(Clone, Debug)]
 pub struct HeadConfig {
     pub origin: Origin,
+    /// No other head may have had it, and it is not zero.
+    pub term: TermId,
     /// The address that the head listens on. Members with the same one are on its machine.
     pub host: IpAddr,
     /// The dead stay in the roster for between once and twice this long.
@@ -76,6 +78,7 @@ pub enum HeadEffect {
 /// The head. It is driven like a [`Node`](crate::Node).
 #[derive(Clone, Debug)]
 pub struct Head {
+    term: TermId,
     roster: Roster,
     attendance: Attendance,
     stage: Stage,
@@ -110,7 +113,7 @@ enum Stage {
 }
 
 impl Head {
-    pub fn new(HeadConfig { origin, host, remembrance }: HeadConfig, now: Time) -> Self {
+    pub fn new(HeadConfig { origin, term, host, remembrance }: HeadConfig, now: Time) -> Self {
         let (stage, saved) = match origin {
             Origin::Founder => (Stage::CaughtUp, Vec::new()),
             Origin::Successor(saved) => (Stage::Listening, saved),
@@ -122,6 +125,7 @@ impl Head {
         let mut allocator = Allocator::default();
         roster.members().for_each(|line| allocator.on_roster_line(line));
         Self {
+            term,
             allocator,
             routes: Map::default(),
             attendance,
@@ -200,17 +204,15 @@ impl Head {
 
     /// Whatever passes is saved, and told to every node, so it must be within their limits too.
     fn check(&self, message: &ToHead) -> Result<(), Violation> {
-        let check_number = |number| self.roster.horizon().check_number(number);
+        let check_number = |peer: Peer| self.roster.horizon().check_incarnation(peer.incarnation);
         match message {
             ToHead::Hello(Hello { me, known, horizon, .. }) => {
-                check_number(horizon.0)?;
-                known
-                    .iter()
-                    .chain([me])
-                    .try_for_each(|line| line.check_limits().and(check_number(line.peer.incarnation.number)))
+                self.roster.horizon().check_horizon(horizon)?;
+                known.iter().chain([me]).try_for_each(|line| line.check_limits().and(check_number(line.peer)))
             }
-            ToHead::Heartbeat { strangers, .. } => (strangers.iter().filter_map(|(_, peer)| *peer))
-                .try_for_each(|peer| check_number(peer.incarnation.number)),
+            ToHead::Heartbeat { strangers, .. } => {
+                (strangers.iter().filter_map(|(_, peer)| *peer)).try_for_each(check_number)
+            }
             ToHead::Demand(demand) => demand.check_limits(),
             _ => Ok(()),
         }
@@ -315,7 +317,7 @@ impl Head {
         let holding = match version {
             None => self.merge_roster(&me, known, horizon),
             Some(version) => match self.bulletin.position_of(version) {
-                Some(told) if horizon <= self.roster.horizon() => {
+                Some(told) if self.roster.horizon().includes(&horizon) => {
                     let wanted = known.iter().map(|line| line.peer.incarnation.node).collect();
                     self.merge_lines(known);
                     Holding::Known { told, wanted }
@@ -348,7 +350,7 @@ impl Head {
         let buried: Vec<_> =
             living.filter(|&it| horizon.covers(it) && it != sender && !is_theirs(it)).collect();
         buried.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
-        if self.roster.raise(horizon) {
+        if self.roster.raise(&horizon) {
             self.bulletin.post_horizon(&[]);
         }
         let lines = self.roster.members().map(|line| (line.peer.incarnation.node, line.recency()));
@@ -373,15 +375,18 @@ impl Head {
                 self.send(connection, FromHead::RosterRequest);
                 continue;
             };
-            let own_line = arrival.map(|member| self.admit(member, connection));
+            let lacks_horizon = arrival.is_some() || self.bulletin.has_horizon_since(told);
+            let applicant = arrival.filter(|member| member.peer.incarnation.has_term());
+            let own_line = applicant.map(|member| self.admit(member, connection));
             let mut lines = self.bulletin.lines_since(told, &wanted, &self.roster);
             if let Some(own_line) = own_line {
                 lines.retain(|line| line.peer.incarnation.node != own_line.peer.incarnation.node);
                 lines.push(own_line);
             }
             self.feeds.on_told(connection, self.bulletin.changes().end());
-            let (horizon, version) = (self.roster.horizon(), self.bulletin.version());
-            self.send(connection, FromHead::Update(RosterUpdate { lines, horizon, version }));
+            let horizon = if lacks_horizon { self.roster.horizon().clone() } else { Horizon::default() };
+            let (version, term) = (self.bulletin.version(), self.term);
+            self.send(connection, FromHead::Update(RosterUpdate { lines, horizon, version, term }));
         }
     }
 
@@ -390,7 +395,7 @@ impl Head {
         let sender = member.peer.incarnation;
         if self.roster.is_past(sender) {
             // It is long dead, or new and has yet to hear of the horizon. It will be back beyond it.
-            let incarnation = Incarnation { number: self.roster.horizon().0 - 1, ..sender };
+            let incarnation = Incarnation { number: self.roster.horizon().of(sender.term) - 1, ..sender };
             return Member {
                 peer: Peer { incarnation, ..member.peer },
                 verdict: Some(Verdict::Silent),
@@ -408,7 +413,7 @@ impl Head {
         if now >= self.forget_at && self.attendance.knows_every_member() && !self.feeds.awaits_rosters(now) {
             self.forget_at = now + self.remembrance;
             if let Some(horizon) = self.roster.horizon_beyond_the_dead() {
-                self.roster.raise(horizon);
+                self.roster.raise(&horizon);
                 let forgotten = self.roster.forget(|_| false);
                 self.feeds.on_forgotten(&forgotten, self.bulletin.post_horizon(&forgotten));
             }
@@ -458,7 +463,8 @@ impl Head {
                 self.learn(Member { peer, profile: None, verdict: None });
             } else if self.roster.get(node).is_none() && self.attendance.knows_every_member() {
                 let nowhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
-                let peer = Peer { incarnation: Incarnation { node, number: 0 }, address: nowhere };
+                let peer =
+                    Peer { incarnation: Incarnation { node, number: 0, term: self.term }, address: nowhere };
                 self.learn(Member { peer, profile: None, verdict: Some(Verdict::Silent) });
             }
             if self.roster.get(node).is_some() {

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::timing::{HEAD_SILENCE, HEARTBEAT};
 use crate::{
     Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Recency,
-    RosterUpdate, RosterVersion, Time, ToHead, Unheard, Usage, Violation,
+    RosterUpdate, RosterVersion, TermId, Time, ToHead, Unheard, Usage, Violation,
 };
 
 /// After so long without a head, those who were quiet may well have recovered, and start afresh.
@@ -102,9 +102,18 @@ impl Membership {
 
     /// The first that a head would admit, with this number or a higher one.
     pub fn next_incarnation(&self, number: u32, cx: &Context) -> Incarnation {
-        let next = Incarnation { number: number.max(cx.roster.horizon().0), ..cx.me };
+        let next = Incarnation { number: number.max(cx.roster.horizon().of(cx.me.term)), ..cx.me };
         let would_pass_for_new = next.is_first() && self.standing != Standing::New;
         Incarnation { number: next.number + u32::from(would_pass_for_new), ..next }
+    }
+
+    /// A node that has no term yet takes its head's, and asks again to be admitted.
+    pub fn take_term(&mut self, term: TermId, cx: &mut Context) {
+        let first = Incarnation { number: cx.roster.horizon().of(term), term, ..cx.me };
+        if self.standing == Standing::New && !cx.me.has_term() && first.has_term() {
+            cx.me = Incarnation { number: first.number.max(cx.me.number), ..first };
+            self.say_hello(self.version, cx);
+        }
     }
 
     pub fn on_reborn(&mut self, cx: &mut Context) {
@@ -230,7 +239,7 @@ impl Membership {
             by_node: cx.suspicion.suspects().filter_map(silence).collect(),
             outage,
         };
-        let hello = Hello { me, version, known, horizon: cx.roster.horizon(), unheard };
+        let hello = Hello { me, version, known, horizon: cx.roster.horizon().clone(), unheard };
         cx.effects.push(Effect::ToHead(ToHead::Hello(hello)));
     }
 }

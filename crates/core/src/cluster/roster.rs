@@ -42,9 +42,7 @@ impl Roster {
                         on_change(&roster.members[&node]);
                     }
                 }
-                RosterRecord::Horizon(saved) if Horizon::LIMIT.check_number(saved.0).is_ok() => {
-                    horizon = horizon.max(saved)
-                }
+                RosterRecord::Horizon(saved) if saved.check_limits().is_ok() => _ = horizon.raise(&saved),
                 // Release 0.1.0 saved whatever a member said.
                 RosterRecord::Line(_) | RosterRecord::Horizon(_) => {}
             }
@@ -54,7 +52,11 @@ impl Roster {
 
     /// The horizon is last, since it would condemn any live line that was lost after it.
     pub fn records(&self) -> Vec<RosterRecord> {
-        self.members().cloned().map(RosterRecord::Line).chain([RosterRecord::Horizon(self.horizon)]).collect()
+        self.members()
+            .cloned()
+            .map(RosterRecord::Line)
+            .chain([RosterRecord::Horizon(self.horizon.clone())])
+            .collect()
     }
 
     /// `None` if it was no news.
@@ -66,6 +68,10 @@ impl Roster {
         let known = self.members.get(&node);
         if known.is_some_and(|known| progress(known) >= progress(&news)) {
             return None;
+        }
+        // The head has to guess the term of a node that it declares dead without ever having heard from it.
+        if let Some(known) = known.filter(|known| known.recency().number == news.recency().number) {
+            news.peer.incarnation = known.peer.incarnation;
         }
         news.profile = news.profile.or_else(|| known?.profile.clone());
         let is_same_life = known.is_some_and(|known| known.peer.incarnation == news.peer.incarnation);
@@ -93,26 +99,27 @@ impl Roster {
     /// The verdict that there must have been, if this incarnation is later than one believed alive. Only a
     /// silent node lives to have a later one.
     pub fn implied_verdict(&self, later: Incarnation) -> Option<Member> {
-        let earlier =
-            self.get(later.node).filter(|it| it.verdict.is_none() && it.peer.incarnation < later)?;
+        let earlier = self
+            .get(later.node)
+            .filter(|it| it.verdict.is_none() && it.peer.incarnation.number < later.number)?;
         Some(Member { verdict: Some(Verdict::Silent), ..earlier.clone() })
     }
 
-    pub fn horizon(&self) -> Horizon {
-        self.horizon
+    pub fn horizon(&self) -> &Horizon {
+        &self.horizon
     }
 
     /// Every live incarnation below it must have been merged. Returns whether it is higher.
-    pub fn raise(&mut self, horizon: Horizon) -> bool {
-        let is_higher = horizon > self.horizon;
-        self.horizon = self.horizon.max(horizon);
-        is_higher
+    pub fn raise(&mut self, horizon: &Horizon) -> bool {
+        self.horizon.raise(horizon)
     }
 
     /// A higher one that covers every verdict, if there are any.
     pub fn horizon_beyond_the_dead(&self) -> Option<Horizon> {
-        let latest = self.dead().map(|incarnation| incarnation.number).max()?;
-        Some(Horizon::beyond(latest.max(self.horizon.0)))
+        self.dead().map(|incarnation| self.horizon.beyond(incarnation)).reduce(|mut all, one| {
+            all.raise(&one);
+            all
+        })
     }
 
     /// Drops the verdicts that the horizon covers and that were here the last time too, and returns their nodes.
@@ -196,7 +203,7 @@ mod tests {
     const NODE: NodeId = NodeId(1);
 
     fn life(number: u32) -> Incarnation {
-        Incarnation { node: NODE, number }
+        Incarnation { number, ..Incarnation::unassigned(NODE) }
     }
 
     fn alive(number: u32) -> Member {
@@ -238,7 +245,7 @@ mod tests {
     #[test]
     fn a_forgotten_incarnation_stays_dead() {
         let mut roster = roster_of([dead(0)]);
-        roster.raise(roster.horizon_beyond_the_dead().unwrap());
+        roster.raise(&roster.horizon_beyond_the_dead().unwrap());
         roster.forget(|_| false);
         assert!(!roster.has_forgotten(life(0)), "a verdict outlasts the first forgetting");
         roster.forget(|_| false);
@@ -251,7 +258,7 @@ mod tests {
     #[test]
     fn the_living_outlast_the_horizon_and_a_restart() {
         let mut roster = roster_of([alive(0)]);
-        roster.raise(Horizon::beyond(0));
+        roster.raise(&Horizon::default().beyond(life(0)));
         let restored = Roster::restore(roster.records().into_iter().rev().collect(), |_| {});
         assert_eq!(restored.horizon(), roster.horizon());
         assert!(!restored.is_past(life(0)));

@@ -46,7 +46,7 @@ impl Node {
     }
 
     pub(super) fn check_peer(&self, peer: &Peer) -> Result<(), Violation> {
-        self.services.cx.roster.horizon().check_number(peer.incarnation.number)
+        self.services.cx.roster.horizon().check_incarnation(peer.incarnation)
     }
 
     pub(super) fn admit(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {

@@ -158,16 +158,17 @@ impl Node {
         }
     }
 
-    fn on_roster_update(&mut self, RosterUpdate { mut lines, horizon, .. }: RosterUpdate) {
+    fn on_roster_update(&mut self, RosterUpdate { mut lines, horizon, term, .. }: RosterUpdate) {
         // If this node is dead, its workers go before they can be told of anybody else's death.
         let me = self.services.cx.me.node;
         lines.sort_by_key(|member| (member.peer.incarnation.node != me, member.peer.incarnation));
         lines.into_iter().for_each(|member| self.learn(member));
         let Services { cx, borrows, .. } = &mut self.services;
-        if cx.roster.raise(horizon) {
+        if cx.roster.raise(&horizon) {
             // A lender may be a driver that comes back, and must then be asked again.
             cx.roster.forget(|node| borrows.has_loans_from(node));
         }
+        self.membership.take_term(term, cx);
     }
 
     fn on_advice(&mut self, advice: Advice) {

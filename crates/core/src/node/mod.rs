@@ -98,7 +98,7 @@ impl Node {
     pub fn new(config: NodeConfig, now: Time) -> Self {
         let NodeConfig { id, address, profile, recipe_budget_bytes, neighbourhood } = config;
         let mut services = Services {
-            cx: Context::new(Incarnation { node: id, number: 0 }, now),
+            cx: Context::new(Incarnation::unassigned(id), now),
             borrows: Borrows::default(),
             hubs: Hubs::new(neighbourhood),
             locator: Locator::default(),

@@ -287,7 +287,7 @@ mod tests {
 
     #[test]
     fn neither_a_workers_start_nor_its_imports_make_a_task_long() {
-        let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, at_ms(0));
+        let mut cx = Context::new(Incarnation::unassigned(NodeId(1)), at_ms(0));
         let (mut pool, template) = (Pool::new(Resources::cpus(1)), template(1, UNIT, Resources::cpus(1)));
         let process = pool.spawn(SlotId { submitter: NodeId(1), attempt: AttemptId(1) }, &template, &mut cx);
         pool.grant(process, &template, &mut Queue::default(), at_ms(0));
@@ -302,7 +302,7 @@ mod tests {
 
     #[test]
     fn a_stateful_groups_idle_worker_is_kept_for_that_group_alone() {
-        let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, at_ms(0));
+        let mut cx = Context::new(Incarnation::unassigned(NodeId(1)), at_ms(0));
         let (mut pool, ordinary) = (Pool::new(Resources::cpus(1)), template(1, UNIT, Resources::cpus(1)));
         let group = Some(crate::WorkerGroup { id: 7, is_stateful: true });
         let grouped = Template { group, ..Template::clone(&ordinary) };
@@ -315,7 +315,7 @@ mod tests {
 
     #[test]
     fn spare_workers_go_soon_and_the_last_only_after_long() {
-        let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, at_ms(0));
+        let mut cx = Context::new(Incarnation::unassigned(NodeId(1)), at_ms(0));
         let mut pool = Pool::new(Resources::cpus(1));
         let [spare, last] = [1, 2].map(|attempt| {
             let first = SlotId { submitter: NodeId(1), attempt: AttemptId(attempt) };

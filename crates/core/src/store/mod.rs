@@ -650,12 +650,12 @@ mod tests {
 
     #[test]
     fn a_download_that_has_just_begun_is_not_reported_though_its_source_crawls() {
-        let me = Incarnation { node: NodeId(9), number: 0 };
+        let me = Incarnation::unassigned(NodeId(9));
         let (mut store, cx) = (Store::new(1 << 30), &mut Context::new(me, Time::default()));
         let mut seqs = (0..).map(Seq);
         let mut fetch = |store: &mut Store, from: u64, size: u64, cx: &mut Context| {
             let (node, address) = (NodeId(from), ([127, 0, 0, 1], 1).into());
-            let peer = Peer { incarnation: Incarnation { node, number: 0 }, address };
+            let peer = Peer { incarnation: Incarnation::unassigned(node), address };
             cx.roster.merge(Member { peer, profile: None, verdict: None });
             let result = OwnerId { node, process: ProcessId::DRIVER }.result(seqs.next().unwrap());
             let (copy, sources) = (CopyId { result, checksum: Checksum(0) }, [node].into_iter().collect());
@@ -688,12 +688,12 @@ mod tests {
 
     #[test]
     fn relays_that_have_stopped_together_are_not_waited_for_one_after_another() {
-        let me = Incarnation { node: NodeId(9), number: 0 };
+        let me = Incarnation::unassigned(NodeId(9));
         let (mut store, cx) = (Store::new(1 << 30), &mut Context::new(me, Time::default()));
         let sources = [1, 2, 3, 4].map(NodeId);
         for node in sources {
             let peer =
-                Peer { incarnation: Incarnation { node, number: 0 }, address: ([127, 0, 0, 1], 1).into() };
+                Peer { incarnation: Incarnation::unassigned(node), address: ([127, 0, 0, 1], 1).into() };
             cx.roster.merge(Member { peer, profile: None, verdict: None });
         }
         let result = OwnerId { node: me.node, process: ProcessId::DRIVER }.result(Seq(0));
@@ -718,7 +718,7 @@ mod tests {
     /// Two nodes that each did so would wait for each other for ever.
     #[test]
     fn an_upload_does_not_wait_for_a_download_of_a_copy_that_has_since_been_made_here() {
-        let [me, other] = [1, 2].map(|node| Incarnation { node: NodeId(node), number: 0 });
+        let [me, other] = [1, 2].map(|node| Incarnation::unassigned(NodeId(node)));
         let (mut store, cx) = (Store::new(1 << 20), &mut Context::new(me, Time::default()));
         let peer = Peer { incarnation: other, address: ([127, 0, 0, 1], 1).into() };
         cx.roster.merge(Member { peer, profile: None, verdict: None });

@@ -55,6 +55,10 @@ id! {
     /// One connection to the head, numbered by the shell.
     ConnectionId(u64)
 }
+id! {
+    /// One head's time as the leader, drawn at random when it starts. Zero is no term.
+    TermId(u32)
+}
 
 impl ProcessId {
     /// The process that embeds the node. Workers count from 1.
@@ -84,6 +88,19 @@ impl JobId {
 pub struct Incarnation {
     pub node: NodeId,
     pub number: u32,
+    /// The term in which the node first reached a head. All its incarnations have the same.
+    pub term: TermId,
+}
+
+impl Incarnation {
+    /// A node's incarnation until it has reached a head. No head admits it.
+    pub const fn unassigned(node: NodeId) -> Self {
+        Self { node, number: 0, term: TermId(0) }
+    }
+
+    pub(crate) fn has_term(self) -> bool {
+        self.term != TermId(0)
+    }
 }
 
 /// The process that created a handle. It names no incarnation, because a driver outlives its own.

@@ -8,8 +8,8 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::{
-    Advice, Answer, Attempt, Body, DISK_BYTES, DemandReport, FromHead, Horizon, Input, Load, Location,
-    Member, Message, Need, Outcome, Output, Resources, RosterUpdate, TaskId, Template, UNIT,
+    Advice, Answer, Attempt, Body, DISK_BYTES, DemandReport, FromHead, Horizon, Incarnation, Input, Load,
+    Location, Member, Message, Need, Outcome, Output, Resources, RosterUpdate, TaskId, Template, UNIT,
 };
 
 /// The most CPUs that a node may offer. They are multiplied by weights and by times.
@@ -79,7 +79,7 @@ impl FromHead {
     pub fn check_limits(&self) -> Result<(), Violation> {
         match self {
             Self::Update(RosterUpdate { lines, horizon, .. }) => {
-                Horizon::LIMIT.check_number(horizon.0).and(lines.iter().try_for_each(Member::check_limits))
+                horizon.check_limits().and(lines.iter().try_for_each(Member::check_limits))
             }
             Self::Advice(Advice::Allocation(update)) => {
                 check_shares(update.grants.iter().map(|(_, cpu)| cpu))
@@ -102,7 +102,7 @@ fn check_shares<'a>(mut shares: impl Iterator<Item = &'a u64>) -> Result<(), Vio
 
 impl Member {
     pub(crate) fn check_limits(&self) -> Result<(), Violation> {
-        Horizon::LIMIT.check_number(self.peer.incarnation.number)?;
+        Horizon::check_number(Horizon::LIMIT, self.peer.incarnation.number)?;
         self.profile.iter().try_for_each(|profile| profile.resources.check_limits())
     }
 }
@@ -111,14 +111,26 @@ impl Horizon {
     /// A horizon rises by a stride every ten minutes at most, so this takes two centuries to reach.
     const ORDINARY: u32 = 1 << 30;
     const LARGEST_LEAP: u32 = 1 << 10;
-    pub(crate) const LIMIT: Self = Self(1 << 31);
+    const LIMIT: u32 = 1 << 31;
+
+    pub(crate) fn check_limits(&self) -> Result<(), Violation> {
+        self.0.values().try_for_each(|&number| Self::check_number(Self::LIMIT, number))
+    }
+
+    pub(crate) fn check_incarnation(&self, incarnation: Incarnation) -> Result<(), Violation> {
+        Self::check_number(self.of(incarnation.term), incarnation.number)
+    }
+
+    pub(crate) fn check_horizon(&self, other: &Self) -> Result<(), Violation> {
+        other.0.iter().try_for_each(|(&term, &number)| Self::check_number(self.of(term), number))
+    }
 
     /// Whether a roster with this horizon should believe in an incarnation, or a horizon, with this number.
     ///
     /// A fixed limit would not do. One member that claimed the last number would take the horizon past it, and no
     /// node could ever join again. So the limit moves up with the horizon.
-    pub(crate) fn check_number(self, number: u32) -> Result<(), Violation> {
-        let limit = self.0.clamp(Self::ORDINARY, Self::LIMIT.0) + Self::LARGEST_LEAP;
+    fn check_number(horizon: u32, number: u32) -> Result<(), Violation> {
+        let limit = horizon.clamp(Self::ORDINARY, Self::LIMIT) + Self::LARGEST_LEAP;
         require(number <= limit, "an incarnation number out of range")
     }
 }

@@ -1,12 +1,15 @@
 //! What nodes and the head say to each other. A connection may break, and then starts again at `Hello`.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Advice, DemandReport, Exclusion, Incarnation, JobId, Moment, NodeId, Platform, Resources};
+use crate::{
+    Advice, DemandReport, Exclusion, Incarnation, JobId, Moment, NodeId, Platform, Resources, TermId,
+};
 
 /// An incarnation, and how to reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,19 +72,41 @@ pub(crate) struct Recency {
 /// Every incarnation with a number below a roster's horizon is dead, unless that roster has it alive.
 /// So their verdicts need not be kept. New incarnations are numbered from the horizon up.
 ///
-/// It is a round number, and only a node's first incarnation has one of those.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Horizon(pub u32);
+/// There is one number for the nodes of each term. With one for all, a folder or a member that is left from an earlier
+/// cluster would condemn nodes that its head never had the chance to hear of.
+///
+/// Each is a round number, and only a node's first incarnation has one of those.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Horizon(pub BTreeMap<TermId, u32>);
 
 impl Horizon {
     const STRIDE: u32 = 100;
 
-    pub(crate) fn beyond(number: u32) -> Self {
-        Self((number + 1).next_multiple_of(Self::STRIDE))
+    /// The lowest number that it does not cover, among the nodes of this term.
+    pub(crate) fn of(&self, term: TermId) -> u32 {
+        self.0.get(&term).copied().unwrap_or(0)
     }
 
-    pub(crate) fn covers(self, incarnation: Incarnation) -> bool {
-        incarnation.number < self.0
+    /// The next one for this incarnation's term that covers it.
+    pub(crate) fn beyond(&self, dead: Incarnation) -> Self {
+        let number = (dead.number.max(self.of(dead.term)) + 1).next_multiple_of(Self::STRIDE);
+        Self([(dead.term, number)].into())
+    }
+
+    pub fn covers(&self, incarnation: Incarnation) -> bool {
+        incarnation.number < self.of(incarnation.term)
+    }
+
+    /// Whether it covers all that the other does.
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        other.0.iter().all(|(&term, &number)| number <= self.of(term))
+    }
+
+    /// Makes it cover all that the other does. Returns whether it has changed.
+    pub fn raise(&mut self, other: &Self) -> bool {
+        let higher: Vec<_> = other.0.iter().filter(|&(&term, &number)| number > self.of(term)).collect();
+        self.0.extend(higher.iter().copied());
+        !higher.is_empty()
     }
 }
 
@@ -101,9 +126,11 @@ pub struct RosterVersion(pub u64);
 pub struct RosterUpdate {
     /// Without the profiles that the receiver has been sent before.
     pub lines: Vec<Member>,
-    /// It applies after the lines.
+    /// It applies after the lines. It is empty if the receiver has been sent it before.
     pub horizon: Horizon,
     pub version: RosterVersion,
+    /// The head's. A node that has no term yet takes this one, and says `Hello` again.
+    pub term: TermId,
 }
 
 /// What a head saves for the next.
@@ -216,7 +243,8 @@ pub enum ToHead {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FromHead {
-    /// The next is sent only once this one is answered. The first after a `Hello` has the sender's own line.
+    /// The next is sent only once this one is answered. The first after a `Hello` has the sender's own line, if the
+    /// sender has a term.
     Update(RosterUpdate),
     /// The head cannot tell what the member knows. Answered by a `Hello` with its whole roster.
     RosterRequest,

@@ -186,7 +186,7 @@ mod tests {
     use super::*;
 
     fn node(host: u8, port: u8) -> Peer {
-        let incarnation = Incarnation { node: NodeId(u64::from(host) << 8 | u64::from(port)), number: 0 };
+        let incarnation = Incarnation::unassigned(NodeId(u64::from(host) << 8 | u64::from(port)));
         Peer { incarnation, address: ([10, 0, 0, host], port.into()).into() }
     }
 

@@ -257,7 +257,7 @@ async fn links_that_must_dial_again_take_turns_and_hold_up_no_first_dial() {
     let mut peers = Vec::new();
     for number in 0..LINKS as u64 {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let incarnation = Incarnation { node: NodeId(number), number: 0 };
+        let incarnation = Incarnation::unassigned(NodeId(number));
         peers.push(Peer { incarnation, address: listener.local_addr().unwrap() });
         let calls_open = calls_open.clone();
         // It hangs up on the first call, and never answers the others.

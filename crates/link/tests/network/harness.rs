@@ -68,7 +68,7 @@ impl Node {
         let host = Some(Ipv4Addr::LOCALHOST.into());
         let options = NetworkOptions { id, host, port: 0, heads, credentials, arena: ARENA.clone() };
         let mut network = Network::bind(options).unwrap();
-        let peer = Peer { incarnation: Incarnation { node: id, number: 0 }, address: network.address() };
+        let peer = Peer { incarnation: Incarnation::unassigned(id), address: network.address() };
         let (effects, mut wanted) = mpsc::unbounded_channel::<Effect>();
         let (noticed, notices) = mpsc::unbounded_channel();
         let knows_every_address = Arc::new(AtomicBool::new(true));

@@ -38,7 +38,7 @@ pub struct Fleet {
 }
 
 pub fn peer(machine: Machine, port: u16) -> Peer {
-    let incarnation = Incarnation { node: NodeId((machine as u64) << 16 | u64::from(port)), number: 0 };
+    let incarnation = Incarnation::unassigned(NodeId((machine as u64) << 16 | u64::from(port)));
     Peer { incarnation, address: ([10, 0, 0, machine as u8], port).into() }
 }
 

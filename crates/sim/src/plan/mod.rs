@@ -28,13 +28,9 @@ pub struct Plan {
 
 impl Plan {
     /// How long the head remembers the dead. In half of the runs it is so short that the faults strike while
-    /// they are being forgotten. Not so if the head loses its folder: a node that it admits before any
-    /// other has told it the horizon is then rightly, and safely, made to join again.
+    /// they are being forgotten.
     pub(crate) fn remembrance(&self) -> Duration {
-        let loses_folder =
-            |fault| matches!(fault, Fault::CrashHead { folder: Folder::Old | Folder::Empty, .. });
-        let is_brief = self.seed % 2 == 1 && !self.faults.iter().any(|&(_, fault)| loses_folder(fault));
-        if is_brief { Duration::from_secs(2) } else { REMEMBRANCE }
+        if self.seed % 2 == 1 { Duration::from_secs(2) } else { REMEMBRANCE }
     }
 }
 

@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
 use tenure_core::{
     ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, NodeId,
-    Origin, Peer, RosterRecord, RosterUpdate, Time, ToHead,
+    Origin, Peer, RosterRecord, RosterUpdate, TermId, Time, ToHead,
 };
 
 use super::Machines;
@@ -38,7 +38,7 @@ pub struct HeadServer {
     pub inbox: Inbox<ConnectionId, HeadEvent>,
     core: Option<Head>,
     alarm: Alarm,
-    has_ever_run: bool,
+    term: TermId,
     /// When it last had cause to withhold its verdicts, and did.
     last_in_minority: Option<Time>,
     folder: Vec<RosterRecord>,
@@ -75,10 +75,12 @@ impl HeadServer {
         env.announce(Site::Head, format_args!("starts, with its folder {folder:?}"));
         let mut saved = self.folder.clone();
         env.rng.shuffle(&mut saved);
-        let has_run = std::mem::replace(&mut self.has_ever_run, true);
-        let origin = if has_run { Origin::Successor(saved) } else { Origin::Founder };
-        let core =
-            self.core.insert(Head::new(HeadConfig { origin, host: HEAD_HOST, remembrance }, env.now()));
+        self.term.0 += 1;
+        let origin = if self.term > TermId(1) { Origin::Successor(saved) } else { Origin::Founder };
+        let core = self.core.insert(Head::new(
+            HeadConfig { origin, term: self.term, host: HEAD_HOST, remembrance },
+            env.now(),
+        ));
         env.recordings.iter_mut().for_each(|it| it.add_head(core));
         self.alarm.hasten(env.now(), &mut env.agenda, Action::PollHead);
         self.reset_all(env);

@@ -83,7 +83,12 @@ impl Host {
             inbox: Vec::new(),
             leader,
             head: Head::new(
-                HeadConfig { origin, host: [127, 0, 0, 1].into(), remembrance: REMEMBRANCE },
+                HeadConfig {
+                    origin,
+                    term: TermId(began_at.map_or(0, |at| at.0 as u32)),
+                    host: [127, 0, 0, 1].into(),
+                    remembrance: REMEMBRANCE,
+                },
                 now,
             ),
             backlog: VecDeque::new(),

@@ -44,7 +44,7 @@ impl Oracle {
         for Member { peer: Peer { incarnation, .. }, verdict, .. } in lines {
             let saved_in = self.verdicts.get(incarnation);
             if verdict.is_some() {
-                let is_saved = saved_in.is_some() || incarnation.number < self.horizon.0;
+                let is_saved = saved_in.is_some() || self.horizon.covers(*incarnation);
                 assert!(is_saved, "the verdict on {incarnation:?} is told before etcd has it");
             } else {
                 assert!(saved_in.is_none_or(|&term| term > by.began_at), "{incarnation:?} is revived");
@@ -54,7 +54,7 @@ impl Oracle {
 
     fn on_saved(&mut self, record: &RosterRecord, term: Revision) {
         match record {
-            RosterRecord::Horizon(horizon) => self.horizon = self.horizon.max(*horizon),
+            RosterRecord::Horizon(horizon) => _ = self.horizon.raise(horizon),
             RosterRecord::Line(Member { peer: Peer { incarnation, .. }, verdict: Some(_), .. }) => {
                 assert!(self.afflicted.contains(&incarnation.node), "a false verdict on {incarnation:?}");
                 self.verdicts.entry(*incarnation).or_insert(term);
@@ -76,7 +76,7 @@ impl Oracle {
             assert!(*is_dead || !self.verdicts.contains_key(incarnation), "etcd revives {incarnation:?}");
         }
         for incarnation in self.verdicts.keys() {
-            let is_kept = latest.contains_key(&incarnation.node) || incarnation.number < self.horizon.0;
+            let is_kept = latest.contains_key(&incarnation.node) || self.horizon.covers(*incarnation);
             assert!(is_kept, "etcd has lost the verdict on {incarnation:?}");
         }
     }

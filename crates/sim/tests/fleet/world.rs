@@ -85,6 +85,7 @@ impl<P: Program> World<P> {
         let head = Head::new(
             HeadConfig {
                 origin: Origin::Founder,
+                term: TermId(1),
                 host: [127, 0, 0, 1].into(),
                 remembrance: timing::REMEMBRANCE,
             },
@@ -378,8 +379,10 @@ impl<P: Program> World<P> {
 
     fn introduce(&mut self, node: NodeId, other: NodeId) {
         if node != other && self.introduced.insert((node, other)) {
-            let peer =
-                Peer { incarnation: Incarnation { node: other, number: 0 }, address: self.address(other) };
+            let peer = Peer {
+                incarnation: Incarnation { node: other, number: 0, term: TermId(1) },
+                address: self.address(other),
+            };
             let lines = vec![Member { peer, profile: None, verdict: None }];
             let news = FromHead::Update(RosterUpdate { lines, ..RosterUpdate::default() });
             *self.introductions_unanswered.entry(node).or_default() += 1;

@@ -8,6 +8,7 @@ use tenure_core::*;
 
 use crate::stepped::Stepped;
 
+pub const FIRST_TERM: TermId = TermId(1);
 const ASKER: ConnectionId = ConnectionId(u64::MAX);
 const INTRUDER: ConnectionId = ConnectionId(u64::MAX - 1);
 
@@ -38,7 +39,12 @@ impl Cluster {
     pub fn of<const COUNT: usize>() -> (Self, [Incarnation; COUNT]) {
         let now = Time::default();
         let head = Some(Head::new(
-            HeadConfig { origin: Origin::Founder, host: [127, 0, 0, 1].into(), remembrance: REMEMBRANCE },
+            HeadConfig {
+                origin: Origin::Founder,
+                term: FIRST_TERM,
+                host: [127, 0, 0, 1].into(),
+                remembrance: REMEMBRANCE,
+            },
             now,
         ));
         let (folder, machines, told_alive) = Default::default();
@@ -97,6 +103,7 @@ impl Cluster {
         self.lose_head();
         let config = HeadConfig {
             origin: Origin::Successor(folder.clone()),
+            term: TermId(FIRST_TERM.0 + self.numbers.next().unwrap() as u32),
             host: [127, 0, 0, 1].into(),
             remembrance: REMEMBRANCE,
         };

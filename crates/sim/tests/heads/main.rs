@@ -87,6 +87,48 @@ fn a_head_with_an_old_or_empty_folder_revives_nobody_even_if_the_dead_call_first
     }
 }
 
+/// One member, which has outlived a verdict and its forgetting, and the folder from before that.
+fn with_a_history() -> (Cluster, Incarnation, Vec<RosterRecord>) {
+    let (mut cluster, [veteran, dead]) = Cluster::of();
+    let backup = cluster.folder.clone();
+    cluster.power_off(dead);
+    cluster.pass(3 * REMEMBRANCE);
+    (cluster, veteran, backup)
+}
+
+#[test]
+fn what_is_left_of_an_earlier_cluster_condemns_no_member_of_this_one() {
+    for (is_from_backup, is_folder) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut cluster, veteran, backup) = with_a_history();
+        let last_folder = cluster.folder.clone();
+        cluster.pause(veteran);
+        cluster.start_head(if is_from_backup { backup } else { Vec::new() });
+        let members = [cluster.join(), cluster.join()];
+        cluster.pass(seconds(30.0));
+        if is_folder {
+            cluster.start_head(last_folder);
+        } else {
+            cluster.machine(veteran).is_paused = false;
+        }
+        cluster.pass(3 * REMEMBRANCE);
+        assert!(cluster.status().0.ends_with(&members), "{is_from_backup} and {is_folder}");
+    }
+}
+
+#[test]
+fn members_that_come_late_to_a_head_with_an_empty_folder_meet_those_that_it_has_admitted() {
+    let (mut cluster, veteran, _) = with_a_history();
+    cluster.pause(veteran);
+    cluster.start_head(Vec::new());
+    let newcomer = cluster.join();
+    cluster.machine(veteran).is_paused = false;
+    cluster.pass(seconds(30.0));
+    assert_eq!(cluster.status().0, [veteran, newcomer]);
+    for (from, to) in [(veteran, newcomer), (newcomer, veteran)] {
+        assert!(cluster.call(from, to).iter().any(|effect| matches!(effect, Effect::Send { .. })));
+    }
+}
+
 #[test]
 fn the_first_status_of_a_head_with_an_empty_folder_lists_every_member() {
     let (mut cluster, members) = Cluster::of::<3>();

@@ -3,7 +3,7 @@
 use tenure_core::timing::REMEMBRANCE;
 use tenure_core::*;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, FIRST_TERM};
 use crate::seconds;
 use crate::stepped::Stepped;
 
@@ -11,8 +11,16 @@ fn peer(incarnation: Incarnation) -> Peer {
     Peer { incarnation, address: ([127, 0, 0, 1], 1).into() }
 }
 
+fn horizon_at(number: u32) -> Horizon {
+    Horizon([(FIRST_TERM, number)].into())
+}
+
 fn line(number: u32) -> Member {
-    Member { peer: peer(Incarnation { node: NodeId(999), number }), profile: None, verdict: None }
+    Member {
+        peer: peer(Incarnation { node: NodeId(999), number, term: FIRST_TERM }),
+        profile: None,
+        verdict: None,
+    }
 }
 
 #[test]
@@ -39,13 +47,13 @@ fn a_peer_that_breaks_the_protocol_is_not_heard_until_it_has_rejoined() {
 fn no_incarnation_number_that_a_member_claims_keeps_others_from_joining() {
     let edges = [1 << 30, (1 << 30) + (1 << 10), 1 << 31, u32::MAX - 100, u32::MAX - 1];
     for number in edges.into_iter().flat_map(|edge| [edge - 1, edge, edge + 1]) {
-        for horizon in [Horizon(0), Horizon(number)] {
+        for horizon in [Horizon::default(), horizon_at(number)] {
             let (mut cluster, [_, _]) = Cluster::of();
             let hello = Hello {
                 me: line(number),
                 version: None,
                 known: Vec::new(),
-                horizon,
+                horizon: horizon.clone(),
                 unheard: Unheard::default(),
             };
             cluster.say_and_hang_up(ToHead::Hello(hello));
@@ -60,7 +68,7 @@ fn no_incarnation_number_that_a_member_claims_keeps_others_from_joining() {
 #[test]
 fn a_head_ignores_saved_numbers_that_are_out_of_range() {
     let (mut cluster, nodes) = Cluster::of::<2>();
-    let poison = [RosterRecord::Line(line(u32::MAX)), RosterRecord::Horizon(Horizon(u32::MAX))];
+    let poison = [RosterRecord::Line(line(u32::MAX)), RosterRecord::Horizon(horizon_at(u32::MAX))];
     cluster.start_head([&cluster.folder[..], &poison].concat());
     cluster.pass(REMEMBRANCE + seconds(30.0));
     assert_eq!(cluster.status(), (nodes.to_vec(), 0));

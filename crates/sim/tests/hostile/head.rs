@@ -106,8 +106,10 @@ impl Target for HeadTarget {
         self.idle();
         self.forger.observe(&self.saved);
         let origin = Origin::Successor(self.saved.clone());
-        self.core =
-            Head::new(HeadConfig { origin, host: [127, 0, 0, 0].into(), remembrance: REMEMBRANCE }, self.now);
+        self.core = Head::new(
+            HeadConfig { origin, term: TermId(2), host: [127, 0, 0, 0].into(), remembrance: REMEMBRANCE },
+            self.now,
+        );
         self.idle();
     }
 

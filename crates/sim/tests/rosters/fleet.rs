@@ -182,7 +182,8 @@ impl Stepped for Fleet {
 }
 
 fn head(origin: Origin, now: Time) -> Head {
-    Head::new(HeadConfig { origin, host: Ipv4Addr::LOCALHOST.into(), remembrance: REMEMBRANCE }, now)
+    let term = TermId(1 + now.micros as u32);
+    Head::new(HeadConfig { origin, term, host: Ipv4Addr::LOCALHOST.into(), remembrance: REMEMBRANCE }, now)
 }
 
 impl Machine {

@@ -171,7 +171,11 @@ fn batch_length(records: &[RosterRecord]) -> usize {
 fn most_bytes(record: &RosterRecord) -> usize {
     const NUMBERS_BYTES: usize = 256;
     const AMOUNT_BYTES: usize = 16;
-    let RosterRecord::Line(Member { profile: Some(profile), .. }) = record else { return NUMBERS_BYTES };
+    let profile = match record {
+        RosterRecord::Line(Member { profile: Some(profile), .. }) => profile,
+        RosterRecord::Line(_) => return NUMBERS_BYTES,
+        RosterRecord::Horizon(horizon) => return NUMBERS_BYTES + horizon.0.len() * AMOUNT_BYTES,
+    };
     let resources: usize = profile.resources.named.keys().map(|name| name.len() + AMOUNT_BYTES).sum();
     NUMBERS_BYTES + profile.hostname.len() + profile.program.len() + profile.platform.0.len() + resources
 }
