@@ -38,7 +38,6 @@ def job_beside_a_node_with_a_wrong_mtu(limit_s: float, drops: bool = True) -> st
     return f"{time.monotonic() - start:.0f} s"
 
 
-@pytest.mark.xfail(reason="H17")
 def test_a_job_finishes_beside_a_node_that_gets_only_small_packets(sandboxed):
     """One node of four has a wrong MTU, so it hears heartbeats but no full packet. A 6 s job then takes 71 to
     138 s."""

@@ -76,6 +76,7 @@ async fn ask_head(node: NodeId, us: SocketAddr, router: &Router) -> Option<Resul
 /// Sends a large frame. The kernel says whether it was lost, so a receiver that is only slow does not count.
 async fn is_large_frame_lost(wire: Wire) -> bool {
     let Ok(mut wire) = wire.settle(GAUGE) else { return false };
+    wire.use_as_probe();
     wire.queue_bytes(&(), &[0; LARGE_BYTES]);
     timeout(LARGE_TIMEOUT, wire.expect_frame()).await.is_err() && !wire.is_delivering()
 }
@@ -110,6 +111,20 @@ pub fn check_loopback(address: SocketAddr, runners: impl Iterator<Item = Peer>) 
     }
     match runners.map(|peer| peer.address).find(|node| !is_this_machine(node.ip())) {
         Some(node) => Err(Unreachable::Loopback { address, node }),
+        None => Ok(()),
+    }
+}
+
+/// Nodes fetch values from each other, so one that listens on loopback cannot work beside one on another machine.
+/// Only those at addresses for which `is_checked` holds are reported.
+pub fn check_loopback_nodes(
+    runners: impl Iterator<Item = SocketAddr>,
+    is_checked: impl Fn(SocketAddr) -> bool,
+) -> Result<(), Unreachable> {
+    let (local, others): (Vec<_>, Vec<_>) = runners.partition(|it| it.ip().is_loopback());
+    let Some(address) = local.into_iter().find(|&address| is_checked(address)) else { return Ok(()) };
+    match others.into_iter().find(|node| !is_this_machine(node.ip())) {
+        Some(node) => Err(Unreachable::LoopbackNode { address, node }),
         None => Ok(()),
     }
 }

@@ -6,12 +6,17 @@
 use std::os::fd::{AsFd, AsRawFd};
 
 /// One timeout is an ordinary loss. The kernel scales each to the path's round trip, so a slow path has none.
-const TIMEOUTS_IN_A_ROW: u8 = 2;
+pub(crate) const TIMEOUTS_IN_A_ROW: u8 = 2;
 
 /// It says nothing new about a connection on which nothing has been sent lately.
 pub(crate) fn is_delivering(socket: impl AsFd) -> bool {
     // The kernel sends probes, rather than segments, if the peer's window is full or a local firewall drops them.
     timeouts(socket).is_some_and(|(retransmits, probes)| retransmits.max(probes) < TIMEOUTS_IN_A_ROW)
+}
+
+/// How many times in a row the oldest packet has been sent again.
+pub(crate) fn retransmissions(socket: impl AsFd) -> u8 {
+    timeouts(socket).map_or(0, |(retransmits, _)| retransmits)
 }
 
 /// The retransmissions, and the probes, that have gone unanswered in a row.

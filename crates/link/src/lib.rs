@@ -5,13 +5,14 @@
 //! |---|---|
 //! | A proven, framed connection | `secret`, `credentials`, `transport`, [`frame`], `wire`, [`greeting`] |
 //! | Making and taking them | `dial`, `route`, `search`, `listener`, `tunnel`, `callback`, `budget` |
-//! | Deciding when to | [`policy`], with what `delivery` learns from the kernel |
+//! | Deciding when to | [`policy`], with what `delivery` and `black_holes` learn from the kernel |
 //! | What they carry | [`control`] messages, [`bulk`] bytes, an `inquiry`, talk with the `head`, `heartbeats`, and its `roster` |
 //! | A node's end of it all | [`Network`] |
 
 mod address;
 mod alarm;
 mod arrears;
+mod black_holes;
 mod budget;
 pub mod bulk;
 mod callback;
@@ -41,7 +42,7 @@ mod wire;
 
 pub use address::{AddressError, Heads};
 pub use arrears::ArrearsGauge;
-pub use callback::check_loopback;
+pub use callback::{check_loopback, check_loopback_nodes};
 pub use credentials::{Credentials, PROTOCOL, PythonVersion, Versions, ViewingKey};
 pub use dial::{Absence, DialError, probe};
 pub use head::{HeadError, NodeCall, serve_as_head};

@@ -10,19 +10,27 @@ use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::black_holes::{self, SMALL_PACKET_BYTES};
+
 pub(crate) struct ReadAhead {
     pub(crate) socket: TcpStream,
     buffer: Vec<u8>,
     taken: usize,
+    /// It tests the path, and so sends large packets even into a known black hole.
+    pub(crate) is_probe: bool,
 }
 
 impl ReadAhead {
     pub(crate) fn new(socket: TcpStream, bytes: usize) -> Self {
-        Self { socket, buffer: Vec::with_capacity(bytes), taken: 0 }
+        Self { socket, buffer: Vec::with_capacity(bytes), taken: 0, is_probe: false }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.taken == self.buffer.len()
+    }
+
+    fn needs_small_packets(&self) -> bool {
+        !self.is_probe && black_holes::includes(|| Some(self.socket.peer_addr().ok()?.ip()))
     }
 }
 
@@ -45,8 +53,8 @@ impl AsyncRead for ReadAhead {
 }
 
 impl AsyncWrite for ReadAhead {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
     /// Tokio's own would call `writev`, which raises `SIGPIPE` if the peer has gone. A driver need not ignore that.
@@ -55,8 +63,16 @@ impl AsyncWrite for ReadAhead {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let send =
-            || Ok(sendmsg(&self.socket, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?);
+        let small;
+        let (parts, flags) = match parts.iter().find(|part| !part.is_empty()) {
+            Some(first) if self.needs_small_packets() => {
+                small = [IoSlice::new(&first[..first.len().min(SMALL_PACKET_BYTES)])];
+                // With `EOR` the kernel joins nothing to this write, also not when it sends it again.
+                (&small[..], SendFlags::NOSIGNAL | SendFlags::EOR)
+            }
+            _ => (parts, SendFlags::NOSIGNAL),
+        };
+        let send = || Ok(sendmsg(&self.socket, parts, &mut SendAncillaryBuffer::default(), flags)?);
         loop {
             ready!(self.socket.poll_write_ready(cx))?;
             match self.socket.try_io(Interest::WRITABLE, send) {

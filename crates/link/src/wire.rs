@@ -13,11 +13,13 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
+use socket2::SockRef;
 use tenure_store::ForkGuard;
 use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsStream;
 
+use crate::black_holes::{self, Detector};
 use crate::transport::Transport;
 use crate::{delivery, frame};
 
@@ -59,6 +61,7 @@ pub(crate) struct Wire {
     writes_first: bool,
     last_read: Instant,
     last_written: Instant,
+    detector: Detector,
 }
 
 impl Wire {
@@ -74,6 +77,7 @@ impl Wire {
             writes_first: false,
             last_read: now,
             last_written: now,
+            detector: Detector::new(now),
         }
     }
 
@@ -100,6 +104,27 @@ impl Wire {
     /// Whether what is sent is known to reach the other machine. Through a tunnel, the kernel cannot know.
     pub(crate) fn is_delivering(&self) -> bool {
         !self.is_tunnelled() && delivery::is_delivering(self.stream.get_ref().0.socket())
+    }
+
+    /// Whether the kernel keeps sending the same packet. If the host can be reached meanwhile, it is in a black hole.
+    pub(crate) fn is_retransmitting(&self) -> bool {
+        delivery::retransmissions(self.stream.get_ref().0.socket()) >= delivery::TIMEOUTS_IN_A_ROW
+    }
+
+    /// Later packets to its host will be small. Dropping this wire resets it, since a goodbye would never arrive.
+    pub(crate) fn note_black_hole(&self) {
+        let socket = self.stream.get_ref().0.socket();
+        let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
+        if let Ok(address) = socket.peer_addr() {
+            black_holes::record(address.ip());
+        }
+    }
+
+    /// Has it send large packets, whatever is known of the path.
+    pub(crate) fn use_as_probe(&mut self) {
+        if let Transport::Direct(direct) = self.stream.get_mut().0 {
+            direct.is_probe = true;
+        }
     }
 
     /// Another descriptor for its socket, which stays open for as long as that does.
@@ -241,6 +266,11 @@ impl Wire {
             self.incoming.extend_from_slice(record);
             Pin::new(&mut self.stream).consume(len);
             self.last_read = Instant::now();
+            let socket = self.stream.get_ref().0.socket();
+            if self.detector.on_read(|| delivery::retransmissions(socket), self.last_read) {
+                self.note_black_hole();
+                return Poll::Ready(Err(io::Error::other("large packets are lost")));
+            }
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! It counts as joined only after the first check, which runs while the head admits it. If that fails it stops. A later
 //! failure is only a warning, since it has work under way and the firewall may be mended.
+//!
+//! A node that listens on loopback does not join nodes on other machines. If they come later it drains, since stopping at
+//! once would lose what its workers own, and drivers are warned.
 
 use std::net::SocketAddr;
 
@@ -34,6 +37,7 @@ pub enum Step {
     Start,
     Stop(Unreachable),
     Warn(Unreachable),
+    Drain(Unreachable),
 }
 
 impl Reachability {
@@ -74,5 +78,43 @@ impl Reachability {
             (Stage::Running, Err(why)) => Some(Step::Warn(why)),
             _ => None,
         }
+    }
+}
+
+/// Looks in each new roster for a node on loopback that others cannot reach: this one, or for a driver any.
+#[derive(Debug)]
+pub struct LoopbackWatch {
+    address: SocketAddr,
+    has_driver: bool,
+    is_due: bool,
+    found: Option<Unreachable>,
+}
+
+impl LoopbackWatch {
+    pub fn new(address: SocketAddr, has_driver: bool) -> Self {
+        Self { address, has_driver, is_due: false, found: None }
+    }
+
+    pub fn on_roster_changed(&mut self) {
+        self.is_due = self.found.is_none() && (self.has_driver || self.address.ip().is_loopback());
+    }
+
+    pub fn reason_to_leave(&self) -> Option<Unreachable> {
+        self.found
+    }
+
+    pub fn next_step(&mut self, is_admitted: bool, runners: impl Iterator<Item = Peer>) -> Option<Step> {
+        if !std::mem::take(&mut self.is_due) {
+            return None;
+        }
+        // A node is not in its own roster. A driver's own address is for `Reachability` to judge.
+        let own = (!self.has_driver).then_some(self.address);
+        let addresses = runners.map(|peer| peer.address).chain(own);
+        self.found = tenure_link::check_loopback_nodes(addresses, |it| own.is_none_or(|own| own == it)).err();
+        self.found.map(match (self.has_driver, is_admitted) {
+            (true, _) => Step::Warn,
+            (false, true) => Step::Drain,
+            (false, false) => Step::Stop,
+        })
     }
 }

@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use tenure_core::{
-    Effect, Event, Inquiry, Node, NodeConfig, NodeId, ProcessId, Reply, Report, Time, Warning,
+    Effect, Event, FromHead, Inquiry, Node, NodeConfig, NodeId, ProcessId, Reply, Report, Time, Warning,
 };
 use tenure_link::{ArrearsGauge, Heads, Inquirer, Network, NetworkOptions, Notice};
 use tenure_store::{Arena, Committer};
@@ -27,7 +27,7 @@ use crate::logs::LogKeeper;
 use crate::lull::LullWatch;
 use crate::memory::Memory;
 use crate::phase::{Phase, SharedPhase};
-use crate::reachability::{Reachability, Step};
+use crate::reachability::{LoopbackWatch, Reachability, Step};
 use crate::wire::Pass;
 use crate::workers::{Launch, Workers};
 use crate::{Driver, NodeOptions, Requests, StartError, Stopped, calendar};
@@ -66,6 +66,7 @@ pub struct Shell {
     /// Present until the node first joins, if it is not to wait for ever.
     patience: Option<(Heads, Duration)>,
     reachability: Reachability,
+    loopback: LoopbackWatch,
     /// The notice that ended the last rest.
     notice: Option<Notice>,
     /// When there were last no notices left over.
@@ -124,6 +125,7 @@ impl Shell {
             disk: Disk::new(tether.arena.clone())?,
             committer: Committer::new(tether.arena.clone()),
             logs: LogKeeper::start(folder.path())?,
+            loopback: LoopbackWatch::new(network.address(), options.driver.is_some()),
             tether,
             network,
             workers,
@@ -154,7 +156,7 @@ impl Shell {
             let deadline = self.turn(&mut driver);
             if self.core.is_drained() {
                 tracing::info!("drained");
-                break Stopped::Asked;
+                break self.loopback.reason_to_leave().map_or(Stopped::Asked, Stopped::Unreachable);
             }
             if let Err(why) = self.review_reachability() {
                 break why;
@@ -198,7 +200,12 @@ impl Shell {
         let now = Instant::now();
         for _ in 0..NETWORK_BITE {
             match self.notice.take().or_else(|| self.network.try_recv()) {
-                Some(Notice::Event(event)) => self.events.push(event),
+                Some(Notice::Event(event)) => {
+                    if matches!(event, Event::FromHead(FromHead::Update(_))) {
+                        self.loopback.on_roster_changed();
+                    }
+                    self.events.push(event);
+                }
                 Some(Notice::RelaysWanted) => self.network.set_relays(self.core.relays()),
                 Some(Notice::TunnelWanted(to, permit)) => permit.decide(self.core.has_peer_at(to)),
                 Some(Notice::Inquiry(inquiry, inquirer)) => {
@@ -219,13 +226,19 @@ impl Shell {
     }
 
     fn review_reachability(&mut self) -> Result<(), Stopped> {
-        match self.reachability.next_step(self.network.address(), self.core.runners()) {
+        let is_admitted = self.reachability.is_admitted();
+        let step = self.loopback.next_step(is_admitted, self.core.runners());
+        match step.or_else(|| self.reachability.next_step(self.network.address(), self.core.runners())) {
             Some(Step::Start) => {
                 self.patience = None;
                 self.tether.phase.set(Phase::Joined);
             }
             Some(Step::Stop(why)) => return Err(Stopped::Unreachable(why)),
             Some(Step::Warn(why)) => self.replies.push(Reply::Warn(Warning::Unreachable(why))),
+            Some(Step::Drain(why)) => {
+                tracing::warn!("draining, and then stopping: {why}");
+                self.core.drain(self.time(Instant::now()));
+            }
             None => {}
         }
         Ok(())

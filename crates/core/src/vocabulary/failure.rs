@@ -157,6 +157,8 @@ pub enum Unreachable {
     LargePacketsLost(SocketAddr),
     /// It listens on a loopback address, and this node is on another machine.
     Loopback { address: SocketAddr, node: SocketAddr },
+    /// The same, but what listens on loopback is a node that runs tasks.
+    LoopbackNode { address: SocketAddr, node: SocketAddr },
 }
 
 impl fmt::Display for Unreachable {
@@ -173,7 +175,7 @@ impl fmt::Display for Unreachable {
             Self::LargePacketsLost(address) => write!(
                 f,
                 "small packets get through between the cluster and this driver at {address}, but large ones are \
-                 lost, so no large value can be sent. A VPN or tunnel on the way probably has a smaller MTU than its \
+                 lost, so large values would stall. A VPN or tunnel on the way probably has a smaller MTU than its \
                  two ends. Lower the MTU of this machine's interface (`ip link set DEVICE mtu 1280`), or let ICMP \
                  \"fragmentation needed\" through the firewalls"
             ),
@@ -182,6 +184,12 @@ impl fmt::Display for Unreachable {
                 "the node at {node} cannot reach this driver, which listens on {address} because it was given a \
                  loopback address for the head. Nodes must connect to it to fetch its values. Give init, or \
                  TENURE_ADDRESS, the address that the other machines use for the head"
+            ),
+            Self::LoopbackNode { address, node } => write!(
+                f,
+                "the node at {node} cannot reach the node at {address} to fetch its values, because that is a \
+                 loopback address. Start that node again, and give its --address, and its --host if it has one, an \
+                 address that the other machines can use"
             ),
         }
     }

@@ -51,6 +51,10 @@ struct Connection {
     is_relayed: bool,
 }
 
+/// One connection may stall because of a cut. If its successor stalls too before anything is acknowledged, and a third
+/// is then made, handshakes get through and the messages do not.
+const STALLS_IN_A_BLACK_HOLE: u32 = 2;
+
 impl Connection {
     fn is_delivering(&self) -> bool {
         !self.is_relayed && self.wire.is_delivering()
@@ -85,6 +89,8 @@ pub(super) struct Link {
     dial: Option<Dial>,
     /// The highest that either end is known to have used.
     generation: u64,
+    /// The connections that have been replaced while the kernel was retransmitting, since the last acknowledgement.
+    stalls: u32,
     redials: Redials,
     idle: IdleTimeout,
     last_used: Instant,
@@ -102,6 +108,7 @@ impl Link {
             connection: None,
             dial: None,
             generation: 0,
+            stalls: 0,
             redials: Redials::new(now),
             idle: IdleTimeout::default(),
             last_used: now,
@@ -202,6 +209,7 @@ impl Link {
         };
         self.last_used = Instant::now();
         if self.ledger.acked() > acked {
+            self.stalls = 0;
             self.redials.on_acked(self.ledger.awaits_ack(), self.last_used);
             self.dial.take_if(|dial| matches!(dial, Dial::Queued { reason: Reason::Stalled, .. }));
         }
@@ -255,6 +263,12 @@ impl Link {
     fn adopt(&mut self, Connection { wire, rank, is_relayed }: Connection) {
         if self.connection.as_ref().is_some_and(|current| current.rank > rank) {
             return;
+        }
+        if let Some(stalled) = self.connection.as_ref().filter(|it| it.wire.is_retransmitting()) {
+            self.stalls += 1;
+            if self.stalls >= STALLS_IN_A_BLACK_HOLE && !wire.is_tunnelled() {
+                stalled.wire.note_black_hole();
+            }
         }
         let path = if wire.is_tunnelled() { Path::Tunnel } else { Path::Direct };
         match wire.settle(GAUGE) {

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
     ConnectionId, DiskOp, DownloadError, Effect, Event, Exit, Extent, FromHead, Head, HeadConfig, HeadEffect,
     HeadEvent, Incarnation, Input, Member, Message, Moment, Node, NodeConfig, NodeId, Origin, OwnerId, Peer,
-    ProcessId, Profile, Reply, Request, Resources, RosterUpdate, Time, ToHead, TransferId, timing,
+    ProcessId, Profile, Reply, Request, Resources, RosterUpdate, TermId, Time, ToHead, TransferId, timing,
 };
 
 use crate::costs::{Costs, Network};
