@@ -258,3 +258,34 @@ def test_small_values_from_disk_do_not_each_take_a_memory_mapping(site):
         """)
     mappings, are_aligned = driver.read()
     assert mappings < 2000 and are_aligned
+
+
+HUNG_READS = """
+    #define _GNU_SOURCE
+    #include <dlfcn.h>
+    #include <stdlib.h>
+    #include <unistd.h>
+
+    ssize_t pread64(int fd, void *data, size_t size, off64_t at) {
+        while (size > 65536 && access(getenv("HANG_IF_PRESENT"), F_OK) == 0) usleep(100000);
+        return ((__typeof__(pread64) *)dlsym(RTLD_NEXT, "pread64"))(fd, data, size, at);
+    }
+    """
+
+
+@needs_gcc
+def test_hung_disk_holds_up_no_transfer_from_memory(site):
+    library, trigger = site.root / "hang.so", site.root / "trigger"
+    subprocess.run(["gcc", "-shared", "-fPIC", site.write("hang.c", HUNG_READS), "-o", library], check=True)
+    prefix = ["env", f"LD_PRELOAD={library}", f"HANG_IF_PRESENT={trigger}"]
+    site.cluster.add_nodes(1, cpus=1, store_bytes=64 * MIB, prefix=prefix)
+    driver = site.start(f"""
+        spilled = run(lambda: [tenure.put(bytes([n]) * 20_000_000) for n in range(8)])
+        (small,) = run(lambda: [tenure.put(bytes(200_000))])
+        open("{trigger}", "w").close()
+        report(outcome(lambda: len(tenure.get(spilled[0], timeout=2))))
+        report(outcome(lambda: len(tenure.get(small, timeout=20))))
+        os.unlink("{trigger}")
+        """)
+    assert driver.read() == "timeout", "no read of the disk has hung"
+    assert driver.read() == 200_000, driver.output()

@@ -108,6 +108,28 @@ def test_a_node_drains_after_its_tasks_have_called_a_function_with_a_large_globa
     assert ended.returncode == 0, ended.stderr
 
 
+def test_drain_does_not_say_that_a_paused_node_has_left_when_the_head_has_lost_its_folder(site):
+    (node,) = site.add_nodes()
+    driver = site.start("""
+        box = run(lambda: [tenure.put("kept")])
+        report("held")
+        pause()
+        """)
+    driver.read()
+    address, head = site.cluster.address, site.cluster.head
+    (name,) = (member["id"] for member in members(address) if not member["has_driver"])
+    drain = Machine("drain", [TENURE, "drain", name, f"--address={address}"], site.root / "drain")
+    try:
+        wait_until(lambda: "waits for" in drain.log.read_text(), 30, "the drain to begin")
+        node.pause()
+        head.kill()
+        shutil.rmtree(head.folder)
+        head.start()
+        assert not site.watch(lambda: "has left" in drain.log.read_text(), 6)
+    finally:
+        drain.kill()
+
+
 # What is left of an earlier cluster
 
 # Puts a process's monotonic clock 11 minutes on once a file exists, which is what a pause of that length looks like.
@@ -315,12 +337,35 @@ def run_a_job_with_a_node_beside_the_head(heads_name):
         )
 
 
-@pytest.mark.xfail(reason="H15")
 def test_a_node_that_other_machines_cannot_reach_does_not_hang_a_job_in_silence(sandboxed):
     """A node beside the head, started with `--address localhost:7411`, joins with a loopback address and is
     given tasks. A read of their handles from another machine then waits for ever, with no error or warning
     anywhere."""
     sandboxed(run_a_job_with_a_node_beside_the_head, "localhost")
+
+
+def join_on_loopback(comes_first):
+    os.environ.setdefault("TENURE_TOKEN", os.urandom(32).hex())
+    with Network() as network:
+        address = f"{network.hub.address}:7411"
+        Machine("head", [TENURE, "head", "--host=0.0.0.0"], scratch() / "head")
+        commands = {
+            "far": [*network.add_host().prefix, TENURE, "node", f"--address={address}", "--cpus=1"],
+            "beside": [TENURE, "node", "--address=localhost:7411", "--cpus=1"],
+        }
+        nodes = {}
+        for name in sorted(commands, reverse=not comes_first):
+            nodes[name] = Machine(name, commands[name], scratch() / name)
+            wait_until(lambda: live_nodes(address) >= 1, 60, "a node")
+        assert nodes["beside"].process.wait(60) != 0
+        assert "loopback address" in nodes["beside"].log.read_text().splitlines()[-1]
+        wait_until(lambda: live_nodes(address) == 1, 60, "the far node to be alone")
+        assert nodes["far"].process.poll() is None
+
+
+@pytest.mark.parametrize("comes_first", [False, True])
+def test_a_node_on_loopback_leaves_a_cluster_of_several_machines_and_says_why(sandboxed, comes_first):
+    sandboxed(join_on_loopback, comes_first)
 
 
 # A driver's death

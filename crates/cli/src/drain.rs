@@ -2,6 +2,7 @@
 //!
 //! The request is repeated with every look at the status, so it outlasts a change of head.
 
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,10 +12,12 @@ use tenure_insight::{Cluster, NodeStatus};
 
 const POLL: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+const UNLISTED_FOR: Duration = Duration::from_secs(20);
 
 pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
     let mut staying = choose(names, &cluster.status()?.nodes)?;
     let (mut reported, mut last_report) = (String::new(), None::<Instant>);
+    let mut unlisted = BTreeMap::new();
     while !staying.is_empty() {
         let nodes = cluster.drain(&staying)?.nodes;
         let mut waits = Vec::new();
@@ -25,10 +28,20 @@ pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
                 }
                 Some(node) if node.alive => {
                     staying.push(id);
+                    unlisted.remove(&id);
                     waits
                         .extend(node.draining.map(|left| format!("Node {id} waits for {}.", describe(left))));
                 }
-                _ => eprintln!("Node {id} has left."),
+                Some(_) => eprintln!("Node {id} has left."),
+                // A head that has lost its folder knows nothing of a node that is paused.
+                None => {
+                    ensure!(
+                        unlisted.entry(id).or_insert_with(Instant::now).elapsed() < UNLISTED_FOR,
+                        "the head no longer lists node {id}, which may have left or may be silent; \
+                         if it comes back, drain it again"
+                    );
+                    staying.push(id);
+                }
             }
         }
         let report = waits.join("\n");

@@ -1,7 +1,8 @@
 //! The node's folder, which holds its spill file, its logs and the code that its workers have fetched.
 //!
 //! A live node holds a lock on its folder, and the kernel drops the lock when the node dies. So a default
-//! folder that can be locked is stale, and whoever starts next removes it.
+//! folder that can be locked is stale, and whoever starts next removes it. On a network file system a lock may be
+//! seen only by the machine that holds it, so a folder's name says which machine made it, and others leave it alone.
 
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
@@ -56,8 +57,9 @@ impl Folder {
     pub fn under(root: &Path, node: NodeId) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         make_private(&root)?;
-        remove_stale(&root)?;
-        let path = root.join(format!("{DEFAULT_PREFIX}{node}"));
+        let machine = Machine::this();
+        remove_stale(&root, &machine)?;
+        let path = root.join(format!("{DEFAULT_PREFIX}{node}@{}@{}", machine.hostname, machine.boot));
         // Until it is locked it looks stale, so another node that is starting may remove it.
         loop {
             DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
@@ -160,10 +162,33 @@ fn make_private(root: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn remove_stale(root: &Path) -> io::Result<()> {
+struct Machine {
+    hostname: String,
+    /// Containers have hostnames of their own, but share the kernel and its locks.
+    boot: String,
+}
+
+impl Machine {
+    fn this() -> Self {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let hostname = rustix::system::uname().nodename().to_string_lossy().replace(['/', '@'], "-");
+        Self { hostname, boot: boot.chars().take(8).collect() }
+    }
+
+    /// Whether it would see the lock of a live node on the folder of this name.
+    fn sees_lock_on(&self, name: &str) -> bool {
+        match name.split('@').collect::<Vec<_>>()[..] {
+            [_, hostname, boot] => hostname == self.hostname || (boot == self.boot && !boot.is_empty()),
+            _ => true,
+        }
+    }
+}
+
+fn remove_stale(root: &Path, machine: &Machine) -> io::Result<()> {
     for entry in fs::read_dir(root)?.flatten() {
-        let path = entry.path();
-        if entry.file_name().to_string_lossy().starts_with(DEFAULT_PREFIX)
+        let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
+        if name.starts_with(DEFAULT_PREFIX)
+            && machine.sees_lock_on(&name)
             && let Ok(lock) = File::open(&path)
             && try_lock(&lock).is_ok()
             && is_still_at(&lock, &path)
@@ -201,6 +226,16 @@ mod tests {
         assert!(live.path.exists() && unrelated.exists() && !dead.exists());
         drop((live, next));
         assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_start_leaves_another_machines_folder_whose_lock_it_cannot_see() {
+        let (root, Machine { hostname, boot }) = (tempfile::tempdir().unwrap(), Machine::this());
+        let makers = ["other@other".to_owned(), format!("{hostname}@earlier"), format!("container@{boot}")];
+        let paths = makers.map(|maker| root.path().join(format!("node-1@{maker}")));
+        paths.iter().for_each(|path| fs::create_dir(path).unwrap());
+        Folder::under(root.path(), NodeId(2)).unwrap();
+        assert_eq!(paths.map(|path| path.exists()), [true, false, false]);
     }
 
     #[test]

@@ -329,6 +329,11 @@ impl Head {
         // One that only answers a request for its roster may have been held up.
         if self.listeners.insert(connection, sender) != Some(sender) {
             self.attendance.hear_hello(sender, connection);
+        } else if self.routes.get(&sender.node) == Some(&connection)
+            && let Some(weights) = self.allocator.told_weights(sender.node)
+        {
+            // A node that keeps its connection through a silence drops its weights, as it would for a new one.
+            self.send(connection, FromHead::Advice(weights));
         }
         self.feeds.open(connection, me, holding, now);
     }

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use tracing::warn;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{Request, Road, WIDE_LANES};
+use super::{Request, Road, WIDE_LANES, may_hang};
 use crate::inbox::Post;
 
 /// A copy up to this size goes by the small lane.
@@ -80,8 +80,8 @@ impl Piece {
         let open = self.target.extent.read().expect("no writer panics");
         if let Some(whole) = *open {
             let rest = Extent { offset: whole.offset + self.at, len: self.len };
-            self.outcome =
-                self.outcome.and_then(|()| self.target.arena.write(rest, bytes).map_err(disk_failed));
+            let write = || self.target.arena.write(rest, bytes).map_err(disk_failed);
+            self.outcome = self.outcome.and_then(|()| may_hang(rest, write));
         }
         // A chunk that is next in order is hashed here, from the cache, which is three times as fast.
         if let Some(mut checked) =
@@ -125,7 +125,7 @@ impl Fetch {
             _ = aborted => Err(DownloadError::Broken),
             outcome = self.fetch() => outcome,
         };
-        *self.target.extent.write().expect("no writer panics") = None;
+        may_hang(self.download.into, || *self.target.extent.write().expect("no writer panics") = None);
         self.post.report(Event::Downloaded(self.download.transfer, outcome));
     }
 

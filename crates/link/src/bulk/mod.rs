@@ -117,6 +117,12 @@ fn read<T>(arena: &Arena, extent: Extent, look: impl FnOnce(&[u8]) -> T) -> io::
         return Ok(look(arena.view(extent)));
     }
     let mut bytes = vec![0; extent.len as usize];
-    arena.read(extent, 0, &mut bytes)?;
+    may_hang(extent, || arena.read(extent, 0, &mut bytes))?;
     Ok(look(&bytes))
+}
+
+/// Does work that waits for the disk, if the extent is there. A disk may hang, so this thread's other tasks move to
+/// another first. Otherwise a few such waits would stop every transfer, and every incoming call.
+fn may_hang<T>(extent: Extent, work: impl FnOnce() -> T) -> T {
+    if extent.is_on_disk() { tokio::task::block_in_place(work) } else { work() }
 }

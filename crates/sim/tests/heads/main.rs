@@ -4,6 +4,7 @@ mod cluster;
 #[path = "../stepped/mod.rs"]
 mod stepped;
 mod violations;
+mod weights;
 
 use std::time::Duration;
 

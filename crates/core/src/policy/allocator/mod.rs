@@ -103,6 +103,12 @@ impl Allocator {
         changed.into_iter().for_each(|claim| self.on_submitters_changed(claim));
     }
 
+    /// What the node was last told, unless that was none.
+    pub fn told_weights(&self, node: NodeId) -> Option<Advice> {
+        let weights = &self.runners.get(&node)?.told_weights;
+        (!weights.is_empty()).then(|| Advice::Weights(weights.clone()))
+    }
+
     /// The node has a new connection, so it may have missed some advice.
     pub fn on_connected(&mut self, node: NodeId) {
         if let Some(runner) = self.runners.get_mut(&node) {
