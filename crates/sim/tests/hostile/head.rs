@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tenure_core::timing::HEARTBEAT;
 use tenure_core::{
-    ConnectionId, Head, HeadConfig, HeadEffect, HeadEvent, Origin, RosterRecord, Time, ToHead,
+    ConnectionId, Head, HeadConfig, HeadEffect, HeadEvent, Origin, RosterRecord, TermId, Time, ToHead,
 };
 use tenure_schema::Mutator;
 
