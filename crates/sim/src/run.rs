@@ -16,6 +16,7 @@ use crate::oracle::Exemption;
 use crate::plan::{Pace, Plan};
 use crate::process::Process;
 use crate::recording::Recordings;
+use crate::shell::Machine;
 use crate::shell::Machines;
 use crate::story::Story;
 use crate::violation::{Checked, Violation, ensure, violation};
@@ -240,6 +241,11 @@ fn tidy_up(world: &mut World) -> Checked {
         }
         ensure!(world.env.now() - began < WORK_LIMIT, NoLeftovers, None, "the cluster never comes to rest");
         pass(if idle < TIDY_LIMIT { Duration::from_secs(1) } else { Duration::from_secs(60) }, world)?;
+        // So rare a look may fall between the freeing of a node's last copy and the trimming of its disk.
+        let is_trimming = |it: &Machine| it.core.usage().disk_bytes == 0 && it.store.disk_bytes() > 0;
+        if idle >= TIDY_LIMIT && world.machines.running().any(is_trimming) {
+            pass(Duration::from_secs(2), world)?;
+        }
     }
     world.machines.running().for_each(|machine| machine.core.validate());
     Ok(())
