@@ -1,8 +1,10 @@
 """One machine with a bad link, among sound ones."""
 
+import os
 import time
 
 import pytest
+import tenure
 from harness import MIB
 from harness.calls import SPREAD, read
 from harness.stage import Stage
@@ -42,3 +44,41 @@ def test_a_job_finishes_beside_a_node_that_gets_only_small_packets(sandboxed):
     """One node of four has a wrong MTU, so it hears heartbeats but no full packet. A 6 s job then takes 71 to
     138 s."""
     sandboxed(job_beside_a_node_with_a_wrong_mtu, 60)
+
+
+def drop_large_packets(host) -> None:
+    rule = "type filter hook input priority 0; iifname != lo meta length gt 1400 drop;"
+    host.nft(f"table ip faults {{\nchain input {{ {rule} }}\n}}")
+
+
+def exchange_through_a_black_hole(sides: list[str]) -> None:
+    stage = Stage(seed=0, networked=True)
+    stage.add_nodes(1)
+    size = tenure.remote(len)
+    assert tenure.get(size.remote(b""), timeout=60) == 0
+    for side in sides:
+        drop_large_packets(stage.network.hosts[1] if side == "node" else stage.network.hub)
+    echo = tenure.remote(lambda data: data)
+    # These travel in control messages, on the small lane, and on the wide ones.
+    for data in [os.urandom(size) for size in (5000, 300_000, 20 * MIB)]:
+        assert tenure.get(echo.remote(data), timeout=60) == data
+
+
+@pytest.mark.parametrize("sides", [["node"], ["driver"], ["node", "driver"]], ids="_and_".join)
+def test_the_only_node_still_works_once_large_packets_are_lost(sandboxed, sides):
+    sandboxed(exchange_through_a_black_hole, sides)
+
+
+def join_through_a_black_hole() -> None:
+    """The roster fills a packet."""
+    stage = Stage(seed=0, networked=True)
+    stage.add_nodes(1, resources={f"dataset/{number:092}": 1 for number in range(20)})
+    host = stage.network.add_host()
+    drop_large_packets(host)
+    stage.cluster.add_node(1, host=host.address, prefix=host.prefix, resources={"late": 1})
+    task = tenure.remote(len).options(resources={"late": 1})
+    assert tenure.get(task.remote(bytes(MIB)), timeout=60) == MIB
+
+
+def test_a_node_joins_though_large_packets_from_the_head_are_lost(sandboxed):
+    sandboxed(join_through_a_black_hole)

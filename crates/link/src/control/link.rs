@@ -17,6 +17,7 @@ use tracing::{debug, warn};
 
 use super::{Ledger, SEGMENT_BYTES, batch};
 use crate::alarm::Alarm;
+use crate::black_holes;
 use crate::dial::DialError;
 use crate::frame::{self, Violation};
 use crate::greeting::Purpose;
@@ -91,6 +92,8 @@ pub(super) struct Link {
     generation: u64,
     /// The connections that have been replaced while the kernel was retransmitting, since the last acknowledgement.
     stalls: u32,
+    /// Whether the latest is to be counted so. The peer may close it before its successor is adopted.
+    has_stalled: bool,
     redials: Redials,
     idle: IdleTimeout,
     last_used: Instant,
@@ -109,6 +112,7 @@ impl Link {
             dial: None,
             generation: 0,
             stalls: 0,
+            has_stalled: false,
             redials: Redials::new(now),
             idle: IdleTimeout::default(),
             last_used: now,
@@ -209,7 +213,7 @@ impl Link {
         };
         self.last_used = Instant::now();
         if self.ledger.acked() > acked {
-            self.stalls = 0;
+            (self.stalls, self.has_stalled) = (0, false);
             self.redials.on_acked(self.ledger.awaits_ack(), self.last_used);
             self.dial.take_if(|dial| matches!(dial, Dial::Queued { reason: Reason::Stalled, .. }));
         }
@@ -231,7 +235,12 @@ impl Link {
         why.into()
     }
 
+    fn note_stall(&mut self) {
+        self.has_stalled |= self.connection.as_ref().is_some_and(|it| it.wire.is_retransmitting());
+    }
+
     fn start_dial(&mut self, permit: DialPermit, reason: Reason) {
+        self.note_stall();
         self.generation = self.generation.saturating_add(1);
         let generation = self.generation;
         let purpose =
@@ -264,11 +273,12 @@ impl Link {
         if self.connection.as_ref().is_some_and(|current| current.rank > rank) {
             return;
         }
-        if let Some(stalled) = self.connection.as_ref().filter(|it| it.wire.is_retransmitting()) {
-            self.stalls += 1;
-            if self.stalls >= STALLS_IN_A_BLACK_HOLE && !wire.is_tunnelled() {
-                stalled.wire.note_black_hole();
-            }
+        self.note_stall();
+        self.stalls += u32::from(std::mem::take(&mut self.has_stalled));
+        if self.stalls >= STALLS_IN_A_BLACK_HOLE
+            && let Some(address) = wire.far_end()
+        {
+            black_holes::record(address.ip());
         }
         let path = if wire.is_tunnelled() { Path::Tunnel } else { Path::Direct };
         match wire.settle(GAUGE) {
