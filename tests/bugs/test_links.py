@@ -4,11 +4,12 @@ import os
 import time
 
 import pytest
-import tenure
 from harness import MIB
 from harness.calls import SPREAD, read
 from harness.stage import Stage
 from scenarios.common import Result, await_notes, make
+
+import tenure
 
 
 def chains(name: str, lanes: int = 24, depth: int = 20) -> list[Result]:
