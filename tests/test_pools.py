@@ -92,6 +92,72 @@ PROGRAMS = {
         with Pool() as pool:
             print(pool.submit(read).result())
         """,
+    "a generator that the script has seeded in its module goes on from there": """
+        import config
+        config.GENERATOR.bit_generator.state = np.random.default_rng(9).bit_generator.state
+        def draw(): return config.GENERATOR.random()
+        start()
+        print(Pool().submit(draw).result())
+        """,
+    "warnings are errors in the workers too, except while they import": """
+        import pathlib, warnings
+        pathlib.Path(FOLDER, "noisy.py").write_text("import warnings; warnings.warn('old'); abs = int")
+        import noisy
+        warnings.simplefilter("error")
+        warnings.filterwarnings("ignore", "harmless")
+        def use_noisy(): return noisy.abs()
+        start()
+        with Pool() as pool:
+            for call in ([np.log, 0], [warnings.warn, "harmless"], [use_noisy]):
+                print(repr(pool.submit(*call).exception()))
+        """,
+    "so are the seed of NumPy and the options of pandas and SciPy": """
+        import pandas as pd, scipy.special
+        np.random.seed(4), np.set_printoptions(precision=2), scipy.special.seterr(singular="raise")
+        pd.set_option("display.precision", 1, "future.infer_string", False)
+        def read(): return np.random.random(), str(np.ones(1) / 3), str(pd.Series([1 / 3]))
+        def kinds(): return str(pd.Series(["x"]).dtype), scipy.special.geterr()
+        start()
+        with Pool() as pool:
+            print(pool.submit(read).result(), pool.submit(kinds).result())
+        """,
+    "a module that reads the command line gets the script's": """
+        import dask, joblib, pathlib
+        pathlib.Path(FOLDER, "cli.py").write_text("import sys\\nARGS = sys.argv[1:]\\ndef read(): return ARGS")
+        if __name__ == "__main__":
+            sys.argv += ["--shock", "2"]
+            import cli
+            start()
+            print(Pool().submit(cli.read).result(), dask.delayed(cli.read)().compute(scheduler=SCHEDULER))
+            print(joblib.Parallel(2, backend=BACKEND)([joblib.delayed(cli.read)()]))
+        """,
+    "the decorators of functools work, and a cache lasts from call to call": """
+        @functools.lru_cache(maxsize=50)
+        def fibonacci(n): return n if n < 2 else fibonacci(n - 1) + fibonacci(n - 2)
+        def misses(): return tuple(fibonacci.cache_info())
+        class Swap:
+            @functools.cached_property
+            def price(self): return fibonacci(10)
+            @functools.cache
+            def scaled(self, by): return self.price * by
+            @functools.singledispatchmethod
+            def add(self, other): return "anything"
+            @add.register
+            def _(self, other: int): return "a number"
+        @functools.singledispatch
+        def value(trade): return 0
+        @value.register
+        def _(trade: Swap): return trade.scaled(2), trade.add(1), trade.add("")
+        @value.register
+        def _(trades: list): return [value(trade) for trade in trades]
+        start()
+        with Pool() as pool:
+            print(list(pool.map(fibonacci, [20, 21])), pool.submit(misses).result())
+            print(list(pool.map(value, [1, [Swap(), 2]])))
+        import joblib
+        parallel = joblib.Parallel(backend="sequential" if IS_STANDARD else BACKEND)  # loky cannot send them.
+        print(parallel([joblib.delayed(value)([Swap()])]))
+        """,
     "a call looks up globals that it does not mention": """
         SHOCK = 2
         class Product: pass
@@ -179,6 +245,16 @@ PROGRAMS = {
         def read(): return GRID.tolist(), PARTS, BASE.loss.sum(), STRESSED.loss.sum(), LOSSES.sum()
         start()
         with Pool(initializer=set_up) as pool:
+            print(pool.submit(read).result())
+        """,
+    "dates are globals like any others": """
+        import pandas as pd
+        DAYS = np.arange("2024-01-01", "2024-01-05", dtype="datetime64[D]")
+        LATER, PRICES = DAYS[2:], pd.Series(1.0, pd.date_range("2024", periods=2, tz="UTC"))
+        def shift(): DAYS[:] += 1
+        def read(): return LATER.tolist(), PRICES.to_dict()
+        start()
+        with Pool(initializer=shift) as pool:
             print(pool.submit(read).result())
         """,
     "a call makes a pool of its own": """
@@ -479,8 +555,38 @@ def test_a_pool_of_one_worker_breaks_if_what_its_calls_made_cannot_move(run):
     run(program, "tenure").succeed()
 
 
-STILL_DIFFERENT = {
-    "W5e": """
+def test_a_pool_of_one_worker_keeps_moves_deletions_and_what_a_failed_call_changed(run):
+    program = """
+        import signal
+        SHOCK, CALLS = 1, []
+        def move(): os.chdir("/usr")
+        def tune():
+            import config
+            config.RATE, config.ADDED = 5, 6
+        def delete():
+            global SHOCK
+            del SHOCK, sys.modules["config"].Model.volatility
+        def fail():
+            CALLS.append(random.seed(1))
+            raise OSError(2, "refused")
+        def shock(): return SHOCK
+        def read():
+            import config
+            return os.getcwd(), config.RATE, config.ADDED, hasattr(config.Model, "volatility")
+        def draw(): return CALLS, random.random()
+        start()
+        with Pool() as pool:
+            worker = pool.submit(os.getpid).result()
+            errors = [pool.submit(call).exception() for call in (move, tune, delete, fail)]
+            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
+            print(pool.submit(draw).result(), pool.submit(read).result())
+            print(repr(pool.submit(shock).exception()), errors, vars(errors[-1]))
+        """
+    assert run(program, "tenure").succeed() == run(program, "standard").succeed()
+
+
+def test_a_call_raises_rather_than_see_only_some_of_the_callers_changes_to_an_object(run):
+    program = """
         class Model:
             rate, table = 1, None
         MODEL = Model()
@@ -489,35 +595,36 @@ STILL_DIFFERENT = {
             return MODEL.rate
         start()
         with Pool() as pool:
-            rates = []
-            for MODEL.rate in range(4):
-                rates.append(pool.submit(price, MODEL.rate).result())
-        print(rates in ([0, 0, 0, 0], [0, 1, 2, 3]))
-        """,
+            futures = [pool.submit(price, MODEL.rate) for MODEL.rate in range(4)]
+        assert [future.result() for future in futures[:2]] == [0, 1]
+        assert all("have changed" in str(future.exception()) for future in futures[2:])
+        """
+    run(program, "tenure").succeed()
+
+
+STILL_DIFFERENT = {
     "W5g": """
-        import config
-        config.GENERATOR.bit_generator.state = np.random.default_rng(9).bit_generator.state
-        def draw(): return config.GENERATOR.random()
+        import mimetypes
+        mimetypes.add_type("text/csv", ".trades")
         start()
-        print(Pool().submit(draw).result())
-        """,
-    "W10c": """
-        import warnings
-        warnings.simplefilter("error", RuntimeWarning)
-        start()
-        print(repr(Pool().submit(np.log, 0).exception()))
+        print(Pool().submit(mimetypes.guess_type, "monday.trades").result())
         """,
     "W4d": """
-        import signal
-        def stress():
-            os.chdir("/usr")
+        import signal, sqlite3
+        def connect():
+            global DATABASE
+            DATABASE = sqlite3.connect(":memory:")
+            DATABASE.execute("create table trades (size)")
+        def trade():
+            DATABASE.execute("insert into trades values (1)")
             return os.getpid()
+        def count(): return len(DATABASE.execute("select * from trades").fetchall())
         start()
-        with Pool() as pool:
-            worker = pool.submit(stress).result()
+        with Pool(initializer=connect) as pool:
+            worker = pool.submit(trade).result()
             if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
-            read = pool.submit(os.getcwd)
-            print(read.exception() is not None or read.result() == "/usr")
+            read = pool.submit(count)
+            print(read.exception() is not None or read.result() == 1)
         """,
 }
 
@@ -541,6 +648,20 @@ def test_a_call_has_the_globals_that_the_caller_had_when_it_was_submitted(run):
                 SHOCKS["rate"], FRAME = DAY, pd.DataFrame({"desk": ["a", "b"], "loss": [DAY, 0]})
                 futures.append(pool.submit(read, bytes(DAY % 2 << 20)))
         assert [future.result() for future in futures] == [(day, day, day) for day in range(6)]
+        """
+    run(program, "tenure").succeed()
+
+
+def test_reading_a_frame_does_not_count_as_changing_it(run):
+    program = """
+        import pandas as pd
+        FRAME = pd.DataFrame({"day": pd.date_range("2024", periods=2), "lots": pd.array([1, 2]), "loss": 0})
+        def read(): return int(FRAME.groupby("lots").loss.sum().max() + 0 * len(str(FRAME.loc[1])))
+        start()
+        with Pool() as pool:
+            assert [pool.submit(read).result() for FRAME.loc[0, "loss"] in range(3)] == [0, 1, 2]
+            FRAME = FRAME.assign(loss=7)
+            assert pool.submit(read).result() == 7
         """
     run(program, "tenure").succeed()
 

@@ -1,8 +1,8 @@
 """An executor with `max_workers=1` is one process to its program, though its calls may meet several workers.
 
 So each result comes with what the calls have changed so far: the global random generators, settings, the
-environment, and the variables of the script and of the user's modules. A call that meets another worker puts
-that in place first. If it cannot, it raises, as the standard pool does when it has lost its worker.
+environment, the directory, and the variables of the script and of the user's modules. A call that meets
+another worker puts that in place first. If it cannot, it raises, as a standard pool without its worker does.
 """
 
 import contextlib
@@ -15,14 +15,22 @@ from collections.abc import Callable, Iterator
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, NamedTuple
 
-from tenure import _modules, _native, _pickling, _script_copy, _settings
+from tenure import _modules, _native, _pickling, _script_copy, _settings, _summaries, _surroundings
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
 from tenure._surroundings import Changes
 from tenure._writable import SMALL_BYTES, WritablePickler
+from tenure.exceptions import TaskError
 
 _Place = tuple[int | str | None, Any]
 """A holder's key and a name, a module's name and a path, or `None` and the number of a piece."""
+
+
+_ATTRIBUTE = "_tenure_checkpoint"
+
+
+class _Deleted:
+    """The class itself stands for the value of a variable that a call has deleted."""
 
 
 class _Process(NamedTuple):
@@ -30,6 +38,8 @@ class _Process(NamedTuple):
     settings: list[Callable[[], object]]
     environment: dict[str, str | None]
     """The variables that calls have set or deleted."""
+    folder: Any
+    """`None` unless a call has moved."""
 
     def restore(self) -> None:
         random.setstate(self.generators[0])
@@ -37,7 +47,7 @@ class _Process(NamedTuple):
             importlib.import_module("numpy.random").set_state(self.generators[1])
         for make in self.settings:
             make()
-        Changes(tuple(self.environment.items())).apply()
+        Changes(tuple(self.environment.items()), self.folder).apply()
 
 
 class Checkpoint(NamedTuple):
@@ -63,6 +73,21 @@ class Checkpoint(NamedTuple):
         return self
 
 
+def attach(error: BaseException, checkpoint: Checkpoint | None) -> None:
+    """What a call has changed before it raises lasts too. `None` says that the call did not begin."""
+    cause = vars(error).get("cause") if isinstance(error, TaskError) else None
+    vars(error if cause is None else cause)[_ATTRIBUTE] = checkpoint
+
+
+def detach(error: BaseException, last: Checkpoint | None) -> Checkpoint | None:
+    """An exception that pickles itself may have left the checkpoint out."""
+    why = f"a call has raised {type(error).__name__}, whose pickle has no room for it"
+    checkpoint: Checkpoint | None = vars(error).pop(
+        _ATTRIBUTE, last and last._replace(version="", variables=why)
+    )
+    return checkpoint
+
+
 class _Tracker:
     def __init__(self) -> None:
         self._worker = os.urandom(16)
@@ -71,19 +96,20 @@ class _Tracker:
         self._changed: set[_Place] = set()
         self._states: list[State] = []
         self._environment: set[str] = set()
+        self._folder: object = None
 
     def resume(self, last: Checkpoint | None) -> None:
         if last is None or last.worker == self._worker:
             return
         try:
             self._restore(last)
+            last.process.restore()
         except Exception as error:
             raise BrokenProcessPool(
                 "This executor's call has met a new worker, which cannot be given what earlier calls changed "
                 f"in the old one: {error}. Set that up in the initializer instead."
             ) from error
-        last.process.restore()
-        self._environment = set(last.process.environment)
+        self._environment, self._folder = set(last.process.environment), last.process.folder
 
     def _restore(self, last: Checkpoint) -> None:
         if isinstance(last.variables, str):
@@ -100,19 +126,23 @@ class _Tracker:
     def watching(self, state: State) -> Iterator[None]:
         """Notes what a call changes, also if it fails."""
         before, environment = _look(known=self._seen), dict(os.environ)
+        folder = _surroundings.this_folder()
         try:
             yield
         finally:
             # An import adds this node's own folders to the path.
             differences = environment.items() ^ dict(os.environ).items()
             self._environment |= {name for name, _ in differences} - {"PYTHONPATH"}
+            if _surroundings.this_folder() != folder:
+                self._folder = _surroundings.this_folder()
             self._seen = _look(known={})
             changed = {
                 place
                 for place, (value, mark) in self._seen.items()
-                if (place not in before and not isinstance(place[0], str))
-                or (place in before and (before[place][0] is not value or before[place][1] != mark))
+                if place in before and (before[place][0] is not value or before[place][1] != mark)
             }
+            changed |= _made_by_the_call(self._seen.keys() - before.keys())
+            changed |= {place for place in before.keys() - self._seen.keys() if place[0] is not None}
             holders = {key for earlier in self._states for key in earlier.holders}
             if changed - self._changed or (changed and state.holders.keys() - holders):
                 self._states = [*self._states, state]
@@ -120,11 +150,13 @@ class _Tracker:
 
     def checkpoint(self, last: Checkpoint | None) -> Checkpoint:
         changed = {place: it for place, it in self._seen.items() if place in self._changed}
+        deleted = (place for place in self._changed - changed.keys() if place[0] is not None)
+        changed |= dict.fromkeys(deleted, (_Deleted, None))
         version = _native.checksum(repr([(place, mark) for place, (_, mark) in changed.items()]).encode())
         numpy = sys.modules.get("numpy.random")
         generators = random.getstate(), numpy and numpy.get_state(legacy=False)
         environment = {name: os.environ.get(name) for name in self._environment}
-        process = _Process(generators, _settings.of_this_process(), environment)
+        process = _Process(generators, _settings.of_this_process(), environment, self._folder)
         if last is not None and (last.worker, last.version) == (self._worker, version):
             return Checkpoint(self._worker, process, version, [], None)
         return Checkpoint(self._worker, process, version, self._states, _pack(changed))
@@ -140,8 +172,18 @@ def _variables() -> Iterator[tuple[_Place, object]]:
     copy = _script_copy.current
     yield from (((key, name), value) for key, name, value in copy.variables())
     yield from (((None, number), piece.value) for number, piece in copy.pieces().items() if piece.objects)
-    for module in _modules.names():
+    for module in list(_modules.records):
         yield from (((module, path), value) for path, value in _modules.variables_of(module))
+
+
+def _made_by_the_call(new: set[_Place]) -> set[_Place]:
+    """Leaves out those that are as a module's import has made them."""
+    modules = {key for key, _ in new if isinstance(key, str)}
+    _modules.look(modules, is_thorough=True)
+    changes = {(name, path): it for name in modules for path, it in _modules.records[name].changes.items()}
+    return {place for place in new if place[0] not in modules} | (
+        new & {place for place, change in changes.items() if not change.is_by_imports}
+    )
 
 
 def _look(known: dict[_Place, tuple[object, object]]) -> dict[_Place, tuple[object, object]]:
@@ -156,7 +198,7 @@ def _look(known: dict[_Place, tuple[object, object]]) -> dict[_Place, tuple[obje
 def _fingerprint(value: object) -> object:
     with contextlib.suppress(Exception):
         return fingerprint(value)
-    return id(value), _modules.summary_of(value)
+    return id(value), _summaries.summary_of(value, _modules.records)
 
 
 def _pack(changed: dict[_Place, tuple[object, object]]) -> Parcel | str:
@@ -196,6 +238,14 @@ def _write(place: _Place, value: Any) -> None:
         if (piece := _script_copy.current.pieces().get(name)) is not None:
             piece.value, piece.objects = value
     elif isinstance(key, str):
-        setattr(functools.reduce(getattr, name[:-1], importlib.import_module(key)), name[-1], value)
+        holder = functools.reduce(getattr, name[:-1], importlib.import_module(key))
+        _delete(holder, name[-1]) if value is _Deleted else setattr(holder, name[-1], value)
+    elif value is _Deleted:
+        _delete(_script_copy.current.holder(key), name)
     else:
         _script_copy.current.assign(key, name, value)
+
+
+def _delete(holder: object, name: str) -> None:
+    with contextlib.suppress(AttributeError, KeyError):  # This worker has never had it.
+        holder.pop(name) if isinstance(holder, dict) else delattr(holder, name)

@@ -26,6 +26,7 @@ from tenure._options import TaskOptions
 from tenure._remote import remote
 from tenure._script_copy import State
 from tenure._writable import Writable
+from tenure.exceptions import TaskError
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -63,7 +64,7 @@ class Executor(concurrent.futures.Executor):
         self._name = options.get("name")
         self._client = _session.client()
         self._max_workers = max_workers or 2 * max(_pool.count_cpus(), os.cpu_count() or 1)
-        self._pool = _pool.Pool(initializer, initargs, is_stateful=True)
+        self._pool = _pool.Pool(initializer, initargs, is_stateful=True, has_one_worker=max_workers == 1)
         self._lock = threading.Lock()
         self._queued: deque[tuple[Future[Any], _pool.Call, str, int]] = deque()
         self._running: dict[Future[Any], ObjectRef[Any]] = {}
@@ -176,20 +177,24 @@ class Executor(concurrent.futures.Executor):
     def _on_done(self, future: Future[Any], outcome: Future[Any]) -> None:
         try:
             if (error := outcome.exception()) is not None:
+                if self._has_checkpoints and isinstance(error, TaskError):
+                    self._keep(_checkpoints.detach(_task_errors.as_raised(error), self._checkpoint))
                 future.set_exception(self._as_raised(error))
             elif self._has_checkpoints:
-                self._on_result_in_turn(future, *outcome.result())
+                self._keep(outcome.result()[1])
+                future.set_result(outcome.result()[0])
             else:
                 future.set_result(outcome.result())
         finally:
             del self._running[future]
 
-    def _on_result_in_turn(self, future: Future[Any], value: object, new: _checkpoints.Checkpoint) -> None:
+    def _keep(self, new: _checkpoints.Checkpoint | None) -> None:
+        if new is None:
+            return
         try:
             self._checkpoint = new.following(self._checkpoint)
         except Exception as error:  # The store is full, say.
             self._checkpoint = new._replace(variables=str(error))
-        future.set_result(value)
 
     def _as_raised(self, error: BaseException) -> BaseException:
         if isinstance(error, _pool.InitializerError):
@@ -213,13 +218,17 @@ def _run_in_turn(
     load: Callable[[], Callable[[], object]],
     last: _checkpoints.Checkpoint | None,
 ) -> tuple[Writable, _checkpoints.Checkpoint]:
-    tracker = _checkpoints.tracker()
-    _pool.prepare(start, None)
-    tracker.resume(last)
-    _pool.prepare(start, state)
-    call = load()
-    with tracker.watching(state):
-        result = _call(call)
+    tracker, has_begun = _checkpoints.tracker(), False
+    try:
+        _pool.prepare(start, None)
+        tracker.resume(last)
+        _pool.prepare(start, state)
+        call, has_begun = load(), True
+        with tracker.watching(state):
+            result = _call(call)
+    except Exception as error:
+        _checkpoints.attach(error, tracker.checkpoint(last) if has_begun else None)
+        raise
     return result, tracker.checkpoint(last)
 
 

@@ -20,6 +20,7 @@ def main() -> None:
         signal.signal(number, lambda number, frame: None)
     _none_hash.fix()
     if descriptors := [int(argument) for argument in sys.argv[1:]]:  # This is a worker that has restarted.
+        del sys.argv[1:]
         _worker.run(_native.Newborn.inherit(descriptors), [])
     # A node runs a task on each core, so a pool of threads in each would only get in the way.
     for variable in ("OMP_NUM_THREADS", "POLARS_MAX_THREADS"):

@@ -1,48 +1,96 @@
-"""What a program has done to its modules since it imported them, as in `config.RATE = 0.05`.
+"""What a program has done to its own modules since it imported them, as in `config.RATE = 0.05`.
 
-A forked worker would inherit that. An Executor's workers import the modules afresh, and then repeat the
-changes. Only changes are sent, so what a module works out from its own machine, such as a path, stays right.
+A forked worker would inherit that. `_inheritance` has a new worker repeat it, from the record kept here.
+
+This runs in every program that imports tenure. So it never fails an import, keeps nothing alive but copies of
+small data, and around an import looks only at the small values of the modules that the new one uses.
 """
 
 import contextlib
+import copy
 import functools
-import importlib
 import itertools
+import os
+import re
 import sys
 import threading
-import zlib
-from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
-from pathlib import Path
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import ModuleType
 from typing import Any, NamedTuple
 
 from tenure._code import local
-from tenure._writable import Deferred
+from tenure._summaries import Summary, summary_of
 
-_MOST_PARTS = 10_000
-"""How much of one value is compared. It is done at every import of a local module."""
-_LARGEST_ARRAY_BYTES = 1 << 20
-_ATOMS = (str, bytes, int, bool, type(None))
-_PLAIN_CLASSES = {"__main__", "argparse", "configparser", "types"}
+Path = tuple[str, ...]
+"""A global, or a class and its attribute."""
+Variable = tuple[str, Path]
+"""A module's name, and a path in it."""
+
+_IMPORT = r"from\s+[\w.]+(?=\s+import)|import(?:_module|__)?\b\s*(?:\([^)]*\)|(?:\\\n|.)*)"
 
 
-class _Change(NamedTuple):
-    module: str
-    path: tuple[str, ...]
-    """A global, or a class and its attribute."""
-    value: Any
+class Mark(NamedTuple):
+    """Stands for a value. Another object may get its `id`, but only once nothing refers to the first."""
+
+    id: int
+    summary: Summary
+
+
+class Change(NamedTuple):
     is_in_place: bool
+    is_by_imports: bool
+    """Whether only the imports of other modules have changed the variable, as plugins do a registry."""
 
 
-Step = str | _Change
-"""A string is a module to import."""
+class Version(NamedTuple):
+    """A value that the program gave a variable, and that later imports may have read."""
 
-_history: list[Step] = []
-_seen: dict[str, dict[tuple[str, ...], tuple[object, int]]] = {}
-"""Each module's values and their summaries, when they were last looked at."""
+    mark: Mark | None
+    is_in_place: bool
+    copies: list[object]
+    """Empty unless it is small data."""
+
+
+class Record:
+    """Of one module."""
+
+    def __init__(self, origin: str) -> None:
+        self._origin = origin
+        self._words: set[str] | None = None
+        self.earlier: dict[Variable, Version] = {}
+        """What the program changed between the previous import and this one."""
+        self.marks: dict[Path, Mark] | None = None
+        """As of the last look. `None` until its import has ended."""
+        self.changes: dict[Path, Change] = {}
+        self.is_program = False
+        """Whether its import used a pool, in which case no worker may repeat it."""
+        self.predates_tenure = False
+        self.follows_a_change = False
+        """Whether its import may have read what the program had changed in another."""
+
+    def source(self) -> bytes:
+        with contextlib.suppress(OSError), open(self._origin, "rb") as file:
+            return file.read()
+        return b""
+
+    def imported_words(self) -> set[str]:
+        if self._words is None:
+            statements = re.findall(_IMPORT, self.source().decode(errors="replace"))
+            self._words = set(re.findall(r"\w+", " ".join(statements)))
+        return self._words
+
+
+records: dict[str, Record] = {}
+"""In the order in which the imports began."""
+_by_last_word: dict[str, set[str]] = {}
+_since_last_import: dict[Variable, Version] = {}
+_large: dict[int, Summary] = {}
+"""So that a table is not read again for each module that imports it. A stale entry only fakes a change."""
 _importing = threading.local()
+
+
+# Watching imports
 
 
 class _Watcher:
@@ -59,8 +107,7 @@ class _Watcher:
         finally:
             self._looking_for = outer
         if spec is not None and isinstance(spec.loader, SourceFileLoader) and _is_users(spec):
-            execute = vars(spec.loader).get("exec_module")
-            vars(spec.loader)["exec_module"] = execute or functools.partial(_execute, spec.loader)
+            vars(spec.loader).setdefault("exec_module", functools.partial(_execute, spec.loader))
         return spec
 
     def _ask_the_rest(self, name: str, path: Any, target: Any) -> ModuleSpec | None:
@@ -73,181 +120,205 @@ _watcher = _Watcher()
 
 
 def watch() -> None:
-    """From now on. The modules that are loaded already count as unchanged."""
+    """From now on."""
     with contextlib.suppress(ValueError):
         sys.meta_path.remove(_watcher)
     sys.meta_path.insert(0, _watcher)
-    for name in list(sys.modules):
-        if name not in _seen and (spec := local.spec_of(name)) is not None and _is_users(spec):
-            _note_import(name)
+    for name, module in sys.modules.copy().items():
+        spec = local.spec_of(name) if type(module) is ModuleType and name not in records else None
+        if spec is not None and spec.name == name and _is_users(spec):
+            record = _add_record(spec)
+            if type(spec) is ModuleSpec and getattr(spec, "_initializing", False):
+                spec.__class__ = _UnfinishedSpec
+            else:
+                record.predates_tenure = True
+                _note_end(name)
 
 
-def names() -> list[str]:
-    return list(_seen)
+class _UnfinishedSpec(ModuleSpec):
+    """Of a module that is importing tenure. This assignment is the only sign that its import has ended."""
+
+    def __setattr__(self, name: str, value: object) -> None:
+        super().__setattr__(name, value)
+        if name == "_initializing" and not value:
+            object.__setattr__(self, "__class__", ModuleSpec)
+            with contextlib.suppress(Exception):
+                _note_end(self.name)
+                if not any(type(local.spec_of(each)) is _UnfinishedSpec for each in list(records)):
+                    look(list(records), is_by_imports=True)
 
 
 def _is_users(spec: ModuleSpec) -> bool:
-    origin = spec.origin or ""
+    origin = spec.origin if isinstance(spec.origin, str) else ""
     is_sent = spec.name.partition(".")[0] not in local.NEVER_SENT
-    return is_sent and origin.endswith(".py") and local.is_local(str(Path(origin).parent))
+    return is_sent and origin.endswith(".py") and local.is_local(os.path.dirname(origin))
 
 
 def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     vars(loader).pop("exec_module", None)
-    if (nested := getattr(_importing, "names", None)) is not None:
-        loader.exec_module(module)
-        nested.append(loader.name)
-        return
-    _note_changes()
-    _importing.names = imported = []
+    if sys.modules.get(name := loader.name) is not module:  # It is somebody's private copy.
+        return loader.exec_module(module)
+    is_outermost = not vars(_importing)
+    if is_outermost:
+        _importing.outermost, _importing.used = name, set()
+    used, old = _importing.used, records.get(name)
     try:
+        with contextlib.suppress(Exception):
+            _note_start(name)
         loader.exec_module(module)
-        imported.append(loader.name)
+        with contextlib.suppress(Exception):
+            _note_end(name, old)
     finally:
-        _importing.names = None
-        for name in imported:
-            _note_import(name)
+        if is_outermost:
+            vars(_importing).clear()
+            with contextlib.suppress(Exception):
+                look(used - {name}, is_by_imports=True)
 
 
-def _note_import(name: str) -> None:
-    if name in _seen:  # A reload undoes the changes.
-        _history[:] = [step for step in _history if isinstance(step, str) or step.module != name]
-    _seen[name] = _look_at(name)
-    _history.append(name)
+# `warnings` skips frames with such a name, so that a module's `stacklevel=2` still means its importer.
+_execute.__code__ = _execute.__code__.replace(co_filename="<frozen importlib._bootstrap, for tenure>")
 
 
-def _note_changes() -> None:
-    for name, before in list(_seen.items()):
-        now = _seen[name] = _look_at(name)
-        for path, (value, summary) in now.items():
-            is_same_object = path in before and before[path][0] is value
-            if not is_same_object or before[path][1] != summary:
-                _note(_Change(name, path, value, is_same_object))
+def _add_record(spec: ModuleSpec) -> Record:
+    _by_last_word.setdefault(spec.name.rpartition(".")[2], set()).add(spec.name)
+    record = records[spec.name] = Record(spec.origin or "")
+    return record
 
 
-def _note(change: _Change) -> None:
-    """Of the changes to a variable between two imports, only the last is kept."""
-    for index in reversed(range(len(_history))):
-        if isinstance(step := _history[index], str):
-            break
-        if step[:2] == change[:2]:
-            _history[index] = change._replace(is_in_place=change.is_in_place and step.is_in_place)
-            return
-    _history.append(change)
+def _note_start(name: str) -> None:
+    if name in records:  # It is being reloaded.
+        look([name])
+        _since_last_import.update(records.pop(name).earlier | _since_last_import)
+        for versions in (_since_last_import, *(record.earlier for record in list(records.values()))):
+            for variable in [it for it in versions if it[0] == name]:
+                del versions[variable]
+    if (spec := local.spec_of(name)) is not None:
+        _add_record(spec)
+    # The outermost import looks at each module once before, and once after.
+    waiting = [name, *uses_of(name)]
+    while waiting:
+        if (each := waiting.pop()) not in _importing.used:
+            _importing.used.add(each)
+            look([each])
+            waiting += uses_of(each)
+    records[_importing.outermost].earlier |= _since_last_import
+    _since_last_import.clear()
 
 
-def _look_at(name: str) -> dict[tuple[str, ...], tuple[object, int]]:
-    return {path: (value, summary_of(value)) for path, value in variables_of(name)}
+def _note_end(name: str, before_reload: Record | None = None) -> None:
+    record, old = records[name], before_reload
+    record.marks = marks = {path: _mark(value, _large) for path, value in variables_of(name)}
+    record.follows_a_change = any(
+        it.follows_a_change or not all(change.is_by_imports for change in it.changes.values())
+        for it in filter(None, map(records.get, uses_of(name)))
+    )
+    if old is not None and old.marks is not None:  # A name that the module does not assign keeps its value.
+        record.changes = {
+            path: it for path, it in old.changes.items() if marks.get(path) == old.marks.get(path)
+        }
 
 
-def variables_of(name: str) -> Iterator[tuple[tuple[str, ...], object]]:
-    module = sys.modules.get(name)
-    for key, value in _entries(module) if type(module) is ModuleType else ():
-        yield (key,), value
-        if issubclass(type(value), type) and vars(value).get("__module__") == name:
-            yield from (((key, attribute), it) for attribute, it in _entries(value))
+def uses_of(name: str) -> set[str]:
+    """Its package, and the modules that its import statements may name. It errs towards more."""
+    words = records[name].imported_words() if name in records else ()
+    return {name.rpartition(".")[0]}.union(*(_by_last_word.get(word, ()) for word in words))
+
+
+# Looking for changes
+
+
+def look(names: Iterable[str], *, is_by_imports: bool = False, is_thorough: bool = False) -> None:
+    """Only a thorough look sees inside large values."""
+    known: dict[int, Summary] = {}
+    for name in names:
+        record = records.get(name)
+        if record is None or (before := record.marks) is None or not is_loaded(name):
+            continue
+        values, marks = dict(variables_of(name)), {}
+        for path, value in values.items():
+            old = before.get(path)
+            is_skipped = not is_thorough and old and old.id == id(value) and not old.summary.is_small
+            marks[path] = old if old and is_skipped else _mark(value, known)
+        record.marks = marks
+        for path in () if marks == before else before | marks:
+            if (old := before.get(path)) != (new := marks.get(path)):
+                change = Change(old is not None and new is not None and old.id == new.id, is_by_imports)
+                _note_change((name, path), change, new, values.get(path))
+
+
+def is_changed(name: str, path: Path) -> bool:
+    """Whether a variable may have another value than importing its module would give it."""
+    record = records.get(name)
+    if record is None or record.marks is None or not is_loaded(name):
+        return False
+    if record.predates_tenure:
+        compare_with_source(name)
+    if record.follows_a_change or path in record.changes:
+        return True
+    now = (_mark(value, {}) for each, value in variables_of(name) if each == path)
+    return next(now, None) != record.marks.get(path)
+
+
+def compare_with_source(name: str) -> None:
+    """Nobody saw what its import made. But a constant that is not as its source has it has been changed."""
+    import ast
+
+    record, literals = records[name], dict[Path, Any]()
+    record.predates_tenure = False
+    with contextlib.suppress(SyntaxError, ValueError):
+        for statement in ast.parse(record.source()).body:
+            if isinstance(statement, ast.Assign | ast.AnnAssign):
+                targets = statement.targets if isinstance(statement, ast.Assign) else [statement.target]
+                literals |= {(it.id,): statement.value for it in targets if isinstance(it, ast.Name)}
+    for path, value in variables_of(name):
+        with contextlib.suppress(Exception):  # It is no literal.
+            literal = ast.literal_eval(literals[path])
+            if type(literal) is not type(value) or literal != value:
+                record.changes.setdefault(path, Change(is_in_place=True, is_by_imports=False))
+
+
+def _mark(value: object, known: dict[int, Summary]) -> Mark:
+    if (summary := known.get(id(value))) is None:
+        summary = summary_of(value, records)
+        if not summary.is_small:
+            known[id(value)] = _large[id(value)] = summary
+    return Mark(id(value), summary)
+
+
+def _note_change(variable: Variable, change: Change, mark: Mark | None, value: object) -> None:
+    changes = records[variable[0]].changes
+    so_far = changes.get(variable[1], change)
+    changes[variable[1]] = Change(*(old and new for old, new in zip(so_far, change, strict=True)))
+    if not change.is_by_imports:
+        copies = []
+        if mark is not None and mark.summary.is_small and mark.summary.is_data:
+            with contextlib.suppress(Exception):
+                copies.append(copy.deepcopy(value))
+        is_in_place = change.is_in_place and _since_last_import.get(variable, change).is_in_place
+        _since_last_import[variable] = Version(mark, is_in_place, copies)
+
+
+def is_loaded(name: str) -> bool:
+    return issubclass(type(sys.modules.get(name)), ModuleType)
+
+
+def variables_of(name: str) -> Iterator[tuple[Path, object]]:
+    for key, value in _entries(sys.modules[name]) if is_loaded(name) else ():
+        is_class = issubclass(type(value), type)
+        if not issubclass(type(value), ModuleType) or sys.modules.get(f"{name}.{key}") is not value:
+            yield (key,), value
+        if is_class and _namespace(value).get("__module__") == name:
+            # An enum keeps caches under names such as `_value2member_map_`.
+            attributes = ((each, it) for each, it in _entries(value) if not each[:1] == each[-1:] == "_")
+            yield from (((key, attribute), it) for attribute, it in attributes)
+
+
+def _namespace(holder: Any) -> Any:
+    """It does not go through `getattr`, which would load a lazy module."""
+    return vars(type if issubclass(type(holder), type) else ModuleType)["__dict__"].__get__(holder)
 
 
 def _entries(holder: object) -> list[tuple[str, Any]]:
-    entries = vars(holder).copy().items()
-    return [(key, it) for key, it in entries if key[:2] != "__" and not issubclass(type(it), ModuleType)]
-
-
-def summary_of(value: object) -> int:
-    """Changes when plain data does. Unlike pickling, it runs none of the user's code."""
-    waiting, visited, marks = deque([value]), set(), list[object]()
-    while waiting and len(marks) < _MOST_PARTS:
-        part = waiting.popleft()
-        marks.append(part if type(part) in _ATOMS else repr(part) if _is_scalar(type(part)) else id(part))
-        if type(part) not in (*_ATOMS, float) and id(part) not in visited:
-            visited.add(id(part))
-            with contextlib.suppress(Exception):  # Another thread is changing it, or it has no `__dict__`.
-                waiting.extend(itertools.islice(_parts_of(part), _MOST_PARTS - len(waiting)))
-    return hash((*marks, *(mark == -1 for mark in marks)))  # -1 and -2 have one hash.
-
-
-def _is_scalar(kind: type) -> bool:
-    """A new one often gets the `id` of one that has just been freed."""
-    of_numpy = getattr(sys.modules.get("numpy"), "generic", ())
-    return kind is float or kind.__module__ in ("datetime", "decimal") or issubclass(kind, of_numpy)
-
-
-def _parts_of(value: Any) -> Iterator[object]:
-    kind, numpy = type(value), sys.modules.get("numpy")
-    for container in (dict, list, tuple, set, deque):
-        if issubclass(kind, container):
-            yield container.__len__(value)
-            yield from itertools.chain.from_iterable(dict.items(value)) if container is dict else ()
-            yield from () if container is dict else container.__iter__(value)
-    if kind is getattr(numpy, "ndarray", None) and value.nbytes <= _LARGEST_ARRAY_BYTES:
-        yield zlib.crc32(value.tobytes())
-    elif _is_plain(kind):
-        yield object.__getattribute__(value, "__dict__")
-
-
-def _is_plain(kind: type) -> bool:
-    is_code = issubclass(kind, type | FunctionType | BuiltinFunctionType | ModuleType)
-    return not is_code and (kind.__module__ in _PLAIN_CLASSES or kind.__module__ in _seen)
-
-
-def steps_to_repeat() -> list[Step]:
-    """The changes, among the imports of the modules that may have copied or added to what was changed."""
-    _note_changes()
-    changes = {
-        step[:2]: step for step in _history if isinstance(step, _Change) and step.module in sys.modules
-    }
-    changed = {module for module, _ in changes}
-    steps: list[Step] = []
-    # The last changes are made again, in case an import has added what their values had already.
-    for step in [*_history, *(it._replace(is_in_place=True) for it in changes.values())] if changes else []:
-        if isinstance(step, str):
-            steps += [step] if step in changed or _mentions(step, changed) else []
-        elif step.module in changed:
-            # What cannot be pickled, such as a connection, is left for the worker to make.
-            with contextlib.suppress(Exception):
-                steps.append(step._replace(value=Deferred(step.value)))
-    return steps
-
-
-def _mentions(name: str, modules: set[str]) -> bool:
-    with contextlib.suppress(OSError):
-        source = Path(getattr(local.spec_of(name), "origin", None) or "").read_bytes()
-        return any(name.startswith(f"{it}.") or it.rpartition(".")[2].encode() in source for it in modules)
-    return False
-
-
-def repeat(steps: list[Step]) -> None:
-    """In a new worker."""
-    watch()
-    for step in steps:
-        try:
-            module = importlib.import_module(step if isinstance(step, str) else step.module)
-        except (Exception, SystemExit):  # Then no call can use it either.
-            continue
-        if isinstance(step, _Change):
-            _make(module, step.path, step.value, step.is_in_place)
-
-
-def _make(module: ModuleType, path: tuple[str, ...], load: Callable[[], Any], is_in_place: bool) -> None:
-    holder, value = functools.reduce(getattr, path[:-1], module), load()
-    if not (is_in_place and _refill(vars(holder).get(path[-1]), value)):
-        setattr(holder, path[-1], value)
-
-
-def _refill(own: Any, value: Any) -> bool:
-    """Changes the object itself if it can, since others may refer to it."""
-    kind = type(own)
-    if own is value or kind is not type(value):
-        return own is value
-    if isinstance(own, dict | set | list | deque):
-        own.clear()
-        own.extend(value) if isinstance(own, list | deque) else own.update(value)
-    elif kind.__name__ == "ndarray" and (own.shape, own.dtype) == (value.shape, value.dtype):
-        if not own.flags.writeable:
-            return False
-        own[...] = value
-    elif _is_plain(kind) and hasattr(own, "__dict__"):
-        return _refill(vars(own), vars(value))
-    else:
-        return False
-    return True
+    return [
+        (key, it) for key, it in _namespace(holder).copy().items() if type(key) is str and key[:2] != "__"
+    ]

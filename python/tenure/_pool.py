@@ -16,7 +16,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
-from tenure import _classes, _modules, _native, _script, _script_copy, _session, _settings
+from tenure import _classes, _inheritance, _native, _script, _script_copy, _session, _settings
 from tenure._cluster import cluster_resources
 from tenure._native import ObjectRef
 from tenure._options import Options
@@ -58,12 +58,13 @@ class Pool:
         initargs: Iterable[Any] = (),
         *,
         is_stateful: bool = False,
+        has_one_worker: bool = False,
     ) -> None:
         if initializer is not None and not callable(initializer):
             raise TypeError("initializer must be a callable")
         self._initializer = None if initializer is None else functools.partial(initializer, *initargs)
         self._script = _script.Script() if is_stateful or initializer is not None else None
-        self._is_like_a_fork = is_stateful
+        self._is_like_a_fork, self._has_one_worker = is_stateful, has_one_worker
         self._lock = threading.RLock()
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
@@ -96,9 +97,11 @@ class Pool:
 
     def _begin(self, initializer: Deferred | None) -> None:
         start = Start(Changes.of_this_process(), self._script is not None, initializer)
-        steps = _modules.steps_to_repeat() if self._is_like_a_fork else []
+        steps = _inheritance.steps_to_repeat() if self._is_like_a_fork else []
         if self._is_like_a_fork:
-            start = start._replace(load_inheritance=Deferred((_settings.of_this_process(), steps)))
+            # Several workers that went on from one seed would repeat each other's draws.
+            seed = _settings.seed_of_this_process() if self._has_one_worker else []
+            start = start._replace(load_inheritance=Deferred((_settings.of_this_process() + seed, steps)))
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
@@ -185,8 +188,8 @@ def prepare(start: Start, state: State | None) -> None:
         _script_copy.current.has_run_code = True
 
 
-def _inherit(settings: list[Callable[[], object]], steps: list[_modules.Step]) -> None:
-    _modules.repeat(steps)
+def _inherit(settings: list[Callable[[], object]], steps: list[_inheritance.Step]) -> None:
+    _inheritance.repeat(steps)
     for make in settings:
         make()
 

@@ -25,7 +25,7 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _pickling, _script_copy
+from tenure import _classes, _pickling, _script_copy, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
@@ -33,7 +33,7 @@ from tenure._writable import SMALL_BYTES, CallPickler, writes_to_shared_memory
 
 _LARGEST_BASE_BYTES = 16 << 20
 
-_DEFINITIONS = (type, FunctionType)
+_DEFINITIONS = (type, FunctionType, _wrappers.Cached)
 _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 _CONSTANTS = (*_DEFINITIONS, BuiltinFunctionType, ModuleType, classmethod, staticmethod, property)
 _FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
@@ -98,7 +98,8 @@ class Script:
 
     def is_kept(self, function: FunctionType) -> bool:
         """Otherwise it is a lambda or a closure, which a program may make anew for every call."""
-        if any(id(holder) in self._holders for holder in (function, *(function.__closure__ or ()))):
+        holders = function, *(function.__closure__ or ())
+        if _wrappers.is_wrapper(function) or any(id(holder) in self._holders for holder in holders):
             return True
         first, *rest = function.__qualname__.split(".")
         found = function.__globals__.get(first)
@@ -181,7 +182,9 @@ class _Walk:
 
 def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
     """Those that code can reach through it. A namespace leads to none, since most of its names are unused."""
-    if isinstance(holder, FunctionType):
+    if _wrappers.is_wrapper(holder):
+        yield from ((holder, name, value) for name, value in _wrappers.attributes_of(holder).items())
+    elif isinstance(holder, FunctionType):
         yield from ((holder.__globals__, name, holder.__globals__[name]) for name in _globals_of(holder))
         yield from ((holder, name, value) for name in _FUNCTION_SLOTS if (value := getattr(holder, name)))
         yield from ((holder, name, value) for name, value in vars(holder).items())
@@ -216,23 +219,18 @@ def _looks_names_up(code: CodeType) -> bool:
 def _can_be_sent(value: object) -> bool:
     """A script has much that no call could use, such as the pool itself."""
     with contextlib.suppress(Exception):
-        _pickling.dump_value(value, _TrialPickler)
+        _pickling.dump_value(value, CallPickler)
         return True
     return False
-
-
-class _TrialPickler(CallPickler):
-    def reducer_override(self, obj: Any) -> Any:
-        if isinstance(obj, functools._lru_cache_wrapper) and obj.__module__ == "__main__":
-            raise pickle.PicklingError("It would be pickled by a name that no worker has.")
-        return super().reducer_override(obj)
 
 
 def _is_by_value(obj: object) -> bool:
     if isinstance(obj, type):
         reduced = _classes.reduce(obj, False)
         return isinstance(reduced, tuple) and len(reduced) > 2 and not _classes.is_of_a_module(obj)
-    return isinstance(obj, FunctionType) and not cloudpickle._should_pickle_by_reference(obj)
+    if isinstance(obj, FunctionType):
+        return not cloudpickle._should_pickle_by_reference(obj)
+    return _wrappers.is_wrapper(obj)
 
 
 class _Reference(NamedTuple):
@@ -255,6 +253,8 @@ class _Recipe:
             return _script_copy.make_cell, ()
         if isinstance(holder, type):
             return _script_copy.make_class, _classes.reduce(holder, False)[:2]
+        if _wrappers.is_wrapper(holder):
+            return _wrappers.recipe_for(holder)
         cells = tuple(map(_Reference, holder.__closure__ or ()))
         names = {
             name: getattr(holder, name) for name in ("__name__", "__qualname__", "__module__", "__doc__")
@@ -329,6 +329,8 @@ class _PiecePickler(_HolderPickler):
         if type(base) is not type(view) or not base.flags.forc or base.dtype.hasobject:
             return None
         if writes_to_shared_memory(base) or not view.size:
+            return None
+        if base.dtype.kind in "mM" and view.dtype.kind == "i":  # The base itself is pickled as such a view.
             return None
         if id(base) not in self._piece.positions:
             owner = self._script.owner_of(base)

@@ -1,8 +1,8 @@
 """A pool's worker's copy of the script's state. `_script` explains holders, variables and pieces.
 
 **A variable here changes only if this worker changes it, or the caller has changed its own.** If both have,
-the worker's stands, as in a process pool. Where that would hide an assignment of the caller's, or split one
-object in two, the call raises.
+the worker's stands, as in a process pool. Where that would hide an assignment of the caller's, split one
+object in two, or keep some of the caller's changes to an object but not the rest, the call raises.
 """
 
 import builtins
@@ -21,7 +21,7 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _native, _pickling
+from tenure import _classes, _native, _pickling, _summaries, _wrappers
 from tenure._native import ObjectRef
 from tenure._results import get
 
@@ -66,6 +66,8 @@ class _Piece:
     def __init__(self, value: Any, objects: list[object], needs: "list[_Piece]", origins: frozenset[int]):
         self.value, self.objects, self.needs, self.origins = value, objects, needs, origins
         self.as_loaded: object = None
+        self.is_original = True
+        """Otherwise the caller had changed it since the pool first sent it."""
 
     def fingerprint(self) -> object:
         """Of its own objects only."""
@@ -182,6 +184,7 @@ class Copy:
         if parcel.homes:
             value = objects[0] = self._unite(value, parcel.homes, is_newer=bool(older))
         piece = self._pieces[number] = _Piece(value, objects, list(needs.values()), parcel.origins)
+        piece.is_original = number in parcel.origins
         self._new_pieces.append(piece)
         return piece
 
@@ -217,9 +220,10 @@ def _is_workers(holder: object, name: str, last: _Variable, assignments: int) ->
         return False
     if assignments != last.assignments and (id(holder), name) in _assigned_by_code:
         return True  # An assignment of the value that it had already cannot be seen.
-    if assignments == last.assignments:
+    is_in_place = assignments == last.assignments
+    if is_in_place and assignments == 1 and last.piece.is_original:
         return last.piece.has_any_change()
-    if last.piece.is_changed():
+    if last.piece.has_any_change() if is_in_place else last.piece.is_changed():
         raise _conflict(f"the script's {name!r}")
     return False
 
@@ -269,7 +273,12 @@ class _FingerprintPickler(_pickling.ValuePickler):
         super().__init__(*args, **kwargs)
 
     def reducer_override(self, obj: Any) -> Any:
-        return (id, (id(obj),)) if isinstance(obj, type | FunctionType) else super().reducer_override(obj)
+        if isinstance(obj, type | FunctionType | _wrappers.Cached):
+            return id, (id(obj),)
+        reduced = _wrappers.reduce(obj) or super().reducer_override(obj)
+        if reduced is NotImplemented and str(type(obj).__module__).startswith("pandas"):
+            return _summaries.reduce_without_caches(obj)
+        return reduced
 
 
 def fingerprint(value: object, left_out: Container[int] = ()) -> object:

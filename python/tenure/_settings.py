@@ -1,28 +1,149 @@
-"""The settings of libraries that change a result, and that a forked worker would inherit."""
+"""The settings of Python and of libraries that change a result, and that a forked worker would inherit."""
 
+import contextlib
 import functools
+import importlib
+import pickle
 import sys
+import warnings
 from collections.abc import Callable
 from typing import Any
+
+import cloudpickle
 
 
 def of_this_process() -> list[Callable[[], object]]:
     """Calls that make them in another."""
-    calls: list[Callable[[], object]] = [functools.partial(sys.setrecursionlimit, sys.getrecursionlimit())]
-    if (decimal := sys.modules.get("decimal")) is not None:
-        calls.append(functools.partial(_set_decimal_context, decimal.getcontext().copy()))
-    if (numpy := sys.modules.get("numpy")) is not None:
-        modes = {error: mode for error, mode in numpy.geterr().items() if mode in ("raise", "ignore")}
-        if modes != {"under": "ignore"}:
-            calls.append(functools.partial(numpy.seterr, **modes))
-    config = sys.modules.get("sklearn._config")
-    # Only if it has been changed, since the import is slow.
-    if config is not None and config.get_config() != getattr(config, "_global_config", None):
-        calls.append(functools.partial(config.set_config, **config.get_config()))
-    return calls
+    return [functools.partial(_make, name, values) for name in _SETTINGS if (values := _read(name))]
 
 
-def _set_decimal_context(context: Any) -> None:
-    import decimal
+def seed_of_this_process() -> list[Callable[[], object]]:
+    """A fork reseeds `random` but not NumPy, so one worker goes on from the program's `numpy.random.seed`."""
+    numpy = sys.modules.get("numpy.random")
+    if numpy is None or numpy.get_bit_generator().seed_seq is not None:  # Seeding discards that.
+        return []
+    return [functools.partial(_call, "numpy.random", "set_state", numpy.get_state(legacy=False))]
 
-    decimal.setcontext(context)
+
+def _call(module: str, function: str, *args: object) -> None:
+    getattr(importlib.import_module(module), function)(*args)
+
+
+def _read(name: str) -> tuple[object, bool] | None:
+    with contextlib.suppress(Exception):  # It is not imported, or is a version that keeps them elsewhere.
+        return _SETTINGS[name][0](sys.modules[name])
+    return None
+
+
+def _make(name: str, values: tuple[object, bool]) -> None:
+    """A library is not imported only to be given its defaults."""
+    settings, are_defaults = values
+    if not are_defaults or name in sys.modules:
+        _SETTINGS[name][1](importlib.import_module(name), settings)
+
+
+def _read_sys(_: Any) -> tuple[object, bool]:
+    return (sys.getrecursionlimit(), sys.get_int_max_str_digits()), False
+
+
+def _write_sys(_: Any, limits: tuple[int, int]) -> None:
+    sys.setrecursionlimit(limits[0])
+    sys.set_int_max_str_digits(limits[1])
+
+
+def _read_locale(locale: Any) -> tuple[object, bool]:
+    categories = locale.LC_COLLATE, locale.LC_MONETARY, locale.LC_NUMERIC, locale.LC_TIME
+    names = {category: locale.setlocale(category) for category in categories}
+    return names, set(names.values()) == {"C"}
+
+
+def _write_locale(locale: Any, names: dict[int, str]) -> None:
+    for category, name in names.items():
+        locale.setlocale(category, name)
+
+
+def _read_numpy(numpy: Any) -> tuple[object, bool]:
+    modes = {error: mode for error, mode in numpy.geterr().items() if mode not in ("call", "log")}
+    printing = {name: it for name, it in numpy.get_printoptions().items() if isinstance(it, int | str)}
+    return (modes, printing), False
+
+
+def _write_numpy(numpy: Any, settings: tuple[dict[str, str], dict[str, object]]) -> None:
+    numpy.seterr(**settings[0])
+    numpy.set_printoptions(**settings[1])
+
+
+def _read_pandas(pandas: Any) -> tuple[object, bool]:
+    changed = {name: value for name, value, default in _options_of(pandas) if value != default}
+    return changed, not changed
+
+
+def _write_pandas(pandas: Any, changed: dict[str, object]) -> None:
+    with warnings.catch_warnings(action="ignore"):  # The program has been told of deprecated ones.
+        for name, value, default in _options_of(pandas):
+            if value != changed.get(name, default):
+                pandas.set_option(name, changed.get(name, default))
+
+
+def _options_of(pandas: Any) -> list[tuple[str, object, object]]:
+    """Name, value and default. Some of those for display depend on the terminal."""
+    config = pandas._config.config
+    return [
+        (name, functools.reduce(dict.__getitem__, name.split("."), config._global_config), option.defval)
+        for name, option in config._registered_options.items()
+        if not name.startswith(("plotting.", "display.encoding", "display.max_columns"))
+    ]
+
+
+def _read_scipy(special: Any) -> tuple[object, bool]:
+    modes = special.geterr()
+    return modes, all(mode == "ignore" for error, mode in modes.items() if error != "memory")
+
+
+def _read_sklearn(sklearn: Any) -> tuple[object, bool]:
+    return sklearn.get_config(), sklearn.get_config() == sklearn._config._global_config
+
+
+class _WhileImporting:
+    """Stands for a filter's pattern. A forked worker has its libraries already, so they warn of nothing."""
+
+    def match(self, module: str) -> bool:
+        frame: Any = sys._getframe()
+        while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib."):
+            frame = frame.f_back
+        return frame is not None
+
+
+def _read_filters(_: Any) -> tuple[object, bool]:
+    """Only those up to the last that raises. Each is pickled by itself, as a node may lack its library."""
+    filters = [it for it in warnings.filters if not isinstance(it[3], _WhileImporting)]
+    while filters and filters[-1][0] != "error":
+        filters.pop()
+    return [cloudpickle.dumps(it) for it in filters], not filters
+
+
+_inherited_filters: list[Any] = []
+
+
+def _write_filters(_: Any, pickles: list[bytes]) -> None:
+    own = [it for it in warnings.filters if it not in _inherited_filters]
+    _inherited_filters[:] = [("ignore", None, Warning, _WhileImporting(), 0)] if pickles else []
+    for pickled in pickles:
+        with contextlib.suppress(ImportError):
+            _inherited_filters.append(pickle.loads(pickled))
+    own += [it for it in warnings.filters if it not in own and it not in _inherited_filters]
+    warnings.resetwarnings()
+    warnings.filters += [*_inherited_filters, *own]  # type: ignore[operator]
+
+
+_SETTINGS: dict[str, tuple[Callable[[Any], tuple[object, bool]], Callable[[Any, Any], object]]] = {
+    "sys": (_read_sys, _write_sys),
+    "decimal": (lambda it: (it.getcontext().copy(), False), lambda it, context: it.setcontext(context)),
+    "locale": (_read_locale, _write_locale),
+    "numpy": (_read_numpy, _write_numpy),
+    "pandas": (_read_pandas, _write_pandas),
+    "scipy.special": (_read_scipy, lambda it, modes: it.seterr(**modes)),
+    "sklearn": (_read_sklearn, lambda it, config: it.set_config(**config)),
+    "warnings": (_read_filters, _write_filters),
+}
+"""By module: what reads its settings and says whether they are its defaults, and what makes them."""

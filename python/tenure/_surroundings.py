@@ -1,4 +1,4 @@
-"""The directory and the environment variables that a new process would inherit from this one.
+"""The directory, environment variables and command line that a new process would inherit from this one.
 
 A job's workers start from their node's variables, and in the directory that the driver had at `init`. A
 pool's workers also get what the program has changed since, as those of a process pool do.
@@ -6,6 +6,7 @@ pool's workers also get what the program has changed since, as those of a proces
 
 import contextlib
 import os
+import sys
 import time
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -55,12 +56,14 @@ class Changes(NamedTuple):
     """`None` deletes one."""
     folder: folders.Current | str | None = None
     """A string is a path within the job's working directory."""
+    command_line: tuple[str, ...] = ()
+    """`sys.argv`, if it has arguments. A module may read them as it is imported."""
 
     @classmethod
     def of_this_process(cls) -> "Changes":
         names = sorted(_start.set_earlier | _differences(_start.variables))
         variables = ((name, os.environ.get(name)) for name in names if not name.startswith("TENURE_"))
-        return cls(tuple(variables), _new_folder())
+        return cls(tuple(variables), _new_folder(), tuple(map(str, sys.argv)) if sys.argv[1:] else ())
 
     def apply(self) -> None:
         """In a new worker."""
@@ -74,13 +77,17 @@ class Changes(NamedTuple):
             else:
                 os.environ[name] = value
         time.tzset()
+        sys.argv[:] = self.command_line or sys.argv
 
 
 def _new_folder() -> folders.Current | str | None:
+    return None if folders.current() == _start.folder else this_folder()
+
+
+def this_folder() -> folders.Current | str | None:
+    """As another process of the job can find it."""
     folder, working_dir = folders.current(), _start.working_dir
-    if folder is None or folder == _start.folder:
-        return None
-    if working_dir is not None:
+    if folder is not None and working_dir is not None:
         path = os.path.relpath(folder[0], os.path.realpath(working_dir))
         if path.partition(os.sep)[0] != os.pardir:
             return path

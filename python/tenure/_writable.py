@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
-from tenure import _native, _pickling
+from tenure import _native, _pickling, _wrappers
 from tenure._native import ObjectRef
 
 T = TypeVar("T")
@@ -30,7 +30,7 @@ class WritablePickler(_pickling.FunctionPickler):
         if numpy is not None and type(obj) is numpy.ndarray and not obj.flags.writeable:
             self.has_copied = True
             return _same, (obj.copy(order="K"),)
-        return super().reducer_override(obj)
+        return _wrappers.reduce(obj) or super().reducer_override(obj)
 
 
 class CallPickler(WritablePickler):

@@ -1,0 +1,259 @@
+"""A new worker repeats what the program has done to its modules, which `_modules` has recorded.
+
+It imports the changed modules and those that use them, and makes the changes, in the program's order. Only
+changes are sent, so what a module works out from its own machine, such as a path, stays right.
+"""
+
+import functools
+import importlib
+import sys
+from collections import deque
+from collections.abc import Callable
+from typing import Any, NamedTuple, NoReturn
+
+from tenure import _modules
+from tenure._modules import Record, Variable
+from tenure._writable import Deferred, WritablePickler
+
+_MISSING: Any = object()
+
+
+class _Deleted(NamedTuple):
+    pass
+
+
+class _Unsent(NamedTuple):
+    why: str
+    entries: dict[Any, Any] | None
+    """Those of a dict or an object, each packed by itself."""
+
+
+class _Assignment(NamedTuple):
+    variable: Variable
+    value: Any
+    """A `Deferred`, which arrives as the function that loads it, `_Deleted` or `_Unsent`."""
+    is_in_place: bool
+    is_by_imports: bool = False
+
+
+Step = str | _Assignment
+"""A string is a module to import."""
+
+
+# The caller's side
+
+
+def steps_to_repeat() -> list[Step]:
+    records = {name: it for name, it in _modules.records.copy().items() if _modules.is_loaded(name)}
+    _modules.look(records, is_thorough=True)
+    for name, record in records.items():
+        record.is_program |= record.marks is None
+        if record.predates_tenure:
+            _modules.compare_with_source(name)
+    changed = {name for name, record in records.items() if record.changes}
+    if not changed:
+        return []
+    repeated = _with_dependents(changed, records)
+    packer, steps, made = _Packer(records, repeated), list[Step](), {}
+    for name, record in records.items():
+        for (module, path), version in record.earlier.copy().items():
+            if module in changed:
+                now = (records[module].marks or {}).get(path)
+                value = packer.pack((module, path), *[] if version.mark == now else version.copies)
+                steps.append(_Assignment((module, path), value, version.is_in_place))
+                made[module, path] = bool(now and version.mark and now.id == version.mark.id)
+        if name in repeated and not record.is_program:
+            steps.append(name)
+    # Those above are made again, since an import may have added to them what they had already.
+    packer.packed.clear()
+    is_whole = not any(records[name].is_program and records[name].marks is not None for name in repeated)
+    last = [
+        _Assignment(
+            (name, path),
+            packer.pack((name, path)),
+            made.get((name, path)) or change.is_in_place,
+            change.is_by_imports and is_whole,
+        )
+        for name, record in records.items()
+        for path, change in record.changes.copy().items()
+    ]
+    return steps + sorted(last, key=lambda step: not step.is_in_place)
+
+
+def _with_dependents(changed: set[str], records: dict[str, Record]) -> set[str]:
+    """Their imports may have read the values of the time, or have made the changes."""
+    users: dict[str, list[str]] = {}
+    for name in records:
+        for used in _modules.uses_of(name):
+            users.setdefault(used, []).append(name)
+    found, waiting = set(), list(changed)
+    while waiting:
+        if (name := waiting.pop()) not in found:
+            found.add(name)
+            waiting += users.get(name, [])
+    return found
+
+
+class _Packer:
+    """An object that an unchanged variable has too is sent as its name, so that it stays one object."""
+
+    def __init__(self, records: dict[str, Record], repeated: set[str]) -> None:
+        self._repeated = repeated
+        self._values = {(name, path): it for name in records for path, it in _modules.variables_of(name)}
+        self.packed: dict[int, object] = {}
+        self._homes: dict[int, list[Variable]] = {}
+        for (name, path), value in self._values.items():
+            if records[name].marks is not None and not {path, path[:1]} & records[name].changes.keys():
+                self._homes.setdefault(id(value), []).append((name, path))
+
+    def pack(self, variable: Variable, earlier_value: object = _MISSING) -> object:
+        if earlier_value is not _MISSING:
+            return self._pack(earlier_value, variable[0], ())
+        if (value := self._values.get(variable, _MISSING)) is _MISSING:
+            return _Deleted()
+        if type(value) in (dict, list, set) and (home := self._home_of(variable[0], value)) is not None:
+            return functools.partial(_read, *home)
+        if id(value) not in self.packed:
+            self.packed[id(value)] = self._pack(value, variable[0], ())
+        return self.packed[id(value)]
+
+    def _pack(self, value: object, module: str, parents: tuple[int, ...]) -> object:
+        try:
+            return Deferred(value, functools.partial(_Pickler, functools.partial(self._home_of, module)))
+        except Exception as error:
+            why, entries = str(error), _entries_of(value)
+        if entries is None or id(value) in parents or not all(type(key) in (str, int) for key in entries):
+            return _Unsent(why, None)
+        inside = (*parents, id(value))
+        return _Unsent(why, {key: self._pack(it, module, inside) for key, it in entries.copy().items()})
+
+    def _home_of(self, module: str, value: object) -> Variable | None:
+        """Another module that is repeated may have got the value from this very change."""
+        homes = self._homes.get(id(value), ())
+        return next((it for it in homes if it[0] == module or it[0] not in self._repeated), None)
+
+
+class _Pickler(WritablePickler):
+    def __init__(self, home_of: Callable[[object], Variable | None], *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._home_of = home_of
+
+    def reducer_override(self, obj: Any) -> Any:
+        # Only what is equal to nothing else. A value such as a path may differ between machines.
+        is_unique = type(obj).__eq__ is vars(object)["__eq__"] and not isinstance(obj, type)
+        if is_unique and (home := self._home_of(obj)) is not None:
+            return _read, home
+        return super().reducer_override(obj)
+
+
+def _entries_of(value: object) -> dict[Any, Any] | None:
+    """A dict, or the attributes of an object that has no other state."""
+    if isinstance(value, dict):
+        return value
+    is_plain = type(value).__basicsize__ <= _Packer.__basicsize__ or type(value).__name__ == "SimpleNamespace"
+    return vars(value) if is_plain and type(value).__dictoffset__ else None
+
+
+# The worker's side
+
+
+def repeat(steps: list[Step]) -> None:
+    _modules.watch()
+    has_an_import_failed = False
+    loaded: dict[int, object] = {}
+    for step in steps:
+        if not isinstance(step, str) and step.is_by_imports and not has_an_import_failed:
+            continue
+        try:
+            importlib.import_module(step if isinstance(step, str) else step.variable[0])
+        except (Exception, SystemExit):  # Then no call can use it either.
+            has_an_import_failed = True
+            continue
+        if not isinstance(step, str):
+            _assign(step, loaded)
+
+
+def _read(module: str, path: _modules.Path) -> Any:
+    return functools.reduce(getattr, path, importlib.import_module(module))
+
+
+def _assign(step: _Assignment, loaded: dict[int, object]) -> None:
+    (module, path), packed = step.variable, step.value
+    holder = _read(module, path[:-1])
+    own = vars(holder).get(path[-1], _MISSING)
+    if isinstance(packed, _Deleted):
+        if own is not _MISSING:
+            delattr(holder, path[-1])
+        return
+    value = _load(packed, loaded)
+    if isinstance(value, _Unsent):
+        # A module that makes its connection on first use starts with `None`, and so makes another here.
+        if own is None or (step.is_in_place and _refill_entries(own, value, loaded)):
+            return
+        value = _Unusable(".".join((module, *path)), value.why)
+    elif step.is_in_place and refill(own, value):
+        value = loaded[id(packed)] = own
+    setattr(holder, path[-1], value)
+
+
+def _load(packed: Any, loaded: dict[int, object]) -> object:
+    """Variables that have one object get one."""
+    if id(packed) not in loaded:
+        try:
+            loaded[id(packed)] = packed if isinstance(packed, _Unsent) else packed()
+        except Exception as error:
+            loaded[id(packed)] = _Unsent(str(error), None)
+    return loaded[id(packed)]
+
+
+def _refill_entries(own: object, unsent: _Unsent, loaded: dict[int, object]) -> bool:
+    """The worker keeps its own locks and connections among them."""
+    if unsent.entries is None or (entries := _entries_of(own)) is None:
+        return False
+    for key in entries.keys() - unsent.entries.keys():
+        del entries[key]
+    for key, packed in unsent.entries.items():
+        if isinstance(value := _load(packed, loaded), _Unsent):
+            _refill_entries(entries.get(key), value, loaded)
+        else:
+            entries[key] = value
+    return True
+
+
+def refill(own: Any, value: Any) -> bool:
+    """Changes the object itself if it can, since others may refer to it."""
+    kind = type(own)
+    if own is value or kind is not type(value):
+        return own is value
+    if isinstance(own, dict | set | list | deque):
+        own.clear()
+        own.extend(value) if isinstance(own, list | deque) else own.update(value)
+        getattr(own, "__dict__", {}).update(getattr(value, "__dict__", {}))
+    elif kind.__name__ == "ndarray" and (own.shape, own.dtype) == (value.shape, value.dtype):
+        if not own.flags.writeable:
+            return False
+        own[...] = value
+    elif kind is getattr(sys.modules.get("numpy.random"), "Generator", None):
+        own.bit_generator.state = value.bit_generator.state
+    elif (entries := _entries_of(own)) is not None:
+        return refill(entries, vars(value))
+    else:
+        return False
+    return True
+
+
+class _Unusable:
+    """Stands for a value that could not be sent. Calls that do not use it still work."""
+
+    def __init__(self, name: str, why: str) -> None:
+        vars(self)["_message"] = (
+            f"The program has changed {name}, and the new value cannot be sent to this worker: {why}. "
+            "Make that change in the pool's initializer."
+        )
+
+    def _refuse(self, *args: object, **kwargs: object) -> NoReturn:
+        raise RuntimeError(vars(self)["_message"])
+
+    __getattr__ = __setattr__ = __getitem__ = __setitem__ = __call__ = __enter__ = __exit__ = _refuse
+    __bool__ = __len__ = __iter__ = __next__ = __eq__ = __str__ = _refuse
+    __hash__ = object.__hash__

@@ -1,0 +1,150 @@
+"""Tells whether a value has changed, without keeping it alive and without running the user's code."""
+
+import contextlib
+import gc
+import pickle
+import sys
+import zlib
+from collections import deque
+from collections.abc import Container
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
+from typing import Any, NamedTuple
+
+_SMALL_BYTES = 64 << 10
+_MOST_BYTES = 64 << 20
+"""How much of one value is compared. Every program that imports tenure pays for it."""
+_BYTES_PER_OBJECT = 256
+"""An instance takes about as long to summarize as this much plain data."""
+
+_CODE = (type, FunctionType, BuiltinFunctionType, ModuleType)
+_WITH_PLAIN_ATTRIBUTES = {"__main__", "argparse", "configparser", "types"}
+_LIBRARIES_OF_DATA = {
+    *("array", "collections", "datetime", "decimal", "fractions", "random", "zoneinfo"),
+    *("numpy", "pandas", "pyarrow", "scipy", "sklearn"),
+}
+"""Their objects are compared by how they pickle. Any other library's are compared by identity."""
+
+
+class Summary(NamedTuple):
+    checksum: int
+    is_small: bool = True
+    is_data: bool = True
+    """Otherwise it has a part such as a handle or an open file, whose end a program may rely on."""
+
+
+def summary_of(value: object, users_modules: Container[str]) -> Summary:
+    if type(value) is FunctionType:
+        return Summary(hash((id(value), id(value.__code__))))
+    if issubclass(type(value), _CODE):
+        return Summary(id(value))
+    sink = _Sink()
+    pickler, level = _Pickler(sink, users_modules), [value]
+    # The limit is reached, or another thread is changing the value.
+    with contextlib.suppress(Exception):
+        while level:  # Breadth first, since a long chain of objects would overflow the stack.
+            pickler.dump(level)
+            level, pickler.parts = pickler.parts, []
+    return Summary(sink.checksum, sink.size <= _SMALL_BYTES, pickler.is_data)
+
+
+class _Sink:
+    checksum = size = 0
+
+    def write(self, data: Any) -> None:
+        view = pickle.PickleBuffer(data).raw()
+        self.checksum = zlib.crc32(view[: _MOST_BYTES - self.size], self.checksum)
+        self.spend(len(view))
+
+    def spend(self, size: int) -> None:
+        self.size += size
+        if self.size > _MOST_BYTES:
+            raise OverflowError
+
+
+class _Pickler(pickle.Pickler):
+    """Pickles built-in data as usual, and collects the parts of everything else. Nothing loads its output."""
+
+    def __init__(self, sink: _Sink, users_modules: Container[str]) -> None:
+        super().__init__(sink, protocol=5)
+        self._sink, self._users_modules = sink, users_modules
+        self.parts: list[object] = []
+        self.is_data = True
+
+    def reducer_override(self, obj: Any) -> Any:
+        if obj is tuple:
+            return NotImplemented
+        self._sink.spend(_BYTES_PER_OBJECT)
+        try:
+            self.parts.append((id(type(obj)), self._parts_of(obj)))
+        except Exception:
+            self.parts.append(self._identity_of(obj))
+        return tuple, ()
+
+    def _identity_of(self, obj: object) -> int:
+        self.is_data = False
+        return id(obj)
+
+    def _parts_of(self, obj: Any) -> object:
+        kind, numpy = type(obj), sys.modules.get("numpy")
+        if issubclass(kind, _CODE):
+            return id(obj)
+        if kind is MethodType:
+            return obj.__func__, obj.__self__
+        if kind is getattr(numpy, "ndarray", None):
+            return self._parts_of_array(obj)
+        module = _attribute_of(kind, "__module__")
+        if module in _WITH_PLAIN_ATTRIBUTES or module in self._users_modules:
+            return id(obj), _contents_of(obj)
+        is_library_data = kind in (complex, range, slice) or module.partition(".")[0] in _LIBRARIES_OF_DATA
+        if not is_library_data or kind.__name__ == "memmap" or _is_global_generator(obj):
+            return self._identity_of(obj)
+        if isinstance(reduced := reduce_without_caches(obj), str):
+            return reduced
+        return reduced[1:3], [list(items) for items in reduced[3:5] if items is not None]
+
+    def _parts_of_array(self, array: Any) -> object:
+        """It copies nothing, and reads no mapped file."""
+        layout, base = (array.shape, array.strides, str(array.dtype)), array.base
+        if type(base) is type(array):
+            return layout, array.ctypes.data - base.ctypes.data, base
+        if not array.flags.forc or type(base).__name__ in ("mmap", "memmap"):
+            return self._identity_of(array)
+        flat = array.ravel("K")
+        if array.dtype.hasobject:
+            return layout, flat[: _MOST_BYTES // 8].tolist()
+        return layout, pickle.PickleBuffer(flat.view("u1"))
+
+
+def reduce_without_caches(obj: object) -> Any:
+    """Only for comparing. Merely reading some columns of pandas changes their pickles."""
+    reduced = obj.__reduce_ex__(5)
+    if isinstance(reduced, str) or len(reduced) < 3 or not type(obj).__module__.startswith("pandas"):
+        return reduced
+    parts = reduced[2] if type(reduced[2]) is tuple else [reduced[2]]
+    kept = ({key: it[key] for key in it if key != "_cache"} if type(it) is dict else it for it in parts)
+    return *reduced[:2], [it for it in kept if type(it) is not dict or it], *reduced[3:]
+
+
+def _contents_of(obj: Any) -> list[object]:
+    kind, contents = type(obj), list[object]()
+    for container in (list, tuple, set, deque):
+        if issubclass(kind, container):
+            contents += container.__iter__(obj)
+    if issubclass(kind, dict):
+        contents += dict.items(obj)
+    with contextlib.suppress(AttributeError):
+        contents.append(object.__getattribute__(obj, "__dict__"))
+    if any(_attribute_of(base, "__dict__").get("__slots__") for base in _attribute_of(kind, "__mro__")):
+        contents += gc.get_referents(obj)
+    return contents
+
+
+def _attribute_of(kind: type, name: str) -> Any:
+    """A metaclass may have a `__getattribute__` of its own."""
+    return vars(type)[name].__get__(kind)
+
+
+def _is_global_generator(obj: object) -> bool:
+    """SciPy's distributions refer to NumPy's, and a draw does not change them."""
+    homes = ("random", "_inst"), ("numpy.random.mtrand", "_rand")
+    return any(obj is getattr(sys.modules.get(module), name, None) for module, name in homes)

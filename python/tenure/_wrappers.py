@@ -1,0 +1,52 @@
+"""The decorators of `functools` that cloudpickle cannot send by value. The reader applies each again."""
+
+import functools
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any
+
+from cloudpickle import cloudpickle
+
+Cached = functools._lru_cache_wrapper
+
+_DISPATCHER: Any = functools.singledispatch(abs)
+_MADE_BY_THE_DECORATOR = {*vars(_DISPATCHER), *vars(functools.cache(abs))}
+
+
+def is_wrapper(obj: object) -> bool:
+    """Whether it is a function under `lru_cache` or `singledispatch` that no other process can import."""
+    if type(obj) is FunctionType:
+        return obj.__code__ is _DISPATCHER.__code__ and not cloudpickle._should_pickle_by_reference(obj)
+    if type(obj) is not Cached:
+        return False
+    name = getattr(obj, "__qualname__", None)
+    return name is None or cloudpickle._lookup_module_and_qualname(obj, name) is None
+
+
+def recipe_for(wrapper: Any) -> tuple[Any, ...]:
+    """The copy starts with an empty cache, and without `attributes_of` the wrapper."""
+    if type(wrapper) is Cached:
+        return _cache, (wrapper.__wrapped__, wrapper.cache_parameters())
+    return _dispatch, (wrapper.__wrapped__, dict(wrapper.registry))
+
+
+def attributes_of(wrapper: object) -> dict[str, Any]:
+    return {name: it for name, it in vars(wrapper).items() if name not in _MADE_BY_THE_DECORATOR}
+
+
+def reduce(obj: Any) -> Any:
+    """`None` for anything else."""
+    if type(obj) is functools.cached_property:  # Until Python 3.12 it has a lock.
+        return type(obj), (obj.func,), {"attrname": obj.attrname}
+    return (*recipe_for(obj), attributes_of(obj)) if is_wrapper(obj) else None
+
+
+def _cache(function: Callable[..., object], parameters: dict[str, Any]) -> object:
+    return functools.lru_cache(**parameters)(function)
+
+
+def _dispatch(function: Callable[..., object], registry: dict[type, Callable[..., object]]) -> object:
+    dispatcher = functools.singledispatch(function)
+    for kind, implementation in registry.items():
+        dispatcher.register(kind, implementation)
+    return dispatcher

@@ -1,0 +1,254 @@
+"""An Executor's workers have the program's modules as a fork would, and watching them harms no program."""
+
+import textwrap
+
+import pytest
+
+PRELUDE = """
+import concurrent.futures, multiprocessing, os, sys
+sys.path.insert(0, os.environ["FOLDER"])
+
+def in_a_pool(function):
+    import tenure
+    if os.environ["POOLS"] == "standard":
+        pool = concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context("fork"))
+    else:
+        tenure.is_initialized() or tenure.init(num_cpus=1)
+        pool = tenure.Executor(2)
+    with pool:
+        return pool.submit(function).result()
+"""
+
+
+@pytest.fixture
+def run(script, tmp_path):
+    """Writes the modules, runs the one named `main` as a script, and returns what it prints."""
+
+    def run(pools: str = "tenure", *, main: str, **modules: str) -> str:
+        for name, source in modules.items():
+            path = tmp_path / f"{name.replace('__in__', '/')}.py"
+            path.parent.mkdir(exist_ok=True)
+            path.write_text(textwrap.dedent(source))
+        return script(PRELUDE + textwrap.dedent(main), POOLS=pools, FOLDER=str(tmp_path)).succeed(within_s=90)
+
+    return run
+
+
+PROJECTS = {
+    "an import registers a plugin, or sets a value": {
+        "registry": "PRICERS, RATE = {}, 1\ndef read(): return sorted(PRICERS), RATE",
+        "swap": "import registry, threading\nregistry.PRICERS['swap'] = threading.Lock()",
+        "stress": "import registry\nregistry.RATE *= 2",
+        "main": "import tenure, swap, stress, registry\nprint(in_a_pool(registry.read))",
+    },
+    "an import reads a value through another module": {
+        "config": "RATE, SHOCKS = 1, [1]",
+        "helper": "import config\ndef read(): return config.RATE, list(config.SHOCKS)",
+        **dict.fromkeys(["first", "second", "third"], "from helper import read\nVALUE = read()"),
+        "main": """
+            import tenure, config, first
+            config.RATE = 2; config.SHOCKS.append(2)
+            import second
+            config.RATE = 3; config.SHOCKS.append(3)
+            import third
+            config.RATE = 4
+            def read(): return first.VALUE, second.VALUE, third.VALUE, third.read()
+            print(in_a_pool(read))
+            """,
+    },
+    "large values, library objects and slots are changed in place": {
+        "data": """
+            import dataclasses, numpy as np, pandas as pd, random
+            from sklearn.linear_model import LinearRegression
+            @dataclasses.dataclass(slots=True)
+            class Limit:
+                size: int = 1
+            GRID, TABLE, LIMIT = np.zeros(1 << 20), {key: 0 for key in range(50_000)}, Limit()
+            FRAME, MODEL = pd.DataFrame({"loss": [1.0], "desk": "a"}), LinearRegression()
+            DICE = random.Random(1)
+            def read():
+                return GRID[-1], TABLE[49_999], LIMIT, FRAME.to_dict(), MODEL.coef_.round(6), DICE.random()
+            """,
+        "main": """
+            import tenure, data
+            data.GRID[-1] = data.TABLE[49_999] = data.LIMIT.size = data.FRAME.loc[0, "loss"] = 7
+            data.MODEL.fit([[1], [2]], [2, 4]), data.DICE.seed(2)
+            print(in_a_pool(data.read))
+            """,
+    },
+    "a name is deleted, or given a module or another global's object": {
+        "config": """
+            import math
+            FAST, EXACT, STRESS = object(), object(), {"rate": 2}
+            MODE, ACTIVE, LIBRARY, OVERRIDE = EXACT, {}, math, 5
+            def read(): return MODE is FAST, ACTIVE is STRESS, LIBRARY.__name__, globals().get("OVERRIDE")
+            """,
+        "main": """
+            import tenure, cmath, config
+            config.MODE, config.ACTIVE, config.LIBRARY = config.FAST, config.STRESS, cmath
+            del config.OVERRIDE
+            print(in_a_pool(config.read))
+            """,
+    },
+    "settings are changed beside a lock and a connection": {
+        "config": """
+            import sqlite3, threading
+            class Desk:
+                def __init__(self): self.lock, self.limit = threading.Lock(), 1
+            DESK, SETTINGS, _database = Desk(), {"lock": threading.Lock(), "rate": 1}, None
+            def connect():
+                global _database
+                _database = _database or sqlite3.connect(":memory:", check_same_thread=False)
+                return _database.total_changes
+            def read():
+                with DESK.lock, SETTINGS["lock"]:
+                    return DESK.limit, SETTINGS["rate"], connect()
+            """,
+        "main": """
+            import tenure, config
+            config.DESK.limit = config.SETTINGS["rate"] = 2
+            config.connect()
+            print(in_a_pool(config.read))
+            """,
+    },
+    "a constant is changed before tenure is imported": {
+        "config": "RATE, _ = 1, 1\nSHOCK = 0\nLIMITS: dict = {'desk': 1}\ndef read(): return SHOCK, LIMITS",
+        "main": "import config\nconfig.SHOCK = config.LIMITS['desk'] = 2\nprint(in_a_pool(config.read))",
+    },
+    "the module that is changed is the first to import tenure": {
+        "config": """
+            import tenure, threading
+            LOCK, RATE = threading.Lock(), 1
+            def read(): return RATE, LOCK.locked()
+            """,
+        "main": "import config\nconfig.RATE = 2\nprint(in_a_pool(config.read))",
+    },
+    "a reload undoes some changes": {
+        "config": "RATE = 1\ndef read(): return RATE, globals().get('ADDED')",
+        "main": """
+            import importlib, tenure, config
+            config.RATE = config.ADDED = 2
+            importlib.reload(config)
+            print(in_a_pool(config.read))
+            """,
+    },
+    "the program is itself a module, and runs once": {
+        "config": "RATE = 1\ndef read(): return RATE",
+        "job": "import __main__, config\nconfig.RATE = 2\nprint(__main__.in_a_pool(config.read))",
+        "main": "import tenure, job\nprint(in_a_pool(job.config.read))",
+    },
+}
+
+
+@pytest.mark.parametrize("name", PROJECTS)
+def test_a_project_prints_what_it_does_with_the_standard_pool(run, name):
+    assert run("tenure", **PROJECTS[name]) == run("standard", **PROJECTS[name]) != ""
+
+
+def test_a_value_that_cannot_be_sent_fails_only_the_calls_that_use_it(run):
+    main = """
+        import pytest, tenure, config
+        config.SHOCKS = (shock for shock in [2])
+        assert in_a_pool(config.rate) == 1
+        with pytest.raises(RuntimeError, match="changed config.SHOCKS"):
+            in_a_pool(config.shocks)
+        """
+    run(main=main, config="SHOCKS = [1]\ndef rate(): return 1\ndef shocks(): return list(SHOCKS)")
+
+
+def test_what_is_only_read_or_is_worked_out_by_a_module_is_not_sent(run):
+    data = """
+        import datetime, decimal, enum, logging, numpy as np, os, pandas as pd, pathlib, re, scipy.sparse
+        from scipy.stats import norm
+        Kind = enum.Flag("Kind", "A B")
+        PID, HERE, LOG, WORD = os.getpid(), pathlib.Path(__file__), logging.getLogger("desk"), re.compile("a")
+        FRAME = pd.DataFrame({"day": pd.date_range("2024", periods=3, tz="UTC"), "desk": "a", "loss": 1.0})
+        FRAME["kind"], MATRIX, BELL = FRAME.desk.astype("category"), scipy.sparse.eye(3).tocsr(), norm(1, 2)
+        OTHERS = [np.arange(9)[::2], np.float32(1), decimal.Decimal(1), datetime.datetime.now(), 1j, range(3)]
+        """
+    main = """
+        from tenure import _inheritance
+        import data
+        data.FRAME.groupby("kind").loss.sum(), data.FRAME.loc[1], str(data.FRAME), str(data.HERE)
+        data.LOG.info("")
+        data.norm.rvs(), data.BELL.rvs(), data.MATRIX @ data.MATRIX, data.Kind.A | data.Kind.B
+        assert not (steps := _inheritance.steps_to_repeat()), steps
+        """
+    run(main=main, data=data)
+
+
+def test_odd_globals_fail_no_import_and_none_of_their_code_is_run(run):
+    odd = """
+        import sys
+        CALLS = []
+        def spy(*args): CALLS.append(args); raise RuntimeError
+        class Meta(type): __eq__, __getattribute__, __hash__ = spy, spy, None
+        class Proxy(metaclass=Meta): __getattribute__ = __reduce_ex__ = __repr__ = __eq__ = spy
+        globals()[1], PROXY, LOOP, CHAIN = 1, Proxy(), [], None
+        LOOP.append(LOOP)
+        class Link:
+            def __init__(self, rest): self.rest = rest
+        sys.setrecursionlimit(10**6)
+        for _ in range(100_000): CHAIN = Link(CHAIN)
+        """
+    main = """
+        import tenure, odd
+        odd.RATE = 2
+        import user
+        assert not odd.CALLS, odd.CALLS
+        assert in_a_pool(user.read) == (2, 2)
+        """
+    run(main=main, odd=odd, user="import odd\nRATE = odd.RATE\ndef read(): return RATE, odd.RATE")
+
+
+def test_a_value_that_a_module_lets_go_of_is_freed_at_once(run):
+    main = """
+        import numpy as np, tenure, weakref, data
+        first = weakref.ref(data.GRID)
+        data.GRID, data.LOG = np.ones(1 << 20), open(os.devnull)
+        assert first() is None
+        later = weakref.ref(data.GRID), weakref.ref(data.LOG)
+        import user
+        data.GRID = data.LOG = None
+        assert later[0]() is later[1]() is None
+        """
+    run(main=main, data="import numpy as np\nGRID = np.ones(1 << 20)", user="import data")
+
+
+def test_importing_many_modules_looks_at_each_a_few_times(run):
+    main = """
+        import importlib, tenure
+        looks, summary_of = [], tenure._modules.summary_of
+        tenure._modules.summary_of = lambda *args: looks.append(1) or summary_of(*args)
+        for number in range(200):
+            importlib.import_module(f"plugin{number}")
+        assert 200 < len(looks) < 2000, len(looks)
+        """
+    plugins = {f"plugin{number}": "from core import TABLE\nOWN = [1]" for number in range(200)}
+    run(main=main, core="TABLE = list(range(100_000))", **plugins)
+
+
+def test_the_tools_for_modules_work_as_without_tenure(run):
+    main = """
+        import importlib.resources, importlib.util, inspect, pkgutil, runpy, tenure, warnings
+        with warnings.catch_warnings(record=True) as caught:
+            import desk.old
+        assert [warning.filename for warning in caught] == [__file__]
+        assert [module.name for module in pkgutil.iter_modules(desk.__path__)] == ["lazy", "old"]
+        source = importlib.resources.files("desk").joinpath("lazy.py").read_bytes()
+        assert source == pkgutil.get_data("desk", "lazy.py")
+        spec = importlib.util.find_spec("desk.lazy")
+        spec.loader = importlib.util.LazyLoader(spec.loader)
+        lazy = sys.modules["desk.lazy"] = importlib.util.module_from_spec(spec)
+        spec.loader.exec_module(lazy)
+        import user
+        assert not desk.RUNS
+        assert (lazy.RATE, desk.RUNS, "RATE" in inspect.getsource(lazy)) == (1, [1], True)
+        """
+    run(
+        main=main,
+        desk__in____init__="RUNS = []",
+        desk__in__old="import warnings\nwarnings.warn('old', stacklevel=2)",
+        desk__in__lazy="import desk\ndesk.RUNS.append(1)\nRATE = 1",
+        user="import desk",
+    )
