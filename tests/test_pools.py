@@ -123,13 +123,13 @@ PROGRAMS = {
         """,
     "a module that reads the command line gets the script's": """
         import dask, joblib, pathlib
-        pathlib.Path(FOLDER, "cli.py").write_text("import sys\\nARGS = sys.argv[1:]\\ndef read(): return ARGS")
+        def read(): return __import__("cli").ARGS
         if __name__ == "__main__":
+            pathlib.Path(FOLDER, "cli.py").write_text("import sys; ARGS = sys.argv[1:]")
             sys.argv += ["--shock", "2"]
-            import cli
             start()
-            print(Pool().submit(cli.read).result(), dask.delayed(cli.read)().compute(scheduler=SCHEDULER))
-            print(joblib.Parallel(2, backend=BACKEND)([joblib.delayed(cli.read)()]))
+            print(Pool().submit(read).result(), dask.delayed(read)().compute(scheduler=SCHEDULER))
+            print(joblib.Parallel(2, backend=BACKEND)([joblib.delayed(read)()]))
         """,
     "the decorators of functools work, and a cache lasts from call to call": """
         @functools.lru_cache(maxsize=50)
@@ -255,6 +255,17 @@ PROGRAMS = {
         def read(): return LATER.tolist(), PRICES.to_dict()
         start()
         with Pool(initializer=shift) as pool:
+            print(pool.submit(read).result())
+        """,
+    "a global array or frame has the attributes that the script gave it": """
+        import pandas as pd
+        class Amounts(np.ndarray):
+            scale = 1
+        AMOUNTS, BOOK = np.ones(2).view(Amounts), pd.DataFrame({"loss": [1]})
+        AMOUNTS.scale, BOOK.desk = 1000, "rates"
+        def read(): return AMOUNTS.scale * AMOUNTS.sum(), getattr(BOOK, "desk", None)
+        start()
+        with Pool() as pool:
             print(pool.submit(read).result())
         """,
     "a call makes a pool of its own": """
@@ -406,6 +417,14 @@ PROGRAMS = {
             for Model.rate in (1, 2):
                 print(joblib.Parallel(2, backend=BACKEND, batch_size=1)(map(joblib.delayed(see), "abc")))
                 print(dask.compute(*map(dask.delayed(see), "abc"), scheduler=SCHEDULER))
+        """,
+    "Dask's tasks have what the top of the script has set in modules and libraries": """
+        import config, dask, decimal
+        config.RATE, decimal.getcontext().prec = 2, 4
+        def read(): return config.read(), decimal.Decimal(1) / 3
+        if __name__ == "__main__":
+            start()
+            print(dask.delayed(read)().compute(scheduler=SCHEDULER))
         """,
     "joblib and Dask start where the script is": """
         import dask, joblib, pathlib

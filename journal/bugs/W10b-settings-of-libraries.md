@@ -19,3 +19,7 @@ A fork inherits these settings. Workers did not.
 ## Cost
 
 Reasoned: a few hundred bytes with each call.
+
+## Review
+
+An independent attack. The four settings arrive. But `np.seterr(under="warn")` did not, nor did a return to the defaults reach the next worker of W4c. Both are fixed with W10c. Dask lacked them all (W53).

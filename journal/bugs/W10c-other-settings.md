@@ -1,20 +1,22 @@
-# W10c: an Executor ignores warning filters and other libraries' settings (open)
+# W10c: an Executor ignored warning filters and other libraries' settings
 
 ## How it showed
 
-After `warnings.simplefilter("error")`, a call that would raise under `ProcessPoolExecutor` returns its value. pandas' options and the caller's `np.random.seed` are not sent either.
+After `warnings.simplefilter("error")`, a call that would raise under `ProcessPoolExecutor` returned its value. pandas' options and the caller's `np.random.seed` were not sent either.
 
 ## Cause
 
-W10b sends only the settings that it knows.
+W10b sent only four settings.
 
 ## Fix
 
-None was built. A worker imports its libraries after its settings are made, so a filter would turn their warnings at import into errors. Make such settings in the initializer.
+It also sends the warning filters if any raises, the locale, pandas' options, SciPy's error modes and NumPy's options for printing. Warnings are ignored while a
+worker imports, since a fork would have its libraries already. With `max_workers=1` the worker goes on from the program's `np.random.seed`. Wider pools
+do not, on purpose: their workers would all draw the same numbers. Settings of other libraries belong to W5g.
 
 ## Tests
 
-`test_a_known_difference_from_the_standard_pool_is_gone[W10c]` in `tests/test_pools.py` is expected to fail.
+"warnings are errors in the workers too" and "so are the seed of NumPy" in `tests/test_pools.py`.
 
 ## Cost
 

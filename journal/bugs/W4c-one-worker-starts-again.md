@@ -24,3 +24,7 @@ Wider pools are unchanged: no program can rely on which worker gets a call, and 
 
 Reasoned: with `max_workers=1`, each call ends by pickling and hashing the globals of the script and of the user's modules, and carries about 5 KB more.
 What calls have changed goes to the caller whenever any of it changes, so a growing cache is sent again and again.
+
+## Review
+
+An independent attack. Generators, variables and the environment held. It lost what W4d lists, and a variable that a call had added to a module.

@@ -22,3 +22,7 @@ joblib and Dask are unchanged, as loky sends no such change either. W5g has what
 
 Reasoned: importing tenure adds a finder to `sys.meta_path`. Each outermost import of a local module walks up to 10,000 parts of each global of the local modules, and
 their last values stay referenced until the next. Workers import a changed module, and those that mention it, at once. Caches that the caller has filled are sent too.
+
+## Review
+
+An independent attack broke it in many ways, and it was rewritten: see W50, W51 and W5g. Its cost is now that of W50.

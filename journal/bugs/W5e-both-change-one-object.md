@@ -1,22 +1,21 @@
-# W5e: a worker stops following an object once it has changed it too (open)
+# W5e: a worker stopped following an object once it had changed it too
 
 ## How it showed
 
-The caller sets `MODEL.rate` before each call, and one call caches a table in `MODEL`. The rates come back as 0, 1, 1, 1. The standard pool gives 0, 0, 0, 0, and one process 0, 1, 2, 3.
+The caller sets `MODEL.rate` before each call, and one call caches a table in `MODEL`. The rates came back as 0, 1, 1, 1. The standard pool gives 0, 0, 0, 0, and one process 0, 1, 2, 3.
 
 ## Cause
 
-Calls follow the caller's changes until their worker has made its own, and then the worker's object stands.
+Calls follow the caller's changes until their worker has made its own, and then the worker's object stood.
 
 ## Fix
 
-None was built. Raising would fail programs in which both fill one cache, which the standard pool runs. Never following the caller would give stale values to programs that
-work now. Pass what changes as an argument.
+It stands only if it began as the first version that the pool sent, which is what a fork would have. Otherwise the call raises `RuntimeError`, which says to pass the object as an argument.
 
 ## Tests
 
-`test_a_known_difference_from_the_standard_pool_is_gone[W5e]` in `tests/test_pools.py` is expected to fail.
+`raises_rather_than_see_only_some` in `tests/test_pools.py`. It replaces the expected failure, which allowed no error.
 
 ## Cost
 
-None.
+A program in which the caller and the calls both keep changing one global object, such as a cache or a generator, may now raise, if a worker joins after the caller's first change.

@@ -1,22 +1,30 @@
-# W5g: some changes to a module do not reach the workers (open)
+# W5g: changes to installed packages do not reach the workers (open)
 
 ## How it showed
 
-The script seeds `config.GENERATOR` in place, and an Executor's calls draw from the file's seed.
+The script seeds `config.GENERATOR` in place, and an Executor's calls draw from the file's seed. Or it calls `mimetypes.add_type`, and they do not know the type.
 
 ## Cause
 
-W5b compares plain data only. It does not see inside a library's object (a generator, a frame), an array over 1 MiB, or past 10,000 parts. Nor does it send deletions, values that
-cannot be pickled, changes to installed packages, or those made before tenure was imported, during another module's import, or after the pool's first call.
+W5b compared only small, plain data, and only in the program's own modules.
 
 ## Fix
 
-None. Pickling every global at each import would run users' code and be slow for all programs. Assign a new object, or make the change in the initializer.
+For the program's own modules it now sees generators, frames, models, slots, deletions, and values of up to 64 MiB. A constant that was changed before tenure was imported
+is found by comparing it with the source. See W51 too.
+
+These are still not seen, and a call then has the value that importing gives:
+- Changes to an installed package, but for the settings of W10c. Libraries keep handles, caches and flags of their process in their globals, and nothing tells those from settings.
+- Changes inside an object of a library other than NumPy, SciPy, pandas, Arrow and scikit-learn, inside a closure, or past 64 MiB.
+- Changes to anything but a constant before tenure is imported.
+- A value that cannot be pickled, in place of `None` or inside a dict or an object. It is taken for a connection that the worker will make itself.
+
+Make such changes in the initializer.
 
 ## Tests
 
-`test_a_known_difference_from_the_standard_pool_is_gone[W5g]` in `tests/test_pools.py` is expected to fail.
+`tests/test_changed_modules.py` has what is fixed. `test_a_known_difference_from_the_standard_pool_is_gone[W5g]` in `tests/test_pools.py` is expected to fail, with a new example.
 
 ## Cost
 
-None.
+As after a fork, all workers start from one state of a module's generator that the caller has drawn from.

@@ -156,7 +156,9 @@ class _Tracker:
         numpy = sys.modules.get("numpy.random")
         generators = random.getstate(), numpy and numpy.get_state(legacy=False)
         environment = {name: os.environ.get(name) for name in self._environment}
-        process = _Process(generators, _settings.of_this_process(), environment, self._folder)
+        process = _Process(
+            generators, _settings.of_this_process(with_defaults=True), environment, self._folder
+        )
         if last is not None and (last.worker, last.version) == (self._worker, version):
             return Checkpoint(self._worker, process, version, [], None)
         return Checkpoint(self._worker, process, version, self._states, _pack(changed))

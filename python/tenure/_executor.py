@@ -64,7 +64,9 @@ class Executor(concurrent.futures.Executor):
         self._name = options.get("name")
         self._client = _session.client()
         self._max_workers = max_workers or 2 * max(_pool.count_cpus(), os.cpu_count() or 1)
-        self._pool = _pool.Pool(initializer, initargs, is_stateful=True, has_one_worker=max_workers == 1)
+        self._pool = _pool.Pool(
+            initializer, initargs, is_stateful=True, inherits=True, has_one_worker=max_workers == 1
+        )
         self._lock = threading.Lock()
         self._queued: deque[tuple[Future[Any], _pool.Call, str, int]] = deque()
         self._running: dict[Future[Any], ObjectRef[Any]] = {}

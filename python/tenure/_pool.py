@@ -3,7 +3,11 @@
 A *stateful* pool has workers of its own, which are retired with it. They run its initializer once, and keep
 a copy of the script's state (`_script`). Every Executor is stateful, as a `ProcessPoolExecutor` is. The other
 two are only if they have an initializer. Otherwise each call brings its own globals, as with loky and Dask's
-processes, to workers that all pools with the same directory and variables (`_surroundings`) share.
+processes, to workers that are shared by all pools that would start them alike.
+
+All follow the program's directory and variables (`_surroundings`). An Executor's and Dask's also *inherit*
+its settings (`_settings`) and its changes to modules (`_inheritance`), since the standard ones fork, or run
+the top of the script again. loky does neither.
 """
 
 import contextlib
@@ -16,7 +20,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
-from tenure import _classes, _inheritance, _native, _script, _script_copy, _session, _settings
+from tenure import _classes, _inheritance, _modules, _native, _script, _script_copy, _session, _settings
 from tenure._cluster import cluster_resources
 from tenure._native import ObjectRef
 from tenure._options import Options
@@ -58,13 +62,14 @@ class Pool:
         initargs: Iterable[Any] = (),
         *,
         is_stateful: bool = False,
+        inherits: bool = False,
         has_one_worker: bool = False,
     ) -> None:
         if initializer is not None and not callable(initializer):
             raise TypeError("initializer must be a callable")
         self._initializer = None if initializer is None else functools.partial(initializer, *initargs)
         self._script = _script.Script() if is_stateful or initializer is not None else None
-        self._is_like_a_fork, self._has_one_worker = is_stateful, has_one_worker
+        self._inherits, self._has_one_worker = inherits, has_one_worker
         self._lock = threading.RLock()
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
@@ -97,16 +102,18 @@ class Pool:
 
     def _begin(self, initializer: Deferred | None) -> None:
         start = Start(Changes.of_this_process(), self._script is not None, initializer)
-        steps = _inheritance.steps_to_repeat() if self._is_like_a_fork else []
-        if self._is_like_a_fork:
-            # Several workers that went on from one seed would repeat each other's draws.
-            seed = _settings.seed_of_this_process() if self._has_one_worker else []
-            start = start._replace(load_inheritance=Deferred((_settings.of_this_process() + seed, steps)))
+        steps = _inheritance.steps_to_repeat() if self._inherits else []
+        settings = _settings.of_this_process() if self._inherits else []
+        if self._has_one_worker:  # Several that went on from one seed would repeat each other's draws.
+            settings += _settings.seed_of_this_process()
+        inheritance = Deferred((settings, steps)) if settings or steps else None
+        start = start._replace(load_inheritance=inheritance)
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
-        elif start.changes != Changes():
-            self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
+        elif start.changes != Changes() or inheritance is not None:
+            identity = repr((start.changes, inheritance and inheritance.checksum()))
+            self.group = int(_native.checksum(identity.encode())[:16], 16), False
         self.start = start if initializer is None and not steps else put(start)
 
 
@@ -180,6 +187,8 @@ def prepare(start: Start, state: State | None) -> None:
         start.changes.apply()
         if start.load_inheritance is not None:
             _inherit(*start.load_inheritance())
+        elif start.is_stateful:
+            _modules.watch()
         _started = start._replace(load_initializer=None, load_inheritance=None)
     if start.load_initializer is not None and _initializer is None:
         _initialize(*start.load_initializer())

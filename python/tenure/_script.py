@@ -318,7 +318,10 @@ class _PiecePickler(_HolderPickler):
         numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
         if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
             # Two frames may share arrays until either is written to, and loaded ones would not know that.
-            return obj.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+            own = {name: it for name, it in vars(obj).items() if name[:1] != "_"}
+            return _with_attributes(obj.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
+        if numpy is not None and _is_array_with_attributes(obj, numpy.ndarray):
+            return _with_attributes(obj.__reduce__(), vars(obj))
         if numpy is not None and type(obj) is numpy.ndarray and (view := self._reduce_view(obj)) is not None:
             return view
         return super().reducer_override(obj)
@@ -355,6 +358,21 @@ class _PiecePickler(_HolderPickler):
         piece.positions[key] = len(piece.objects)
         piece.objects.append(obj)
         return None
+
+
+def _is_array_with_attributes(obj: Any, array: Any) -> bool:
+    kind = type(obj)
+    is_plain = issubclass(kind, array) and all(
+        getattr(kind, name) is getattr(array, name) for name in ("__reduce__", "__reduce_ex__")
+    )
+    return is_plain and kind.__name__ != "memmap" and bool(getattr(obj, "__dict__", None))
+
+
+def _with_attributes(reduced: Any, attributes: dict[str, object]) -> Any:
+    """NumPy and pandas leave out those that a program has added, such as a unit. A fork has them."""
+    if not attributes or len(reduced) < 3:
+        return reduced
+    return *reduced[:2], (reduced[2], attributes), None, None, _script_copy.set_state_and_attributes
 
 
 def _has_identity(obj: object) -> bool:

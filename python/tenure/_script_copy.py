@@ -305,6 +305,11 @@ def find_holder(key: int) -> Any:
     return current.holder(key)
 
 
+def set_state_and_attributes(obj: Any, state: tuple[object, dict[str, object]]) -> None:
+    obj.__setstate__(state[0])
+    vars(obj).update(state[1])
+
+
 def make_cell() -> CellType:
     return CellType()
 

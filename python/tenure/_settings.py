@@ -11,10 +11,21 @@ from typing import Any
 
 import cloudpickle
 
+# If a library's differ from these, they are sent, which does no harm.
+_DEFAULT_DECIMAL_CONTEXT = (
+    "Context(prec=28, rounding=ROUND_HALF_EVEN, Emin=-999999, Emax=999999, capitals=1, clamp=0, flags=[], "
+    "traps=[InvalidOperation, DivisionByZero, Overflow])"
+)
+_DEFAULT_ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
+_DEFAULT_PRINTING = {"precision": 8, "threshold": 1000, "suppress": False, "legacy": False, "linewidth": 75}
 
-def of_this_process() -> list[Callable[[], object]]:
-    """Calls that make them in another."""
-    return [functools.partial(_make, name, values) for name in _SETTINGS if (values := _read(name))]
+
+def of_this_process(*, with_defaults: bool = False) -> list[Callable[[], object]]:
+    """Calls that make them in another. A new process has the defaults already."""
+    found = ((name, values) for name in _SETTINGS if (values := _read(name)) is not None)
+    return [
+        functools.partial(_make, name, values) for name, values in found if with_defaults or not values[1]
+    ]
 
 
 def seed_of_this_process() -> list[Callable[[], object]]:
@@ -43,12 +54,19 @@ def _make(name: str, values: tuple[object, bool]) -> None:
 
 
 def _read_sys(_: Any) -> tuple[object, bool]:
-    return (sys.getrecursionlimit(), sys.get_int_max_str_digits()), False
+    limits = sys.getrecursionlimit(), sys.get_int_max_str_digits()
+    return limits, limits == (1000, sys.int_info.default_max_str_digits)
 
 
 def _write_sys(_: Any, limits: tuple[int, int]) -> None:
     sys.setrecursionlimit(limits[0])
     sys.set_int_max_str_digits(limits[1])
+
+
+def _read_decimal(decimal: Any) -> tuple[object, bool]:
+    context = decimal.getcontext().copy()
+    context.clear_flags()
+    return context, repr(context) == _DEFAULT_DECIMAL_CONTEXT
 
 
 def _read_locale(locale: Any) -> tuple[object, bool]:
@@ -64,8 +82,9 @@ def _write_locale(locale: Any, names: dict[int, str]) -> None:
 
 def _read_numpy(numpy: Any) -> tuple[object, bool]:
     modes = {error: mode for error, mode in numpy.geterr().items() if mode not in ("call", "log")}
-    printing = {name: it for name, it in numpy.get_printoptions().items() if isinstance(it, int | str)}
-    return (modes, printing), False
+    printing = {name: it for name, it in numpy.get_printoptions().items() if name in _DEFAULT_PRINTING}
+    are_defaults = modes == _DEFAULT_ERROR_MODES and printing == _DEFAULT_PRINTING
+    return (modes, printing), are_defaults
 
 
 def _write_numpy(numpy: Any, settings: tuple[dict[str, str], dict[str, object]]) -> None:
@@ -86,12 +105,12 @@ def _write_pandas(pandas: Any, changed: dict[str, object]) -> None:
 
 
 def _options_of(pandas: Any) -> list[tuple[str, object, object]]:
-    """Name, value and default. Some of those for display depend on the terminal."""
+    """Name, value and default. It leaves out those that depend on the terminal, or on what is installed."""
     config = pandas._config.config
     return [
         (name, functools.reduce(dict.__getitem__, name.split("."), config._global_config), option.defval)
         for name, option in config._registered_options.items()
-        if not name.startswith(("plotting.", "display.encoding", "display.max_columns"))
+        if not name.startswith(("compute.", "plotting.", "display.encoding", "display.max_columns"))
     ]
 
 
@@ -138,7 +157,7 @@ def _write_filters(_: Any, pickles: list[bytes]) -> None:
 
 _SETTINGS: dict[str, tuple[Callable[[Any], tuple[object, bool]], Callable[[Any, Any], object]]] = {
     "sys": (_read_sys, _write_sys),
-    "decimal": (lambda it: (it.getcontext().copy(), False), lambda it, context: it.setcontext(context)),
+    "decimal": (_read_decimal, lambda it, context: it.setcontext(context)),
     "locale": (_read_locale, _write_locale),
     "numpy": (_read_numpy, _write_numpy),
     "pandas": (_read_pandas, _write_pandas),

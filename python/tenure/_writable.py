@@ -29,7 +29,7 @@ class WritablePickler(_pickling.FunctionPickler):
         numpy = sys.modules.get("numpy")
         if numpy is not None and type(obj) is numpy.ndarray and not obj.flags.writeable:
             self.has_copied = True
-            return _same, (obj.copy(order="K"),)
+            return _same, (obj.copy(order="A"),)
         return _wrappers.reduce(obj) or super().reducer_override(obj)
 
 
@@ -81,6 +81,10 @@ class Writable:
             return False
         self._parts = data, [memoryview(bytes(buffer)) for buffer in buffers], handles
         return True
+
+    def checksum(self) -> str:
+        data, buffers, handles = self._parts
+        return _native.checksum(b"".join([data, *buffers, *(each.hex().encode() for each in handles)]))
 
     def __reduce__(self) -> tuple[Any, ...]:
         data, buffers, handles = self._parts

@@ -49,7 +49,8 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
     nodes = cull(nodes, wanted)
     _refuse_disk_shuffles(nodes)
     task = _run.options(**{name: options[name] for name in options.keys() & TaskOptions.__optional_keys__})
-    pool = _pool.Pool(options.get("initializer") or dask.config.get("multiprocessing.initializer", None))
+    initializer = options.get("initializer") or dask.config.get("multiprocessing.initializer", None)
+    pool = _pool.Pool(initializer, inherits=True)
     unfinished = _session.client().completions(False)
     try:
         outputs = _submit(nodes, wanted, task, pool, unfinished)

@@ -1,0 +1,27 @@
+# W50: watching modules harmed programs that use no pool
+
+## How it showed
+
+After `import tenure`:
+- A module with a key in its globals that is no string could not be imported.
+- An array, a handle or an open file that a module had let go of stayed alive, until the next import or for good.
+- Importing 200 plugins compared every module's globals 200 times.
+- A module's `warnings.warn(..., stacklevel=2)` named tenure and not the importer.
+
+## Cause
+
+W5b's hook kept the values that it compared, compared all modules before each import, and let its own errors out.
+
+## Fix
+
+The record has a checksum and an `id` for each variable (`_summaries.py`), and copies only of small data that the program has changed.
+Around an import it looks only at the modules that the new one names in its import statements, directly or not, and not inside
+their large values. No error in it reaches the import.
+
+## Tests
+
+The last four of `tests/test_changed_modules.py`.
+
+## Cost
+
+Each global of a local module is read once when its import ends, up to 64 MiB of it, and again at a pool's first call.

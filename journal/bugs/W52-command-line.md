@@ -1,0 +1,21 @@
+# W52: pools' workers had no `sys.argv`
+
+## How it showed
+
+A module that read its shock from the command line used its default in an Executor, joblib and Dask. All three standard pools pass `sys.argv` on.
+
+## Cause
+
+Workers had that of their node's fork server.
+
+## Fix
+
+It travels with the directory and the variables (`_surroundings.py`), if it has arguments.
+
+## Tests
+
+"a module that reads the command line" in `tests/test_pools.py`.
+
+## Cost
+
+With arguments, joblib and Dask have other workers than the job's ordinary tasks. The arguments reach the nodes.

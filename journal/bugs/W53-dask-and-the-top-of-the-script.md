@@ -1,0 +1,21 @@
+# W53: Dask's tasks ignored `config.RATE = x` and the decimal context
+
+## How it showed
+
+With those lines at the top of the script, every scheduler of Dask's own used them, and tenure's did not.
+
+## Cause
+
+Dask's processes run the top of the script again. W5b and W10b had been given only to the Executor.
+
+## Fix
+
+Dask's workers inherit the same. Graphs that would start workers alike share them. Unlike Dask's processes, and like its threads, they also get changes made under the `__main__` guard.
+
+## Tests
+
+"Dask's tasks have what the top of the script has set" in `tests/test_pools.py`.
+
+## Cost
+
+Each `compute` reads the globals of the local modules, and starts new workers if they have changed since the last.
