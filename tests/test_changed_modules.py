@@ -41,6 +41,24 @@ PROJECTS = {
         "stress": "import registry\nregistry.RATE *= 2",
         "main": "import tenure, swap, stress, registry\nprint(in_a_pool(registry.read))",
     },
+    "plugins and the script add subclasses, and implementations of a function": {
+        "products": """
+            import functools
+            class Product: pass
+            def names(): return [kind.__name__ for kind in Product.__subclasses__()]
+            """,
+        "prices": "import functools\n@functools.singledispatch\ndef price(trade): return 0",
+        "swap": "from products import Product\nclass Swap(Product): pass",
+        "texts": "from prices import price\nprice.register(str, len)",
+        "main": """
+            import tenure, prices, products, swap, texts
+            class Bond(products.Product): pass
+            def read(): return products.names(), prices.price("ab"), prices.price(-3)
+            print(in_a_pool(read))
+            prices.price.register(int, lambda trade: -trade)
+            print(in_a_pool(read))
+            """,
+    },
     "an import reads a value through another module": {
         "config": "RATE, SHOCKS = 1, [1]",
         "helper": "import config\ndef read(): return config.RATE, list(config.SHOCKS)",

@@ -172,6 +172,29 @@ PROGRAMS = {
         with Pool() as pool:
             print(pool.submit(products).result(), list(pool.map(price, ["swap", "bond"])))
         """,
+    "a call reaches the script's globals in other ways": """
+        import importlib, pandas as pd
+        SHOCK = 2
+        def by_frame(): return sys._getframe().f_globals.get("SHOCK")
+        def by_vars(): return vars(sys.modules[__name__]).get("SHOCK")
+        def by_import(): return getattr(importlib.import_module(__name__), "SHOCK", None)
+        def by_query(): return pd.DataFrame({"loss": [1, 3]}).query("loss > @SHOCK").loss.tolist()
+        def assign(): return setattr(sys.modules[__name__], "SHOCK", 9), SHOCK
+        start()
+        for call in (by_frame, by_vars, by_import, by_query, assign):
+            with Pool() as pool:
+                print(pool.submit(call).result())
+        """,
+    "an initializer sets an attribute and an entry to what they were": """
+        SHOCKS = {"rate": 0}
+        class Model:
+            shock = 0
+        def set_up(shock): SHOCKS["rate"] = Model.shock = shock
+        def read(): return SHOCKS, Model.shock
+        start()
+        with Pool(initializer=set_up, initargs=[0]) as pool:
+            print(pool.submit(read).result(), set_up(5), pool.submit(read).result())
+        """,
     "an initializer assigns the value that a global had already": """
         SHOCK = 0
         def set_up(shock):
@@ -836,5 +859,8 @@ def test_a_failure_is_warned_of_only_if_its_future_is_dropped_unread(run):
         tenure.remote(int).remote("was dropped").future()
         while "was dropped" not in sys.stderr.getvalue(): time.sleep(0.02)
         assert "was read" not in sys.stderr.getvalue()
+        def drop(): concurrent.futures.wait([tenure.remote(int).remote("in a task").future()])
+        tenure.get(tenure.remote(drop).remote())
+        while "in a task" not in sys.stderr.getvalue(): time.sleep(0.02)
         """
     run(program, "tenure").succeed()

@@ -19,3 +19,8 @@ In a driver, the future prints the warning if it is dropped before `result` or `
 ## Cost
 
 None.
+
+## Review
+
+An independent attack. It held for `wait`, `await`, callbacks, a read that timed out, and a future that lives until the exit. It was silent inside a task, which now warns too (same test).
+It still warns if the failure was read through the handle and not through the future.

@@ -10,7 +10,7 @@ W10b sent only four settings.
 
 ## Fix
 
-It also sends the warning filters if any raises, the locale, pandas' options, SciPy's error modes and NumPy's options for printing. Warnings are ignored while a
+It also sends the warning filters if any raises, the locale, the umask, pandas' options, SciPy's error modes and NumPy's options for printing. Warnings are ignored while a
 worker imports, since a fork would have its libraries already. With `max_workers=1` the worker goes on from the program's `np.random.seed`. Wider pools
 do not, on purpose: their workers would all draw the same numbers. Settings of other libraries belong to W5g.
 

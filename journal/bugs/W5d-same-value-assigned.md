@@ -19,3 +19,8 @@ A global that the initializer's code assigns to no longer follows the caller's a
 ## Cost
 
 None.
+
+## Review
+
+An independent attack broke it with `Model.shock = 0`, `SHOCKS["rate"] = 0` and an assignment in a nested function. The search of the bytecode is deleted.
+No variable that the initializer can reach follows the caller, which is what a fork gives. See "an initializer sets an attribute and an entry" in `tests/test_pools.py`.

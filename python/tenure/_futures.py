@@ -41,7 +41,7 @@ def interruptible(future: Future[T]) -> Future[T]:
 
 
 class _HandleFuture(Future[T]):
-    """For a driver. Settling it counts as reading the failure, so it gives the warning itself."""
+    """Settling it counts as reading the failure, so it gives the warning itself."""
 
     _is_read = False
 
@@ -63,6 +63,10 @@ class _HandleFuture(Future[T]):
             if is_unread and next(_warnings) < _MOST_WARNINGS:
                 text = f"tenure: warning: a task failed, and nobody read its future. {self._exception}"
                 print(text, file=sys.stderr)
+
+
+class _TaskHandleFuture(_HandleFuture[T], _waiting.TaskFuture[T]):
+    pass
 
 
 class OnDemandThread:
@@ -101,7 +105,7 @@ class _Resolver:
         self._pending: dict[int, tuple[ObjectRef[Any], Future[Any]]] = {}
 
     def watch(self, ref: ObjectRef[T]) -> Future[T]:
-        future: Future[T] = _waiting.new_future(self.client) if self.client.is_worker else _HandleFuture()
+        future: Future[T] = _TaskHandleFuture(self.client) if self.client.is_worker else _HandleFuture()
         interruptible(future)
         with self._lock:
             # One native call does both, so that no interrupt can come between the request and its entry.

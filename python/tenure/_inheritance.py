@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from tenure import _modules
 from tenure._modules import Record, Variable
+from tenure._summaries import registry_of
 from tenure._writable import Deferred, WritablePickler
 
 _MISSING: Any = object()
@@ -20,6 +21,10 @@ _MISSING: Any = object()
 
 class _Deleted(NamedTuple):
     pass
+
+
+class _Registry(dict[type, object]):
+    """Stands for a function under `singledispatch`, of which the worker has its own."""
 
 
 class _Unsent(NamedTuple):
@@ -36,7 +41,13 @@ class _Assignment(NamedTuple):
     is_by_imports: bool = False
 
 
-Step = str | _Assignment
+class _Subclasses(NamedTuple):
+    """The script's, for code that looks for them."""
+
+    packed: list[Any]
+
+
+Step = str | _Assignment | _Subclasses
 """A string is a module to import."""
 
 
@@ -51,7 +62,9 @@ def steps_to_repeat() -> list[Step]:
         if record.predates_tenure:
             _modules.compare_with_source(name)
     changed = {name for name, record in records.items() if record.changes}
-    if not changed:
+    subclasses = _subclasses(records)
+    changed |= {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
+    if not changed and not subclasses:
         return []
     repeated = _with_dependents(changed, records)
     packer, steps, made = _Packer(records, repeated), list[Step](), {}
@@ -77,7 +90,24 @@ def steps_to_repeat() -> list[Step]:
         for name, record in records.items()
         for path, change in record.changes.copy().items()
     ]
+    steps.append(_Subclasses([Deferred(it) for it in subclasses if it.__module__ == "__main__"]))
     return steps + sorted(last, key=lambda step: not step.is_in_place)
+
+
+def _subclasses(records: dict[str, Record]) -> list[type]:
+    """If the program uses `__subclasses__`, then to define one changes the module of its base."""
+    main = Record(getattr(sys.modules.get("__main__"), "__file__", None) or "")
+    if not any(b"__subclasses__" in record.source() for record in (main, *records.values())):
+        return []
+    owners = ["__main__", *records]
+    values: list[Any] = [it for name in owners for _, it in _modules.variables_of(name)]
+    bases = (it for it in values if issubclass(type(it), type) and it.__module__ in owners)
+    found: dict[int, type] = {id(it): it for base in bases for it in type.__subclasses__(base)}
+    return [
+        kind
+        for kind in found.values()
+        if kind.__module__ == "__main__" or any(base.__module__ != kind.__module__ for base in kind.__bases__)
+    ]
 
 
 def _with_dependents(changed: set[str], records: dict[str, Record]) -> set[str]:
@@ -98,7 +128,7 @@ class _Packer:
     """An object that an unchanged variable has too is sent as its name, so that it stays one object."""
 
     def __init__(self, records: dict[str, Record], repeated: set[str]) -> None:
-        self._repeated = repeated
+        self._records, self._repeated = records, repeated
         self._values = {(name, path): it for name in records for path, it in _modules.variables_of(name)}
         self.packed: dict[int, object] = {}
         self._homes: dict[int, list[Variable]] = {}
@@ -107,6 +137,9 @@ class _Packer:
                 self._homes.setdefault(id(value), []).append((name, path))
 
     def pack(self, variable: Variable, earlier_value: object = _MISSING) -> object:
+        change = self._records[variable[0]].changes.get(variable[1])
+        if change and change.is_in_place and (registry := registry_of(self._values.get(variable))):
+            earlier_value = _Registry(registry)
         if earlier_value is not _MISSING:
             return self._pack(earlier_value, variable[0], ())
         if (value := self._values.get(variable, _MISSING)) is _MISSING:
@@ -156,12 +189,18 @@ def _entries_of(value: object) -> dict[Any, Any] | None:
 
 # The worker's side
 
+_kept: list[object] = []
+"""A base refers to its subclasses only weakly."""
+
 
 def repeat(steps: list[Step]) -> None:
     _modules.watch()
     has_an_import_failed = False
     loaded: dict[int, object] = {}
     for step in steps:
+        if isinstance(step, _Subclasses):
+            _kept.extend(packed() for packed in step.packed)
+            continue
         if not isinstance(step, str) and step.is_by_imports and not has_an_import_failed:
             continue
         try:
@@ -191,6 +230,10 @@ def _assign(step: _Assignment, loaded: dict[int, object]) -> None:
         if own is None or (step.is_in_place and _refill_entries(own, value, loaded)):
             return
         value = _Unusable(".".join((module, *path)), value.why)
+    elif isinstance(value, _Registry):
+        for kind, implementation in value.items():
+            own.register(kind, implementation)
+        return
     elif step.is_in_place and refill(own, value):
         value = loaded[id(packed)] = own
     setattr(holder, path[-1], value)

@@ -207,9 +207,9 @@ def _initialize(of_first_call: State, state: State, number: int) -> None:
     global _initializer
     try:
         piece = _script_copy.current.update(state, number)
-        _script_copy.current.note_initializer(state)
         with contextlib.suppress(Exception):  # If that call's state cannot be loaded, it alone fails.
             _script_copy.current.update(of_first_call)
+        _script_copy.current.note_initializer(state)
         _script_copy.current.has_run_code = True
         piece.value()
     except (Exception, SystemExit) as error:

@@ -38,6 +38,15 @@ _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 _CONSTANTS = (*_DEFINITIONS, BuiltinFunctionType, ModuleType, classmethod, staticmethod, property)
 _FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
 _MODULE_ATTRIBUTES = ("__package__", "__name__", "__path__", "__file__")
+_WAYS_TO_ALL_GLOBALS = {
+    "__globals__",
+    "__main__",
+    "__subclasses__",
+    "f_globals",
+    "get_type_hints",
+    "getmodule",
+}
+_WAYS_TO_A_MODULE = {"__import__", "import_module", "modules"}
 _WITHOUT_IDENTITY = (*_CONSTANTS, tuple, enum.Enum, logging.Logger, pickle.PickleBuffer)
 _WITH_IMMUTABLE_VALUES = sys.stdlib_module_names | {"numpy", "pandas", "tenure"}
 
@@ -208,12 +217,14 @@ def _looks_names_up(code: CodeType) -> bool:
     """Whether it may use globals that it does not mention, as in `globals().get(f"price_{kind}")`."""
     if {"globals", "eval", "exec"}.intersection(cloudpickle._extract_code_globals(code)):
         return True
-    if "__main__" in code.co_names or {"modules", "__name__"} <= set(code.co_names):
+    names, texts = set(code.co_names), [it for it in code.co_consts if isinstance(it, str)]
+    if names & _WAYS_TO_ALL_GLOBALS or (names & _WAYS_TO_A_MODULE and "__main__" in texts):
         return True
-    if "modules" in code.co_names and "__main__" in code.co_consts:
+    if names & _WAYS_TO_A_MODULE and "__name__" in cloudpickle._extract_code_globals(code):
         return True
-    inner = (constant for constant in code.co_consts if isinstance(constant, CodeType))
-    return "__subclasses__" in code.co_names or any(map(_looks_names_up, inner))
+    if names & {"eval", "query"} and any("@" in text for text in texts):  # As pandas names a variable.
+        return True
+    return any(_looks_names_up(it) for it in code.co_consts if isinstance(it, CodeType))
 
 
 def _can_be_sent(value: object) -> bool:
@@ -248,7 +259,9 @@ class _Recipe:
     def __reduce__(self) -> tuple[Any, ...]:
         holder = self._holder
         if isinstance(holder, dict):
-            return dict, ([(name, holder[name]) for name in _MODULE_ATTRIBUTES if name in holder],)
+            return _script_copy.make_namespace, (
+                {it: holder[it] for it in _MODULE_ATTRIBUTES if it in holder},
+            )
         if isinstance(holder, CellType):
             return _script_copy.make_cell, ()
         if isinstance(holder, type):

@@ -7,7 +7,6 @@ object in two, or keep some of the caller's changes to an object but not the res
 
 import builtins
 import contextlib
-import dis
 import functools
 import importlib
 import io
@@ -15,7 +14,7 @@ import pickle
 import sys
 import zlib
 from collections.abc import Callable, Container, Iterator
-from types import CellType, CodeType, FunctionType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -26,9 +25,6 @@ from tenure._native import ObjectRef
 from tenure._results import get
 
 _MISSING: Any = object()
-
-_assigned_by_code: set[tuple[int, str]] = set()
-"""The globals that the initializer's code assigns to, each with the `id` of its namespace."""
 
 
 class Parcel(NamedTuple):
@@ -99,6 +95,8 @@ class Copy:
         """The holders that have been given their variables."""
         self._variables: dict[tuple[int, str], _Variable] = {}
         self._pieces: WeakValueDictionary[int, _Piece] = WeakValueDictionary()
+        self._of_initializer: set[tuple[int, str]] = set()
+        """The variables that it can reach. Had it set one to the value that it had, that would not show."""
         self._state = State({}, {}, [], [])
         self._new_pieces: list[_Piece] = []
         self._used_modules: Container[str] = ()
@@ -128,10 +126,7 @@ class Copy:
         return self._holders[key]
 
     def note_initializer(self, state: State) -> None:
-        for function in (self._holders[key] for key in state.holders):
-            if isinstance(function, FunctionType):
-                stores = (it for it in dis.get_instructions(function) if it.opname == "STORE_GLOBAL")
-                _assigned_by_code.update((id(function.__globals__), it.argval) for it in stores)
+        self._of_initializer = {variable[:2] for variable in state.variables}
 
     def keys_by_id(self) -> dict[int, int]:
         return {id(holder): key for key, holder in self._holders.items()}
@@ -164,7 +159,7 @@ class Copy:
             last = _Variable(
                 number, assignments, None, _MISSING if key in self._filled else _read(holder, name)
             )
-        if _is_workers(holder, name, last, assignments):
+        if _is_workers(holder, name, last, assignments) or (key, name) in self._of_initializer:
             self._variables[key, name] = last._replace(number=number, assignments=assignments)
         else:
             piece = self._piece(number)
@@ -218,8 +213,6 @@ def _is_workers(holder: object, name: str, last: _Variable, assignments: int) ->
         return True
     if last.piece is None:
         return False
-    if assignments != last.assignments and (id(holder), name) in _assigned_by_code:
-        return True  # An assignment of the value that it had already cannot be seen.
     is_in_place = assignments == last.assignments
     if is_in_place and assignments == 1 and last.piece.is_original:
         return last.piece.has_any_change()
@@ -287,13 +280,6 @@ def fingerprint(value: object, left_out: Container[int] = ()) -> object:
     return _native.checksum(data), [zlib.crc32(each) for each in buffers], [each.hex() for each in handles]
 
 
-def _look_up(namespace: dict[str, Any], name: str) -> object:
-    """So that `getattr(sys.modules[__name__], name)` finds the script's globals."""
-    if name.startswith("__") or name not in namespace:
-        raise AttributeError(f"module '__main__' has no attribute {name!r}")
-    return namespace[name]
-
-
 current = Copy()
 """A worker serves one pool."""
 
@@ -310,6 +296,17 @@ def set_state_and_attributes(obj: Any, state: tuple[object, dict[str, object]]) 
     vars(obj).update(state[1])
 
 
+def make_namespace(attributes: dict[str, Any]) -> dict[str, Any]:
+    """The script's is that of `__main__`, so that `sys.modules[__name__]` leads to it."""
+    if attributes.get("__name__") != "__main__":
+        return attributes
+    main = ModuleType("__main__")
+    # With this process's own spec, a child that is spawned does not run the script.
+    vars(main).update(attributes, __spec__=sys.modules["__main__"].__spec__)
+    sys.modules["__main__"] = main
+    return vars(main)
+
+
 def make_cell() -> CellType:
     return CellType()
 
@@ -323,8 +320,6 @@ def make_function(
 ) -> FunctionType:
     """The last argument has the submodules that it uses, which are imported by being loaded."""
     namespace.setdefault("__builtins__", vars(builtins))
-    if namespace.get("__name__") == "__main__":
-        vars(sys.modules["__main__"])["__getattr__"] = functools.partial(_look_up, namespace)
     function = FunctionType(code, namespace, None, None, cells)
     for name, value in names.items():
         setattr(function, name, value)

@@ -63,6 +63,13 @@ def _write_sys(_: Any, limits: tuple[int, int]) -> None:
     sys.set_int_max_str_digits(limits[1])
 
 
+def _read_umask(_: Any) -> tuple[object, bool]:
+    """`os.umask` cannot read it without setting it, which another thread might notice."""
+    with open("/proc/self/status") as status:
+        [mask] = (int(line.split()[1], 8) for line in status if line.startswith("Umask:"))
+    return mask, mask == 0o022
+
+
 def _read_decimal(decimal: Any) -> tuple[object, bool]:
     context = decimal.getcontext().copy()
     context.clear_flags()
@@ -158,6 +165,7 @@ def _write_filters(_: Any, pickles: list[bytes]) -> None:
 _SETTINGS: dict[str, tuple[Callable[[Any], tuple[object, bool]], Callable[[Any, Any], object]]] = {
     "sys": (_read_sys, _write_sys),
     "decimal": (_read_decimal, lambda it, context: it.setcontext(context)),
+    "os": (_read_umask, lambda it, mask: it.umask(mask)),
     "locale": (_read_locale, _write_locale),
     "numpy": (_read_numpy, _write_numpy),
     "pandas": (_read_pandas, _write_pandas),

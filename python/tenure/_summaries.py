@@ -7,7 +7,7 @@ import sys
 import zlib
 from collections import deque
 from collections.abc import Container
-from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
+from types import BuiltinFunctionType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 _SMALL_BYTES = 64 << 10
@@ -34,7 +34,8 @@ class Summary(NamedTuple):
 
 def summary_of(value: object, users_modules: Container[str]) -> Summary:
     if type(value) is FunctionType:
-        return Summary(hash((id(value), id(value.__code__))))
+        registered = [id(it) for entry in registry_of(value).items() for it in entry]
+        return Summary(hash((id(value), id(value.__code__), *registered)))
     if issubclass(type(value), _CODE):
         return Summary(id(value))
     sink = _Sink()
@@ -45,6 +46,12 @@ def summary_of(value: object, users_modules: Container[str]) -> Summary:
             pickler.dump(level)
             level, pickler.parts = pickler.parts, []
     return Summary(sink.checksum, sink.size <= _SMALL_BYTES, pickler.is_data)
+
+
+def registry_of(value: object) -> dict[type, object]:
+    """That of a function under `singledispatch`. Anything else has none."""
+    registry = vars(value).get("registry") if type(value) is FunctionType else None
+    return dict(registry) if type(registry) is MappingProxyType else {}
 
 
 class _Sink:

@@ -16,10 +16,6 @@ from tenure._native import Client
 T = TypeVar("T")
 
 
-def new_future(client: Client) -> Future[Any]:
-    return _TaskFuture(client) if client.is_worker else Future()
-
-
 @contextlib.contextmanager
 def _blocked(client: Client, is_ready: Callable[[], bool]) -> Iterator[None]:
     request = None if is_ready() else client.block()
@@ -29,7 +25,7 @@ def _blocked(client: Client, is_ready: Callable[[], bool]) -> Iterator[None]:
         client.unblock(request, is_ready())
 
 
-class _TaskFuture(Future[T]):
+class TaskFuture(Future[T]):
     def __init__(self, client: Client) -> None:
         super().__init__()
         self._client = client
