@@ -1,6 +1,8 @@
 """More faults that check/check.py found, cut down. Each scene comes just before its test."""
 
+import contextlib
 import pickle
+import threading
 import time
 
 import pytest
@@ -203,3 +205,35 @@ def attempts_are_held_up_by_a_cut():
 def test_an_attempt_that_a_cut_held_up_does_not_empty_the_file_of_a_finished_task(sandboxed):
     """It begins seconds after `get` has returned. If its node then hears its own verdict, the file stays short."""
     sandboxed(attempts_are_held_up_by_a_cut)
+
+
+def leaves_a_reader(handles):
+    def read():
+        wait_until(flag("begun").exists, 60, "the next task")
+        with contextlib.suppress(tenure.exceptions.OwnerLostError):
+            tenure.get(handles[0])
+        flag("told").touch()
+
+    threading.Thread(target=read, daemon=True).start()
+
+
+def needs_nothing():
+    flag("begun").touch()
+    wait_until(flag("told").exists, 30, "the thread's error")
+    return "right"
+
+
+def thread_of_an_earlier_task_reads_from_a_paused_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    tenure.get(submit(leaves_a_reader, [pickle.loads(lender.call(lend))]))
+    time.sleep(1)
+    lender.machine.pause()
+    assert tenure.get(submit(needs_nothing), timeout=15) == "right"
+
+
+@pytest.mark.xfail(reason="K6")
+def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
+    """It needs nothing of the silent driver's. But its attempt is void, and its reader is shown the thread's error."""
+    sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
