@@ -64,6 +64,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         usage: Usage::default(),
         strangers: vec![(NODE, Some(peer()))],
         unreachable: vec![NODE],
+        is_repeat: false,
     };
     let update = FromHead::Update(RosterUpdate { lines: vec![member()], ..RosterUpdate::default() });
     let status = FromHead::Status(vec![(member(), Usage::default())]);

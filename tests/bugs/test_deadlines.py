@@ -204,7 +204,6 @@ def most_nodes_are_silent(head):
 
 @pytest.mark.parametrize("head", ["alive", "silent_too"])
 @pytest.mark.alone
-@pytest.mark.xfail(reason="H16")
 def test_a_task_finds_the_live_node_soon_when_most_are_silent(sandboxed, head):
     """With 29 nodes of 30 silent, each job tries one after another, and an empty task commonly takes 15 to 30
     s. A live head goes on allocating them, though it has not heard them for 7 s."""
@@ -382,7 +381,6 @@ def an_owner_dies_on_a_busy_node():
     require(answer == OWNER_LOST, f"the read gave {answer} in {LIMIT_S} s")
 
 
-@pytest.mark.xfail(reason="T5")
 def test_a_read_fails_in_time_when_the_dead_owners_node_is_in_one_long_step(sandboxed):
     """The node is short of CPU, and takes a large call in one step. Its heartbeats are repeated meanwhile, so
     the head vouches for it, and the read waits until the node has been in that step for 26 s."""

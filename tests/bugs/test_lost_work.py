@@ -562,7 +562,6 @@ def driver_is_muted(seconds, after_s, is_deaf_too=False):
 
 
 @pytest.mark.parametrize("seconds", [6, 22])
-@pytest.mark.xfail(reason="P2")
 def test_a_driver_that_can_hear_but_not_send_computes_no_finished_result_again(sandboxed, seconds):
     """The ends of other tasks still reach it, so it suspects the node that it is reading from, and rebuilds
     all."""

@@ -88,7 +88,6 @@ def name_is_loaded_after_an_absence(seconds):
         )
 
 
-@pytest.mark.xfail(reason="P2")
 def test_a_cut_of_two_seconds_repeats_no_work_though_another_node_is_silent(sandboxed):
     """A short cut of the driver is harmless by itself. But if it was already waiting for any one silent node,
     it suspects its healthy nodes as the cut heals, and computes their finished steps again."""

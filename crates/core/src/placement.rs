@@ -292,6 +292,18 @@ impl Placement {
         self.policy.awaited(&self.outstanding, now).chain(self.supervised.isolating(now))
     }
 
+    /// If attempts wait on a silent node and no verdict is to be had, finds out which other nodes answer. Call it on
+    /// every tick, and when a scope has grown.
+    pub fn call_roll(&mut self, membership: &Membership, cx: &mut Context) {
+        if membership.expects_verdicts(cx.now) || cx.suspicion.are_peers_slow(cx.now) {
+            return;
+        }
+        for node in self.policy.call_roll(&self.outstanding, &cx.suspicion, cx.now) {
+            cx.suspicion.on_called(node, cx.now);
+            cx.send(node, Message::Ping);
+        }
+    }
+
     // Clocks
 
     /// Tells the head what this node's jobs could use, if that has changed. Call it after each round of choosing.
@@ -306,6 +318,7 @@ impl Placement {
             Borrowing::ByTrial
         };
         if self.policy.update_demand(&self.outstanding, borrowing, &mut report, cx.now) {
+            self.call_roll(membership, cx);
             return Some(cx.now);
         }
         membership.is_welcomed().then(|| self.policy.report_demand(report, cx.now))?

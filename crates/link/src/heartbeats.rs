@@ -3,6 +3,7 @@
 //! The loop makes heartbeats between turns, and one turn may take seconds on a machine that is short of CPU. So the
 //! head's line repeats the last one, but only while the loop's thread is running or waiting for a CPU, and only for a
 //! while. A loop that is blocked falls silent at once, and one that spins falls silent after [`LONGEST_TURN`].
+//! A repeat is marked, because it shows nothing of the node's workers.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -65,7 +66,8 @@ pub(crate) async fn forward(
                 let waited = made.elapsed();
                 next_look = (waited < LONGEST_TURN).then(|| Instant::now() + HEARTBEAT);
                 let Some(mut repeat) = last.clone().filter(|_| waited < LONGEST_TURN && is_loop_busy()) else { continue };
-                if let ToHead::Heartbeat { span, .. } = &mut repeat {
+                if let ToHead::Heartbeat { span, is_repeat, .. } = &mut repeat {
+                    *is_repeat = true;
                     *span = waited - std::mem::replace(&mut claimed, waited);
                 }
                 repeat
@@ -86,7 +88,13 @@ mod tests {
     use super::*;
 
     fn heartbeat(span: Duration) -> ToHead {
-        ToHead::Heartbeat { span, usage: Usage::default(), strangers: Vec::new(), unreachable: Vec::new() }
+        ToHead::Heartbeat {
+            span,
+            usage: Usage::default(),
+            strangers: Vec::new(),
+            unreachable: Vec::new(),
+            is_repeat: false,
+        }
     }
 
     /// The spans that reach the head during one turn of the loop, with the heartbeat that ends it.

@@ -90,6 +90,8 @@ struct Life {
     stamps: Vec<ProbeStamp>,
     /// `None` until its first heartbeat.
     usage: Option<Usage>,
+    /// Whether its last heartbeat was a repeat.
+    is_in_long_step: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,7 +148,17 @@ impl Attendance {
     pub fn enrol(&mut self, peer: Peer) {
         let (heard, contact) = (self.listened, Contact::Awaited(None));
         let (grace, stamps) = (Grace::None, Vec::new());
-        let life = Life { peer, heard, cleared: None, contact, grace, probed: None, stamps, usage: None };
+        let life = Life {
+            peer,
+            heard,
+            cleared: None,
+            contact,
+            grace,
+            probed: None,
+            stamps,
+            usage: None,
+            is_in_long_step: false,
+        };
         self.lives.insert(peer.incarnation.node, life);
     }
 
@@ -183,12 +195,20 @@ impl Attendance {
 
     /// A heartbeat may have been held up, so it shows life only for its `span` beyond the last. It is given
     /// a beat more, so that a node whose clock is slow, or has stopped for a while, catches up.
-    pub fn hear_beat(&mut self, sender: Incarnation, connection: ConnectionId, span: Duration, usage: Usage) {
+    pub fn hear_beat(
+        &mut self,
+        sender: Incarnation,
+        connection: ConnectionId,
+        span: Duration,
+        usage: Usage,
+        is_repeat: bool,
+    ) {
         self.note_if_late(sender);
         let listened = self.listened;
         if let Some(life) = self.life(sender) {
             life.heard = listened.min(life.heard.saturating_add(span).saturating_add(HEARTBEAT));
             (life.contact, life.usage) = (Contact::Connected(connection), Some(usage));
+            life.is_in_long_step = is_repeat;
             life.end_grace_period();
         }
     }
@@ -283,8 +303,10 @@ impl Attendance {
         overdue
     }
 
+    /// A driver whose clock has been restarted is left out, since the head may be the one that cannot hear it.
     pub fn silent_drivers(&self) -> Vec<Incarnation> {
-        let silent = self.lives.values().filter(|life| life.grace == Grace::Running);
+        let running = self.lives.values().filter(|life| life.grace == Grace::Running);
+        let silent = running.filter(|life| life.is_silent_for(VERDICT_AFTER, self.listened));
         silent.map(|life| life.peer.incarnation).collect()
     }
 
@@ -364,6 +386,10 @@ impl Attendance {
         let Some(life) = self.lives.get(&node).filter(|_| now - self.ticked < OWN_PAUSE) else {
             return false;
         };
+        // Only a node's loop can tell of a worker's death. A driver is its node's process, so it lives while that does.
+        if life.is_in_long_step && life.grace == Grace::None {
+            return false;
+        }
         if self.quorum.withholds_verdicts() {
             return !self.arrears.is_behind(now) && life.is_heard_within(QUIET_AFTER, self.listened);
         }

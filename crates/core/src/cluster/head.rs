@@ -245,11 +245,11 @@ impl Head {
             }
             (ToHead::Heartbeat { .. } | ToHead::Demand(_), Some(sender))
                 if self.is_given_up(connection, sender) => {}
-            (ToHead::Heartbeat { span, usage, strangers, unreachable }, Some(sender)) => {
+            (ToHead::Heartbeat { span, usage, strangers, unreachable, is_repeat }, Some(sender)) => {
                 if self.note_route(sender, connection) {
                     self.allocator.on_heartbeat(sender.node, &usage);
                 }
-                self.attendance.hear_beat(sender, connection, span, usage);
+                self.attendance.hear_beat(sender, connection, span, usage, is_repeat);
                 let wanted =
                     if self.stage > Stage::Listening { self.introduce(strangers) } else { Vec::new() };
                 self.feeds.on_heartbeat(connection, wanted, now);

@@ -2,15 +2,17 @@
 //!
 //! A driver that hears nobody has nowhere to run work again. Suspecting every node would only queue up rebuilds of
 //! results that are not lost, and they would all run when the cut heals. A missing head and a dead peer look the same
-//! as a cut, so the driver pings other members too, until one of them answers.
+//! as a cut, so the driver pings other members too, until one of them answers. Only an answer counts: a driver that can
+//! hear but not send still gets other messages for a while.
 //!
 //! Nor do its own tasks show an owner as lost while it hears nobody, since the error would end a job that has lost
 //! nothing. That is so unless the head's machine shows that the network works.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use crate::timing::{HEARTBEAT, PING_AFTER, TICK, VERDICT_AFTER};
+use crate::timing::{HEAD_SILENCE, HEARTBEAT, PING_AFTER, TICK, VERDICT_AFTER};
 use crate::{Incarnation, Time};
 
 /// A shorter cut ends before TCP's third try, which would come after a peer is suspected.
@@ -18,6 +20,9 @@ const SHORT_CUT_AFTER: Duration = Duration::from_millis(600);
 
 /// The head's answer to a heartbeat is overdue, so other members are pinged.
 const PING_OTHERS_AFTER: Duration = Duration::from_millis(700);
+
+/// With no head, they are pinged soon enough for an answer to come before the silence passes for a short cut.
+const PING_OTHERS_WITHOUT_HEAD_AFTER: Duration = SHORT_CUT_AFTER.checked_div(2).unwrap();
 
 /// Suspicion is put off until somebody is heard. This must come before any peer can be suspected.
 const POSTPONE_AFTER: Duration = HEARTBEAT.saturating_mul(2);
@@ -30,13 +35,17 @@ const RECONNECTING_TAKES: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Isolation {
-    heard_anybody: Time,
-    /// How long the driver had waited and heard nobody, at the last tick.
+    /// When anybody last answered a ping or a heartbeat, and when the head did.
+    answered: Time,
+    head_answered: Time,
+    /// How long the driver had waited with no answer, at the last tick.
     silence: Duration,
     reviewed: Time,
     until: Time,
     /// When it last chose a member to ping.
     tested: Option<Time>,
+    /// When it last did so because an answer was overdue.
+    doubted: Option<Time>,
     /// The head does not answer, but its machine does.
     is_head_down: bool,
     /// When it last seemed to be cut off.
@@ -46,8 +55,12 @@ pub(super) struct Isolation {
 }
 
 impl Isolation {
-    pub fn on_heard(&mut self, now: Time) {
-        self.heard_anybody = now;
+    pub fn on_answered(&mut self, now: Time) {
+        self.answered = now;
+    }
+
+    pub fn on_head_answered(&mut self, now: Time) {
+        (self.answered, self.head_answered) = (now, now);
     }
 
     pub fn note_head_down(&mut self, is_down: bool) {
@@ -58,7 +71,7 @@ impl Isolation {
     pub fn review(&mut self, waited: Duration, gap: Duration, now: Time) {
         self.reviewed = now;
         self.refusals.retain(|_, refused| now - *refused < POSTPONE_AFTER);
-        self.silence = waited.min(now - self.heard_anybody);
+        self.silence = waited.min(now - self.answered);
         if self.silence >= CUT_OFF_AFTER && !self.is_head_down {
             self.cut_off = Some(now);
         }
@@ -67,11 +80,20 @@ impl Isolation {
         } else if self.silence >= POSTPONE_AFTER {
             self.until = self.until.max(now + TICK);
         }
-        // After a short cut, TCP's back-off keeps some links silent for as long again. That is no excuse for a peer which
-        // had fallen silent before.
-        if (SHORT_CUT_AFTER..CUT_OFF_AFTER).contains(&self.silence) && waited - self.silence < HEARTBEAT {
-            self.until = self.until.max(now + self.silence + PING_AFTER);
-        }
+    }
+
+    /// If the driver seems to be in a short cut: when that began, and until when links may stay silent if it heals now.
+    /// TCP's back-off keeps some so for as long again.
+    pub fn short_cut(&self, now: Time) -> Option<Range<Time>> {
+        let began = Time { micros: now.micros - self.silence.as_micros() as u64 };
+        (SHORT_CUT_AFTER..CUT_OFF_AFTER)
+            .contains(&self.silence)
+            .then(|| began..now + self.silence + PING_AFTER)
+    }
+
+    /// The driver counts as isolated until then at least.
+    pub fn prolong(&mut self, until: Time) {
+        self.until = self.until.max(until);
     }
 
     /// After a pause, events may come ahead of the first tick.
@@ -107,16 +129,19 @@ impl Isolation {
 
     /// Whether to ping one more member now. The pings back off, so a long cut does not dial the whole fleet.
     pub fn take_ping(&mut self, now: Time) -> bool {
-        let is_due = self.silence >= PING_OTHERS_AFTER
+        let has_head = now - self.head_answered < HEAD_SILENCE;
+        let is_due = self.silence
+            >= if has_head { PING_OTHERS_AFTER } else { PING_OTHERS_WITHOUT_HEAD_AFTER }
             && self.tested.is_none_or(|last| now - last >= self.silence / 8);
         if is_due {
             self.tested = Some(now);
+            self.doubted = (self.silence >= PING_OTHERS_AFTER).then_some(now).or(self.doubted);
         }
         is_due
     }
 
     /// Whether a ping that was sent then may have been held up by this driver's own pause or cut.
     pub fn explains_delay(&self, sent: Time, now: Time) -> bool {
-        self.is_isolated(now) || self.tested.is_some_and(|tested| sent <= tested + 2 * PING_AFTER)
+        self.is_isolated(now) || self.doubted.is_some_and(|doubted| sent <= doubted + 2 * PING_AFTER)
     }
 }

@@ -117,8 +117,8 @@ impl Membership {
     pub fn on_message(&mut self, message: &FromHead, cx: &mut Context) {
         self.connection.iter_mut().for_each(|connection| connection.unanswered = 0);
         // Until it is admitted it sends its peers nothing, so it is as good as cut off.
-        if self.is_admitted() {
-            cx.suspicion.on_head_heard(cx.now);
+        if self.is_admitted() && matches!(message, FromHead::Ack { .. }) {
+            cx.suspicion.on_head_answered(cx.now);
         }
         match *message {
             FromHead::Update(ref update) => self.on_update(update, cx),
@@ -206,7 +206,8 @@ impl Membership {
         let unknown = cx.unsent().filter(|&node| cx.roster.get(node).is_none());
         let strangers = unknown.chain(cx.roster.unconfirmed()).map(|node| (node, cx.roster.peer(node)));
         let unreachable = cx.suspicion.unreachable(cx.now).collect();
-        let heartbeat = ToHead::Heartbeat { span, usage, strangers: strangers.collect(), unreachable };
+        let heartbeat =
+            ToHead::Heartbeat { span, usage, strangers: strangers.collect(), unreachable, is_repeat: false };
         cx.effects.push(Effect::ToHead(heartbeat));
     }
 

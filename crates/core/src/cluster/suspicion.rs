@@ -8,9 +8,10 @@
 //!
 //! A node to which many peers fall silent at once may itself be the slow one (Lifeguard, 2018), and running all their
 //! work again would add to its load. So it waits longer, and then suspects them one at a time. It waits much
-//! longer if late peers keep turning out to be alive (`overload.rs`). A driver that hears nobody at all suspects
+//! longer if late peers keep turning out to be alive (`overload.rs`). A driver that nobody answers suspects
 //! nobody (`isolation.rs`).
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -18,7 +19,9 @@ use std::time::Duration;
 use super::arrears::Arrears;
 use super::isolation::Isolation;
 use super::overload::{self, Overload};
-use crate::timing::{HEAD_SILENCE, LONG_ARREARS, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK};
+use crate::timing::{
+    HEAD_SILENCE, HEARTBEAT, LONG_ARREARS, LONGEST_CUT, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK,
+};
 use crate::{Incarnation, Map, NodeId, Time};
 
 /// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
@@ -29,6 +32,9 @@ const ASK_HEAD_AFTER: Duration = Duration::from_secs(3);
 
 /// A peer that has been silent this long is late. One that has been heard within this long is on time.
 const LATE_AFTER: Duration = SUSPECT_AFTER.checked_div(2).unwrap();
+
+/// A roll call passes over a peer that has been heard within this long.
+const KNOWN_FOR: Duration = Duration::from_secs(3);
 
 /// Fewer late peers than this say nothing about the node that waits for them.
 const MANY: usize = 4;
@@ -58,6 +64,10 @@ struct Watch {
     talking_until: Time,
     /// Until then, the head's verdict can be waited for.
     vouched_until: Time,
+    /// Until then, a short cut of this driver's may be the reason for its silence.
+    excused_until: Time,
+    /// False if it has only been pinged in a roll call. Nothing depends on it, so there is nothing to suspect it for.
+    is_needed: bool,
     stage: Stage,
 }
 
@@ -79,31 +89,53 @@ impl Suspicion {
         self.isolation = Some(Isolation::default());
     }
 
-    pub fn on_head_heard(&mut self, now: Time) {
-        self.isolation.iter_mut().for_each(|isolation| isolation.on_heard(now));
+    pub fn on_head_answered(&mut self, now: Time) {
+        self.isolation.iter_mut().for_each(|isolation| isolation.on_head_answered(now));
     }
 
     pub fn note_head_down(&mut self, is_down: bool) {
         self.isolation.iter_mut().for_each(|isolation| isolation.note_head_down(is_down));
     }
 
-    /// If nobody is being heard, starts to watch one more of these members. Its answer would show that there is no cut.
-    pub fn test_isolation(&mut self, mut members: impl Iterator<Item = NodeId>, now: Time) {
-        if self.isolation.as_mut().is_some_and(|isolation| isolation.take_ping(now))
-            && let Some(member) = members.find(|member| !self.watches.contains_key(member))
-        {
-            self.expect(member, now);
-        }
+    /// If nobody is answering, returns one more of these members to ping. Its answer would show that there is no cut.
+    pub fn test_isolation(&mut self, members: impl Iterator<Item = NodeId>, now: Time) -> Option<NodeId> {
+        self.isolation.as_mut()?.take_ping(now).then_some(())?;
+        let member =
+            members.filter(|&it| !self.is_pinged(it)).min_by_key(|it| Reverse(self.last_heard.get(it)))?;
+        self.on_called(member, now);
+        Some(member)
+    }
+
+    /// The node has been pinged only to see whether it answers. It had no ping to answer before.
+    pub fn on_called(&mut self, node: NodeId, now: Time) {
+        let watch = self.watches.entry(node).or_insert(Watch { is_needed: false, ..Watch::new(now) });
+        watch.stage = Stage::Pinged { at: now, is_suspect: false };
+    }
+
+    fn is_pinged(&self, node: NodeId) -> bool {
+        self.watches.get(&node).is_some_and(|watch| watch.stage != Stage::Waiting)
+    }
+
+    /// Whether the node has not been heard lately, and is no suspect, and has no ping to answer.
+    pub fn is_unknown(&self, node: NodeId, now: Time) -> bool {
+        !self.is_pinged(node) && self.last_heard.get(&node).is_none_or(|&heard| now - heard >= KNOWN_FOR)
+    }
+
+    pub fn is_late(&self, node: NodeId, now: Time) -> bool {
+        self.is_suspect(node) || self.silence(node, now) >= LATE_AFTER
     }
 
     pub fn expect(&mut self, node: NodeId, now: Time) {
-        self.watches.entry(node).or_insert(Watch::new(now));
+        self.watches.entry(node).or_insert(Watch::new(now)).is_needed = true;
     }
 
     /// A message has come from the node. Returns whether it was a suspect.
     pub fn on_heard(&mut self, node: NodeId, now: Time) -> bool {
         self.last_heard.insert(node, now);
-        self.isolation.iter_mut().for_each(|isolation| isolation.on_heard(now));
+        // Answers may be waiting unread, behind this.
+        if self.arrears.is_behind(now) {
+            self.isolation.iter_mut().for_each(|isolation| isolation.on_answered(now));
+        }
         self.reassure(node);
         let Some(Watch { silent_since, talking_until, stage: Stage::Pinged { is_suspect, .. }, .. }) =
             self.watches.get_mut(&node)
@@ -116,6 +148,7 @@ impl Suspicion {
 
     /// Returns whether the answer was so late that the node is to be pinged again.
     pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
+        self.isolation.iter_mut().for_each(|isolation| isolation.on_answered(now));
         let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
         else {
             return false;
@@ -210,9 +243,10 @@ impl Suspicion {
         unproven.map(|(&node, _)| node)
     }
 
-    /// The head would give its verdict in time if the node died. That is believed until the head counts as absent.
+    /// The head would give its verdict in time if the node died. That is believed until the head counts as absent. It
+    /// is no use beyond the longest cut, since a node that the head hears may never come to answer this one.
     pub fn on_vouched(&mut self, node: NodeId, now: Time) {
-        if let Some(watch) = self.watches.get_mut(&node) {
+        if let Some(watch) = self.watches.get_mut(&node).filter(|it| now - it.unproven_since < LONGEST_CUT) {
             watch.vouched_until = now + HEAD_SILENCE;
         }
     }
@@ -233,7 +267,12 @@ impl Suspicion {
     /// If so, a slow peer is no reason to move work, and an idle node is no reason to take on more. To a driver
     /// that has been paused or cut off, the whole fleet seems slow, so that counts too.
     pub fn is_fleet_overloaded(&self, now: Time) -> bool {
-        self.overload.is_overloaded(now) || self.is_isolated(now)
+        self.are_peers_slow(now) || self.is_isolated(now)
+    }
+
+    /// Whether late peers keep turning out to be alive.
+    pub fn are_peers_slow(&self, now: Time) -> bool {
+        self.overload.is_overloaded(now)
     }
 
     /// Whether this is a driver that is, or has just been, paused or cut off.
@@ -259,10 +298,7 @@ impl Suspicion {
     pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
         self.ticked = Some(now);
         self.excuse(gap, now);
-        if let Some(isolation) = &mut self.isolation {
-            let waited = self.watches.values().map(|watch| now - watch.unproven_since).max();
-            isolation.review(waited.unwrap_or_default(), gap, now);
-        }
+        self.review_isolation(gap, now);
         self.overload.review(|span| count_heard_within(&self.last_heard, span, now), now);
         let (mut overdue, (timeout, most_suspected)) = (Overdue::default(), self.limits(now));
         for (&node, watch) in &mut self.watches {
@@ -277,7 +313,10 @@ impl Suspicion {
                     overdue.to_ping.push(node);
                 }
                 Stage::Pinged { is_suspect: is_suspect @ false, .. }
-                    if silence >= timeout && overdue.suspected.len() < most_suspected =>
+                    if silence >= timeout
+                        && watch.is_needed
+                        && now >= watch.excused_until
+                        && overdue.suspected.len() < most_suspected =>
                 {
                     *is_suspect = true;
                     overdue.suspected.push(node);
@@ -286,6 +325,25 @@ impl Suspicion {
             }
         }
         overdue
+    }
+
+    fn review_isolation(&mut self, gap: Duration, now: Time) {
+        let Some(isolation) = &mut self.isolation else { return };
+        let waited = self.watches.values().map(|watch| now - watch.unproven_since).max();
+        isolation.review(waited.unwrap_or_default(), gap, now);
+        let Some(cut) = isolation.short_cut(now) else { return };
+        // The cut is no excuse for a peer that had fallen silent before.
+        let mut explains_all = true;
+        for watch in self.watches.values_mut().filter(|watch| watch.is_needed && !watch.is_suspect()) {
+            if watch.unproven_since + HEARTBEAT > cut.start {
+                watch.excused_until = watch.excused_until.max(cut.end);
+            } else {
+                explains_all = false;
+            }
+        }
+        if explains_all {
+            isolation.prolong(cut.end);
+        }
     }
 
     /// How long a peer may be silent, and how many may become suspects in one tick. The timeout grows with the share of
@@ -297,7 +355,8 @@ impl Suspicion {
         if self.is_fleet_overloaded(now) {
             return (SUSPECT_IN_OVERLOAD_AFTER, 1);
         }
-        let late = self.watches.values().filter(|watch| now - watch.silent_since >= LATE_AFTER).count();
+        let needed = self.watches.values().filter(|watch| watch.is_needed);
+        let late = needed.filter(|watch| now - watch.silent_since >= LATE_AFTER).count();
         if late < MANY {
             return (SUSPECT_AFTER, usize::MAX);
         }
@@ -337,6 +396,8 @@ impl Watch {
             unproven_since: since,
             talking_until: since,
             vouched_until: since,
+            excused_until: since,
+            is_needed: true,
             stage: Stage::Waiting,
         }
     }

@@ -35,7 +35,11 @@ impl Node {
         };
         let members = cx.roster.members().filter(|line| line.verdict.is_none() && !is_beside(line));
         let members = members.map(|line| line.peer.incarnation.node);
-        cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), cx.now);
+        if let Some(member) = cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), cx.now)
+        {
+            cx.send(member, Message::Ping);
+        }
+        placement.call_roll(&self.membership, cx);
         self.presume_losses();
         self.on_overdue(overdue);
         // Work that had nowhere else to go may have somewhere now.
@@ -76,6 +80,7 @@ impl Node {
     }
 
     pub(super) fn on_heard(&mut self, node: NodeId) {
+        self.services.placement.policy.on_heard(node);
         if self.services.cx.suspicion.on_heard(node, self.services.cx.now) {
             self.services.placement.policy.on_cleared(node);
             self.services.placement.outages.on_recovered(node, self.services.cx.now);
@@ -180,6 +185,7 @@ impl Node {
             Advice::IdleNodes(claim, nodes) => placement.policy.on_idle_nodes(&claim, nodes),
             Advice::Weights(weights) => self.runner.set_weights(&weights, cx.now),
         }
+        placement.call_roll(&self.membership, cx);
     }
 
     /// A peer shows that this incarnation has been admitted. The head's news of it may be on its way, or lost.

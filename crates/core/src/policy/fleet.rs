@@ -188,6 +188,18 @@ impl Fleet {
         nodes
     }
 
+    /// The other nodes that such tasks could go to next: all that are in a scope, and the first `outside` of the rest.
+    pub fn next_in_line(&self, needs: &[&Resources], outside: usize) -> Vec<NodeId> {
+        let fits =
+            |seat: &&Seat| seat.node != self.me && needs.iter().any(|it| seat.profile.resources.can_run(it));
+        let (mut rest, scoped): (Vec<_>, Vec<_>) =
+            self.nodes.values().filter(fits).partition(|seat| seat.claims.is_empty());
+        if outside < rest.len() {
+            rest.select_nth_unstable_by_key(outside, |seat| seat.preference);
+        }
+        scoped.into_iter().chain(rest.into_iter().take(outside)).map(|seat| seat.node).collect()
+    }
+
     /// The nodes that should be rid of what this node has queued there.
     pub fn leaving(&self) -> &BTreeSet<NodeId> {
         &self.leaving

@@ -18,6 +18,7 @@
 //! | `pools` | which pool of nodes a task belongs in |
 //! | `demand` | how many nodes a job should ask the head for |
 //! | `headless` | how many it may take without a head |
+//! | `roll_call` | which nodes to ping before they get tasks, when some are silent and there is no verdict |
 //! | `recalls` | which queued tasks to take back for a free CPU |
 //! | `stragglers` | which nodes are slow, drawing on the next two |
 //! | `task_times` | how long each function's tasks take |
@@ -50,6 +51,7 @@ mod pools;
 mod ready;
 mod recalls;
 mod replication;
+mod roll_call;
 mod scheduler;
 mod seat;
 mod stragglers;

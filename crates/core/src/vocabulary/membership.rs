@@ -199,6 +199,8 @@ pub enum ToHead {
         strangers: Vec<(NodeId, Option<Peer>)>,
         /// The peers that have left the sender's pings unanswered for some seconds.
         unreachable: Vec<NodeId>,
+        /// The sender's loop is in one long step, and this is its last heartbeat again.
+        is_repeat: bool,
     },
     /// Answers `Update`.
     Applied,

@@ -95,7 +95,13 @@ async fn heartbeats_go_on_while_the_loop_is_busy() {
     assert_eq!(node.event().await, Event::HeadConnected);
     node.effect(|network| {
         let (usage, strangers, unreachable) = Default::default();
-        network.to_head(ToHead::Heartbeat { span: HEARTBEAT, usage, strangers, unreachable });
+        network.to_head(ToHead::Heartbeat {
+            span: HEARTBEAT,
+            usage,
+            strangers,
+            unreachable,
+            is_repeat: false,
+        });
         let began = Instant::now();
         while began.elapsed() < 8 * HEARTBEAT {}
     });

@@ -93,7 +93,6 @@ exemptions! {
     TaskAwaitsVerdict,
     TaskAwaitsLargerStore,
     JobAwaitsQuorum,
-    TaskTriesDeadNodes,
     TaskAwaitsRefund,
     TaskAwaitsIsolation,
     TaskHeldBack,

@@ -89,8 +89,6 @@ impl Call {
 struct Fate {
     raises: u32,
     last_ran_on: Option<OwnerId>,
-    /// When an attempt of it was last put on a link.
-    last_sent: Time,
     /// Its own worker's deaths under it.
     deaths: u32,
     /// How many of those were for lack of memory.
@@ -285,7 +283,6 @@ impl Oracle {
                 let is_isolated = matches!(attempt.supervision, Some(Supervision::Isolated(_)));
                 let is_rebuild = self.results[&call.id.first_output()].handed_out.is_some();
                 call.attempts.borrow_mut().sent.push(Sent { to, at: now, is_isolated, is_rebuild });
-                self.update(attempt.task, |fate| fate.last_sent = now);
                 self.waits.note_sent(attempt.task.owner.node, to, now);
             }
         }

@@ -308,10 +308,6 @@ impl Oracle {
         };
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
-        let headless_until = env.troubles.hindered_until(&[Site::Head, Site::Node(owner)]);
-        let tries_dead_nodes = headless_until.max(env.troubles.minority_until()) > since
-            && call.fate.get().last_sent > since
-            && call.runners.borrow().iter().filter(|&&node| !machines.is_running(node)).count() > 1;
         Exemption::first_of([
             (
                 Exemption::TaskAwaitsNode,
@@ -327,7 +323,6 @@ impl Oracle {
                 Exemption::TaskAwaitsVerdict,
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
-            (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
             (
                 Exemption::TaskAwaitsIsolation,
                 call.attempts.borrow().sent.last().is_some_and(|sent| sent.is_isolated)

@@ -27,6 +27,7 @@ use super::locality::Locality;
 use super::platforms::Platforms;
 use super::ready::{QueueId, Ready, Ticket};
 use super::recalls::{RecallPlan, Recalls};
+use super::roll_call::RollCall;
 use super::seat::{Request, Seat};
 use super::stragglers::Stragglers;
 use crate::cluster::Suspicion;
@@ -43,7 +44,7 @@ const LANES_SAMPLED: usize = 16;
 /// That bounds the size of a heartbeat.
 const EXCLUSIONS_REPORTED: usize = 256;
 
-const ROLL_CALL_EVERY: Duration = Duration::from_secs(2);
+const ASK_SHARED_NODES_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Scheduler {
@@ -60,7 +61,8 @@ pub(crate) struct Scheduler {
     platforms: Platforms,
     recalls: Recalls,
     next_review: Time,
-    next_roll_call: Time,
+    next_asking: Time,
+    roll_call: RollCall,
 }
 
 /// The size of some nodes' stores, and how many tasks of one kind those nodes can run at a time.
@@ -95,7 +97,8 @@ impl Scheduler {
             platforms: Platforms::default(),
             recalls: Recalls::default(),
             next_review: Time::default(),
-            next_roll_call: Time::default(),
+            next_asking: Time::default(),
+            roll_call: RollCall::default(),
         }
     }
 
@@ -211,6 +214,7 @@ impl Scheduler {
         self.fleet.remove(node);
         lanes.attempts().into_iter().for_each(|(attempt, _)| self.stragglers.on_lost(attempt, now));
         self.platforms.remove(node, now);
+        self.roll_call.forget(node);
         self.recalls.forget(node);
         lanes.iter().for_each(|lane| self.uncount(node, lane, now));
     }
@@ -256,6 +260,15 @@ impl Scheduler {
             }
             self.fleet.observe(node, Reason::FellSilent, now);
         }
+    }
+
+    /// Returns the nodes to ping. They get no tasks until [`Self::on_heard`].
+    pub fn call_roll(&mut self, outstanding: &Outstanding, suspicion: &Suspicion, now: Time) -> Vec<NodeId> {
+        self.roll_call.call(outstanding, &mut self.fleet, suspicion, now)
+    }
+
+    pub fn on_heard(&mut self, node: NodeId) {
+        self.roll_call.on_heard(node, &mut self.fleet);
     }
 
     pub fn on_cleared(&mut self, node: NodeId) {
@@ -444,12 +457,12 @@ impl Scheduler {
     /// The nodes that should be heard from. Hundreds of jobs may be queueing on one that is shared, so
     /// each asks after it less often.
     pub fn awaited(&mut self, outstanding: &Outstanding, now: Time) -> impl Iterator<Item = NodeId> {
-        let is_roll_call = now >= self.next_roll_call;
-        if is_roll_call {
-            self.next_roll_call = now + ROLL_CALL_EVERY;
+        let asks_all = now >= self.next_asking;
+        if asks_all {
+            self.next_asking = now + ASK_SHARED_NODES_EVERY;
         }
         let fleet = &self.fleet;
-        outstanding.keys().copied().filter(move |&node| is_roll_call || !fleet.is_contended(node))
+        outstanding.keys().copied().filter(move |&node| asks_all || !fleet.is_contended(node))
     }
 
     // Backup attempts
