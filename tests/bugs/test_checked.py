@@ -42,7 +42,7 @@ def task_raises_after_its_lender_is_back(seconds):
     assert tenure.get(length, timeout=30) == MIB
 
 
-@pytest.mark.parametrize("seconds", [7, pytest.param(22, marks=pytest.mark.xfail(reason="K1"))])
+@pytest.mark.parametrize("seconds", [7, 22])
 def test_a_task_that_raises_after_its_lender_is_back_runs_again_at_once(sandboxed, seconds):
     """Once the lender has had its verdict, the task stalls for 10 s, since the return that would wake it is past."""
     sandboxed(task_raises_after_its_lender_is_back, seconds)
@@ -90,7 +90,6 @@ def driver_is_cut_off_as_its_lender_returns():
         assert hear("third") == "1000000"
 
 
-@pytest.mark.xfail(reason="K2")
 def test_a_driver_that_hears_nobody_is_not_shown_its_tasks_old_provisional_error(sandboxed):
     """The lender has long been back. The driver's own handle fails all the same, for as long as its cut lasts."""
     sandboxed(driver_is_cut_off_as_its_lender_returns)
@@ -131,7 +130,6 @@ def driver_misses_its_lenders_return(fault):
         )
 
 
-@pytest.mark.xfail(reason="K3", strict=False)
 @pytest.mark.parametrize("fault", ["cut", "pause"])
 def test_a_driver_that_has_been_out_of_touch_does_not_act_on_an_old_verdict(sandboxed, fault):
     """The lender has long been back. Behind a cut the driver's own task fails, and after a pause its first read does."""

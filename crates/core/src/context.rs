@@ -61,8 +61,8 @@ pub(crate) enum Signal {
         loss: Arc<Failure>,
         has_waited: bool,
     },
-    /// A read is about to be answered with a failure that may pass.
-    PassingFailure(ReadId),
+    /// A read is about to be answered with a failure that may pass, and names the driver if that has had its verdict.
+    PassingFailure(ReadId, Option<NodeId>),
     /// Something that this node has borrowed has turned out to have a dead owner.
     LenderLost,
     Kill(ProcessId, Doom),

@@ -4,6 +4,9 @@
 //! with results in hand or on their way keeps asking after their owners, since it must fail if one dies.
 //! A read that has ended stays open until its task may go on (`runner/lending.rs`).
 //!
+//! A driver that has been out of touch may have missed an owner's return. So it puts off a loss that it only remembers,
+//! and asks again when it has had time to catch up.
+//!
 //! A read may have millions of results. So it is worked through in bites, between which the node answers its peers,
 //! and only so many of its results are fetched at once.
 
@@ -15,7 +18,7 @@ use crate::context::{Context, Services, Signal};
 use crate::locator::Asker;
 use crate::owner::{may_return, send_acknowledgements};
 use crate::store::{Taker, Unavailable};
-use crate::timing::CONFIRM_OWNERS_EVERY;
+use crate::timing::{CONFIRM_OWNERS_EVERY, PRESUME_LOST_AFTER};
 use crate::{
     Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, ReadMode,
     Refusal, Reply, RequestId, ResultId, Sizes, Time, View,
@@ -73,6 +76,8 @@ pub(crate) struct Reads {
     expiring: VecDeque<(Time, ReadId)>,
     /// When each `get` of borrowed results next asks after their owners.
     confirming: VecDeque<(Time, ReadId)>,
+    /// Those that have put off a loss.
+    postponing: BTreeSet<ReadId>,
 }
 
 #[derive(Clone, Debug)]
@@ -83,6 +88,9 @@ struct Read {
     unseen: VecDeque<ResultId>,
     /// The items whose owners have yet to be asked.
     unasked: VecDeque<u32>,
+    /// The items whose loss may be old news: the reader's own, and those of other owners.
+    postponed_own: Vec<u32>,
+    postponed_borrowed: Vec<u32>,
     /// The items that wait for their turn to be fetched.
     unfetched: VecDeque<(u32, Location)>,
     /// How many the store has been asked for, and has not answered.
@@ -133,6 +141,8 @@ impl Reads {
             wants_all: enough >= results.len(),
             unseen: results.into(),
             unasked: VecDeque::new(),
+            postponed_own: Vec::new(),
+            postponed_borrowed: Vec::new(),
             unfetched: VecDeque::new(),
             fetching: 0,
             is_overdue: false,
@@ -151,6 +161,7 @@ impl Reads {
             self.confirming.push_back((now + CONFIRM_OWNERS_EVERY, id));
         }
         self.busy.extend(read.has_steps().then_some(id));
+        self.postponing.extend(read.is_postponing().then_some(id));
         self.open.insert(id, read);
     }
 
@@ -228,6 +239,27 @@ impl Reads {
         [self.expire_due(services), self.confirm_due(services)].into_iter().flatten().min()
     }
 
+    /// Call it on every tick. Asks again for what need be put off no longer, and says whether anything still is.
+    pub fn review_postponed(&mut self, cx: &Context) -> bool {
+        let is_up_to_date = cx.suspicion.is_up_to_date(cx.now);
+        self.postponing.retain(|id| {
+            let Some(read) = self.open.get_mut(id) else { return false };
+            if is_up_to_date {
+                read.unasked.extend(read.postponed_own.drain(..));
+            }
+            if is_up_to_date || cx.now - read.opened >= PRESUME_LOST_AFTER {
+                read.unasked.extend(read.postponed_borrowed.drain(..));
+            }
+            self.busy.extend(read.has_steps().then_some(*id));
+            read.is_postponing()
+        });
+        self.is_postponing()
+    }
+
+    pub fn is_postponing(&self) -> bool {
+        !self.postponing.is_empty()
+    }
+
     /// Whether the next poll has no step of a read to take.
     pub fn is_idle(&self) -> bool {
         self.busy.is_empty()
@@ -280,6 +312,7 @@ impl Reads {
             note_if_provisional(id, failure.as_ref(), true, &mut services.cx);
         }
         read.failure = read.failure.take().or(failure);
+        self.postponing.extend(read.is_postponing().then_some(id));
         if let Some(end) = read.end() {
             services.cx.signal(Signal::ReadEnded(id, end));
         } else if read.has_steps() {
@@ -301,6 +334,31 @@ impl Read {
 
     fn is_opening(&self) -> bool {
         !self.unseen.is_empty() || !self.unasked.is_empty()
+    }
+
+    fn is_postponing(&self) -> bool {
+        !self.postponed_own.is_empty() || !self.postponed_borrowed.is_empty()
+    }
+
+    /// Returns whether the answer has been put off. Another owner's loss is shown within promise 4's time even so.
+    fn postpone(&mut self, item: Item, answer: &Answer, cx: &Context) -> bool {
+        let owner = self.items[item.index as usize].0.owner;
+        let postponed = match answer {
+            Answer::Failed(it)
+                if it.is_provisional && it.cause == Cause::OwnerLost && owner.node == cx.me.node =>
+            {
+                &mut self.postponed_own
+            }
+            Answer::Refused(Refusal::OwnerLost)
+                if may_return(owner, cx) && cx.now - self.opened < PRESUME_LOST_AFTER =>
+            {
+                &mut self.postponed_borrowed
+            }
+            _ => return false,
+        };
+        let may_be_old = !cx.suspicion.is_up_to_date(cx.now);
+        postponed.extend(may_be_old.then_some(item.index));
+        may_be_old
     }
 
     fn has_steps(&self) -> bool {
@@ -399,6 +457,10 @@ impl Read {
             }
             return Ok(());
         }
+        if self.postpone(item, &answer, &services.cx) {
+            return Ok(());
+        }
+        let (result, progress) = &mut self.items[item.index as usize];
         let outcome = match answer {
             Answer::Finished => Ok(None),
             Answer::Inline(bytes) => Ok(Some(View::Inline(bytes))),
@@ -481,8 +543,10 @@ impl Read {
                 Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }
             }
             (ReadMode::Get, failure) => {
-                if failure.as_ref().is_some_and(|it| may_pass(it, &services.cx)) {
-                    services.cx.signal(Signal::PassingFailure(id));
+                if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, &services.cx)) {
+                    let is_judged =
+                        failure.cause == Cause::OwnerLost && services.cx.roster.is_dead(failure.node);
+                    services.cx.signal(Signal::PassingFailure(id, is_judged.then_some(failure.node)));
                 }
                 if failure.is_some() {
                     let results = self.items.iter().map(|(result, _)| result).chain(&self.unseen);

@@ -513,3 +513,52 @@ impl Life {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn peer(number: u8) -> Peer {
+        let incarnation = Incarnation { node: NodeId(number.into()), number: 0 };
+        Peer { incarnation, address: ([10, 0, 0, number], 1).into() }
+    }
+
+    /// A head with a driver, which is member 1, and three nodes.
+    fn attendance() -> Attendance {
+        let mut attendance = Attendance::new([10, 0, 0, 9].into(), Time::default());
+        (1..=4).for_each(|number| attendance.enrol(peer(number)));
+        attendance.life(peer(1).incarnation).unwrap().grace = Grace::Unused;
+        attendance
+    }
+
+    fn hear(attendance: &mut Attendance, members: &[u8], beats: u32, is_repeat: bool) {
+        for _ in 0..beats {
+            attendance.tick(attendance.ticked + HEARTBEAT);
+            for &number in members {
+                let (sender, connection) = (peer(number).incarnation, ConnectionId(number.into()));
+                attendance.hear_beat(sender, connection, HEARTBEAT, Usage::default(), is_repeat);
+            }
+        }
+    }
+
+    #[test]
+    fn a_head_that_comes_to_be_in_a_minority_stops_reporting_a_driver_as_silent() {
+        let mut attendance = attendance();
+        hear(&mut attendance, &[2, 3, 4], 16, false);
+        assert_eq!(attendance.silent_drivers(), [peer(1).incarnation]);
+        hear(&mut attendance, &[2], 10, false);
+        assert_eq!(attendance.silent_drivers(), []);
+        hear(&mut attendance, &[2, 3, 4], 30, false);
+        assert_eq!(attendance.silent_drivers(), [peer(1).incarnation]);
+    }
+
+    #[test]
+    fn repeated_heartbeats_vouch_for_a_driver_but_not_for_a_node_with_workers() {
+        let mut attendance = attendance();
+        for is_repeat in [false, true, false] {
+            hear(&mut attendance, &[1, 2, 3, 4], 4, is_repeat);
+            let vouched = [1, 2].map(|node| attendance.vouches_for(NodeId(node), attendance.ticked));
+            assert_eq!(vouched, [true, !is_repeat]);
+        }
+    }
+}

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::timing::{HEAD_SILENCE, HEARTBEAT, PING_AFTER, TICK, VERDICT_AFTER};
+use crate::timing::{HEAD_SILENCE, HEARTBEAT, PING_AFTER, PRESUME_LOST_AFTER, TICK, VERDICT_AFTER};
 use crate::{Incarnation, Time};
 
 /// A shorter cut ends before TCP's third try, which would come after a peer is suspected.
@@ -38,6 +38,8 @@ pub(super) struct Isolation {
     /// When anybody last answered a ping or a heartbeat, and when the head did.
     answered: Time,
     head_answered: Time,
+    /// When answers last began again, after none for a long time.
+    resumed: Option<Time>,
     /// How long the driver had waited with no answer, at the last tick.
     silence: Duration,
     reviewed: Time,
@@ -56,11 +58,15 @@ pub(super) struct Isolation {
 
 impl Isolation {
     pub fn on_answered(&mut self, now: Time) {
+        if self.answered != Time::default() && now - self.answered >= CUT_OFF_AFTER {
+            self.resumed = Some(now);
+        }
         self.answered = now;
     }
 
     pub fn on_head_answered(&mut self, now: Time) {
-        (self.answered, self.head_answered) = (now, now);
+        self.on_answered(now);
+        self.head_answered = now;
     }
 
     pub fn note_head_down(&mut self, is_down: bool) {
@@ -109,6 +115,12 @@ impl Isolation {
         is_in_touch && has_settled
     }
 
+    /// Whether it has been answered for long enough to have heard any news. A head that is down has none.
+    pub fn is_up_to_date(&self, now: Time) -> bool {
+        let has_caught_up = self.resumed.is_none_or(|resumed| now - resumed >= RECONNECTING_TAKES);
+        self.is_head_down || (has_caught_up && now - self.answered < CUT_OFF_AFTER)
+    }
+
     /// Returns whether a refused link shows at once that its peer is gone. A firewall round this driver refuses every
     /// link, so the refusal otherwise waits for the head's next word. And after a verdict, live peers refuse too.
     pub fn on_refused(&mut self, peer: Incarnation, now: Time) -> bool {
@@ -128,11 +140,12 @@ impl Isolation {
     }
 
     /// Whether to ping one more member now. The pings back off, so a long cut does not dial the whole fleet.
-    pub fn take_ping(&mut self, now: Time) -> bool {
+    /// One that `wants_news` pings though it waits for no peer.
+    pub fn take_ping(&mut self, wants_news: bool, now: Time) -> bool {
+        let silence = if wants_news { (now - self.answered).min(PRESUME_LOST_AFTER) } else { self.silence };
         let has_head = now - self.head_answered < HEAD_SILENCE;
-        let is_due = self.silence
-            >= if has_head { PING_OTHERS_AFTER } else { PING_OTHERS_WITHOUT_HEAD_AFTER }
-            && self.tested.is_none_or(|last| now - last >= self.silence / 8);
+        let is_due = silence >= if has_head { PING_OTHERS_AFTER } else { PING_OTHERS_WITHOUT_HEAD_AFTER }
+            && self.tested.is_none_or(|last| now - last >= silence / 8);
         if is_due {
             self.tested = Some(now);
             self.doubted = (self.silence >= PING_OTHERS_AFTER).then_some(now).or(self.doubted);

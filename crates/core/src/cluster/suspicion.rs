@@ -98,8 +98,13 @@ impl Suspicion {
     }
 
     /// If nobody is answering, returns one more of these members to ping. Its answer would show that there is no cut.
-    pub fn test_isolation(&mut self, members: impl Iterator<Item = NodeId>, now: Time) -> Option<NodeId> {
-        self.isolation.as_mut()?.take_ping(now).then_some(())?;
+    pub fn test_isolation(
+        &mut self,
+        members: impl Iterator<Item = NodeId>,
+        wants_news: bool,
+        now: Time,
+    ) -> Option<NodeId> {
+        self.isolation.as_mut()?.take_ping(wants_news, now).then_some(())?;
         let member =
             members.filter(|&it| !self.is_pinged(it)).min_by_key(|it| Reverse(self.last_heard.get(it)))?;
         self.on_called(member, now);
@@ -283,6 +288,11 @@ impl Suspicion {
     /// False for a driver that is, or has lately been, cut off.
     pub fn is_in_touch(&self, now: Time) -> bool {
         self.isolation.as_ref().is_none_or(|isolation| isolation.is_in_touch(now))
+    }
+
+    /// False for a driver that may have missed some news, such as a lost owner's return.
+    pub fn is_up_to_date(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_none_or(|isolation| isolation.is_up_to_date(now))
     }
 
     /// Returns whether to suspect the peer at once. If not, [`take_refusals`](Self::take_refusals) may yet give it.
@@ -511,6 +521,19 @@ mod tests {
             suspicion.tick(TICK, later);
             assert_eq!(suspicion.is_fleet_overloaded(later), is_overloaded);
         }
+    }
+
+    #[test]
+    fn a_heads_word_for_a_peer_that_never_answers_is_not_believed_for_ever() {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default());
+        suspicion.suspect(NodeId(1), start);
+        let given_up = (1..1000).map(|count| start + HEARTBEAT * count).find(|&now| {
+            suspicion.on_vouched(NodeId(1), now);
+            suspicion.missing_for(PRESUME_LOST_AFTER, now).next().is_some()
+        });
+        assert!(
+            given_up.is_some_and(|at| (LONGEST_CUT..=LONGEST_CUT + HEAD_SILENCE).contains(&(at - start)))
+        );
     }
 
     #[test]

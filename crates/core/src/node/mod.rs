@@ -494,6 +494,7 @@ impl Node {
             || !self.owners.is_empty() || locator.awaited().chain(borrows.awaited()).next().is_some();
         (self.has_had_events && (depends_on_others() || self.runner.is_shared()))
             || cx.suspicion.is_watching()
+            || self.reads.is_postponing()
             || borrows.has_news()
             || store.needs_ticks()
             || self.runner.needs_ticks()

@@ -33,7 +33,7 @@ impl Node {
                 Signal::ShownProvisionalLoss { read, loss, has_waited } => {
                     self.runner.on_told(read, &loss, has_waited, &services.cx)
                 }
-                Signal::PassingFailure(read) => self.runner.on_passing_failure(read),
+                Signal::PassingFailure(read, lender) => self.runner.on_passing_failure(read, lender),
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),
                 Signal::CancelChildren { process, children, how } => {

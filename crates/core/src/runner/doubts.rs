@@ -65,10 +65,13 @@ impl Runner {
         }
     }
 
-    /// If the task whose read this is now raises, it has not failed for good.
-    pub fn on_passing_failure(&mut self, read: ReadId) {
+    /// If the task whose read this is now raises, it has not failed for good. If the absent lender is back before the
+    /// task ends, nothing that it makes of the error counts.
+    pub fn on_passing_failure(&mut self, read: ReadId, absent_lender: Option<NodeId>) {
         if let Some(id) = self.pool.get(read.process).and_then(|worker| worker.running()) {
-            self.slots.slot(id).met_passing_failure = true;
+            let slot = self.slots.slot(id);
+            slot.met_passing_failure = true;
+            slot.absent_lender = slot.absent_lender.or(absent_lender);
         }
     }
 

@@ -39,6 +39,9 @@ impl Runner {
         worker.stop_waiting();
         self.pool.take_cpu(process, &mut self.slots.queue, services.cx.now);
         let slot = self.slots.slot(id);
+        // The loss that it was told of has been undone since.
+        let is_in_doubt =
+            is_in_doubt || slot.absent_lender.is_some_and(|it| services.cx.roster.peer(it).is_some());
         let stint = Stint::new(&slot.attempt, process, began, services.cx.now, (&ending).into());
         services.cx.memoirs.spans.note(stint, &slot.template);
         if let Some(Halt::Cancelled(how)) = slot.halt

@@ -53,6 +53,8 @@ pub(super) struct Slot {
     pub missed: Option<Miss>,
     /// One of its reads had a failure that may pass.
     pub met_passing_failure: bool,
+    /// A driver that it was told was lost, after that driver's verdict.
+    pub absent_lender: Option<NodeId>,
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,
@@ -107,6 +109,7 @@ impl Slot {
             halt: None,
             missed: None,
             met_passing_failure: false,
+            absent_lender: None,
             false_starts: 0,
             activity: Activity::None,
             admitted: Default::default(),

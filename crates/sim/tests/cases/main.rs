@@ -28,6 +28,7 @@ mod replicas;
 mod script;
 mod seeds;
 mod sick;
+mod silences;
 mod silent_drivers;
 mod spares;
 mod stalls;
