@@ -1,7 +1,5 @@
 # K1: a task that raises just after its lender's return stalls for 10 s
 
-**Open.**
-
 ## How it showed
 
 `check.py --theme stalls --seed 2701`, at 7190dbb2: a task had read a silent driver's handle from inside its arguments, and raised
@@ -15,10 +13,16 @@ needs a silence of over 19 s, and an exception that reaches the task's owner aft
 After the verdict the attempt counts, and its exception stalls the task (`owner/stalling.rs`). A driver's return wakes the tasks that are
 stalled at that moment. One that stalls later waits out the 10 s that are meant for an exception.
 
-## What a user sees, and how to avoid it
+## Fix
 
-`get` raises `OwnerLostError` for up to 10 s after the lender is back, and is then right. Read again, or pass the handle as a top-level argument.
+A runner remembers which driver an attempt was told had had its verdict. If that driver is back when the attempt ends, the attempt is void, and runs
+again at once with no retry used. That also goes for one that caught the error and returned a value, which narrows what is left of L4.
+An exception that is on its way to the task's owner at the moment of the return can still stall the task for 10 s.
 
 ## Tests
 
-`raises_after_its_lender_is_back` in `tests/bugs/test_checked.py`. Its case of 7 s passes, and its case of 22 s is expected to fail.
+Both cases of `raises_after_its_lender_is_back` in `tests/bugs/test_checked.py`.
+
+## Cost
+
+A task that was told of such a loss runs twice if the driver returns before it ends, even if it did not need the value.

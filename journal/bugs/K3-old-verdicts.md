@@ -1,7 +1,5 @@
 # K3: a driver that has been out of touch acts on an old verdict
 
-**Open.**
-
 ## How it showed
 
 `check.py --theme absences --seed 27012`, twice. In both, a driver had heard of another driver's verdict, and missed its return.
@@ -11,13 +9,21 @@
 
 ## Cause
 
-Inferred: a verdict in the driver's roster fails a read at once, however old that roster is. Giving up *without* a verdict asks first whether the
+A verdict in the driver's roster fails a read at once, however old that roster is. Giving up *without* a verdict asks first whether the
 reader is in touch (`node/presumption.rs`).
 
-## What a user sees, and how to avoid it
+## Fix
 
-`OwnerLostError` from a live owner, until the reader has caught up with the head. Nothing is lost, so read again.
+A driver is *up to date* if it has been answered within 2.5 s, and for the last 3 s without such a break (`cluster/isolation.rs`). Until it is, a read puts
+off a loss that may have been undone (`reads.rs`), and the driver pings other members. For another driver's handle that lasts at most 8 s, for promise 4.
+For its own task it lasts as long as the cut. A dead worker never returns, so its loss is never put off.
+
+The error after a driver's verdict still says that the owner has died or left, since a head has then decided.
 
 ## Tests
 
-Both cases of `does_not_act_on_an_old_verdict` in `tests/bugs/test_checked.py`, which are expected to fail.
+Both cases of `does_not_act_on_an_old_verdict` in `tests/bugs/test_checked.py`.
+
+## Cost
+
+A driver that has just been paused or cut off, or is idle with no head, takes about 3 s to be told of a loss that it used to be told of at once.

@@ -1,4 +1,4 @@
-# T5: a death was hidden by a forked child, or by a long step (half open)
+# T5: a death was hidden by a forked child, or by a long step
 
 ## How it showed
 
@@ -15,12 +15,15 @@ The second is another cause: a busy node's heartbeats are repeated for it, and t
 
 ## Fix
 
-The descriptor is marked like every other. The long step has not been attempted yet.
+The descriptor is marked like every other. A repeated heartbeat says that it is one, and the head does not vouch for a node with workers
+on the strength of it. So the read gives up after 8 s, as for any owner that does not answer. The node still gets no verdict. A driver is its node's
+own process, so a repeat does show that it lives, and its readers go on waiting.
 
 ## Tests
 
-`forked_child_lives`. `one_long_step` is expected to fail.
+`forked_child_lives`, `one_long_step`, and `repeated_heartbeats_vouch_for_a_driver_but_not_for_a_node_with_workers` in `cluster/attendance.rs`.
 
 ## Cost
 
-None.
+A read of a live worker's handle gets the provisional `OwnerLostError` if that worker's node is in one step for 8 s. It used to wait for up to 26 s.
+Protocol: `is_repeat` in `Heartbeat`.

@@ -1,0 +1,24 @@
+# T11: the head's vouching had no bound
+
+## How it showed
+
+By reading. A read waited for ever on an owner that never answered it, if the head heard both nodes and no relay got through.
+
+## Cause
+
+A read does not give up while a head vouches for the owner's node. The head vouches for any node that it hears.
+
+## Fix
+
+The head's word counts for 5 minutes, the longest that a cut may last. The read then fails with the provisional `OwnerLostError`.
+
+The bound is not 8 s, because the head knows that the node lives, and its readers would fail whenever one link was slow. If a worker dies on that node
+meanwhile, its readers' error is late: that is `OwnersNodeUnreachable` in the guarantees.
+
+## Tests
+
+`a_heads_word_for_a_peer_that_never_answers_is_not_believed_for_ever` in `cluster/suspicion.rs`.
+
+## Cost
+
+A read through such a cut of over 5 minutes must be repeated.
