@@ -53,6 +53,14 @@ T8 were only read. One replaced case did not require the error, and now does. Tw
 - A task that catches the error still has its value accepted if the driver's pause outlasts the verdict. A head has then decided. See L4.
 - The oracle accepts a provisional error that comes down from a task for as long as that task is pending, so it would miss one that is never withdrawn.
 
+T4 and T8 were later played on real processes, by somebody who wrote neither.
+
+- **T4 holds**, for a driver that is unplugged and one that is muted. `get`, `wait`, a future, and a `get` that also has one of the driver's own handles all end after 8 s.
+  Its own handles wait, with a warning. `pickle.loads` and then `get` take 8 s each.
+- **T8 holds** for `get`, `wait` and a future, with a head and with none. A task that polls with timeouts under 8 s only ever times out, since no one read has waited so long.
+- Of what was left as it was, the readers of a task that needs its own driver's value are an open bug, [T13](T13-another-jobs-reader.md). A task that only returns a silent
+  owner's handle does not need that owner's value, and succeeds once there is a verdict. An error would fail a read that costs only time.
+
 ## Cost
 
 - A script that is blocked on a worker's handle through a cut of 8 s or more gets an error, and must read again. It used to wait for 19 s.

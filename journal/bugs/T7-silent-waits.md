@@ -23,3 +23,8 @@ now ends at the deadline of the `get`. It is given at least a second, or a `get`
 
 Reasoned. A driver that is cut off for over 7 s with tasks in flight prints the warning too. Such a `get` can overrun its timeout by a second.
 Protocol: the warning `NoAnswer`.
+
+## Review
+
+Somebody who did not write it played it on real processes with no head. Timeouts held for a `get` with a timeout of zero, a `get` of several such values, `wait`, and a `get` in a
+worker. The warning was missing if the nodes were suspects before the task was submitted. That is [T12](T12-no-warning-for-suspects.md).

@@ -226,6 +226,24 @@ def test_a_driver_is_told_that_no_node_is_left(sandboxed, outage):
     sandboxed(the_cluster_is_gone, outage)
 
 
+def the_only_node_is_a_suspect_already():
+    stage = Stage(seed=0, networked=True)
+    nodes = stage.add_nodes(1)
+    _, handle = get(submit(lend))
+    stage.cluster.add_node(cpus=1)  # it answers, but does not fit the task
+    stage.cluster.wait_for_nodes()
+    stage.cluster.head.kill()
+    stage.kill_silently(nodes[0])
+    require(outcome(lambda: tenure.get(handle), LIMIT_S) == OWNER_LOST, "the owner was not missed")
+    puppet.held["task"] = submit(echo, 1, **nodes[0].pin)
+    log = scratch() / "driver.log"
+    require(comes_true(lambda: "no node that fits it answers" in log.read_text(), LIMIT_S), "no warning")
+
+
+def test_a_driver_is_warned_of_a_task_whose_nodes_fell_silent_before_it_was_submitted(sandboxed):
+    sandboxed(the_only_node_is_a_suspect_already)
+
+
 def work_then_kill_the_node(pid_file):
     time.sleep(8)
     note("crash")
@@ -416,6 +434,37 @@ def test_a_driver_that_hears_nobody_is_told_of_a_dead_owner_in_time(sandboxed):
 def test_a_tasks_read_of_its_dead_drivers_handle_ends_in_time(sandboxed):
     """`OwnDriverInGracePeriod`: the read never fails, and its worker is killed after 19 s."""
     sandboxed(a_tasks_driver_dies, "the_driver", False)
+
+
+def submit_child(handles):
+    await_note("driver is dead")
+    child = submit(size_of, handles[0])
+    (scratch() / "name").write_bytes(pickle.dumps(child))
+    note("named")
+    time.sleep(60)
+
+
+def start_parent():
+    puppet.held["task"] = submit(submit_child, [tenure.put(np.ones(MIB))])
+    time.sleep(2)
+
+
+def another_job_waits_for_a_dead_drivers_value():
+    stage = Stage(seed=0, networked=True)
+    _, ([driver], cut_power) = stage.add_node(), add_remote_drivers(stage)
+    driver.call(start_parent)
+    cut_power()
+    stage.cluster.head.kill()
+    note("driver is dead")
+    await_note("named")
+    answer = outcome(lambda: tenure.get(pickle.loads((scratch() / "name").read_bytes())), LIMIT_S)
+    require(answer == OWNER_LOST, f"the read gave {answer} in {LIMIT_S} s")
+
+
+@pytest.mark.xfail(reason="T13")
+def test_another_job_is_told_in_time_that_a_workers_task_needs_its_dead_drivers_value(sandboxed):
+    """The read waits for the driver's verdict, which takes 19 s, or until there is a head."""
+    sandboxed(another_job_waits_for_a_dead_drivers_value)
 
 
 # Promise 3

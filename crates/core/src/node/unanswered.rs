@@ -31,7 +31,7 @@ impl Node {
         unanswered.review_at = cx.now + HICCUP;
         let silent: Vec<_> = cx.suspicion.unproven_for(WARN_AFTER, cx.now).collect();
         unanswered.has_warned &= !silent.is_empty();
-        if unanswered.has_warned {
+        if unanswered.has_warned || silent.is_empty() {
             return;
         }
         let may_run = |needs: &Resources| {
@@ -40,9 +40,17 @@ impl Node {
                 .filter_map(|member| member.profile.as_ref())
                 .any(|profile| profile.resources.runs_tasks() && profile.resources.can_run(needs))
         };
-        let tasks = silent.into_iter().flat_map(|node| placement.tasks_on(node).take(1));
+        let tasks = silent.iter().flat_map(|&node| placement.tasks_on(node).take(1));
         let templates = tasks.filter_map(|task| owners.get(task.owner)?.pending_template(task.seq));
-        if let Some(template) = templates.take(NODES_LOOKED_AT).find(|template| !may_run(&template.needs)) {
+        // A task that came after its nodes were suspected has been sent nowhere.
+        let fits_silent_node = |needs: &Resources| {
+            let mut profiles = silent.iter().filter_map(|&node| cx.roster.get(node)?.profile.as_ref());
+            profiles.any(|profile| profile.resources.runs_tasks() && profile.resources.can_run(needs))
+        };
+        let unsent = placement.policy.waiting().map(|(it, _)| it).filter(|it| fits_silent_node(&it.needs));
+        let stuck = (templates.take(NODES_LOOKED_AT).chain(unsent.take(NODES_LOOKED_AT)))
+            .find(|template| !may_run(&template.needs));
+        if let Some(template) = stuck {
             unanswered.has_warned = true;
             let warning = Warning::NoAnswer { task: template.name.clone() };
             cx.send(template.job.id.driver(), Message::Warn(warning));

@@ -236,7 +236,7 @@ impl Scheduler {
     }
 
     /// One task of each class that is ready and has some node that fits it, and how many there are.
-    pub(super) fn waiting(&self) -> impl Iterator<Item = (&Arc<Template>, usize)> {
+    pub fn waiting(&self) -> impl Iterator<Item = (&Arc<Template>, usize)> {
         let for_any = self.ready.queues().map(|(_, queue)| (&queue.first().template, queue.len()));
         for_any
             .chain(self.locality.queues.classes().map(|(_, class)| (&class.any_task().template, class.len())))
