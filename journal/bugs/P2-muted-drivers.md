@@ -20,8 +20,8 @@ A short cut excuses each peer whose silence began with it, whatever has become o
 
 ## Tests
 
-`hear_but_not_send` and `cut_of_two_seconds` in `tests/bugs`. In the simulator's `cases/silences.rs`, each with a head and with none: three lengths of mute, a mute that is
-followed by a cut, and a short cut beside a node that is suspected or about to be.
+`hear_but_not_send` and `cut_of_two_seconds` in `tests/bugs`. In the simulator's `cases/silences.rs`, each with a head and with none: three lengths of mute,
+and a short cut beside a node that is suspected or about to be.
 
 ## Cost
 

@@ -47,7 +47,7 @@ impl Node {
             let mut profiles = silent.iter().filter_map(|&node| cx.roster.get(node)?.profile.as_ref());
             profiles.any(|profile| profile.resources.runs_tasks() && profile.resources.can_run(needs))
         };
-        let unsent = placement.policy.waiting().map(|(it, _)| it).filter(|it| fits_silent_node(&it.needs));
+        let unsent = placement.policy.waiting().map(|(it, _)| &**it).filter(|it| fits_silent_node(&it.needs));
         let stuck = (templates.take(NODES_LOOKED_AT).chain(unsent.take(NODES_LOOKED_AT)))
             .find(|template| !may_run(&template.needs));
         if let Some(template) = stuck {
