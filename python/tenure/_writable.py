@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
-from tenure import _native, _pickling
+from tenure import _native, _pickling, _wrappers
 from tenure._native import ObjectRef
 
 T = TypeVar("T")
@@ -29,8 +29,8 @@ class WritablePickler(_pickling.FunctionPickler):
         numpy = sys.modules.get("numpy")
         if numpy is not None and type(obj) is numpy.ndarray and not obj.flags.writeable:
             self.has_copied = True
-            return _same, (obj.copy(order="K"),)
-        return super().reducer_override(obj)
+            return _same, (obj.copy(order="A"),)
+        return _wrappers.reduce(obj) or super().reducer_override(obj)
 
 
 class CallPickler(WritablePickler):
@@ -81,6 +81,10 @@ class Writable:
             return False
         self._parts = data, [memoryview(bytes(buffer)) for buffer in buffers], handles
         return True
+
+    def checksum(self) -> str:
+        data, buffers, handles = self._parts
+        return _native.checksum(b"".join([data, *buffers, *(each.hex().encode() for each in handles)]))
 
     def __reduce__(self) -> tuple[Any, ...]:
         data, buffers, handles = self._parts
