@@ -519,7 +519,7 @@ mod tests {
     use super::*;
 
     fn peer(number: u8) -> Peer {
-        let incarnation = Incarnation { node: NodeId(number.into()), number: 0 };
+        let incarnation = Incarnation::unassigned(NodeId(number.into()));
         Peer { incarnation, address: ([10, 0, 0, number], 1).into() }
     }
 
