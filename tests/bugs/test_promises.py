@@ -6,7 +6,6 @@ import sys
 import textwrap
 import time
 
-import pytest
 from cluster import MIB, Cluster, Machine, program, wait_until
 from harness.sandbox import scratch
 from network import Network
