@@ -4,8 +4,11 @@ Each program runs twice, in processes of its own. `Pool`, `parallel` and `schedu
 the first run, and tenure's in the second.
 """
 
+import multiprocessing.util
 import os
 import textwrap
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -785,10 +788,42 @@ def test_a_pools_worker_ends_with_it_after_its_threads_and_leaves_its_results(lo
 
     with tenure.Executor(1) as pool:
         pid, stored, computed = pool.submit(leave_things_behind).result(PATIENCE_S)
-    trace.open("gate")
+        pool.shutdown(wait=False)
+        trace.open("gate")
     eventually(lambda: not os.path.exists(f"/proc/{pid}"), "the worker to exit")
     assert trace.count("written") == 1
     assert (tenure.get(stored).sum(), tenure.get(computed)) == (1 << 18, 7)
+
+
+def test_shutdown_waits_for_the_thread_of_a_call_that_raised_and_for_finalizers(local, trace):
+    def fail():
+        threading.Timer(0.5, trace.note, ["written"]).start()
+        raise ValueError
+
+    def set_up():
+        multiprocessing.util.Finalize(None, lambda: (time.sleep(0.5), trace.note("closed")), exitpriority=0)
+
+    with tenure.Executor(2) as pool:
+        assert vars(pool.submit(fail).exception(PATIENCE_S)) == {}
+    assert trace.count("written") == 1
+    with tenure.Executor(1, set_up) as pool:
+        pool.submit(int)
+    assert trace.count("closed") == 1
+
+
+def test_shutdown_does_not_wait_for_the_threads_of_a_dead_node(cluster, run, tmp_path):
+    [node] = cluster.add_nodes(1, cpus=1)
+    program = """
+        import pathlib, threading
+        start()
+        with Pool(2) as pool:
+            pool.submit(lambda: threading.Timer(1000, int).start()).result()
+            pathlib.Path(FOLDER, "stopped").touch()
+        """
+    driver = run(program, "tenure", TENURE_ADDRESS=cluster.address)
+    eventually((tmp_path / "stopped").exists, "the call to end")
+    node.kill()
+    driver.succeed()
 
 
 SHARED_MEMORY = {

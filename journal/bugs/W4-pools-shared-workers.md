@@ -21,7 +21,7 @@ When the pool ends or is collected, `EndGroup` goes to the nodes that its proces
 worker runs its `multiprocessing` finalizers and waits for its threads, as a process pool's does, and its node inherits the
 results that it owns. Until then an idle one is kept, unless its node is crowded.
 
-`shutdown` does not wait for those threads (W4b). W4c is about the worker that replaces a lost one.
+`shutdown` waits for those threads (W4b). W4c is about the worker that replaces a lost one.
 
 ## Tests
 

@@ -1,22 +1,23 @@
-# W4b: `shutdown` does not wait for the threads that calls have left (open)
+# W4b: `shutdown` did not wait for the threads that calls had left
 
 ## How it showed
 
-A call starts a thread that writes a file, and the file is not there yet after `with Executor()`.
+A call starts a thread that writes a file, and the file is not there yet after `with Executor()`. If the script then ends, it is never written.
 
 ## Cause
 
-The worker waits for its threads as it exits, but nothing answers `EndGroup`, so the caller cannot wait for the worker.
+The worker waits for its threads as it exits, but nothing answered `EndGroup`, so the caller could not wait for the worker.
 
 ## Fix
 
-None was built. It needs an answer to `EndGroup` from each node, and a rule for silent nodes. Making each call wait for its threads would hang one that keeps a
-thread pool. Join the thread in the call.
+A call's result or exception names its node if the worker has threads or finalizers left. `shutdown` waits until each such node has no worker of the pool,
+or is dead (`node/group_ends.rs`). Other pools wait for nothing. As with the standard pool, a thread that is lost with its worker is not reported.
 
 ## Tests
 
-`shutdown_waits_for_the_threads` in `tests/bugs` is expected to fail.
+`shutdown_waits_for_the_threads` in `tests/bugs`, and two of `test_shutdown_` in `tests/test_pools.py`. `a_pools_worker_ends_with_it` there opened its thread's
+gate only after `shutdown` had returned. It now opens it after `shutdown(wait=False)`, and checks the same.
 
 ## Cost
 
-None.
+The protocol changes: `Request::AwaitGroup`, `Message::IsGroupGone` and `Message::GroupGone`. A thread that never ends now blocks `shutdown`, as it does the standard pool's.

@@ -20,13 +20,9 @@ from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
 from tenure._surroundings import Changes
 from tenure._writable import SMALL_BYTES, WritablePickler
-from tenure.exceptions import TaskError
 
 _Place = tuple[int | str | None, Any]
 """A holder's key and a name, a module's name and a path, or `None` and the number of a piece."""
-
-
-_ATTRIBUTE = "_tenure_checkpoint"
 
 
 class _Deleted:
@@ -71,21 +67,6 @@ class Checkpoint(NamedTuple):
         ):
             return self._replace(variables=parcel._replace(pickled=put(parcel.pickled)))
         return self
-
-
-def attach(error: BaseException, checkpoint: Checkpoint | None) -> None:
-    """What a call has changed before it raises lasts too. `None` says that the call did not begin."""
-    cause = vars(error).get("cause") if isinstance(error, TaskError) else None
-    vars(error if cause is None else cause)[_ATTRIBUTE] = checkpoint
-
-
-def detach(error: BaseException, last: Checkpoint | None) -> Checkpoint | None:
-    """An exception that pickles itself may have left the checkpoint out."""
-    why = f"a call has raised {type(error).__name__}, whose pickle has no room for it"
-    checkpoint: Checkpoint | None = vars(error).pop(
-        _ATTRIBUTE, last and last._replace(version="", variables=why)
-    )
-    return checkpoint
 
 
 class _Tracker:

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from concurrent.futures.process import BrokenProcessPool
 from queue import SimpleQueue
-from typing import Any, ParamSpec, TypeVar, Unpack
+from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 from weakref import WeakSet
 
 from tenure import _checkpoints, _futures, _pool, _session, _task_errors
@@ -34,6 +34,17 @@ T = TypeVar("T")
 
 class _ExitError(Exception):
     """Carries the code of a call's `SystemExit`."""
+
+
+class _Report(NamedTuple):
+    """What a call has left in its worker. It comes with the result, or inside the exception."""
+
+    checkpoint: _checkpoints.Checkpoint | None
+    unfinished_on: int | None
+    """The worker's node, if `shutdown` must wait for that worker."""
+
+
+_REPORT_ATTRIBUTE = "_tenure_report"
 
 
 class Executor(concurrent.futures.Executor):
@@ -76,6 +87,7 @@ class Executor(concurrent.futures.Executor):
         self._is_shut_down = False
         self._checkpoint: _checkpoints.Checkpoint | None = None
         self._has_checkpoints = max_workers == 1
+        self._unfinished_on: set[int] = set()
         self._broken: str | None = None
         _executors.add(self)
 
@@ -120,6 +132,8 @@ class Executor(concurrent.futures.Executor):
             self._thread.wait()
         if not self._has_work():
             self._end_pool()
+        if wait:
+            self._wait_for_workers()
 
     def _check_open(self) -> None:
         if self._broken is not None:
@@ -137,6 +151,12 @@ class Executor(concurrent.futures.Executor):
     def _end_pool(self) -> None:
         self._pool.end()
         self._checkpoint = None
+
+    def _wait_for_workers(self) -> None:
+        for node in list(self._unfinished_on):
+            assert self._pool.group is not None
+            self._client.await_group(self._pool.group[0], node)
+            self._unfinished_on.discard(node)
 
     def _has_work(self) -> bool:
         return bool(self._queued or self._running)
@@ -179,19 +199,27 @@ class Executor(concurrent.futures.Executor):
     def _on_done(self, future: Future[Any], outcome: Future[Any]) -> None:
         try:
             if (error := outcome.exception()) is not None:
-                if self._has_checkpoints and isinstance(error, TaskError):
-                    self._keep(_checkpoints.detach(_task_errors.as_raised(error), self._checkpoint))
+                if isinstance(error, TaskError):
+                    self._note(self._report_in(_task_errors.as_raised(error)))
                 future.set_exception(self._as_raised(error))
-            elif self._has_checkpoints:
-                self._keep(outcome.result()[1])
-                future.set_result(outcome.result()[0])
             else:
-                future.set_result(outcome.result())
+                value, report = outcome.result()
+                self._note(report)
+                future.set_result(value)
         finally:
             del self._running[future]
 
-    def _keep(self, new: _checkpoints.Checkpoint | None) -> None:
-        if new is None:
+    def _report_in(self, error: BaseException) -> _Report:
+        """An exception that pickles itself may have left it out. Then only that worker knows the state."""
+        why = f"a call has raised {type(error).__name__}, whose pickle has no room for that"
+        unknown = self._checkpoint and self._checkpoint._replace(version="", variables=why)
+        report: _Report = vars(error).pop(_REPORT_ATTRIBUTE, _Report(unknown, None))
+        return report
+
+    def _note(self, report: _Report | None) -> None:
+        if report is not None and report.unfinished_on is not None:
+            self._unfinished_on.add(report.unfinished_on)
+        if report is None or (new := report.checkpoint) is None:
             return
         try:
             self._checkpoint = new.following(self._checkpoint)
@@ -209,9 +237,17 @@ class Executor(concurrent.futures.Executor):
 _executors: WeakSet[Executor] = WeakSet()
 
 
-def _run(start: _pool.Start, state: State | None, load: Callable[[], Callable[[], object]]) -> Writable:
-    _pool.prepare(start, state)
-    return _call(lambda: load()())
+def _run(
+    start: _pool.Start, state: State | None, load: Callable[[], Callable[[], object]]
+) -> tuple[Writable, _Report | None]:
+    try:
+        _pool.prepare(start, state)
+        result = _call(lambda: load()())
+    except Exception as error:
+        if (node := _pool.node_if_unfinished()) is not None:
+            _attach(_Report(None, node), error)
+        raise
+    return result, None if (node := _pool.node_if_unfinished()) is None else _Report(None, node)
 
 
 def _run_in_turn(
@@ -219,7 +255,7 @@ def _run_in_turn(
     state: State,
     load: Callable[[], Callable[[], object]],
     last: _checkpoints.Checkpoint | None,
-) -> tuple[Writable, _checkpoints.Checkpoint]:
+) -> tuple[Writable, _Report]:
     tracker, has_begun = _checkpoints.tracker(), False
     try:
         _pool.prepare(start, None)
@@ -228,10 +264,15 @@ def _run_in_turn(
         call, has_begun = load(), True
         with tracker.watching(state):
             result = _call(call)
-    except Exception as error:
-        _checkpoints.attach(error, tracker.checkpoint(last) if has_begun else None)
+    except Exception as error:  # What a call has changed before it raises lasts too.
+        _attach(_Report(tracker.checkpoint(last) if has_begun else None, _pool.node_if_unfinished()), error)
         raise
-    return result, tracker.checkpoint(last)
+    return result, _Report(tracker.checkpoint(last), _pool.node_if_unfinished())
+
+
+def _attach(report: _Report, error: BaseException) -> None:
+    cause = vars(error).get("cause") if isinstance(error, TaskError) else None
+    vars(error if cause is None else cause)[_REPORT_ATTRIBUTE] = report
 
 
 def _call(call: Callable[[], object]) -> Writable:

@@ -64,6 +64,9 @@ class _Batches(Executor):
     def _end_pool(self) -> None:
         """The backend does."""
 
+    def _wait_for_workers(self) -> None:
+        """Nor does loky."""
+
     def abort(self) -> None:
         self._is_aborted = True
         self.shutdown(wait=False, cancel_futures=True)

@@ -1,11 +1,8 @@
-"""Where an Executor's workers still differ, or differed, from those of `ProcessPoolExecutor`."""
-
-import pytest
+"""Where an Executor's workers differed from those of `ProcessPoolExecutor`."""
 
 
-@pytest.mark.xfail(reason="W4b")
 def test_shutdown_waits_for_the_threads_that_calls_have_left(site):
-    """The worker waits for them before it exits, but `shutdown` does not wait for the worker."""
+    """The worker waits for them before it exits, and `shutdown` waits for the worker."""
     site.add_nodes()
     driver = site.start("""
         import pathlib, threading

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
-use tenure_core::{Cancellation, Cover, Reply, Request, RequestId, SiteId, WorkerGroup};
+use tenure_core::{Cancellation, Cover, NodeId, Reply, Request, RequestId, SiteId, WorkerGroup};
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
 use tenure_node::wire::Pass;
@@ -99,7 +99,7 @@ impl Client {
         let mut waited = Ok(());
         if let Role::Driver(embedded) = &self.role {
             let channel = &self.session.channel;
-            waited = finish_repeats(py, channel);
+            waited = ask(py, channel, Request::FinishRepeats);
             py.detach(|| {
                 if channel.is_open() {
                     let request = channel.new_request();
@@ -185,6 +185,12 @@ impl Client {
         if self.is_open() {
             self.session.channel.post(Request::EndGroup(WorkerGroup { id, is_stateful: true }));
         }
+    }
+
+    /// Waits until that node has no worker of a stateful group left, or the session is over.
+    fn await_group(&self, py: Python<'_>, id: u64, node: u64) -> PyResult<()> {
+        let (runner, group) = (NodeId(node), WorkerGroup { id, is_stateful: true });
+        ask(py, &self.session.channel, |request| Request::AwaitGroup { request, runner, group })
     }
 
     fn submit<'py>(
@@ -314,11 +320,11 @@ impl Client {
     }
 }
 
-/// Waits for the attempts that are repeating finished tasks. An error is a signal's exception.
-fn finish_repeats(py: Python<'_>, channel: &Channel) -> PyResult<()> {
+/// Waits for an answer that says nothing else, or for the channel's end. An error is a signal's exception.
+fn ask(py: Python<'_>, channel: &Channel, question: impl FnOnce(RequestId) -> Request) -> PyResult<()> {
     if channel.is_open() {
         let request = channel.new_request();
-        channel.post(Request::FinishRepeats(request));
+        channel.post(question(request));
         while let Ok(None) = py.detach(|| channel.receive(Topic::Answer(request), Some(SIGNAL_CHECK))) {
             py.check_signals()?;
         }

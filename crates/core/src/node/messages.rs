@@ -96,7 +96,11 @@ impl Node {
             // Attempts
             Message::Define(template) => self.runner.define(from, template),
             Message::UndefineAll => self.runner.undefine_all(from),
-            Message::EndGroup(group) => self.runner.end_group(group),
+            Message::EndGroup(group) => {
+                self.runner.end_group(group);
+            }
+            Message::IsGroupGone(group) => self.on_is_group_gone(from, group),
+            Message::GroupGone(group) => self.on_group_gone(from, group),
             Message::Run(attempt) => self.runner.on_run(from, attempt, services),
             Message::Ended { attempt, outcome } => self.on_ended(from, attempt, outcome),
             Message::Shelved { attempt, missed, node } => {

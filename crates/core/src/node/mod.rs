@@ -12,12 +12,14 @@
 //! | `parking` | memory that silent peers hold without a verdict |
 //! | `unanswered` | the warning that only silent nodes fit a task |
 //! | `last_warnings` | unread failures, to a driver that is leaving |
+//! | `group_ends` | processes that wait for a pool's workers to exit |
 //! | `repeats` | attempts of finished tasks, which a driver that is leaving waits for |
 //! | `inquiries` | what people ask |
 
 mod admission;
 mod fates;
 mod grace;
+mod group_ends;
 mod inquiries;
 mod last_warnings;
 mod messages;
@@ -33,6 +35,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::admission::Admission;
+use self::group_ends::GroupWait;
 use self::parking::Parking;
 use self::presumption::Bearings;
 use self::repeats::Repeats;
@@ -88,6 +91,7 @@ pub struct Node {
     unanswered: Unanswered,
     last_warnings: Option<last_warnings::LastWarnings>,
     repeats: Repeats,
+    group_waits: Vec<GroupWait>,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     has_had_events: bool,
     is_drained: bool,
@@ -134,6 +138,7 @@ impl Node {
             is_drained: false,
             last_warnings: None,
             repeats: Repeats::default(),
+            group_waits: Vec::new(),
             has_left: false,
         }
     }
@@ -467,6 +472,7 @@ impl Node {
             self.hurry_for(process, |_, _| true);
         }
         self.runner.enforce_time_limits(gap, &mut self.services.cx);
+        self.review_group_waits();
         self.runner.retire_dismissed(&mut self.services.cx);
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());

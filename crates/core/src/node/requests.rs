@@ -1,6 +1,7 @@
 //! What local processes ask of their node.
 
 use super::Node;
+use super::group_ends::GroupWait;
 use crate::borrows::{Gate, Promise};
 use crate::context::Services;
 use crate::owner::Owners;
@@ -30,6 +31,9 @@ impl Node {
                 account.templates.remove(&template);
             }
             Request::EndGroup(group) => services.placement.end_group(group, &mut services.cx),
+            Request::AwaitGroup { request, runner, group } => {
+                self.group_waits.push(GroupWait { process, request, runner, group })
+            }
             Request::Site(site) => owner.add_site(site),
             Request::Submit(call, caller) => {
                 let template =

@@ -103,8 +103,10 @@ impl Runner {
         self.templates.remove(&submitter);
     }
 
-    pub fn end_group(&mut self, group: WorkerGroup) {
+    /// Returns whether it still has a worker here.
+    pub fn end_group(&mut self, group: WorkerGroup) -> bool {
         self.pool.iter_mut().filter(|it| it.group == Some(group)).for_each(|it| it.is_dismissed = true);
+        self.pool.iter().any(|it| it.group == Some(group))
     }
 
     /// Whether `on_run` may be given this attempt.

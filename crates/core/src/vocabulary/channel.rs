@@ -103,6 +103,12 @@ pub enum Request {
     Began,
     /// The running task has begun, or has finished, importing a module and all that it imports.
     Importing(bool),
+    /// Ends the group on that node. Answered by an empty `Waited`, once its workers there have exited or the node is dead.
+    AwaitGroup {
+        request: RequestId,
+        runner: NodeId,
+        group: WorkerGroup,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -176,6 +176,9 @@ pub enum Message {
     /// The sender's driver is about to leave, which would kill such attempts. Answered by `RepeatsFinished`.
     FinishRepeats,
     RepeatsFinished,
+    /// An `EndGroup` that is answered by `GroupGone` if the receiver has none of the group's workers left.
+    IsGroupGone(WorkerGroup),
+    GroupGone(WorkerGroup),
 }
 
 /// A download whose source is far slower than its reader's other sources.
