@@ -59,6 +59,36 @@ PROJECTS = {
             print(in_a_pool(read))
             """,
     },
+    "a function that the script registers shares its globals with the call": {
+        "hooks": "HOOKS = []\ndef run(): return [hook() for hook in HOOKS]",
+        "main": """
+            import tenure, hooks
+            SHOCK = 0
+            hooks.HOOKS.append(lambda: SHOCK)
+            def stress():
+                global SHOCK
+                SHOCK = 5
+                return hooks.run()
+            print(in_a_pool(stress))
+            """,
+    },
+    "attributes of an inner class, a function and a member of an enum are set": {
+        "config": """
+            import enum, numpy as np
+            Desk, STATE = enum.Enum("Desk", "RATES"), np.random.RandomState(1)
+            draw = STATE.rand
+            class Model:
+                class Options:
+                    steps = 1
+            def read(): return Model.Options.steps, read.shock, Desk.RATES.limit, draw(), STATE.rand()
+            """,
+        "main": """
+            import tenure, config
+            config.Model.Options.steps = config.read.shock = config.Desk.RATES.limit = 2
+            config.STATE.seed(2)
+            print(in_a_pool(config.read))
+            """,
+    },
     "an import reads a value through another module": {
         "config": "RATE, SHOCKS = 1, [1]",
         "helper": "import config\ndef read(): return config.RATE, list(config.SHOCKS)",
@@ -190,7 +220,7 @@ def test_what_is_only_read_or_is_worked_out_by_a_module_is_not_sent(run):
         data.FRAME.groupby("kind").loss.sum(), data.FRAME.loc[1], str(data.FRAME), str(data.HERE)
         data.LOG.info("")
         data.norm.rvs(), data.BELL.rvs(), data.MATRIX @ data.MATRIX, data.Kind.A | data.Kind.B
-        assert not (steps := _inheritance.steps_to_repeat()), steps
+        assert not (steps := _inheritance.steps_to_repeat(lambda value, _: value)), steps
         """
     run(main=main, data=data)
 

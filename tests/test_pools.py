@@ -498,6 +498,23 @@ THROUGH_A_FAULT = """
     def graph(shock):
         array = da.arange(12, chunks=2).map_blocks(losses, meta=np.empty(0)).cumsum(0)
         return array.compute(scheduler=SCHEDULER, initializer=functools.partial(set_up, shock)).tolist()
+    def search(shock):
+        from sklearn.linear_model import Ridge
+        from sklearn.model_selection import GridSearchCV
+        x = np.random.default_rng(0).normal(size=(20_000, 8))
+        score = lambda model, x, y: loss(model.alpha) + model.score(x, y)
+        with joblib.parallel_config(BACKEND, n_jobs=2, initializer=set_up, initargs=(shock,)):
+            grid = GridSearchCV(Ridge(), {"alpha": range(8)}, scoring=score, cv=2)
+            return grid.fit(x, np.sin(x[:, 0])).cv_results_["mean_test_score"].round(6).tolist()
+    def tables(shock):
+        import dask, dask.bag as db, dask.dataframe as dd
+        dask.config.set({"dataframe.shuffle.method": "tasks"})
+        trades = dd.from_dict({"id": range(12), "desk": list("abc") * 4}, npartitions=3).shuffle("desk")
+        totals = trades.assign(loss=trades.id.map(loss, meta=("id", float))).groupby("desk").loss.sum()
+        groups = db.range(12, npartitions=3).groupby(lambda id: "abc"[id % 3], shuffle="tasks")
+        worst = groups.starmap(lambda desk, ids: (desk, max(map(loss, ids))))
+        options = {"scheduler": SCHEDULER, "initializer": functools.partial(set_up, shock)}
+        return sorted(totals.compute(**options).round(6).items()), sorted(worst.compute(**options))
 
     if __name__ == "__main__":
         start()
@@ -524,7 +541,7 @@ def test_a_program_prints_what_it_does_with_the_standard_pools(run, name):
     assert run(PROGRAMS[name], "tenure").succeed(within_s=90) == expected != ""
 
 
-@pytest.mark.parametrize("library", ["executor", "parallel", "graph"])
+@pytest.mark.parametrize("library", ["executor", "parallel", "graph", "search", "tables"])
 def test_it_does_so_too_if_a_node_is_killed(cluster, run, tmp_path, library):
     [first] = cluster.add_nodes(1, cpus=2)
     expected = run(THROUGH_A_FAULT, "standard", LIBRARY=library).succeed(within_s=90)

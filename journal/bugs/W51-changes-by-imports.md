@@ -6,6 +6,7 @@
 - A module that read `config.RATE` through a helper, as it was imported, had the last rate and not the one of its time.
 - After `config.MODE = config.FAST`, `MODE is FAST` was false in a worker.
 - A change to an object that also has a lock was dropped.
+- A function that the script had registered in a module had other globals than the calls and the initializer.
 - All the globals of the module that first imported tenure passed for changes.
 
 ## Cause
@@ -17,7 +18,7 @@ themselves, pickled each value alone, and ignored what it could not pickle.
 
 A module's first values are taken when its own import ends. A worker repeats the imports of all modules that use a changed one,
 directly or not (`_inheritance.py`). What only imports have changed is left to those imports, unless one fails. An object that an unchanged
-global has too is sent by that name. A dict or an object that cannot be pickled whole is sent entry by entry. Any other such value raises when a call uses it.
+global has too is sent by that name. The script's functions and classes are those of the pool's copy of the script. A dict or an object that cannot be pickled whole is sent entry by entry. Any other such value raises when a call uses it.
 
 ## Tests
 

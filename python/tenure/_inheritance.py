@@ -4,17 +4,22 @@ It imports the changed modules and those that use them, and makes the changes, i
 changes are sent, so what a module works out from its own machine, such as a path, stays right.
 """
 
+import enum
 import functools
 import importlib
 import sys
 from collections import deque
 from collections.abc import Callable
+from types import MethodType
 from typing import Any, NamedTuple, NoReturn
 
 from tenure import _modules
 from tenure._modules import Record, Variable
 from tenure._summaries import registry_of
-from tenure._writable import Deferred, WritablePickler
+from tenure._writable import Reducer
+
+Pack = Callable[[object, Reducer | None], object]
+"""Pickles a value. What it returns arrives as the function that loads it."""
 
 _MISSING: Any = object()
 
@@ -36,7 +41,7 @@ class _Unsent(NamedTuple):
 class _Assignment(NamedTuple):
     variable: Variable
     value: Any
-    """A `Deferred`, which arrives as the function that loads it, `_Deleted` or `_Unsent`."""
+    """What a `Pack` returns, `_Deleted` or `_Unsent`."""
     is_in_place: bool
     is_by_imports: bool = False
 
@@ -54,7 +59,7 @@ Step = str | _Assignment | _Subclasses
 # The caller's side
 
 
-def steps_to_repeat() -> list[Step]:
+def steps_to_repeat(pack: Pack) -> list[Step]:
     records = {name: it for name, it in _modules.records.copy().items() if _modules.is_loaded(name)}
     _modules.look(records, is_thorough=True)
     for name, record in records.items():
@@ -67,7 +72,7 @@ def steps_to_repeat() -> list[Step]:
     if not changed and not subclasses:
         return []
     repeated = _with_dependents(changed, records)
-    packer, steps, made = _Packer(records, repeated), list[Step](), {}
+    packer, steps, made = _Packer(records, repeated, pack), list[Step](), {}
     for name, record in records.items():
         for (module, path), version in record.earlier.copy().items():
             if module in changed:
@@ -90,7 +95,7 @@ def steps_to_repeat() -> list[Step]:
         for name, record in records.items()
         for path, change in record.changes.copy().items()
     ]
-    steps.append(_Subclasses([Deferred(it) for it in subclasses if it.__module__ == "__main__"]))
+    steps.append(_Subclasses([pack(it, None) for it in subclasses if it.__module__ == "__main__"]))
     return steps + sorted(last, key=lambda step: not step.is_in_place)
 
 
@@ -127,8 +132,8 @@ def _with_dependents(changed: set[str], records: dict[str, Record]) -> set[str]:
 class _Packer:
     """An object that an unchanged variable has too is sent as its name, so that it stays one object."""
 
-    def __init__(self, records: dict[str, Record], repeated: set[str]) -> None:
-        self._records, self._repeated = records, repeated
+    def __init__(self, records: dict[str, Record], repeated: set[str], pack: Pack) -> None:
+        self._records, self._repeated, self._pack_whole = records, repeated, pack
         self._values = {(name, path): it for name in records for path, it in _modules.variables_of(name)}
         self.packed: dict[int, object] = {}
         self._homes: dict[int, list[Variable]] = {}
@@ -144,6 +149,8 @@ class _Packer:
             return self._pack(earlier_value, variable[0], ())
         if (value := self._values.get(variable, _MISSING)) is _MISSING:
             return _Deleted()
+        if change and change.is_in_place and isinstance(value, enum.Enum):  # It is pickled by its name.
+            return _Unsent("", {key: self._pack(it, variable[0], ()) for key, it in vars(value).items()})
         if type(value) in (dict, list, set) and (home := self._home_of(variable[0], value)) is not None:
             return functools.partial(_read, *home)
         if id(value) not in self.packed:
@@ -152,7 +159,7 @@ class _Packer:
 
     def _pack(self, value: object, module: str, parents: tuple[int, ...]) -> object:
         try:
-            return Deferred(value, functools.partial(_Pickler, functools.partial(self._home_of, module)))
+            return self._pack_whole(value, functools.partial(self._refer_to_home, module))
         except Exception as error:
             why, entries = str(error), _entries_of(value)
         if entries is None or id(value) in parents or not all(type(key) in (str, int) for key in entries):
@@ -160,23 +167,15 @@ class _Packer:
         inside = (*parents, id(value))
         return _Unsent(why, {key: self._pack(it, module, inside) for key, it in entries.copy().items()})
 
+    def _refer_to_home(self, module: str, value: object) -> Any:
+        """Only what is equal to nothing else. A value such as a path may differ between machines."""
+        is_unique = type(value).__eq__ is vars(object)["__eq__"] and not isinstance(value, type)
+        return (_read, home) if is_unique and (home := self._home_of(module, value)) else None
+
     def _home_of(self, module: str, value: object) -> Variable | None:
         """Another module that is repeated may have got the value from this very change."""
         homes = self._homes.get(id(value), ())
         return next((it for it in homes if it[0] == module or it[0] not in self._repeated), None)
-
-
-class _Pickler(WritablePickler):
-    def __init__(self, home_of: Callable[[object], Variable | None], *args: Any, **kwargs: Any) -> None:
-        super().__init__(*args, **kwargs)
-        self._home_of = home_of
-
-    def reducer_override(self, obj: Any) -> Any:
-        # Only what is equal to nothing else. A value such as a path may differ between machines.
-        is_unique = type(obj).__eq__ is vars(object)["__eq__"] and not isinstance(obj, type)
-        if is_unique and (home := self._home_of(obj)) is not None:
-            return _read, home
-        return super().reducer_override(obj)
 
 
 def _entries_of(value: object) -> dict[Any, Any] | None:
@@ -234,9 +233,10 @@ def _assign(step: _Assignment, loaded: dict[int, object]) -> None:
         for kind, implementation in value.items():
             own.register(kind, implementation)
         return
-    elif step.is_in_place and refill(own, value):
+    elif step.is_in_place and _refill(own, value):
         value = loaded[id(packed)] = own
-    setattr(holder, path[-1], value)
+    if value is not own:
+        setattr(holder, path[-1], value)
 
 
 def _load(packed: Any, loaded: dict[int, object]) -> object:
@@ -263,7 +263,7 @@ def _refill_entries(own: object, unsent: _Unsent, loaded: dict[int, object]) -> 
     return True
 
 
-def refill(own: Any, value: Any) -> bool:
+def _refill(own: Any, value: Any) -> bool:
     """Changes the object itself if it can, since others may refer to it."""
     kind = type(own)
     if own is value or kind is not type(value):
@@ -278,8 +278,12 @@ def refill(own: Any, value: Any) -> bool:
         own[...] = value
     elif kind is getattr(sys.modules.get("numpy.random"), "Generator", None):
         own.bit_generator.state = value.bit_generator.state
+    elif kind.__name__ in ("Random", "RandomState"):
+        own.__setstate__(value.__reduce__()[2])
+    elif kind is MethodType:
+        return _refill(own.__self__, value.__self__)
     elif (entries := _entries_of(own)) is not None:
-        return refill(entries, vars(value))
+        return _refill(entries, vars(value))
     else:
         return False
     return True

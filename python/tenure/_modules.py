@@ -16,14 +16,14 @@ import sys
 import threading
 from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure._code import local
 from tenure._summaries import Summary, summary_of
 
 Path = tuple[str, ...]
-"""A global, or a class and its attribute."""
+"""A global, or a class or a function and its attribute."""
 Variable = tuple[str, Path]
 """A module's name, and a path in it."""
 
@@ -304,17 +304,29 @@ def is_loaded(name: str) -> bool:
 
 def variables_of(name: str) -> Iterator[tuple[Path, object]]:
     for key, value in _entries(sys.modules[name]) if is_loaded(name) else ():
-        is_class = issubclass(type(value), type)
         if not issubclass(type(value), ModuleType) or sys.modules.get(f"{name}.{key}") is not value:
             yield (key,), value
-        if is_class and _namespace(value).get("__module__") == name:
-            # An enum keeps caches under names such as `_value2member_map_`.
-            attributes = ((each, it) for each, it in _entries(value) if not each[:1] == each[-1:] == "_")
-            yield from (((key, attribute), it) for attribute, it in attributes)
+        if type(value) is FunctionType and value.__module__ == name:
+            yield from (((key, attribute), it) for attribute, it in _entries(value))
+        elif issubclass(type(value), type) and _namespace(value).get("__module__") == name:
+            yield from _attributes_of(value, (key,))
+
+
+def _attributes_of(kind: type, path: Path) -> Iterator[tuple[Path, object]]:
+    for key, value in _entries(kind):
+        if not key[:1] == key[-1:] == "_":  # An enum keeps caches under names such as `_value2member_map_`.
+            yield (*path, key), value
+            if issubclass(type(value), type) and _qualified_name(value) == f"{_qualified_name(kind)}.{key}":
+                yield from _attributes_of(value, (*path, key))
+
+
+_qualified_name = vars(type)["__qualname__"].__get__
 
 
 def _namespace(holder: Any) -> Any:
     """It does not go through `getattr`, which would load a lazy module."""
+    if type(holder) is FunctionType:
+        return vars(holder)
     return vars(type if issubclass(type(holder), type) else ModuleType)["__dict__"].__get__(holder)
 
 

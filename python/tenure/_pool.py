@@ -95,6 +95,16 @@ class Pool:
         self._end()
         self._initializer = self._script = self.start = None
 
+    def _pack_inherited(self, value: object, reducer: Reducer | None) -> object:
+        """A function that the script has registered in a module shares its globals with the calls."""
+        if self._script is None:
+            return Deferred(value, functools.partial(CallPickler, reducer=reducer))
+        mentions = _script.Mentions({}, [])
+        packed = Deferred(
+            value, functools.partial(_script.ArgumentPickler, self._script, mentions, reducer=reducer)
+        )
+        return functools.partial(_load_after, self._script.describe(mentions), packed)
+
     def _describe_initializer(self) -> tuple[State, int] | None:
         if self._script is None or self._initializer is None:
             return None
@@ -102,7 +112,7 @@ class Pool:
 
     def _begin(self, initializer: Deferred | None) -> None:
         start = Start(Changes.of_this_process(), self._script is not None, initializer)
-        steps = _inheritance.steps_to_repeat() if self._inherits else []
+        steps = _inheritance.steps_to_repeat(self._pack_inherited) if self._inherits else []
         settings = _settings.of_this_process() if self._inherits else []
         if self._has_one_worker:  # Several that went on from one seed would repeat each other's draws.
             settings += _settings.seed_of_this_process()
@@ -195,6 +205,11 @@ def prepare(start: Start, state: State | None) -> None:
     if state is not None:
         _script_copy.current.update(state)
         _script_copy.current.has_run_code = True
+
+
+def _load_after(state: State, load: Any) -> object:
+    _script_copy.current.update(state)
+    return load()
 
 
 def _inherit(settings: list[Callable[[], object]], steps: list[_inheritance.Step]) -> None:
