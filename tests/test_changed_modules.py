@@ -89,6 +89,23 @@ PROJECTS = {
             print(in_a_pool(config.read))
             """,
     },
+    "modules of a package read a value as they are imported": {
+        "desk__in____init__": "",
+        "desk__in__config": "RATE = 1",
+        "desk__in__early": "from . import (\n    config as settings,  # (shared)\n)\nRATE = settings.RATE",
+        "desk__in__middle": "from .config import *",
+        "desk__in__late": "import os, desk.config\nRATE = desk.config.RATE",
+        "main": """
+            import tenure, desk.early
+            desk.config.RATE = 2
+            import desk.middle
+            desk.config.RATE = 3
+            import desk.late
+            desk.config.RATE = 4
+            def read(): return desk.early.RATE, desk.middle.RATE, desk.late.RATE, desk.config.RATE
+            print(in_a_pool(read))
+            """,
+    },
     "an import reads a value through another module": {
         "config": "RATE, SHOCKS = 1, [1]",
         "helper": "import config\ndef read(): return config.RATE, list(config.SHOCKS)",
@@ -274,6 +291,18 @@ def test_importing_many_modules_looks_at_each_a_few_times(run):
         """
     plugins = {f"plugin{number}": "from core import TABLE\nOWN = [1]" for number in range(200)}
     run(main=main, core="TABLE = list(range(100_000))", **plugins)
+
+
+def test_an_import_looks_at_little_of_what_it_uses_through_others(run):
+    main = """
+        import tenure, layer199
+        looks, summary_of = [], tenure._modules.summary_of
+        tenure._modules.summary_of = lambda *args: looks.append(1) or summary_of(*args)
+        import user
+        assert 0 < len(looks) < 25, len(looks)
+        """
+    layers = {f"layer{n}": f"from layer{n - 1} import *\nTABLE = [1.0] * 5000" for n in range(171, 200)}
+    run(main=main, user="import layer199", layer170="", **layers)
 
 
 def test_the_tools_for_modules_work_as_without_tenure(run):

@@ -14,7 +14,8 @@ import os
 import re
 import sys
 import threading
-from collections.abc import Iterable, Iterator
+from collections import deque
+from collections.abc import Container, Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -27,7 +28,9 @@ Path = tuple[str, ...]
 Variable = tuple[str, Path]
 """A module's name, and a path in it."""
 
-_IMPORT = r"from\s+[\w.]+(?=\s+import)|import(?:_module|__)?\b\s*(?:\([^)]*\)|(?:\\\n|.)*)"
+_IMPORT = r"(?:from\s+([\w.]+)\s+)?\bimport(?:_module|__)?\b\s*(\([^)]*\)|(?:\\\n|[^\n;#])*)"
+_INDIRECT_BYTES = 256 << 10
+"""How much an import compares of the modules that it uses only through others. The nearest come first."""
 
 
 class Mark(NamedTuple):
@@ -55,9 +58,9 @@ class Version(NamedTuple):
 class Record:
     """Of one module."""
 
-    def __init__(self, origin: str) -> None:
-        self._origin = origin
-        self._words: set[str] | None = None
+    def __init__(self, origin: str, package: str = "") -> None:
+        self._origin, self._package = origin, package
+        self._names: list[str] | None = None
         self.earlier: dict[Variable, Version] = {}
         """What the program changed between the previous import and this one."""
         self.marks: dict[Path, Mark] | None = None
@@ -74,19 +77,29 @@ class Record:
             return file.read()
         return b""
 
-    def imported_words(self) -> set[str]:
-        if self._words is None:
+    def imported_names(self) -> list[str]:
+        """What its import statements name, in full. Some are no modules."""
+        if self._names is None:
             statements = re.findall(_IMPORT, self.source().decode(errors="replace"))
-            self._words = set(re.findall(r"\w+", " ".join(statements)))
-        return self._words
+            names = (
+                f"{start}.{name}" if start.strip(".") else start + name
+                for start, rest in statements
+                for name in re.findall(r"[\w.]+|\*", rest)
+            )
+            parts = [self._absolute(name).split(".") for name in names]
+            self._names = [*{".".join(it[:end]): 0 for it in parts for end in range(len(it), 0, -1)}]
+        return self._names
+
+    def _absolute(self, name: str) -> str:
+        dots, package = len(name) - len(name.lstrip(".")), self._package.split(".")
+        return ".".join([*package[: len(package) - dots + 1], name[dots:]]) if dots else name
 
 
 records: dict[str, Record] = {}
 """In the order in which the imports began."""
-_by_last_word: dict[str, set[str]] = {}
 _since_last_import: dict[Variable, Version] = {}
-_large: dict[int, Summary] = {}
-"""So that a table is not read again for each module that imports it. A stale entry only fakes a change."""
+_large: dict[int, tuple[str, Summary]] = {}
+"""By `id`, with a module that had the value. So a table is not read again for each module that imports it."""
 _importing = threading.local()
 
 
@@ -145,7 +158,7 @@ class _UnfinishedSpec(ModuleSpec):
             with contextlib.suppress(Exception):
                 _note_end(self.name)
                 if not any(type(local.spec_of(each)) is _UnfinishedSpec for each in list(records)):
-                    look(list(records), is_by_imports=True)
+                    look(list(records), is_by_imports=True, is_thorough=True)
 
 
 def _is_users(spec: ModuleSpec) -> bool:
@@ -160,8 +173,8 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         return loader.exec_module(module)
     is_outermost = not vars(_importing)
     if is_outermost:
-        _importing.outermost, _importing.used = name, set()
-    used, old = _importing.used, records.get(name)
+        _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
+    used, old, large_before = _importing.used, records.get(name), len(_large)
     try:
         with contextlib.suppress(Exception):
             _note_start(name)
@@ -172,7 +185,9 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         if is_outermost:
             vars(_importing).clear()
             with contextlib.suppress(Exception):
-                look(used - {name}, is_by_imports=True)
+                # Also inside the large values that it has made, such as a registry.
+                made = set(itertools.islice(_large.copy(), large_before, None))
+                look(used - {name}, is_by_imports=True, inside=made)
 
 
 # `warnings` skips frames with such a name, so that a module's `stacklevel=2` still means its importer.
@@ -180,8 +195,7 @@ _execute.__code__ = _execute.__code__.replace(co_filename="<frozen importlib._bo
 
 
 def _add_record(spec: ModuleSpec) -> Record:
-    _by_last_word.setdefault(spec.name.rpartition(".")[2], set()).add(spec.name)
-    record = records[spec.name] = Record(spec.origin or "")
+    record = records[spec.name] = Record(spec.origin or "", spec.parent or "")
     return record
 
 
@@ -195,11 +209,14 @@ def _note_start(name: str) -> None:
     if (spec := local.spec_of(name)) is not None:
         _add_record(spec)
     # The outermost import looks at each module once before, and once after.
-    waiting = [name, *uses_of(name)]
-    while waiting:
-        if (each := waiting.pop()) not in _importing.used:
-            _importing.used.add(each)
-            look([each])
+    used, direct = _importing.used, uses_of(name)
+    used.add(name)
+    waiting = deque(direct)
+    while waiting and (waiting[0] in direct or _importing.spent_bytes < _INDIRECT_BYTES):
+        if (each := waiting.popleft()) not in used:
+            used.add(each)
+            size = look([each])
+            _importing.spent_bytes += 0 if each in direct else size
             waiting += uses_of(each)
     records[_importing.outermost].earlier |= _since_last_import
     _since_last_import.clear()
@@ -207,7 +224,11 @@ def _note_start(name: str) -> None:
 
 def _note_end(name: str, before_reload: Record | None = None) -> None:
     record, old = records[name], before_reload
-    record.marks = marks = {path: _mark(value, _large) for path, value in variables_of(name)}
+    values = dict(variables_of(name))
+    seen = {id(it): _large[id(it)] for it in values.values() if id(it) in _large}
+    alive = {id(it) for home in {home for home, _ in seen.values()} - {name} for _, it in variables_of(home)}
+    known = {key: summary for key, (_, summary) in seen.items() if key in alive}
+    record.marks = marks = {path: _mark(name, value, known) for path, value in values.items()}
     record.follows_a_change = any(
         it.follows_a_change or not all(change.is_by_imports for change in it.changes.values())
         for it in filter(None, map(records.get, uses_of(name)))
@@ -218,18 +239,25 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
         }
 
 
-def uses_of(name: str) -> set[str]:
-    """Its package, and the modules that its import statements may name. It errs towards more."""
-    words = records[name].imported_words() if name in records else ()
-    return {name.rpartition(".")[0]}.union(*(_by_last_word.get(word, ()) for word in words))
+def uses_of(name: str) -> list[str]:
+    """The local modules that it imports, and its package."""
+    names = records[name].imported_names() if name in records else []
+    return [each for each in (*names, name.rpartition(".")[0]) if each in records]
 
 
 # Looking for changes
 
 
-def look(names: Iterable[str], *, is_by_imports: bool = False, is_thorough: bool = False) -> None:
-    """Only a thorough look sees inside large values."""
+def look(
+    names: Iterable[str],
+    *,
+    is_by_imports: bool = False,
+    is_thorough: bool = False,
+    inside: Container[int] = (),
+) -> int:
+    """Only a thorough look sees inside all large values. Returns how much it has compared of the small ones."""
     known: dict[int, Summary] = {}
+    size = 0
     for name in names:
         record = records.get(name)
         if record is None or (before := record.marks) is None or not is_loaded(name):
@@ -237,13 +265,16 @@ def look(names: Iterable[str], *, is_by_imports: bool = False, is_thorough: bool
         values, marks = dict(variables_of(name)), {}
         for path, value in values.items():
             old = before.get(path)
-            is_skipped = not is_thorough and old and old.id == id(value) and not old.summary.is_small
-            marks[path] = old if old and is_skipped else _mark(value, known)
+            is_wanted = is_thorough or id(value) in inside
+            is_skipped = not is_wanted and old and old.id == id(value) and not old.summary.is_small
+            marks[path] = old if old and is_skipped else _mark(name, value, known)
         record.marks = marks
+        size += sum(mark.summary.size for mark in marks.values() if mark.summary.is_small)
         for path in () if marks == before else before | marks:
             if (old := before.get(path)) != (new := marks.get(path)):
                 change = Change(old is not None and new is not None and old.id == new.id, is_by_imports)
                 _note_change((name, path), change, new, values.get(path))
+    return size
 
 
 def is_changed(name: str, path: Path) -> bool:
@@ -255,7 +286,7 @@ def is_changed(name: str, path: Path) -> bool:
         compare_with_source(name)
     if record.follows_a_change or path in record.changes:
         return True
-    now = (_mark(value, {}) for each, value in variables_of(name) if each == path)
+    now = (_mark(name, value, {}) for each, value in variables_of(name) if each == path)
     return next(now, None) != record.marks.get(path)
 
 
@@ -277,11 +308,11 @@ def compare_with_source(name: str) -> None:
                 record.changes.setdefault(path, Change(is_in_place=True, is_by_imports=False))
 
 
-def _mark(value: object, known: dict[int, Summary]) -> Mark:
+def _mark(name: str, value: object, known: dict[int, Summary]) -> Mark:
     if (summary := known.get(id(value))) is None:
         summary = summary_of(value, records)
         if not summary.is_small:
-            known[id(value)] = _large[id(value)] = summary
+            known[id(value)], _large[id(value)] = summary, (name, summary)
     return Mark(id(value), summary)
 
 

@@ -13,8 +13,9 @@ from typing import Any, NamedTuple
 _SMALL_BYTES = 64 << 10
 _MOST_BYTES = 64 << 20
 """How much of one value is compared. Every program that imports tenure pays for it."""
-_BYTES_PER_OBJECT = 256
+_BYTES_PER_OBJECT = 1024
 """An instance takes about as long to summarize as this much plain data."""
+_BYTES_PER_VALUE = 256
 
 _CODE = (type, FunctionType, BuiltinFunctionType, ModuleType)
 _WITH_PLAIN_ATTRIBUTES = {"__main__", "argparse", "configparser", "types"}
@@ -27,9 +28,13 @@ _LIBRARIES_OF_DATA = {
 
 class Summary(NamedTuple):
     checksum: int
-    is_small: bool = True
+    size: int = _BYTES_PER_VALUE
     is_data: bool = True
     """Otherwise it has a part such as a handle or an open file, whose end a program may rely on."""
+
+    @property
+    def is_small(self) -> bool:
+        return self.size <= _SMALL_BYTES
 
 
 def summary_of(value: object, users_modules: Container[str]) -> Summary:
@@ -45,7 +50,7 @@ def summary_of(value: object, users_modules: Container[str]) -> Summary:
         while level:  # Breadth first, since a long chain of objects would overflow the stack.
             pickler.dump(level)
             level, pickler.parts = pickler.parts, []
-    return Summary(sink.checksum, sink.size <= _SMALL_BYTES, pickler.is_data)
+    return Summary(sink.checksum, sink.size + _BYTES_PER_VALUE, pickler.is_data)
 
 
 def registry_of(value: object) -> dict[type, object]:
