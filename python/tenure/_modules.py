@@ -255,7 +255,7 @@ def look(
     is_thorough: bool = False,
     inside: Container[int] = (),
 ) -> int:
-    """Only a thorough look sees inside all large values. Returns how much it has compared of the small ones."""
+    """Only a thorough look sees inside all large values. Returns the size of the small ones."""
     known: dict[int, Summary] = {}
     size = 0
     for name in names:
