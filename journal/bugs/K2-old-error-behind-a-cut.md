@@ -1,22 +1,23 @@
 # K2: a driver that is cut off keeps showing its task's old provisional error
 
-**Open.**
-
 ## How it showed
 
 `check.py --theme stalls --seed 27012`. A task gave up on another job's silent driver, and its own driver was then deafened for 14 s. The lender
 returned meanwhile. The driver's own handle raised `OwnerLostError` for 13 s more. A driver that hears no node must get no such error (C5, C30).
 
-Seed 27013 showed it again, and also for a task that took the handle as an argument, 7.6 s after the lender's return, while its driver was muted.
-
 ## Cause
 
 `stalling::on_shelved` shows the error when a runner shelves the attempt. Only the attempt's return withdraws it, and that cannot cross the cut.
 
-## What a user sees, and how to avoid it
+## Fix
 
-A provisional `OwnerLostError` lasts until the reader's own cut has healed. Read again.
+With [K3](K3-old-verdicts.md). A driver's read puts off a provisional loss of one of its own tasks while nobody has answered the driver for 2.5 s, and for 3 s after
+answers have begun again. It then asks afresh.
 
 ## Tests
 
-`hears_nobody_is_not_shown` in `tests/bugs/test_checked.py`, which is expected to fail.
+`hears_nobody_is_not_shown` in `tests/bugs/test_checked.py`.
+
+## Cost
+
+If the lender is still silent, the error comes up to 3 s after the cut has healed.
