@@ -235,3 +235,38 @@ def thread_of_an_earlier_task_reads_from_a_paused_lender():
 def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
     """It needs nothing of the silent driver's. But its attempt is void, and its reader is shown the thread's error."""
     sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
+
+
+def task_returns_handles_while_its_driver_is_muted():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, *others = (network.add_host() for _ in range(4))
+        for host in others:
+            cluster.add_node(cpus=2, store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        start_driver(cluster, home, "driver", """
+            @tenure.remote
+            def carry(number, handles):
+                with open(folder / "runs", "a") as runs:
+                    print(number, file=runs)
+                tell(f"begun-{number}")
+                hear("cut")
+                return bytes(1600), handles
+
+            tenure.get([carry.remote(number, [tenure.put(bytes(1600))]) for number in range(4)])
+            tell("done")
+        """)  # fmt: skip
+        for number in range(4):
+            hear(f"begun-{number}")
+        listeners = [network.hub, *others]
+        for host in listeners:
+            host.nft(f"add element ip cuts blocked {{ {home.address} }}")
+        (scratch() / "cut").touch()
+        time.sleep(14)
+        for host in listeners:
+            host.nft("flush set ip cuts blocked")
+        hear("done")
+        assert len(runs := (scratch() / "runs").read_text().split()) == 4, f"the runs were {runs}"
+
+
+@pytest.mark.xfail(reason="K7", strict=False)
+def test_a_task_that_returns_handles_runs_once_though_its_driver_is_muted(sandboxed):
+    sandboxed(task_returns_handles_while_its_driver_is_muted)

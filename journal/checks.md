@@ -1,0 +1,120 @@
+# Runs of the independent check
+
+Runs 2 to 6 were made by somebody who wrote none of the fixes. No run was repeated, and no judgement was loosened. `check.py` is judged against
+[check/PROMISES.md](../check/PROMISES.md), which also has the runs at d808c23. These had 9 cores of a machine of 32 that was shared with builds and
+other tests, and a build without link-time optimisation. The load is the whole machine's.
+
+## `check/check.py`
+
+| Run | Commit | Options | Load | Clean themes |
+|---|---|---|---|---|
+| 1 | 7190dbb2 | `--seed 2701` | | Not finished. `stalls` broke B1, U1, C2, C5, C30 and D1, once. |
+| 2 | 5d608fb0 | `--seed 27012 --jobs 3`, before the check was extended | up to 48 | 8 of 12 |
+| 3 | 5d608fb0 | `--seed 1 --theme programs sizes stalled_programs`, the first trial of the new themes | up to 48 | 1 of 3 |
+| 4 | 059d5603 | `--seed 27013 --jobs 3` | up to 128 | 10 of 15 |
+| 5 | 28155e9e | `--seed 27014 --jobs 3` | up to 132 | 8 of 15 |
+| 6 | 2a85c3dc | `--seed 27015 --jobs 3`, after the fixes for P2, L8 and K1 to K4 | | 13 of 15 |
+
+The promises that each theme broke:
+
+| Theme | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 |
+|---|---|---|---|---|---|
+| `nodes` | clean |  | clean | clean | clean |
+| `head` | clean |  | clean | clean | clean |
+| `stalls` | B1, B10, U1, C2, C5, C30, D1 |  | B1, B10, U1, C2, C5, C16, C30, D1 | B10, D1 | B10, D1 |
+| `absences` | B1, U1, U3, C2, C5, C11, C16, C30 |  | B1, B10, U1, C2, C5, C16, C30, D2 | B1, U1, C2, C5, C16, C30 | clean |
+| `owners` | clean |  | clean | clean | clean |
+| `sick` | clean |  | clean | clean | clean |
+| `partitions` | clean |  | clean | clean | clean |
+| `flapping` | clean |  | B1, U1, C2, C5, C16, C30, D1 | B1, U1, C2, C16, C30 | clean |
+| `majority` | clean |  | clean | C7 | clean |
+| `singles` | B1, U1, C9 |  | B1, U1, C9 | B1, U1, C9 | B1, U1, C9 |
+| `drains` | D8 |  | clean | clean | clean |
+| `everything` | clean |  | clean | D4 | clean |
+| `programs` |  | clean | clean | clean | clean |
+| `stalled_programs` |  | B10, D1 | clean | clean | clean |
+| `sizes` |  | B8 | B8 | B8 | clean |
+
+**No read gave a wrong value in runs 2 to 6.** Each break of B1 and U1 was an error without a cause that the contract accepts.
+
+| Where | Cause |
+|---|---|
+| Run 1 | A task had read a silent driver's nested handle and raised `OwnerLostError`. It stayed stalled for over 10 s after the driver was back. a7eef53d fixed that for silences under 19 s. Longer ones were [K1](bugs/K1-exception-after-the-return.md). |
+| `OwnerLostError` in `stalls`, `absences` and `flapping`, runs 2, 4 and 5 | [K2](bugs/K2-old-error-behind-a-cut.md), [K3](bugs/K3-old-verdicts.md) and, once in run 5, [K6](bugs/K6-read-of-another-tasks-thread.md). The one in run 5's `flapping` came 5 s after the lender's cut had healed, just after its reader's mute. It was not cut down. |
+| B10, D1 and D2, runs 2 to 5 | P2: a driver that was muted or briefly cut off repeated finished work, up to 169 tasks in a run. |
+| B10 and D1, run 6 | Two tasks ran again. Each returned handles, within about half a second of the start of its driver's silence. See [K7](bugs/K7-repeat-of-a-task-that-returns-handles.md). |
+| C9 in `singles` | [L8](bugs/L8-innocent-tasks.md). In run 6 the task outlasted the four kills that were aimed at it. A later kill, of the node with the licence, then hit it too, and it failed. |
+| B8 in `sizes` | [K4](bugs/K4-rebuild-fills-one-store.md). |
+| D8, run 2 | A node exited with -15. SIGTERM came about 0.1 s after its process was started, before it had a handler or had joined. The schedule's 5 s of rest is skipped if a fault begins and ends between two of its turns. Nothing was lost, and the check is unchanged. |
+| C7, run 5 | Two workers outlived their driver by 54 s. Most members had lost power with it, so the head gave no verdict until they were back. C30 forbids killing a worker before then, so the check's 30 s cannot be met there. |
+| D4, run 5 | Eleven tasks waited 5.8 to 6.7 s beside an idle node, while the head was dead, another node had lost power and another job's driver was muted. **The cause was not found.** An attempt to cut it down did not show it, so it has no test. |
+
+### Each promise in run 6
+
+The other promises of the list are not judged by this check.
+
+| Promise | Result |
+|---|---|
+| B1 | **broken** in `singles` |
+| B2 | held in 44,648 cases |
+| B3 | held in 3,315 cases |
+| B4 | held in 1,184 cases |
+| B5 | held in 1,029,595 cases |
+| B6 | held in 2 cases |
+| B7 | held in 121 cases |
+| B8 | held in 2 cases |
+| B9 | held in 135 cases |
+| B10 | **broken** in `stalls` |
+| B11 | held in 139 cases |
+| U1 | **broken** in `singles` |
+| U2 | held in 261 cases |
+| U3 | held in 98,214 cases |
+| C1 | held in 411 cases |
+| C2 | held in 7,242 cases |
+| C4 | held in 651 cases |
+| C5 | held in 13,930 cases |
+| C6 | held in 638 cases |
+| C7 | held in 38 cases |
+| C8 | held in 1,493 cases |
+| C9 | **broken** in `singles` |
+| C11 | held in 7,473 cases |
+| C12 | held in 3 cases |
+| C13 | held in 7,636 cases |
+| C14 | held in 564 cases |
+| C15 | held in 3,512 cases |
+| C16 | held in 762 cases |
+| C17 | held in 184 cases |
+| C18 | held in 90 cases |
+| C20 | held in 11,264 cases |
+| C21 | held in 22,590 cases |
+| C28 | held in 3,180 cases |
+| C30 | held in 489 cases |
+| D1 | **broken** in `stalls` |
+| D2 | held in 4,126 cases |
+| D3 | held in 101 cases |
+| D4 | held in 147,811 cases |
+| D5 | held in 40 cases |
+| D6 | held in 184 cases |
+| D8 | held in 42,564 cases |
+| D9 | held in 555 cases |
+| D10 | held in 27,787 cases |
+| D29 | held in 354,997 cases |
+| F1 | held in 933 cases |
+| F2 | held in 3,346 cases |
+
+## The fault scenarios
+
+They are kept outside this repository. With seed 27012, at 5d608fb0 and a load of 18 to 62, 39 of 40 passed. `link_drops_large_packets` failed, with two
+reads of 48 timed out (H17). After its fix, at 2a85c3dc and with seed 27015, it passed in 5.8 s. The other 39 were not run again.
+
+## `acceptance/audit_all.py --seed 2701200`
+
+At 5d608fb0, with a load of 16 to 62, 5 runs of 12 passed. It was not run again after the fixes.
+
+| Run | Result |
+|---|---|
+| `chaos.py`, twice; `audit_jobs.py` with `blocks`, `poison` and `stalls` | Passed. |
+| `audit.py`, also with `--crowd` and `--standbys` | Failed, with 21 findings. Each was a worker's provisional error for its own silent or dead driver's handle, which C30 requires. The judge was older than C30. Its replacement (19dcfb3f) was reviewed by somebody who did not write it. |
+| `audit_jobs.py` with `churn` and `cut` | Failed: three finished tasks ran again, on a node whose cut had just healed. That is [K5](bugs/K5-attempts-that-a-cut-held-up.md), which can leave a file short. |
+| `audit_jobs.py` with `sickness` | Failed: a task took 32 s, against a limit of 30. It had hung, and was started again after 30 s. Most others took 25 to 28 s. That is a cost of [W1](bugs/W1-racing-backups.md). |
+| `audit_jobs.py` with `everything` | Failed: three jobs finished nothing for up to 18 s, and 16 tasks took over 30 s. The head was cut off for 40 s. For most of the standstill, the only node in reach was sick, since those that had restarted could not join. The judge has no excuse for that. |
