@@ -13,6 +13,13 @@ def _read(id, start, error=None, seconds=1, tag=7, reader="d0"):
     return Event(kind="read", at=start + seconds, start=start, id=id, job="d0", reader=reader, node="n2", **outcome)
 
 
+def _doubt(id, start, reader="worker", error=("OwnerLostError",)):
+    """A provisional error."""
+    read = _read(id, start, "OwnerLostError", reader=reader)
+    read.error, read.text = list(error), "That the owner is lost is not confirmed."
+    return read
+
+
 def _outage(fault, victim, start, end):
     return [
         Event(kind=kind, at=at, fault=fault, victim=victim)
@@ -36,7 +43,7 @@ SOUND = [
     _made("own"), _made("lent", "d1"), _made("child", needs=["lent"]), _made("unread", needs=["lent"]),
     _made("fragile", fragile=True), _made("gamble", tag=None, gamble=True), _made("other", "d2"),
     *_outage("pause", "d0", 2, 12), *_outage("pause", "d2", 2, 4), *_outage("restart", "n0", 2, 4),
-    _read("own", 13), _read("child", 13), _read("gamble", 13),
+    _doubt("own", 9), _read("own", 13), _read("child", 13), _read("gamble", 13),
     Event(kind="fault", at=20, fault="kill_driver", victim="d1"), Event(kind="killed", at=20, victim="d1"),
     _read("lent", 21, "OwnerLostError"), _read("unread", 21, "OwnerLostError"),
     _made("late", "d3"), *_outage("restart", "head", 33, 35), *_outage("throttle", "d3", 32, 40),
@@ -60,6 +67,11 @@ FORGERIES = [
     ("P1", _read("other", 15, tag=8)),
     ("P1", _read("own", 15, "OwnerLostError")),
     ("P1", _read("own", 15, "OwnerLostError", reader="worker")),
+    ("P1", _read("own", 9, "OwnerLostError", reader="worker")),
+    ("P1", _doubt("own", 7)),
+    ("P1", _doubt("own", 13)),
+    ("P1", _doubt("own", 9, reader="d0")),
+    ("P1", _doubt("own", 9, error=("TaskError", "OwnerLostError"))),
     ("P1", _read("own", 15, "GetTimeoutError")),
     ("P1", _read("own", 15, "NondeterministicTaskError")),
     ("P1", _read("own", 15, "ObjectStoreFullError")),

@@ -150,6 +150,8 @@ class Judge:
             return True
         if error == "OwnerLostError" and self.may_give_up(read, made):
             return True
+        if error == "OwnerLostError" and self.may_doubt_own_driver(read, made):
+            return True
         if error == "ObjectFreedError" and self.was_stale(made.id, read):
             return True
         if error == "NondeterministicTaskError":
@@ -186,6 +188,26 @@ class Judge:
             return False
         eclipses = (it for side in sides for it in self.outages[side] if it.fault == "eclipse")
         return any(it.start + GIVE_UP_S < read.at < it.end + REJOIN_S for it in eclipses)
+
+    def may_doubt_own_driver(self, read: Event, made: Event) -> bool:
+        """A worker is told within promise 4's time that its own driver is silent. The error must be provisional.
+
+        It excuses only that read, so one after the silence must be right, and so must the task's outcome.
+        """
+        is_own = read.reader == "worker" and made.job == read.job and not hasattr(made, "worker")
+        if not is_own or "TaskError" in read.error or "is not confirmed" not in getattr(read, "text", ""):
+            return False
+        # A reader's own pause does not count as its driver's silence.
+        silences = [it for it in self.outages[read.job] if it.fault in SILENCES | {"eclipse", "kill_driver"}]
+        silences += [it for it in self.outages[read.node] if it.fault in SILENCES - {"pause"} | {"eclipse"}]
+        began, ended, heard, silent_s = math.inf, -math.inf, -math.inf, 0.0
+        for it in sorted((it for it in silences if it.start < read.at), key=lambda it: it.start):
+            if it.start > heard:
+                began, silent_s = it.start, 0.0
+            end = max(ended, min(it.end, read.at))
+            silent_s += end - max(it.start, ended)
+            ended, heard = end, max(heard, it.end + (REDIAL_S if it.fault == "pause" else REJOIN_S))
+        return read.at < heard and ended - began > GIVE_UP_S and silent_s > VERDICT_S
 
     def unsecured(self, made: Event) -> Iterator[tuple[Event, Event]]:
         """Each task and input on the way up, as far as inputs that were ready before the task was submitted."""
