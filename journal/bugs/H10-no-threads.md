@@ -25,3 +25,6 @@ One short thread for each look-up of a head's name. An address that is a number 
 ## Review
 
 An independent search read the change, ran nothing against it, and found no mistake.
+
+A second review ran a node that could start no thread, read spilled values from it, and drained it. That found a panic in the new fix for
+[H30](H30-hung-disk-and-transfers.md), which is mended, and nothing in this one.

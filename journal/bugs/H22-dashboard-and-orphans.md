@@ -24,3 +24,5 @@ One more idle process in such a container.
 ## Review
 
 An independent search read the change, ran nothing against it, and found no mistake.
+
+A second review ran a node as process 1, both joined and still waiting for its head. SIGTERM and SIGINT ended it with 0, and killing the child gave 137.

@@ -12,10 +12,13 @@ Transfers read and write the spill file on the few threads that serve all transf
 
 Before a transfer touches the disk, its thread hands its other tasks to another (`may_hang`, in `link/bulk/mod.rs`).
 
+At first that brought H10 back: with no thread to be had, Tokio panicked and the transfer failed. It only queues the request if it already has a thread for
+blocking work, so the node now keeps one. A disk that hangs while no thread can be started still stalls every transfer.
+
 ## Tests
 
-`hung_disk_holds_up_no_transfer`, in `tests/test_disk_faults.py`. It covers reads. Writes have the same guard, and no test.
+`hung_disk_holds_up_no_transfer`, in `tests/test_disk_faults.py`. It covers reads. `serves_values_from_its_disk` covers the want of threads. Writes have the same guard, and no test.
 
 ## Cost
 
-A hand-over between threads for each 128 KiB that is transferred to or from the disk, not measured. What shares a connection with the hung copy still waits behind it.
+One idle thread in each node. A hand-over between threads for each 128 KiB that is transferred to or from the disk, not measured. What shares a connection with the hung copy still waits behind it.

@@ -23,3 +23,5 @@ A node with a misspelt head now warns and waits, where it used to exit.
 ## Review
 
 An independent search read the change, ran nothing against it, and found no mistake.
+
+A second review sent SIGTERM and SIGINT to a node that was waiting for a name. It ended with 0 each time.

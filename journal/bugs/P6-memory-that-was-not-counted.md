@@ -18,7 +18,8 @@
 - A worker is also charged its share of anonymous shared mappings, `/dev/shm`, System V segments and memory files other than tenure's own
   (`shared_bytes`, in `crates/node/src/memory.rs`). Files in memory that nobody has mapped, and mappings of a `tmpfs` elsewhere, are still not counted.
 
-An independent review read the first half, and found no fault in it. Nobody else has checked the second.
+An independent review read the first half, and found no fault in it. Another ran the second against `multiprocessing.shared_memory`, a
+memory file, and a mapping that a forked child fills. The right task was killed each time.
 
 ## Tests
 

@@ -336,3 +336,21 @@ def test_node_that_is_a_containers_first_process_leaves_no_zombies(site):
     assert [driver.read() for _ in range(5)] == [7] * 5
     time.sleep(10)
     assert [process.pid for process in node.processes() if process.status() == psutil.STATUS_ZOMBIE] == []
+
+
+@needs_root
+def test_node_that_can_start_no_thread_serves_values_from_its_disk_and_drains(site):
+    node = site.cluster.add_node(store_bytes=64 * MIB, prefix=UNPRIVILEGED)
+    driver = site.start("""
+        spilled = run(lambda: [tenure.put(bytes([n]) * 20_000_000) for n in range(8)])
+        report(len(spilled))
+        pause()
+        report(outcome(lambda: [value[-1] for value in tenure.get(spilled, timeout=60)]))
+        """)
+    assert driver.read() == 8
+    limit_threads(node, 1)
+    driver.go_on()
+    assert driver.read() == list(range(8)), node.log.read_text()
+    driver.finish()
+    node.process.terminate()
+    assert node.process.wait(60) == 0, node.log.read_text()

@@ -75,6 +75,7 @@ pub struct Network {
     uploads: FxHashMap<TransferId, Grants>,
     head: HeadLine,
     background: Background,
+    _spare_thread: oneshot::Sender<()>,
     _port: PortGuard,
 }
 
@@ -106,6 +107,10 @@ impl Network {
         };
         let cores = thread::available_parallelism().map_err(BindError::Threads)?.get();
         let background = Background::start("tenure-bulk", (cores / 4).clamp(2, 6))?;
+        // A transfer that waits for the disk asks Tokio for another thread. If none can be started, Tokio panics unless
+        // it already has one for blocking work.
+        let (_spare_thread, released) = oneshot::channel();
+        background.handle().spawn_blocking(move || released.blocking_recv());
         let listener = {
             let _within = background.handle().enter();
             Listener::bind(host.unwrap_or(advertised), port)?
@@ -135,6 +140,7 @@ impl Network {
             head,
             router,
             background,
+            _spare_thread,
             _port,
         })
     }
