@@ -90,6 +90,8 @@ struct Life {
     stamps: Vec<ProbeStamp>,
     /// `None` until its first heartbeat.
     usage: Option<Usage>,
+    /// Whether its last heartbeat was a repeat.
+    is_in_long_step: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,7 +148,17 @@ impl Attendance {
     pub fn enrol(&mut self, peer: Peer) {
         let (heard, contact) = (self.listened, Contact::Awaited(None));
         let (grace, stamps) = (Grace::None, Vec::new());
-        let life = Life { peer, heard, cleared: None, contact, grace, probed: None, stamps, usage: None };
+        let life = Life {
+            peer,
+            heard,
+            cleared: None,
+            contact,
+            grace,
+            probed: None,
+            stamps,
+            usage: None,
+            is_in_long_step: false,
+        };
         self.lives.insert(peer.incarnation.node, life);
     }
 
@@ -183,12 +195,20 @@ impl Attendance {
 
     /// A heartbeat may have been held up, so it shows life only for its `span` beyond the last. It is given
     /// a beat more, so that a node whose clock is slow, or has stopped for a while, catches up.
-    pub fn hear_beat(&mut self, sender: Incarnation, connection: ConnectionId, span: Duration, usage: Usage) {
+    pub fn hear_beat(
+        &mut self,
+        sender: Incarnation,
+        connection: ConnectionId,
+        span: Duration,
+        usage: Usage,
+        is_repeat: bool,
+    ) {
         self.note_if_late(sender);
         let listened = self.listened;
         if let Some(life) = self.life(sender) {
             life.heard = listened.min(life.heard.saturating_add(span).saturating_add(HEARTBEAT));
             (life.contact, life.usage) = (Contact::Connected(connection), Some(usage));
+            life.is_in_long_step = is_repeat;
             life.end_grace_period();
         }
     }
@@ -283,8 +303,10 @@ impl Attendance {
         overdue
     }
 
+    /// A driver whose clock has been restarted is left out, since the head may be the one that cannot hear it.
     pub fn silent_drivers(&self) -> Vec<Incarnation> {
-        let silent = self.lives.values().filter(|life| life.grace == Grace::Running);
+        let running = self.lives.values().filter(|life| life.grace == Grace::Running);
+        let silent = running.filter(|life| life.is_silent_for(VERDICT_AFTER, self.listened));
         silent.map(|life| life.peer.incarnation).collect()
     }
 
@@ -364,6 +386,10 @@ impl Attendance {
         let Some(life) = self.lives.get(&node).filter(|_| now - self.ticked < OWN_PAUSE) else {
             return false;
         };
+        // Only a node's loop can tell of a worker's death. A driver is its node's process, so it lives while that does.
+        if life.is_in_long_step && life.grace == Grace::None {
+            return false;
+        }
         if self.quorum.withholds_verdicts() {
             return !self.arrears.is_behind(now) && life.is_heard_within(QUIET_AFTER, self.listened);
         }
@@ -484,6 +510,55 @@ impl Life {
             hearsay.filter(|_| self.cleared.is_none())
         } else {
             None
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn peer(number: u8) -> Peer {
+        let incarnation = Incarnation::unassigned(NodeId(number.into()));
+        Peer { incarnation, address: ([10, 0, 0, number], 1).into() }
+    }
+
+    /// A head with a driver, which is member 1, and three nodes.
+    fn attendance() -> Attendance {
+        let mut attendance = Attendance::new([10, 0, 0, 9].into(), Time::default());
+        (1..=4).for_each(|number| attendance.enrol(peer(number)));
+        attendance.life(peer(1).incarnation).unwrap().grace = Grace::Unused;
+        attendance
+    }
+
+    fn hear(attendance: &mut Attendance, members: &[u8], beats: u32, is_repeat: bool) {
+        for _ in 0..beats {
+            attendance.tick(attendance.ticked + HEARTBEAT);
+            for &number in members {
+                let (sender, connection) = (peer(number).incarnation, ConnectionId(number.into()));
+                attendance.hear_beat(sender, connection, HEARTBEAT, Usage::default(), is_repeat);
+            }
+        }
+    }
+
+    #[test]
+    fn a_head_that_comes_to_be_in_a_minority_stops_reporting_a_driver_as_silent() {
+        let mut attendance = attendance();
+        hear(&mut attendance, &[2, 3, 4], 16, false);
+        assert_eq!(attendance.silent_drivers(), [peer(1).incarnation]);
+        hear(&mut attendance, &[2], 10, false);
+        assert_eq!(attendance.silent_drivers(), []);
+        hear(&mut attendance, &[2, 3, 4], 30, false);
+        assert_eq!(attendance.silent_drivers(), [peer(1).incarnation]);
+    }
+
+    #[test]
+    fn repeated_heartbeats_vouch_for_a_driver_but_not_for_a_node_with_workers() {
+        let mut attendance = attendance();
+        for is_repeat in [false, true, false] {
+            hear(&mut attendance, &[1, 2, 3, 4], 4, is_repeat);
+            let vouched = [1, 2].map(|node| attendance.vouches_for(NodeId(node), attendance.ticked));
+            assert_eq!(vouched, [true, !is_repeat]);
         }
     }
 }
