@@ -51,6 +51,51 @@ MODULES = {
         class Loan:
             def price(self): return 100 / (1 + CURVE["rate"])
     """,
+    "config": """
+        import functools, random, threading, numpy as np
+        RATE, PARAMETERS, SUBMITTED, LOCK = 0.0, {"paths": 1}, [], None
+        TABLE, IS_LOADED, IS_SET_UP, RNG, CURVE = np.zeros(200_000), False, False, None, None
+        def set_rate(rate):
+            global RATE
+            RATE = rate
+        def paths(parameters=PARAMETERS): return parameters["paths"]
+        @functools.cache
+        def discount(): return 1 / (1 + RATE)
+        def curve():
+            global CURVE
+            CURVE = CURVE or [RATE]
+            return CURVE
+        def total():
+            global IS_LOADED
+            if not IS_LOADED:
+                TABLE[:] += 1
+                IS_LOADED = True
+            return TABLE.sum()
+        def set_up():
+            global IS_SET_UP, LOCK
+            if not IS_SET_UP:
+                np.set_printoptions(precision=2)
+                IS_SET_UP = True
+            return str(np.array([1 / 3]))
+        def lock():
+            global LOCK
+            LOCK = LOCK or threading.Lock()
+            return LOCK
+        def draw():
+            global RNG
+            RNG = RNG or random.Random()
+            return RNG.random()
+        def model(): return "flat"
+        def named(): return model()
+        class Swap:
+            spread = 0
+            def __float__(self): return RATE + self.spread
+    """,
+    "derived": """
+        from config import RATE
+        DOUBLE = 2 * RATE
+        def double(): return DOUBLE
+    """,
     "dice": """
         import random
         RNG = random.Random(0)
@@ -288,6 +333,92 @@ PROGRAMS = {
         pricing.SPREAD = 0.0
         see(call(pricing.spread))
     """,
+    "each call has the script's variables as they are then": """
+        import numpy as np, types
+        LIMITS, WEIGHTS, OPTIONS = {"desks": [1]}, np.zeros(3), types.SimpleNamespace(paths=1)
+        class Model: shocks = {}
+        def main():
+            def read():
+                return [RATE, size, sum(LIMITS["desks"]), WEIGHTS[0], OPTIONS.paths, dict(Model.shocks)]
+            task = remote(lambda: large(read()))
+            named, results = task.options(name="named") if hasattr(task, "options") else task, []
+            def submit(): results.extend([task.remote(), named.remote()])
+            global RATE
+            for RATE, size in [(1, 1), (2, 1), (2, 2), (2.0, 2)]: submit()
+            LIMITS["desks"].append(2), submit()
+            WEIGHTS.fill(1), submit()
+            for OPTIONS.paths in (2, 3): submit()
+            Model.shocks.update(crash=1), submit()
+            see(repr(get([first.remote(each) for each in results])))
+            fault()
+            see([get(each)[0] for each in reversed(results)])
+        main()
+    """,
+    "each call has the driver's modules as they are then": """
+        import config
+        apply = remote(lambda function, *args: large(function(*args)))
+        results = [apply.remote(abs, -1)]
+        for rate in (0.25, 1.0, 0.0):
+            config.set_rate(rate)
+            config.CURVE, config.Swap.spread = None, 2 * rate
+            config.PARAMETERS["paths"] += 1
+            config.discount.cache_clear()
+            results += [apply.remote(each) for each in (config.discount, config.curve, config.paths)]
+            results.append(apply.remote(float, config.Swap()))
+        config.model, config.ADDED = lambda: "steep", 3
+        results += [apply.remote(config.named), apply.remote(lambda name: getattr(config, name), "ADDED")]
+        results.append(apply.remote(lambda: call(config.paths)))
+        see(get([first.remote(each) for each in results]))
+        fault()
+        see([get(each)[0] for each in reversed(results)])
+    """,
+    "a module has what it copied from one that the driver had changed": """
+        import config
+        config.RATE = 0.25
+        import derived
+        config.RATE = 1
+        see(call(derived.double))
+    """,
+    "what the driver loaded for itself does no harm": """
+        import config
+        config.total(), config.set_up(), config.lock(), config.draw()
+        see([call(config.total), call(config.set_up), call(lambda: config.lock().locked())])
+        see(len({call(config.draw) for _ in range(3)}))
+        CALLS = []
+        count = remote(lambda: CALLS.append(config.RATE) or len(CALLS))
+        for _ in range(3):
+            config.SUBMITTED.append(count.remote())
+        see(sorted(get(config.SUBMITTED)))
+    """,
+    "a task and what it is given have one script": """
+        import math, numpy as np
+        MARKET, SHOCK, FEE, TABLE, CURVE, KEPT = {"rate": 0.0}, 0, 1, [], np.zeros(100_000), None
+        def fee(): return FEE
+        class Bond:
+            def price(self): return [MARKET["rate"], SHOCK, fee(), math.fsum(TABLE), CURVE[0]]
+        def stress(size, bond):
+            global SHOCK
+            SHOCK = MARKET["rate"] = size
+            TABLE or TABLE.append(7)
+            return large([CURVE[0], bond.price()])
+        task, old = remote(stress), put(Bond())
+        results = [task.remote(1, Bond()), task.remote(2, old), task.remote(3, Bond())]
+        FEE = 2
+        results += [task.remote(4, Bond()), task.remote(5, put(Bond()))]
+        CURVE[0] = 9
+        results.append(task.remote(6, Bond()))
+        see(call(lambda inside: MARKET.update(rate=7) or get(inside[0]).price()[0], [put(Bond())]))
+        see(call(lambda read: MARKET.update(rate=8) or read(), lambda: MARKET["rate"]))
+        @remote
+        def keep(inside):
+            global KEPT
+            KEPT = KEPT or get(inside[0])
+            return KEPT.price()[2]
+        see([get(keep.remote([put(Bond())])) for _ in range(3)])
+        see(get([first.remote(each) for each in results]))
+        fault()
+        see([get(each)[0] for each in reversed(results)])
+    """,
     "a module's table is loaded once": """
         import book
         see([get(task.remote()) for task in (book.total, book.count, book.total)])
@@ -434,7 +565,6 @@ def test_a_program_gives_what_it_gives_in_one_process(site, name):
     compare(site, PROGRAMS[name])
 
 
-@pytest.mark.xfail(reason="W17")
 @pytest.mark.parametrize(
     "task", ["lambda: market.VOLATILITY", "market.volatility", "lambda: [CURVE['rate'], market.rate()]"]
 )
@@ -448,7 +578,6 @@ def test_a_task_sees_what_the_driver_changed_in_a_module(site, task):
     compare(site, program)
 
 
-@pytest.mark.xfail(reason="W18")
 def test_the_methods_of_an_argument_share_the_scripts_globals_with_the_task(site):
     program = """
         MARKET = {"rate": 0.0}
@@ -459,7 +588,6 @@ def test_the_methods_of_an_argument_share_the_scripts_globals_with_the_task(site
     compare(site, program)
 
 
-@pytest.mark.xfail(reason="W19")
 def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
     program = """
         class Model: rate = 0

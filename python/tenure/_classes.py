@@ -127,7 +127,7 @@ def _place_in_a_module(cls: type) -> str | None:
     if cls.__module__ == "__main__":
         return None
     modules = sys.modules.copy()
-    for name in [cls.__module__, *sorted(filter(_is_of_the_job, modules))]:
+    for name in [cls.__module__, *sorted(filter(is_of_the_job, modules))]:
         if is_importable(module := modules.get(name)):
             for attribute, value in vars(module).copy().items():
                 if value is cls:
@@ -137,11 +137,11 @@ def _place_in_a_module(cls: type) -> str | None:
 
 def modules_of_the_job() -> list[ModuleType]:
     modules = sys.modules.copy()
-    return [modules[name] for name in sorted(filter(_is_of_the_job, modules)) if is_importable(modules[name])]
+    return [modules[name] for name in sorted(filter(is_of_the_job, modules)) if is_importable(modules[name])]
 
 
 @functools.cache
-def _is_of_the_job(name: str) -> bool:
+def is_of_the_job(name: str) -> bool:
     module = sys.modules.get(name)
     file = vars(module).get("__file__") if type(module) is ModuleType else None
     return isinstance(file, str) and local.is_local(file)

@@ -10,7 +10,6 @@ caller has not changed, gives way to the object that the module has in the worke
 
 import builtins
 import contextlib
-import dis
 import importlib
 import inspect
 import os
@@ -23,6 +22,7 @@ from typing import Any, NamedTuple
 from cloudpickle import cloudpickle
 
 from tenure import _classes
+from tenure._changes import Variable, has_identity
 from tenure._code import local
 
 Namespace = dict[str, Any]
@@ -55,7 +55,7 @@ def home_of(function: object) -> str | None:
     module = sys.modules.get(name) if isinstance(name, str) else None
     if getattr(module, "__dict__", None) is not namespace or not _classes.is_importable(module):
         return None
-    if str(name).partition(".")[0] == "tenure" or not _data_names(function) or _has_loaded_table(function):
+    if str(name).partition(".")[0] == "tenure" or not _data_names(function):
         return None
     if any(map(_is_remote, namespace.copy().values())):
         return name
@@ -65,38 +65,24 @@ def home_of(function: object) -> str | None:
     return name if is_imported and local.is_local(str(namespace.get("__file__"))) else None
 
 
+def is_of_the_script(function: FunctionType) -> bool:
+    return function.__globals__.get("__name__") == "__main__"
+
+
 def _data_names(function: FunctionType) -> list[str]:
     """The globals that it mentions, other than code."""
     namespace = function.__globals__
     return [
         name
         for name in cloudpickle._extract_code_globals(function.__code__)
-        if (not _is_code(namespace[name]) if name in namespace else name not in vars(builtins))
+        if (not is_code(namespace[name]) if name in namespace else name not in vars(builtins))
     ]
-
-
-def _has_loaded_table(function: FunctionType) -> bool:
-    """Whether a loader has filled a table that it mentions, and set a flag that would not travel with it.
-
-    In the worker that loader would fill the table a second time, so it must not get this one.
-    """
-    namespace, names = function.__globals__.copy(), set(_data_names(function))
-    tables = {name for name in names if type(namespace.get(name)) in _TABLES and namespace[name]}
-    flags = {name for name, value in namespace.items() if value is True} - names
-    return any(
-        step.opname == "STORE_GLOBAL" and step.argval in flags
-        for each in (namespace.values() if tables and flags else ())
-        if type(each) is FunctionType and not tables.isdisjoint(each.__code__.co_names)
-        for step in dis.get_instructions(each)
-    )
 
 
 def imported_by(function: FunctionType) -> list[tuple[str, str, str]]:
     """Its globals that are objects of the job's other modules: each name, module, and name in that module."""
     namespace = function.__globals__
-    names = {
-        id(namespace[name]): name for name in _data_names(function) if _has_identity(namespace.get(name))
-    }
+    names = {id(namespace[name]): name for name in _data_names(function) if has_identity(namespace.get(name))}
     return [
         (names[id(value)], module.__name__, attribute)
         for module in (_classes.modules_of_the_job() if names else ())
@@ -106,12 +92,7 @@ def imported_by(function: FunctionType) -> list[tuple[str, str, str]]:
     ]
 
 
-def _has_identity(value: object) -> bool:
-    """Equal numbers and strings may be one object by chance."""
-    return not isinstance(value, int | float | str | bytes | tuple | None)
-
-
-def _is_code(value: object) -> bool:
+def is_code(value: object) -> bool:
     return issubclass(type(value), ModuleType | FunctionType | BuiltinFunctionType | type) or _is_remote(
         value
     )
@@ -142,11 +123,11 @@ def note_imports() -> None:
 def _fingerprint_as_imported(namespace: Namespace, name: str) -> object:
     key = namespace["__name__"], name
     if key not in _as_imported:
-        _as_imported[key] = _fingerprint(namespace[name]) if name in namespace else None
+        _as_imported[key] = fingerprint_of(namespace[name]) if name in namespace else None
     return _as_imported[key]
 
 
-def _fingerprint(value: object) -> object:
+def fingerprint_of(value: object) -> object:
     from tenure._digests import fingerprint  # That module needs this one.
 
     with contextlib.suppress(Exception):
@@ -204,7 +185,7 @@ class Overlay:
         if self._move is not None:
             self._move.apply(self.own)
         unchanged = [name for name, value in self.own.items() if self._is_unchanged(name, value)]
-        objects = [name for name in unchanged if _has_identity(self.own[name])]
+        objects = [name for name in unchanged if has_identity(self.own[name])]
         originals = {id(self.own[name]): self.namespace[name] for name in objects}
         for function in self.functions:
             _replace_in(function, originals)
@@ -218,8 +199,8 @@ class Overlay:
         current = self.namespace.get(name, _MISSING)
         if current is _MISSING or _is_remote(value):  # The copy is pickled afresh, with the caller's values.
             return False
-        if _is_code(value):
-            return value is current or _is_equal(value, _fingerprint(current))
+        if is_code(value):
+            return value is current or _is_equal(value, fingerprint_of(current))
         return _is_equal(value, _fingerprint_as_imported(self.namespace, name))
 
     def apply(self) -> None:
@@ -257,7 +238,7 @@ def _sizes_of_tables(namespace: Namespace) -> dict[str, int]:
 
 
 def _is_equal(value: object, fingerprint: object) -> bool:
-    return fingerprint is not None and _fingerprint(value) == fingerprint
+    return fingerprint is not None and fingerprint_of(value) == fingerprint
 
 
 def _replace_in(function: FunctionType, originals: dict[int, object]) -> None:
@@ -296,6 +277,24 @@ def set_function_state(function: FunctionType, state: Any) -> None:
     cloudpickle._function_setstate(function, state)
 
 
+def make_changes(changes: list[tuple[Variable, str, object]]) -> None:
+    """For good, in a worker that has run nothing yet. Each comes with its module's file in the driver."""
+    for variable, callers_file, value in changes:
+        try:
+            namespace = vars(importlib.import_module(variable.module))
+            holder, name = variable.holder(), variable.path[-1]
+        except (Exception, SystemExit):  # Then no code here can read the variable either.
+            continue
+        own = {name: value}
+        if move := _Move.between(callers_file, namespace.get("__file__") or "", variable.module):
+            move.apply(own)
+        # The worker's own object is kept if it can be, since others may refer to it.
+        is_present = name in vars(holder) or type(holder) is FunctionType
+        if not is_present or not _is_equal(own[name], fingerprint_of(variable.read())):
+            setattr(holder, name, own[name])
+    _as_imported.clear()
+
+
 class Imported(NamedTuple):
     """A global in a copy of a script's, as after `from market import CURVE`."""
 
@@ -323,8 +322,13 @@ class Imported(NamedTuple):
 imported: list[Imported] = []
 """Those of the task's function that is being loaded."""
 
+of_the_script: list[FunctionType] = []
+"""The script's functions among all that it is being loaded with."""
+
 
 def set_state_of_copy(function: FunctionType, state: tuple[Any, list[tuple[str, str, str]]]) -> None:
     cloudpickle._function_setstate(function, state[0])
     if loading is not None:
         imported.extend(Imported(function.__globals__, *each) for each in state[1])
+        if is_of_the_script(function):
+            of_the_script.append(function)

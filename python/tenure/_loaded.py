@@ -8,7 +8,7 @@ arguments, `before_inputs`, the loading of its inputs, `start`, the call, and `e
 
 from collections.abc import Callable
 
-from tenure import _classes, _globals
+from tenure import _arguments, _classes, _globals
 
 
 class Loaded:
@@ -21,7 +21,8 @@ class Loaded:
         self._in_use: list[type] = []
         """The classes that have this function's attributes, and not those of an argument."""
         self._imported: list[_globals.Imported] = []
-        _globals.loading, _globals.imported = {}, []
+        self._script: _arguments.Script | None = None
+        _globals.loading, _globals.imported, _globals.of_the_script = {}, [], []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
         assert _classes.running is not None and _globals.loading is not None
@@ -29,6 +30,8 @@ class Loaded:
         self._classes = {cls: dict(vars(cls)) for cls in _classes.running.settled}
         overlays, _globals.loading = _globals.loading.values(), None
         self._imported, _globals.imported = _globals.imported, []
+        functions, _globals.of_the_script = _globals.of_the_script, []
+        self._script = _arguments.Script.of(functions)
         for overlay in overlays:
             overlay.drop_unchanged()
         self._overlays = [overlay for overlay in overlays if overlay.own]
@@ -48,8 +51,12 @@ class Loaded:
             _classes.restore(cls, attributes)
         for overlay in self._overlays:
             overlay.apply()
+        if self._script is not None:
+            self._script.enter(time)
 
     def before_inputs(self) -> None:
+        if self._script is not None:
+            self._script.is_loading_arguments = False
         if self._classes and (task := _classes.running) is not None:
             task.settled = dict.fromkeys(self._classes, self._time) | task.settled
 
@@ -69,6 +76,8 @@ class Loaded:
             self._classes[cls] = dict(vars(cls))
         for overlay in self._overlays:
             overlay.lift()
+        if self._script is not None:
+            self._script.leave()
 
 
 _entered: Loaded | None = None

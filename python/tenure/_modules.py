@@ -251,3 +251,20 @@ def _refill(own: Any, value: Any) -> bool:
     else:
         return False
     return True
+
+
+def is_changed(module: str, path: tuple[str, ...]) -> bool:
+    """Whether the variable may have another value here than a fresh import would give it."""
+    changed: set[str] = set()
+    for step in _history:
+        if isinstance(step, _Change):
+            if step[:2] == (module, path):
+                return True
+            changed.add(step.module)
+        elif step == module and changed and _mentions(module, changed):
+            return True
+    value = vars(functools.reduce(getattr, path[:-1], sys.modules[module])).get(path[-1])
+    if issubclass(type(value), ModuleType):
+        return False
+    before = _seen[module].get(path)
+    return before is None or before[0] is not value or before[1] != summary_of(value)

@@ -43,7 +43,7 @@ class Options(NamedTuple):
 
     @property
     def group(self) -> tuple[int, bool] | None:
-        """The id of the workers that run it, and whether they keep state. Only a pool's calls have one."""
+        """The id of the workers that run it, and whether they keep state. See `GroupedOptions`."""
         return None
 
     def updated(self, changes: Mapping[str, object]) -> "Options":
@@ -148,3 +148,9 @@ _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "backup": _instance_of(bool),
     "timeout": _time_limit,
 }
+
+
+class GroupedOptions(Options):
+    """Those of a call that needs workers of its own."""
+
+    group: tuple[int, bool] | None = None

@@ -1,8 +1,8 @@
 """`remote`, and the functions that it makes.
 
-A function is pickled once, at its first call, and each set of options makes one template of it. After
-that a call costs two looks at a set here and one call into Rust. A worker pickles it again for each task that
-calls it, or a child would get the globals that an earlier task on that worker had.
+A function is pickled at its first call, and each set of options makes one template of it. It is pickled
+again when the caller has changed what it was pickled with (`_watch`, `_changes`). A worker also does that for
+each task that calls it, or a child would get the globals that an earlier task on that worker had.
 """
 
 import builtins
@@ -15,11 +15,12 @@ from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, TypeVar, Unp
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals, _lacking, _loaded, _session
+from tenure import _changes, _classes, _globals, _lacking, _loaded, _session
 from tenure._code import reloads, sender
 from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
-from tenure._options import Options, TaskOptions
+from tenure._options import GroupedOptions, Options, TaskOptions
+from tenure._pickling import Sending
 
 R = TypeVar("R")
 Handles_co = TypeVar("Handles_co", covariant=True)
@@ -40,7 +41,8 @@ class _Function:
         self.accepted_shapes: set[object] = set()
         self._pickled_in: str | None = None
         self._code: Code | None = None
-        self._is_current = False
+        self.sending: Sending | None = None
+        """What `_code` was pickled with, or `None` if that may have changed."""
         self.expires = False
         """Whether its pickle is good only until the running task ends."""
         self._templates: dict[Options, Template] = {}
@@ -66,34 +68,50 @@ class _Function:
                 raise TypeError(f"{self.name}{signature} cannot be called like this: {error}") from None
         self.accepted_shapes.add(shape)
 
-    def template(self, client: Client, options: Options) -> Template:
+    def template(self, client: Client, options: Options) -> tuple[Template, Sending]:
         if self._pickled_in != client.worker_id:  # What an earlier session pickled may contain its handles.
             self._pickled_in, self._code, self._templates = client.worker_id, None, {}
-        code = self._current_code()
-        if (template := self._templates.get(options)) is not None:
-            return template
+        code, sending, templates = self._pickle_if_needed()
+        if (template := templates.get(options)) is not None:
+            return template, sending
         if options.num_returns == 1 and inspect.isgeneratorfunction(self.function):
             raise TypeError(f"{self.name} yields, and {_lacking.GENERATORS}")
-        if len(self._templates) >= _TEMPLATES_PER_FUNCTION:
-            self._templates.clear()
-        template = client.define(code, options.name or self.name, options)
+        if len(templates) >= _TEMPLATES_PER_FUNCTION:
+            templates.clear()
+        template = client.define(code, options.name or self.name, _with_group(options, sending))
         if not _is_kept_by_a_worker(template):
-            self._templates[options] = template
+            templates[options] = template
         elif _classes.running is not None:
-            self._templates[options] = template
-            _loaded.at_end.append(self._templates.clear)
-        return template
+            templates[options] = template
+            _loaded.at_end.append(templates.clear)
+        return template, sending
 
-    def _current_code(self) -> Code:
-        if self._code is None or not self._is_current:
-            code = Code(self.function, self.name, self._identity, _classes.now())
+    def look_for_changes(self) -> None:
+        if (sending := self.sending) is None:
+            return
+        if _changes.reach is not None and sending.has_changes:
+            _changes.reach.update()
+        if sending.watch.has_changed() or not sending.has_all_changes():
+            self.sending = None
+
+    def _pickle_if_needed(self) -> tuple[Code, Sending, dict[Options, Template]]:
+        if (sending := self.sending) is None or self._code is None:
+            code = Code(sending := Sending(self.function), self.name, self._identity, _classes.now())
             if self._code is None or not code.has_pickle_of(self._code):
                 self._code, self._templates = code, {}
-            self._is_current = True
+            self.sending = sending
             self.expires = _classes.running is not None and _has_state(self.function, set())
             if self.expires:
-                _loaded.at_end.append(functools.partial(setattr, self, "_is_current", False))
-        return self._code
+                _loaded.at_end.append(functools.partial(setattr, self, "sending", None))
+        return self._code, sending, self._templates
+
+
+def _with_group(options: Options, sending: Sending) -> Options:
+    if sending.changes is None:
+        return options
+    grouped = GroupedOptions(*options)
+    grouped.group = sending.changes.group, False
+    return grouped
 
 
 def _has_state(value: object, seen: set[int]) -> bool:
@@ -122,7 +140,7 @@ def _is_kept_by_a_worker(template: Template) -> bool:
 class RemoteFunction(Generic[Handles_co]):
     """A function that runs as a task. The type parameter is what `remote` returns."""
 
-    _template: Template | None = None
+    _template: tuple[Template, Sending] | None = None
 
     def __init__(self, function: _Function, options: Options) -> None:
         self._function = function
@@ -139,13 +157,16 @@ class RemoteFunction(Generic[Handles_co]):
         client = _session.current or _session.client()
         if reloads.suspects and (code := sender.current) is not None:
             code.note_function()
-        template = self._template
-        if template is None or not client.defined(template):
-            template = self._function.template(client, self._options)
-            self._template = None if _is_kept_by_a_worker(template) else template
-            if self._function.expires and _classes.running is not None:
-                _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
-        handles: Handles_co = client.submit(template, args, kwargs)
+        handles: Handles_co = NotImplemented
+        while handles is NotImplemented:
+            self._function.look_for_changes()
+            known = self._template
+            if known is None or known[1] is not self._function.sending or not client.defined(known[0]):
+                known = self._function.template(client, self._options)
+                self._template = None if _is_kept_by_a_worker(known[0]) else known
+                if self._function.expires and _classes.running is not None:
+                    _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
+            handles = client.submit(known[0], args, kwargs, known[1].has_all_changes)
         return handles
 
     @overload

@@ -10,7 +10,7 @@ import sys
 from importlib.machinery import PathFinder
 from typing import NamedTuple
 
-from tenure._code import folders, imports, local, packages, parcels
+from tenure._code import folders, imports, local, packages, parcels, unsent
 from tenure._code.guard import Guard
 from tenure._code.importer import Importer, add_to_python_path
 from tenure._code.parcels import Parcel
@@ -100,6 +100,7 @@ class Setup(NamedTuple):
         sys.path[:] = dict.fromkeys([*fetched, *sent, *paths, *sys.path])
         _forget({*self.replaced_modules, *_stale_startup_modules(importer, preloaded)})
         sys.meta_path.insert(0, importer)
+        unsent.watch(client, None if self.working_dir else self.folder, self.import_paths)
         return guard.watch
 
 

@@ -59,7 +59,6 @@ def test_data_that_git_ignores_does_not_silently_vanish(site, ignored):
     assert "risk/scenarios/crash.csv" in driver.finish() and "git ignores" in driver.output()
 
 
-@pytest.mark.xfail(reason="W15")
 def test_data_that_git_ignores_is_not_passed_over_by_a_task_that_asks_for_regular_files(site):
     write_risk(site)
     site.write("home/job/risk/.gitignore", "*.csv")
@@ -182,7 +181,6 @@ def test_path_made_from_a_modules_file_does_not_lead_into_the_nodes_old_checkout
     assert driver.read() == ["new", "new"], driver.output()
 
 
-@pytest.mark.xfail(reason="W20")
 @pytest.mark.parametrize("folder", ["Path(__file__).parent", "Path()"], ids=["beside a module", "relative"])
 def test_data_outside_any_package_does_not_silently_vanish(site, folder):
     source = f"""
@@ -194,3 +192,49 @@ def test_data_outside_any_package_does_not_silently_vanish(site, folder):
         site.write(f"{home}/job/scenarios/crash.csv", "40")
     site.add_nodes()
     assert site.start("import model; report(run(model.total_loss))").read() in (40, "error")
+
+
+def test_no_way_to_list_the_drivers_data_finds_nothing_and_a_tasks_own_files_are_listed(site):
+    site.write("home/job/scenarios/crash.csv", "40")
+    site.write("home/job/book.csv", "40")
+    site.add_nodes()
+    driver = site.start("""
+        import glob, importlib.metadata, pathlib, tempfile
+        HERE = pathlib.Path(__file__).parent
+        listings = [
+            lambda: glob.glob("scenarios/*.csv"),
+            lambda: glob.glob("*/*.csv", root_dir="."),
+            lambda: glob.glob(f"{HERE}/**/*.csv", recursive=True),
+            lambda: [str(each) for each in (HERE / "scenarios").glob("*")],
+            lambda: [str(each) for each in pathlib.Path("scenarios").rglob("*.csv")],
+            lambda: [str(each) for each in pathlib.Path.cwd().glob("*.csv")],
+            lambda: [each.name for each in pathlib.Path().iterdir() if each.suffix == ".csv"],
+            lambda: [name for name in os.listdir() if name.endswith(".csv")],
+            lambda: list(os.walk("scenarios")),
+        ]
+        def own():
+            with tempfile.TemporaryDirectory() as folder:
+                pathlib.Path(folder, "out.csv").touch()
+                list(importlib.metadata.distributions())
+                return [glob.glob("*.csv", root_dir=folder), glob.glob("*.parquet"), glob.glob("no/*.csv")]
+        report([run(each) for each in listings])
+        report(run(own))
+        """)
+    assert [driver.read(), driver.read()] == [["error"] * 9, [["out.csv"], [], []]], driver.output()
+    assert "scenarios/crash.csv. That was not sent" in driver.finish()
+
+
+def test_no_reader_takes_a_file_that_git_ignores_for_an_empty_one(site):
+    write_risk(site)
+    site.write("home/job/risk/.gitignore", "*.csv")
+    site.add_nodes()
+    driver = site.start("""
+        import numpy, risk, subprocess
+        def path(): return os.path.dirname(risk.__file__) + "/scenarios/crash.csv"
+        report([
+            run(lambda: [each.is_file() for each in os.scandir(os.path.dirname(path()))]),
+            run(lambda: len(numpy.fromfile(path()))),
+            run(lambda: subprocess.check_output(["cat", path()], text=True)),
+        ])
+        """)
+    assert driver.read() == [[True], "error", "error"], driver.output()

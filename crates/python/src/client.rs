@@ -187,13 +187,15 @@ impl Client {
         }
     }
 
+    /// If `is_current()` is false once the arguments are pickled, this submits nothing and returns `NotImplemented`.
     fn submit<'py>(
         &self,
         template: &Template,
         args: &Bound<'py, PyTuple>,
         kwargs: &Bound<'py, PyDict>,
+        is_current: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        template.submit(self.open_session()?, &self.activity, args, kwargs)
+        template.submit(self.open_session()?, &self.activity, args, kwargs, is_current)
     }
 
     fn put(&self, value: &Bound<'_, PyAny>) -> PyResult<Py<ObjectRef>> {

@@ -172,10 +172,14 @@ impl Template {
         activity: &Activity,
         args: &Bound<'py, PyTuple>,
         kwargs: &Bound<'py, PyDict>,
+        is_current: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
         let arguments::Encoded { args, mut inputs, mut carried, handles } =
             arguments::encode(session, &self.name, args, kwargs, activity.next_child())?;
+        if !is_current.call0()?.is_truthy()? {
+            return Ok(py.NotImplemented().into_bound(py));
+        }
         inputs.extend(self.stored.as_ref().map(|pickle| pickle.get().id));
         if !self.carried.is_empty() {
             carried.extend(&self.carried);

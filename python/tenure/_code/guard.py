@@ -18,7 +18,7 @@ from collections.abc import Callable
 from types import CodeType
 from typing import Any, TypeVar
 
-from tenure._code import writes
+from tenure._code import parcels, unsent, writes
 from tenure._code.parcels import Parcel
 from tenure._code.unpacked import Unpacked, WorkingDir
 from tenure._native import Client, FolderWatch, checksum
@@ -39,7 +39,9 @@ class Guard:
         sys.path_hooks.insert(0, self._finder_for)
 
     def add(self, parcel: Parcel) -> Unpacked:
-        return self._guard(_with_retries(lambda: Unpacked(parcel, self._client)))
+        copy = self._guard(_with_retries(lambda: Unpacked(parcel, self._client)))
+        unsent.refuse_to_open(name for name, entry in copy.manifest.items() if entry[0] == parcels.WITHHELD)
+        return copy
 
     def enter_working_dir(self, parcel: Parcel, job_key: str) -> str:
         copy = _with_retries(lambda: WorkingDir(parcel, self._client, job_key))

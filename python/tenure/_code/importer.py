@@ -13,7 +13,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure._code import folders, local
+from tenure._code import folders, local, unsent
 from tenure._code.guard import Guard
 from tenure._code.packages import Differences
 from tenure._code.parcels import Parcel
@@ -145,6 +145,8 @@ class Importer:
             return
         here = self._import_path_of(source.parcel)
         self._places[name] = _Place(here, source.location if source.is_shared() else None)
+        if source.location and not source.is_shared():
+            unsent.note_module(here, source.location)
         # Namespace packages look there for their parts, and so do the children of `multiprocessing`.
         sys.path.insert(0, here)
         add_to_python_path([here])

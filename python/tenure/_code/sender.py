@@ -10,6 +10,7 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `module/NAME` | A `Source`, or `null` if it is not local after all |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
 | `packages` | The versions of the driver's installed packages |
+| `listing/...` | What the driver finds in a folder, or with a pattern |
 | `report/loaded/...` | Nothing. The key says which modules a worker began with. |
 | `report/...` | Nothing. The key says which versions differ on a node. |
 """
@@ -24,7 +25,7 @@ import warnings
 from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
-from tenure._code import local, packages, reloads
+from tenure._code import local, packages, reloads, unsent
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
@@ -210,7 +211,9 @@ class Sender:
 
     def _serve(self) -> None:
         while (key := self._client.next_wanted()) is not None:
-            if not key.startswith(packages.REPORT_PREFIX):
+            if key.startswith(unsent.LISTING_PREFIX):
+                self._client.offer(key, unsent.answer(key))
+            elif not key.startswith(packages.REPORT_PREFIX):
                 self._serve_module(key)
             elif key.startswith(LOADED_PREFIX):
                 self._loaded_by_workers.update(json.loads(key.removeprefix(LOADED_PREFIX)))

@@ -8,10 +8,9 @@ import contextlib
 import errno
 import json
 import os
-import stat
 import threading
 
-from tenure._code import cache, local, parcels
+from tenure._code import cache, local, parcels, unsent
 from tenure._code.cache import Slot
 from tenure._code.parcels import Manifest, Parcel
 from tenure._native import Client, checksum, file_checksum
@@ -99,10 +98,9 @@ class Unpacked:
                 self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644)
 
     def _make_placeholder(self, name: str) -> None:
-        """With nothing there, a task would conclude that there is no such file. A socket cannot be opened."""
         cache.remove(path := self._path(name))
         os.makedirs(os.path.dirname(path), exist_ok=True)
-        os.mknod(path, stat.S_IFSOCK | 0o644)
+        os.symlink(unsent.PLACEHOLDER, path)
 
     def _damaged(self) -> set[str]:
         damaged = {name for name in self.manifest if not self._is_right(name)}
@@ -117,7 +115,7 @@ class Unpacked:
         if name.endswith("/"):
             return True
         if self.manifest[name][0] == parcels.WITHHELD:
-            return stat.S_ISSOCK(status.st_mode)
+            return unsent.is_placeholder(path)
         stamp = status.st_ino, status.st_size, status.st_ctime_ns
         if (before := self._verified.get(name)) == stamp:
             return True
