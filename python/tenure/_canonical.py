@@ -211,7 +211,8 @@ def _polars_series(series: Any) -> object:
 
 def _polars_column(series: Any) -> object:
     """Which elements are null, and the others."""
-    length, nulls = len(series), None
+    # Many methods select the column by its name, which may look like a pattern.
+    series, length, nulls = series.alias("column"), len(series), None
     if series.null_count():
         nulls, series = hash_pieces([series.is_null().to_numpy()]), series.drop_nulls()
     return length, nulls, _polars_elements(series) if len(series) else None

@@ -19,6 +19,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType, ModuleType, NoneType
 from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
 
 from tenure import _classes, _modules
 from tenure._native import ObjectRef, checksum
@@ -74,6 +75,7 @@ class Reach:
         """Of modules and of variables."""
         self._whole_modules: set[str] = set()
         """Those whose variables may be looked up by a name that is not in the code."""
+        self._classes: WeakValueDictionary[int, type] = WeakValueDictionary()
         self._explored = 0
         """How many names there were when the rest was worked out."""
         self._variables: dict[Variable, None] = {}
@@ -83,6 +85,8 @@ class Reach:
 
     def note(self, code: Any, is_by_value: bool) -> None:
         """A module, a class or a function has been pickled."""
+        if issubclass(type(code), type) and _is_users(code.__module__):
+            self._classes[id(code)] = code
         if issubclass(type(code), ModuleType):
             self._names.update(filter(_is_users, [object.__getattribute__(code, "__dict__").get("__name__")]))
         elif not is_by_value:
@@ -90,6 +94,14 @@ class Reach:
                 self._names.update((module, code.__qualname__.partition(".")[0]))
         elif type(code) is FunctionType:
             self._note_names(code)
+
+    def subclasses(self) -> list[type]:
+        """Those that `__subclasses__` would find, if any code calls it. Nothing else may refer to them."""
+        found = list(self._classes.values()) if "__subclasses__" in self._names else []
+        count = len(found)
+        for cls in found:
+            found += type.__subclasses__(cls)
+        return found[count:]
 
     def is_explored(self) -> bool:
         return len(self._names) == self._explored
@@ -129,7 +141,9 @@ class Reach:
         self._names.add(str(namespace.get("__name__")))
         if not _LOOKUPS.isdisjoint(names):
             modules = [it.__name__ for it in map(namespace.get, names) if type(it) is ModuleType]
-            self._whole_modules.update(modules, [namespace["__name__"]] if "globals" in names else [])
+            self._whole_modules.update(
+                modules, [namespace["__name__"]] if names & {"globals", "modules"} else []
+            )
 
     def _explore(self) -> None:
         self._variables, self._functions = {}, {}
@@ -141,7 +155,7 @@ class Reach:
                 self._find_code(variable.read(), visited)
         watch = Watch()
         watch.add_length(sys.modules)
-        for module in filter(self._is_reached, modules):
+        for module in filter(self.is_reached, modules):
             watch.add_length(vars(sys.modules[module]))
         for variable in list(self._variables):
             value = variable.read()
@@ -154,7 +168,7 @@ class Reach:
         watch.start()
         self._watch = watch
 
-    def _is_reached(self, module: str) -> bool:
+    def is_reached(self, module: str) -> bool:
         return module in self._names or module.rpartition(".")[2] in self._names
 
     def _named_in(self, modules: list[str]) -> Iterator[Variable]:
@@ -162,7 +176,7 @@ class Reach:
         for module in modules if defaults else ():
             names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
             self._names.update(names, [module] if names else [])
-        for module in filter(self._is_reached, modules):
+        for module in filter(self.is_reached, modules):
             names = set(vars(sys.modules[module]))
             for name in sorted(names if module in self._whole_modules else names & self._names):
                 if name[:2] != "__":
@@ -256,7 +270,7 @@ def _is_users(module: object) -> bool:
     return module == "__main__" or (isinstance(module, str) and _classes.is_of_the_job(module))
 
 
-def _is_as_defined(variable: Variable, value: object) -> bool:
+def _is_as_defined(variable: Variable, value: Any) -> bool:
     """Whether it is code under its own name, which the worker's import makes too."""
     if type(value).__module__ == "tenure._remote" or type(value) in (classmethod, property, staticmethod):
         return len(variable.path) > 1 or getattr(value, "__name__", None) == variable.path[0]

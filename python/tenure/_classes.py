@@ -93,14 +93,30 @@ def reduce(cls: type, is_dated: bool) -> Any:
         arguments[3]["__slots__"] = body["__slots__"]
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
     if issubclass(cls, enum.Enum):
-        extras["members"] = {member.name: _own_attributes(member) for member in cls}
+        members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
+        arguments = (*arguments[:3], _contents_of(cls), *arguments[4:])
+        body = {name: value for name, value in body.items() if name not in members}
+        extras["members"] = {name: _own_attributes(member) for name, member in members.items()}
     state = body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
 
 
+def _contents_of(cls: type[enum.Enum]) -> Attributes:
+    """What to make each member from. A `__new__` may have made it another number than its value."""
+    kind: Any = getattr(cls, "_member_type_", None)
+    if kind not in (int, float, str):
+        return {name: member.value for name, member in cls.__members__.items()}
+    contents = {name: kind.__getnewargs__(member)[0] for name, member in cls.__members__.items()}
+    if len(set(contents.values())) < len(set(map(id, cls.__members__.values()))):
+        raise TypeError(f"the enum {cls.__name__} has members that are equal, so define it in a module")
+    return contents
+
+
 def _own_attributes(member: enum.Enum) -> Attributes:
     """Those that its class's `__init__` or `__new__` gave it, which cloudpickle leaves out."""
-    return {name: value for name, value in vars(member).items() if not name[0] == name[-1] == "_"}
+    return {
+        name: it for name, it in vars(member).items() if name == "_value_" or not name[0] == name[-1] == "_"
+    }
 
 
 def is_made_by_a_task(tracking_id: str) -> bool:
@@ -136,8 +152,9 @@ def _place_in_a_module(cls: type) -> str | None:
 
 
 def modules_of_the_job() -> list[ModuleType]:
+    """In the order in which their imports ended."""
     modules = sys.modules.copy()
-    return [modules[name] for name in sorted(filter(is_of_the_job, modules)) if is_importable(modules[name])]
+    return [modules[name] for name in filter(is_of_the_job, modules) if is_importable(modules[name])]
 
 
 @functools.cache
@@ -205,10 +222,20 @@ def set_state(cls: type, state: tuple[Attributes, dict[str, Any]]) -> None:
         _delete_all_but(cls, state[0])
     cloudpickle._class_setstate(cls, state)
     for name, attributes in state[1].get("members", {}).items():
-        vars(vars(cls)["_member_map_"][name]).update(attributes)
+        _set_member(vars(cls)["_member_map_"][name], attributes)
     _empty.discard(cls)
     if task is not None:
         task.settled[cls], task.time = time, max(task.time, time)
+
+
+def _set_member(member: enum.Enum, attributes: Attributes) -> None:
+    if isinstance(member, int | float | str) and member.value != (value := attributes["_value_"]):
+        by_value = type(member)._value2member_map_
+        if by_value.get(member.value) is member:
+            del by_value[member.value]
+        with contextlib.suppress(TypeError):  # It is unhashable.
+            by_value[value] = member
+    vars(member).update(attributes)
 
 
 def keep(cls: type) -> type:
@@ -234,7 +261,7 @@ def _may_replace(task: Task, cls: type, time: int) -> bool:
 def _delete_all_but(cls: type, sent: Attributes) -> None:
     get_state = cloudpickle._enum_getstate if issubclass(cls, enum.Enum) else cloudpickle._class_getstate
     # A pickle leaves out a `__module__` that is its base's too. Deleting it would change the class's digest.
-    for name in get_state(cls)[0].keys() - sent.keys() - {"__module__"}:
+    for name in get_state(cls)[0].keys() - sent.keys() - {"__module__", *vars(cls).get("_member_map_", ())}:
         with contextlib.suppress(AttributeError, TypeError):
             type.__delattr__(cls, name)
 

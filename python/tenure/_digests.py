@@ -168,7 +168,7 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_function
     if cls is TypeVar:
         return _ResultPickler.reduce_type_variable
-    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES:
+    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES or name == "dataclasses._MISSING_TYPE":
         return _ResultPickler.reduce_as_usual
     if name == "numpy.ndarray":
         return _ResultPickler.reduce_array

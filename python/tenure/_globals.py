@@ -4,18 +4,19 @@ In a worker it gets its module's own namespace, which the functions beside it us
 mentions travel with it all the same. If one differs from what importing the module gave, the caller has
 changed it, and it stands in for the worker's while the function runs.
 
-A script's function has a copy of its globals. One that it took from a module of the job's, and that the
-caller has not changed, gives way to the object that the module has in the worker.
+A script's function has a copy of its globals. An object that it took from a module of the job's gives way to
+the equal one that the module has in the worker, if the job's tasks can reach that module's code.
 """
 
 import builtins
 import contextlib
+import dis
 import importlib
 import inspect
 import os
 import sys
 from collections import OrderedDict, defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -55,7 +56,7 @@ def home_of(function: object) -> str | None:
     module = sys.modules.get(name) if isinstance(name, str) else None
     if getattr(module, "__dict__", None) is not namespace or not _classes.is_importable(module):
         return None
-    if str(name).partition(".")[0] == "tenure" or not _data_names(function):
+    if str(name).partition(".")[0] == "tenure" or not _data_names(function) or _has_loaded_table(function):
         return None
     if any(map(_is_remote, namespace.copy().values())):
         return name
@@ -79,17 +80,35 @@ def _data_names(function: FunctionType) -> list[str]:
     ]
 
 
-def imported_by(function: FunctionType) -> list[tuple[str, str, str]]:
-    """Its globals that are objects of the job's other modules: each name, module, and name in that module."""
-    namespace = function.__globals__
-    names = {id(namespace[name]): name for name in _data_names(function) if has_identity(namespace.get(name))}
-    return [
-        (names[id(value)], module.__name__, attribute)
-        for module in (_classes.modules_of_the_job() if names else ())
-        if vars(module) is not namespace
-        for attribute, value in vars(module).copy().items()
-        if id(value) in names
-    ]
+def _has_loaded_table(function: FunctionType) -> bool:
+    """Whether a loader has filled a table that it mentions, and set a flag that would not travel with it.
+
+    In the worker that loader would fill the table a second time, so it must not get this one.
+    """
+    namespace, names = function.__globals__.copy(), set(_data_names(function))
+    tables = {name for name in names if type(namespace.get(name)) in _TABLES and namespace[name]}
+    flags = {name for name, value in namespace.items() if value is True} - names
+    return any(
+        step.opname == "STORE_GLOBAL" and step.argval in flags
+        for each in (namespace.values() if tables and flags else ())
+        if type(each) is FunctionType and not tables.isdisjoint(each.__code__.co_names)
+        for step in dis.get_instructions(each)
+    )
+
+
+def objects_of_modules(among: Container[int]) -> dict[int, list[Variable]]:
+    """Where the job's modules hold the objects that have these ids. The module that made one comes first."""
+    found: dict[int, list[Variable]] = {}
+    for module in _classes.modules_of_the_job():
+        for name, value in vars(module).copy().items():
+            if id(value) in among and name[:2] != "__" and not _is_constant(value) and not is_code(value):
+                found.setdefault(id(value), []).append(Variable(module.__name__, (name,)))
+    return found
+
+
+def _is_constant(value: object) -> bool:
+    """Whether any equal object would do as well."""
+    return value is None or type(value).__hash__ not in (None, object.__hash__)
 
 
 def is_code(value: object) -> bool:
@@ -171,8 +190,9 @@ class _Move(NamedTuple):
 class Overlay:
     """The globals of one module that a loaded function has for itself."""
 
-    def __init__(self, namespace: Namespace, callers_file: str) -> None:
+    def __init__(self, namespace: Namespace, callers_file: str, is_from_a_task: bool) -> None:
         self.namespace = namespace
+        self._is_from_a_task = is_from_a_task
         self._move = _Move.between(callers_file, namespace.get("__file__") or "", namespace["__name__"])
         self.own: Namespace = {}
         self.functions: list[FunctionType] = []
@@ -193,14 +213,18 @@ class Overlay:
             del self.own[name]
         self.functions.clear()
         # What a task assigns may follow from the caller's values, as a flag does that says a table is loaded.
-        self._is_private = not all(map(_is_remote, self.own.values()))
+        # A constant of the driver's is the same for all the functions of a worker.
+        own = [value for value in self.own.values() if not _is_remote(value)]
+        self._is_private = bool(own) and (self._is_from_a_task or not all(map(_is_constant, own)))
 
     def _is_unchanged(self, name: str, value: object) -> bool:
         current = self.namespace.get(name, _MISSING)
         if current is _MISSING or _is_remote(value):  # The copy is pickled afresh, with the caller's values.
             return False
+        if value is current and has_identity(value):
+            return True
         if is_code(value):
-            return value is current or _is_equal(value, fingerprint_of(current))
+            return _is_equal(value, fingerprint_of(current))
         return _is_equal(value, _fingerprint_as_imported(self.namespace, name))
 
     def apply(self) -> None:
@@ -256,14 +280,14 @@ loading: dict[int, Overlay] | None = None
 """While a task's function is loaded, its overlays by the `id` of their namespaces."""
 
 
-def make_function(home: str, code: Any, copy: Namespace, *rest: Any) -> Any:
+def make_function(home: str, is_from_a_task: bool, code: Any, copy: Namespace, *rest: Any) -> Any:
     if loading is not None and HOME not in copy:
         try:
             namespace = vars(importlib.import_module(home))
         except (Exception, SystemExit):  # Then no code here shares the globals, so a copy will do.
             copy[HOME] = home
         else:
-            loading.setdefault(id(namespace), Overlay(namespace, copy.get("__file__") or ""))
+            loading.setdefault(id(namespace), Overlay(namespace, copy.get("__file__") or "", is_from_a_task))
             return cloudpickle._make_function(code, namespace, *rest)
     return cloudpickle._make_function(code, copy, *rest)
 
@@ -295,40 +319,20 @@ def make_changes(changes: list[tuple[Variable, str, object]]) -> None:
     _as_imported.clear()
 
 
-class Imported(NamedTuple):
-    """A global in a copy of a script's, as after `from market import CURVE`."""
+def unite(copy: object, variable: Variable) -> object:
+    """The module's own object, if the script's copy equals it as this worker first saw it."""
+    with contextlib.suppress(Exception, SystemExit):  # If the import fails, no code here shares the object.
+        namespace, (name,) = vars(importlib.import_module(variable.module)), variable.path
+        if _is_equal(copy, _fingerprint_as_imported(namespace, name)):
+            return namespace[name]
+    return copy
 
-    copy: Namespace
-    name: str
-    module: str
-    attribute: str
-
-    def share(self) -> bool:
-        """Returns false while the module is not loaded. Importing it for this could repeat all its work."""
-        if (module := sys.modules.get(self.module)) is None:
-            return False
-        namespace = vars(module)
-        may_share = self.attribute in namespace and self._is_only_reference()
-        if may_share and _is_equal(self.copy[self.name], _fingerprint_as_imported(namespace, self.attribute)):
-            self.copy[self.name] = namespace[self.attribute]
-        return True
-
-    def _is_only_reference(self) -> bool:
-        """Otherwise the script's other objects, such as `Model(CURVE)`, would be left with the copy."""
-        alone = {self.name: object()}
-        return sys.getrefcount(self.copy.get(self.name)) == sys.getrefcount(alone.get(self.name))
-
-
-imported: list[Imported] = []
-"""Those of the task's function that is being loaded."""
 
 of_the_script: list[FunctionType] = []
-"""The script's functions among all that it is being loaded with."""
+"""The script's functions among all that the task's function is being loaded with."""
 
 
-def set_state_of_copy(function: FunctionType, state: tuple[Any, list[tuple[str, str, str]]]) -> None:
-    cloudpickle._function_setstate(function, state[0])
+def set_state_of_copy(function: FunctionType, state: Any) -> None:
+    cloudpickle._function_setstate(function, state)
     if loading is not None:
-        imported.extend(Imported(function.__globals__, *each) for each in state[1])
-        if is_of_the_script(function):
-            of_the_script.append(function)
+        of_the_script.append(function)

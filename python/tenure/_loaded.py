@@ -20,16 +20,14 @@ class Loaded:
         self._time = 0
         self._in_use: list[type] = []
         """The classes that have this function's attributes, and not those of an argument."""
-        self._imported: list[_globals.Imported] = []
         self._script: _arguments.Script | None = None
-        _globals.loading, _globals.imported, _globals.of_the_script = {}, [], []
+        _globals.loading, _globals.of_the_script = {}, []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
         assert _classes.running is not None and _globals.loading is not None
         self._function = function
         self._classes = {cls: dict(vars(cls)) for cls in _classes.running.settled}
         overlays, _globals.loading = _globals.loading.values(), None
-        self._imported, _globals.imported = _globals.imported, []
         functions, _globals.of_the_script = _globals.of_the_script, []
         self._script = _arguments.Script.of(functions)
         for overlay in overlays:
@@ -66,8 +64,6 @@ class Loaded:
         task.has_started = True
         if self._classes:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
-        if self._imported:  # Only now, since the arguments may have brought their modules in.
-            self._imported = [each for each in self._imported if not each.share()]
         return self._function
 
     def leave(self) -> None:

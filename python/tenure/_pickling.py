@@ -9,7 +9,6 @@ import copyreg
 import functools
 import io
 import marshal
-import operator
 import pickle
 import random
 import sys
@@ -49,6 +48,11 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if type(self) is ValuePickler and type(obj) is FunctionType and _globals.is_of_the_script(obj):
                 return reduced if reduced is NotImplemented else _arguments.reduce(reduced)
             return reduced
+        if type(obj).__name__ == "_MISSING_TYPE" and type(obj).__module__ == "dataclasses":
+            return getattr, (
+                sys.modules["dataclasses"],
+                "MISSING",
+            )  # A copy would pass for a field's default.
         if issubclass(type(obj), BaseException):
             return _reduce_exception(obj)
         if type(obj).__name__ in GENERATOR_TYPES and (shared := _reduce_global_generator(obj)) is not None:
@@ -99,6 +103,7 @@ class _TaskPickler(FunctionPickler):
     def __init__(self, watch: Watch, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._watch = watch
+        self.has_script = False
         self._homes: dict[int, str | None] = {}
 
     def reducer_override(self, obj: object) -> Any:
@@ -113,9 +118,11 @@ class _TaskPickler(FunctionPickler):
         )
         make, arguments, state, *_ = reduced
         if home is not None:
-            return _globals.make_function, (home, *arguments), state, None, None, _globals.set_function_state
-        if (imported := _globals.imported_by(obj)) or _globals.is_of_the_script(obj):
-            return make, arguments, (state, imported), None, None, _globals.set_state_of_copy
+            arguments = (home, _classes.running is not None, *arguments)
+            return _globals.make_function, arguments, state, None, None, _globals.set_function_state
+        if _globals.is_of_the_script(obj):
+            self.has_script = True
+            return make, arguments, state, None, None, _globals.set_state_of_copy
         return reduced
 
 
@@ -151,40 +158,81 @@ class Sending:
         self.function = function
         self.watch = Watch()
         self.changes: _changes.Changes | None = None
+        self.unreached: set[str] = set()
+        """The modules whose objects it has copies of, since no task's code could reach them."""
         self.has_changes = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, which has its own rules for what its workers inherit."""
 
     def has_all_changes(self) -> bool:
         """It is asked again once a call's arguments are pickled, since their code may reach further."""
-        is_explored = _changes.reach is None or _changes.reach.is_explored()
-        return (is_explored and self.changes is _changes.current) or not self.has_changes
+        if (reach := _changes.reach) is None or not self.has_changes:
+            return True
+        if self.unreached and any(map(reach.is_reached, self.unreached)):
+            return False
+        return reach.is_explored() and self.changes is _changes.current
 
 
 class _Loads:
     """Is loaded as what the function returns."""
 
     def __init__(self, function: Callable[..., object], *args: object) -> None:
-        self._reduced = function, args
+        self.function, self.args = function, args
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return self._reduced
+        return self.function, self.args
 
 
 def dump_function(sending: object) -> Pickled:
     """Its buffers stay inside the pickle, so the arrays that it closes over are writable, as they were."""
     if not isinstance(sending, Sending):
-        return _dump_for_task(sending, Watch())
-    pickled = _dump_for_task(sending.function, sending.watch)  # First, since that shows what it can reach.
+        sending = Sending(sending)
+        sending.has_changes = False
+    pickler = _TaskPickler(sending.watch, file := io.BytesIO(), protocol=5)
+    handles = _dump(pickler, sending.function)
     sending.watch.add_value(sending.function)
     sending.watch.start()
-    if sending.has_changes:
-        if _changes.reach is not None:
-            _changes.reach.update(is_thorough=True)
-        sending.changes = _changes.current
-    if sending.changes is None:
-        return pickled
-    steps = _Loads(_enter_group, *sending.changes), sending.function
-    return _dump_for_task(_Loads(operator.getitem, steps, 1), Watch())
+    # Only that first pickle shows what the function can reach.
+    if sending.has_changes and (steps := _first_steps(sending, pickler)):
+        handles = _dump_after(steps, sending.function, file := io.BytesIO())
+    if (code := sender.current) is not None:
+        code.note_function()
+    return file.getvalue(), [], handles
+
+
+def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
+    """What a worker must load before the function."""
+    steps: list[object] = []
+    if (reach := _changes.reach) is not None:
+        reach.update(is_thorough=True)
+    if (changes := _changes.current) is not None:
+        steps.append(_Loads(_enter_group, *changes))
+    sending.changes = changes
+    steps += [] if reach is None else reach.subclasses()
+    pickled = pickler.memo.copy() if pickler.has_script and _classes.modules_of_the_job() else {}
+    for key, variables in _globals.objects_of_modules(pickled).items() if pickled else ():
+        if reach is None or any(reach.is_reached(it.module) for it in variables):
+            steps.append(_Loads(_globals.unite, pickled[key][1], variables[0]))
+        else:
+            sending.unreached.update(it.module for it in variables)
+    return steps
+
+
+def _dump_after(steps: list[object], function: object, file: io.BytesIO) -> list[ObjectRef[Any]]:
+    """Writes one pickle, which loads and discards each step, and then loads the function."""
+    pickler = _TaskPickler(Watch(), file, protocol=5)
+    pickler.handles = {}
+    for step in steps:
+        pickler.dump(step)
+        file.seek(-len(pickle.STOP), io.SEEK_CUR)
+        file.write(pickle.POP)
+    # Wherever the function has one of these objects, it is to get what `unite` has returned.
+    memo = pickler.memo.copy()
+    for step in steps:
+        if type(step) is _Loads and step.function is _globals.unite:
+            memo[id(step.args[0])] = memo[id(step)][0], step.args[0]
+    pickler.memo = memo
+    pickler.dump(function)
+    return list(pickler.handles)
 
 
 def _enter_group(*fields: Any) -> None:
@@ -193,14 +241,6 @@ def _enter_group(*fields: Any) -> None:
         changes = _changes.Changes(*fields)
         _globals.make_changes(unpickle(changes.data, None, changes.handles))
         _changes.current = changes
-
-
-def _dump_for_task(function: object, watch: Watch) -> Pickled:
-    file = io.BytesIO()
-    handles = _dump(_TaskPickler(watch, file, protocol=5), function)
-    if (code := sender.current) is not None:
-        code.note_function()
-    return file.getvalue(), [], handles
 
 
 def _dump(pickler: ValuePickler, value: object) -> list[ObjectRef[Any]]:

@@ -11,7 +11,7 @@ import inspect
 import os
 from collections.abc import Callable
 from types import FunctionType, ModuleType
-from typing import TYPE_CHECKING, Any, Generic, NoReturn, Protocol, TypeVar, Unpack, overload
+from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, TypeVar, Unpack, overload
 
 from cloudpickle import cloudpickle
 
@@ -21,12 +21,19 @@ from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
 from tenure._options import GroupedOptions, Options, TaskOptions
 from tenure._pickling import Sending
+from tenure._watch import Watch
 
 R = TypeVar("R")
 Handles_co = TypeVar("Handles_co", covariant=True)
 
 # A program that gives every call its own name must not fill memory with templates.
 _TEMPLATES_PER_FUNCTION = 256
+
+
+class _Pickled(NamedTuple):
+    code: Code
+    sending: Sending
+    templates: dict[Options, Template]
 
 
 class _Function:
@@ -40,12 +47,11 @@ class _Function:
             function.__globals__[_globals.HOME] = home
         self.accepted_shapes: set[object] = set()
         self._pickled_in: str | None = None
-        self._code: Code | None = None
+        self._pickled: _Pickled | None = None
         self.sending: Sending | None = None
-        """What `_code` was pickled with, or `None` if that may have changed."""
+        """What it was last pickled with, or `None` if that may have changed."""
         self.expires = False
         """Whether its pickle is good only until the running task ends."""
-        self._templates: dict[Options, Template] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Function, (self.function, Uncompared(self._identity), _globals.home_of(self.function))
@@ -70,7 +76,7 @@ class _Function:
 
     def template(self, client: Client, options: Options) -> tuple[Template, Sending]:
         if self._pickled_in != client.worker_id:  # What an earlier session pickled may contain its handles.
-            self._pickled_in, self._code, self._templates = client.worker_id, None, {}
+            self._pickled_in, self._pickled = client.worker_id, None
         code, sending, templates = self._pickle_if_needed()
         if (template := templates.get(options)) is not None:
             return template, sending
@@ -91,19 +97,28 @@ class _Function:
             return
         if _changes.reach is not None and sending.has_changes:
             _changes.reach.update()
-        if sending.watch.has_changed() or not sending.has_all_changes():
+        if sending.watch.has_changed():
+            # Even if the new value equals the old, since tasks may have changed their copies of that.
+            self._identity, self._pickled, self.sending = int.from_bytes(os.urandom(8)), None, None
+        elif not sending.has_all_changes():
             self.sending = None
 
-    def _pickle_if_needed(self) -> tuple[Code, Sending, dict[Options, Template]]:
-        if (sending := self.sending) is None or self._code is None:
+    def _expire(self) -> None:
+        if self.sending is not None:
+            self.sending.watch, self.sending = Watch(), None  # It refers to the task's values.
+
+    def _pickle_if_needed(self) -> _Pickled:
+        if (known := self._pickled) is None or known.sending is not self.sending:
             code = Code(sending := Sending(self.function), self.name, self._identity, _classes.now())
-            if self._code is None or not code.has_pickle_of(self._code):
-                self._code, self._templates = code, {}
-            self.sending = sending
+            if known is not None and code.has_pickle_of(known.code):
+                known = known._replace(sending=sending)
+            else:
+                known = _Pickled(code, sending, {})
+            self._pickled, self.sending = known, sending
             self.expires = _classes.running is not None and _has_state(self.function, set())
             if self.expires:
-                _loaded.at_end.append(functools.partial(setattr, self, "sending", None))
-        return self._code, sending, self._templates
+                _loaded.at_end.append(self._expire)
+        return known
 
 
 def _with_group(options: Options, sending: Sending) -> Options:

@@ -100,6 +100,7 @@ class Setup(NamedTuple):
         sys.path[:] = dict.fromkeys([*fetched, *sent, *paths, *sys.path])
         _forget({*self.replaced_modules, *_stale_startup_modules(importer, preloaded)})
         sys.meta_path.insert(0, importer)
+        importer.note_start()
         unsent.watch(client, None if self.working_dir else self.folder, self.import_paths)
         return guard.watch
 

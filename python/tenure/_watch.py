@@ -1,18 +1,19 @@
 """Tells, at every call, whether the caller has changed what a function was pickled with.
 
-It compares identities and runs none of the user's code. It sees every assignment to a watched variable, and
-changes inside small plain data. It does not see inside a large container, or an object of a library's.
+It sees every assignment to a watched variable, and changes inside small plain data, arrays and frames. It does
+not see inside a large value, or any other object of a library's, since that would make every call slow.
 """
 
 import contextlib
 import copyreg
 import functools
-import sys
-from collections import deque
+import math
+import pickle
+from collections import OrderedDict, deque
 from collections.abc import Collection, Iterable, Iterator
-from itertools import chain
-from operator import attrgetter, is_not
-from types import CellType, FunctionType, MethodType
+from itertools import chain, repeat
+from operator import is_not
+from types import FunctionType, MemberDescriptorType, MethodType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -21,9 +22,9 @@ from tenure import _classes
 
 _MOST_PARTS = 1000
 """How much of the variables' values is watched. Each part adds to the time of every call."""
-_BYTES_PER_PART = 64
+_CELLS_PER_PART = 8
 _PLAIN_CLASSES = {"__main__", "argparse", "types"}
-_content = attrgetter("cell_contents")
+_TABLES = {"numpy", "pandas", "polars"}
 
 
 class Watch:
@@ -32,11 +33,14 @@ class Watch:
     def __init__(self) -> None:
         self._namespaces: list[dict[str, Any]] = []
         self._names: list[str] = []
-        self._cells: list[CellType] = []
+        self._objects: list[object] = []
+        self._attributes: list[str] = []
         self._views: list[Collection[object]] = []
         self._sized: list[Collection[object]] = []
-        self._arrays: list[Any] = []
+        self._tables: list[Any] = []
         self._values: list[object] = []
+        self._lengths: list[int] = []
+        self._bytes: list[bytes | None] = []
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
         for name in names:
@@ -54,7 +58,8 @@ class Watch:
         for cell in function.__closure__ or ():
             with contextlib.suppress(ValueError):  # It is empty.
                 self._values.append(cell.cell_contents)
-                self._cells.append(cell)
+                self._objects.append(cell)
+                self._attributes.append("cell_contents")
         self._values += filter(None, (function.__defaults__, function.__kwdefaults__, vars(function)))
 
     def add_class(self, cls: type) -> None:
@@ -66,12 +71,12 @@ class Watch:
         self._look_inside(deque([*self._values, *self._parts()]))
         self._sized += self._views
         self._values, self._lengths = list(self._parts()), list(map(len, self._sized))
-        self._bytes = [array.tobytes() for array in self._arrays]
+        self._bytes = list(map(_bytes_of, self._tables))
 
     def has_changed(self) -> bool:
         if self._sized and list(map(len, self._sized)) != self._lengths:
             return True
-        if self._arrays and [array.tobytes() for array in self._arrays] != self._bytes:
+        if self._tables and list(map(_bytes_of, self._tables)) != self._bytes:
             return True
         try:
             return bool(self._values) and any(map(is_not, self._parts(), self._values))
@@ -80,19 +85,24 @@ class Watch:
 
     def _parts(self) -> Iterator[object]:
         variables = map(dict.get, self._namespaces, self._names)
-        if not self._cells and not self._views:
+        if not self._objects and not self._views:
             return variables
-        return chain(variables, map(_content, self._cells), *self._views)
+        return chain(variables, map(getattr, self._objects, self._attributes, repeat(None)), *self._views)
 
     def _look_inside(self, waiting: deque[Any]) -> None:
-        room, visited, array = _MOST_PARTS, {}, getattr(sys.modules.get("numpy"), "ndarray", None)
+        room, visited = _MOST_PARTS, {}
         while waiting:
             if id(value := waiting.popleft()) in visited:
                 continue
             visited[id(value)] = value
-            if type(value) is array and value.flags.writeable and value.nbytes <= room * _BYTES_PER_PART:
-                self._arrays.append(value)
-                room -= 1 + value.nbytes // _BYTES_PER_PART
+            if (cells := _cells_in(value)) is not None and cells < room * _CELLS_PER_PART:
+                self._tables.append(value)
+                room -= 1 + cells // _CELLS_PER_PART
+            if 0 < len(slots := _slots_of(value)) <= room:
+                room -= len(slots)
+                self._objects += [value] * len(slots)
+                self._attributes += slots
+                waiting.extend(getattr(value, name) for name in slots)
             views = _views_of(value)
             if (size := sum(map(len, views))) <= room:
                 room -= size
@@ -100,9 +110,41 @@ class Watch:
                 self._views += [view for view in views if type(view) is not tuple]
 
 
+def _cells_in(value: Any) -> int | None:
+    """`None` unless it is an array or a frame."""
+    kind = type(value)
+    is_table = kind.__name__ in ("DataFrame", "Series", "ndarray")
+    return math.prod(value.shape) if is_table and kind.__module__.partition(".")[0] in _TABLES else None
+
+
+def _bytes_of(table: Any) -> bytes | None:
+    with contextlib.suppress(Exception):
+        return bytes(table.tobytes() if type(table).__name__ == "ndarray" else pickle.dumps(table, 5))
+    return None
+
+
+def _is_plain(kind: type) -> bool:
+    module = str(kind.__module__)
+    return not issubclass(kind, type) and (module in _PLAIN_CLASSES or _classes.is_of_the_job(module))
+
+
+def _slots_of(value: object) -> list[str]:
+    """Those that are set, since reading another may call `__getattr__`."""
+    found = []
+    for cls in type(value).__mro__ if _is_plain(type(value)) else ():
+        for name, slot in vars(cls).items() if "__slots__" in vars(cls) else ():
+            if type(slot) is MemberDescriptorType:
+                with contextlib.suppress(AttributeError):
+                    slot.__get__(value)
+                    found.append(name)
+    return found
+
+
 def _views_of(value: Any) -> list[Collection[object]]:
     """Live views of its parts."""
     kind = type(value)
+    if kind is OrderedDict:
+        return [value.keys(), value.values()]
     if issubclass(kind, dict):
         return [dict.keys(value), dict.values(value)]
     if kind in (list, set, deque):
@@ -113,8 +155,7 @@ def _views_of(value: Any) -> list[Collection[object]]:
         return [(value.__self__,)]
     if kind is functools.partial:
         return [(value.func, value.args, value.keywords)]
-    module = str(kind.__module__)
-    if not issubclass(kind, type) and (module in _PLAIN_CLASSES or _classes.is_of_the_job(module)):
+    if _is_plain(kind):
         with contextlib.suppress(AttributeError):
             return [dict.values(object.__getattribute__(value, "__dict__"))]
     return []

@@ -5,6 +5,7 @@ One that has no parcel comes from the driver's own files, or its import fails. I
 Python holds its global import lock while it calls `find_spec`, so nothing here may import a new module.
 """
 
+import itertools
 import json
 import os
 import sys
@@ -37,6 +38,8 @@ class Importer:
         self._places: dict[str, _Place] = {}
         self._unsent: dict[str, Source] = {}
         self._py_module_names: set[str] = set()
+        self._first_path: frozenset[str] = frozenset()
+        self._parcel_paths: set[str] = set()
 
     def add_py_module(self, parcel: Parcel) -> str:
         """Returns the entry that the caller must put on `sys.path`."""
@@ -80,7 +83,7 @@ class Importer:
         if name == top and top not in self._places and self._client.is_open:
             if top in sys.builtin_module_names:
                 return None
-            if self._may_be_local(top):
+            if self._may_be_local(top) and not self._is_tasks_own(top):
                 self._fetch(top)
             if top not in self._places and top not in self._unsent:
                 self._differences.note_import(top)
@@ -129,6 +132,20 @@ class Importer:
                     parts.append(part)
         return spec
 
+    def note_start(self) -> None:
+        self._first_path = frozenset(sys.path)
+
+    def _is_tasks_own(self, name: str) -> bool:
+        """Whether a task has put a folder with this module first, and the driver had not imported its own."""
+        ahead = itertools.takewhile(lambda entry: entry not in self._first_path, sys.path)
+        added = [entry for entry in ahead if entry not in self._parcel_paths]
+        spec = PathFinder.find_spec(name, added) if added and self._first_path else None
+        if spec is None or spec.origin is None:
+            return False
+        source = Source.decode(self._client.want(f"module/{name}"))
+        # The same path as the driver's is an old checkout, if it is not the very same folder.
+        return source is not None and not source.is_imported and not spec.origin.startswith(source.location)
+
     def _may_be_local(self, name: str) -> bool:
         # The driver lists a name before it submits a task that needs it, so once a task is often enough.
         task = self._client.running_task()
@@ -149,6 +166,7 @@ class Importer:
             unsent.note_module(here, source.location)
         # Namespace packages look there for their parts, and so do the children of `multiprocessing`.
         sys.path.insert(0, here)
+        self._parcel_paths.add(here)
         add_to_python_path([here])
 
     def _import_path_of(self, parcel: Parcel) -> str:

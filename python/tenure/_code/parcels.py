@@ -26,6 +26,8 @@ WITHHELD = "withheld"
 # The member of an archive that lists those.
 _WITHHELD_LIST = ".tenure-withheld"
 
+_ESCAPED = ".tenure-escaped-"
+
 
 class Parcel(NamedTuple):
     digest: str
@@ -62,7 +64,7 @@ class Archive:
         data = io.BytesIO()
         with zipfile.ZipFile(data, "w") as archive:
             for name, path in sorted(files.items()):
-                member = zipfile.ZipInfo(name)
+                member = zipfile.ZipInfo(_member_name(name))
                 member.external_attr = (0o755 if os.stat(path).st_mode & 0o100 else 0o644) << 16
                 archive.writestr(member, _content(path), zipfile.ZIP_DEFLATED, compresslevel=1)
             if withheld:
@@ -73,6 +75,15 @@ class Archive:
         for index in range(self.parcel.pieces):
             piece = self._data[index * _PIECE_BYTES : (index + 1) * _PIECE_BYTES]
             client.offer(f"piece/{self.parcel.digest}/{index}", piece)
+
+
+def _member_name(name: str) -> str:
+    """A zip file's names are UTF-8, and a file's need not be."""
+    try:
+        name.encode()
+    except UnicodeEncodeError:
+        return _ESCAPED + os.fsencode(name).hex()
+    return name
 
 
 def _content(path: str) -> bytes:
@@ -119,8 +130,10 @@ def members(data: bytes, only: Container[str] | None = None) -> Iterator[tuple[s
     archive = zipfile.ZipFile(io.BytesIO(data))
     is_wheel = any(name.endswith(".dist-info/WHEEL") for name in archive.namelist())
     for member in archive.infolist():
-        name = "/".join(part for part in member.filename.split("/") if part not in ("", ".", ".."))
-        name += "/" * member.is_dir()
+        if (path := member.filename).startswith(_ESCAPED):
+            path = os.fsdecode(bytes.fromhex(path.removeprefix(_ESCAPED)))
+        name = "/".join(part for part in path.split("/") if part not in ("", ".", ".."))
+        name += "/" * path.endswith("/")
         if is_wheel:  # An installer moves these to the top.
             name = re.sub(r"^[^/]+\.data/(purelib|platlib)/", "", name)
         if name == _WITHHELD_LIST:

@@ -147,7 +147,7 @@ class Sender:
 
     def _freeze(self, name: str, spec: ModuleSpec) -> None:
         if not self._is_sent(name) and (source := self._source_of(name, spec)) is not None:
-            self._client.offer(f"module/{name}", source.encode())
+            self._client.offer(f"module/{name}", source._replace(is_imported=name in sys.modules).encode())
             self._names.add(name)
             self._frozen.add(name)
 

@@ -20,6 +20,8 @@ class Source(NamedTuple):
     why_not_sent: str
     checksums: dict[str, str]
     """If there is no parcel: of the driver's code files, by the names that they would have in one."""
+    is_imported: bool = True
+    """Whether the driver had imported it when it was frozen."""
 
     @classmethod
     def sent(cls, location: str, parcel: Parcel) -> "Source":
@@ -33,8 +35,8 @@ class Source(NamedTuple):
     def decode(cls, answer: bytes) -> "Source | None":
         if (fields := json.loads(answer)) is None:
             return None
-        location, identity, parcel, why_not_sent, checksums = fields
-        return cls(location, identity, parcel and Parcel(*parcel), why_not_sent, checksums)
+        location, identity, parcel, *rest = fields
+        return cls(location, identity, parcel and Parcel(*parcel), *rest)
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()

@@ -18,7 +18,7 @@ from tenure._code import folders, local
 from tenure._native import Client
 
 PLACEHOLDER = "/proc/self/clear_refs" if os.path.exists("/proc/self/clear_refs") else "/proc/self/mem"
-"""What a placeholder links to: a regular file that not even root can read or map. Writing data to it fails."""
+"""What a placeholder links to: a regular file that not even root can read or map. Writing data fails too."""
 
 LISTING_PREFIX = "listing/"
 
@@ -137,9 +137,9 @@ def _check_listing(folder: str | None, pattern: str) -> None:
         if not os.path.lexists(os.path.join(folder, name)):
             raise UnsentDataError(
                 f"This task lists {os.path.join(folder, pattern)}, where the driver would find "
-                f"{os.path.join(drivers, name)}. That was not sent to {os.uname().nodename}, since only files "
-                "inside a package travel with it. Send it with runtime_env['working_dir'], keep it on a shared "
-                "file system, or give its content to the task."
+                f"{os.path.join(drivers, name)}. That was not sent to {os.uname().nodename}, since only "
+                "files inside a package travel with it. Send it with runtime_env['working_dir'], keep it on "
+                "a shared file system, or give its content to the task."
             )
 
 
