@@ -96,6 +96,32 @@ MODULES = {
         DOUBLE = 2 * RATE
         def double(): return DOUBLE
     """,
+    "early": """
+        from config import RATE
+        def rate(): return RATE
+    """,
+    "engine": """
+        import random, threading, types, tenure, uuid, numpy as np
+        class Engine:
+            def __init__(self): self.lock, self.rng, self.paths = threading.Lock(), random.Random(), 1
+        ENGINE, SETTINGS, SHOCKS, MEMO = Engine(), types.SimpleNamespace(rate=0), [], {}
+        rate = (lambda settings: lambda: settings.rate)(SETTINGS)
+        def square(number):
+            MEMO[number] = number * number
+            return MEMO[number]
+
+        RUN, TOTALS, LOADS = uuid.uuid4().hex, np.zeros(1), 0
+        def load():
+            global LOADS
+            if not LOADS: TOTALS[0], LOADS = TOTALS[0] + 1, 1
+            return TOTALS[0]
+        one, other = (tenure.remote(lambda: RUN and load()) for _ in range(2))
+    """,
+    "plugin": """
+        import engine
+        engine.SHOCKS.append(0.1)
+        def shocks(): return engine.SHOCKS
+    """,
     "dice": """
         import random
         RNG = random.Random(0)
@@ -373,11 +399,11 @@ PROGRAMS = {
         see([get(each)[0] for each in reversed(results)])
     """,
     "a module has what it copied from one that the driver had changed": """
-        import config
+        import config, early
         config.RATE = 0.25
-        import derived
+        import derived, engine, plugin
         config.RATE = 1
-        see(call(derived.double))
+        see([call(derived.double), call(lambda: [config.RATE, early.rate()]), call(plugin.shocks)])
     """,
     "what the driver loaded for itself does no harm": """
         import config
@@ -389,6 +415,100 @@ PROGRAMS = {
         for _ in range(3):
             config.SUBMITTED.append(count.remote())
         see(sorted(get(config.SUBMITTED)))
+    """,
+    "a module's object is changed in place, and keeps its lock and its generator": """
+        import engine
+        engine.ENGINE.rng.random()
+        draws = set()
+        for size in (2, 3):
+            engine.ENGINE.paths = engine.SETTINGS.rate = size
+            see([call(lambda: [engine.ENGINE.paths, engine.ENGINE.lock.locked()]), call(engine.rate)])
+            draws.add(call(lambda: engine.ENGINE.rng.random()))
+        see([len(draws), get(engine.one.remote()), get(engine.other.remote())])
+    """,
+    "a child has the modules that its parent has": """
+        import config, engine, market
+        config.RATE = 0.5
+        child = remote(lambda: [market.rate(), config.discount(), engine.square(0)])
+        @remote
+        def scenario(rate):
+            market.shift(rate), engine.square(rate)
+            return large([get(child.remote()), call(lambda: get(child.remote()))])
+        results = [scenario.remote(rate) for rate in (1, 2, 0.0)]
+        see(get([first.remote(each) for each in results]))
+        fault()
+        see([get(each)[0] for each in reversed(results)])
+    """,
+    "a variable that is set again starts afresh": """
+        import collections, numpy as np, pandas as pd
+        @dataclasses.dataclass(slots=True)
+        class Options: paths: int = 0
+        options, order, frame = Options(), collections.OrderedDict(a=1, b=2), pd.DataFrame({"loss": [1.0]})
+        task = remote(lambda: [rng.normal(), options.paths, list(order), frame.sum().sum()])
+        for change in ("0", "0", "options.paths = 1", "order.move_to_end('a')", "frame['gain'] = 2"):
+            rng = np.random.default_rng(1)
+            exec(change)
+            see(get(task.remote()))
+        task = remote(lambda: [options.paths, list(order), frame.sum().sum()])
+        for change in ("0", "options.paths = 2", "order.move_to_end('b')", "frame.iloc[0, 0] = 5"):
+            exec(change)
+            see(get(task.remote()))
+    """,
+    "a module's object is shared by any route": """
+        from market import CURVE, shift
+        def in_the_body():
+            import market
+            return market.shift(0.1) or CURVE["rate"]
+        model = {"curve": CURVE}
+        see(call(in_the_body))
+        CURVE["rate"] = 0.0
+        see(call(lambda: shift(0.2) or [CURVE["rate"], model["curve"]["rate"]]))
+        CURVE["rate"] = 0.0
+        see(call(lambda curve=CURVE: shift(0.3) or curve["rate"]))
+    """,
+    "a script's classes and wrappers are whole": """
+        class Access(enum.IntFlag): READ, WRITE, BOTH, VIEW = 1, 2, 3, 1
+        class Tenor(float, enum.Enum):
+            def __new__(cls, days):
+                member = float.__new__(cls, days / 360)
+                member._value_ = days
+                return member
+            MONTH, YEAR = 30, 360
+        @dataclasses.dataclass
+        class Trade:
+            size: int = 1
+            legs: list = dataclasses.field(default_factory=list)
+            @functools.cached_property
+            def twice(self): return 2 * self.size
+        class Swap(Trade): pass
+        @functools.cache
+        def fibonacci(n): return n if n < 2 else fibonacci(n - 1) + fibonacci(n - 2)
+        def extend():
+            @dataclasses.dataclass
+            class Priced(Trade): price: int = 2
+            return large([dataclasses.asdict(Priced()), Trade(), Tenor.YEAR, Access.VIEW])
+
+        see(call(lambda: [list(Access.__members__), Access(3).name]))
+        see(call(lambda: [Tenor.YEAR * 100, Tenor.YEAR.value, Tenor(30).name]))
+        see(call(lambda: [each.__name__ for each in Trade.__subclasses__()]))
+        see(call(lambda trade: [trade.twice, fibonacci(10)], Trade(2)))
+        result = remote(extend).remote()
+        see(call(lambda pair: pair[0][0], result))
+        fault()
+        see(get(result)[0][1:] == [Trade(), Tenor.YEAR, Access.READ])
+    """,
+    "a script's estimator follows the script": """
+        import numpy as np, sklearn.base, sklearn.linear_model, sklearn.pipeline
+        class Scale(sklearn.base.BaseEstimator):
+            def fit(self, x, y): return self
+            def transform(self, x): return x * SCALE
+        x, SCALE = np.random.default_rng(0).normal(size=(50, 3)), 1
+        model = sklearn.pipeline.make_pipeline(Scale(), sklearn.linear_model.Ridge())
+        fit = remote(lambda model: round(model.fit(x, x.sum(axis=1)).score(x, x.sum(axis=1)), 9))
+        for SCALE in (1, 0.1):
+            see(get(fit.remote(model)))
+            x[:, 0] *= 2
+            see(get(fit.remote(put(model))))
     """,
     "a task and what it is given have one script": """
         import math, numpy as np
@@ -596,6 +716,40 @@ def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
             see(get(task.remote([put(Model())])))
         """
     compare(site, program)
+
+
+STILL_DIFFERENT = {
+    "W37": """
+        import numpy as np
+        shocks = np.zeros(100_000)
+        task = remote(lambda: shocks.sum())
+        for shocks[0] in (1, 2):
+            see(get(task.remote()))
+    """,
+    "W38": """
+        import dice
+        dice.seed(5)
+        see(call(lambda: dice.RNG.random()))
+    """,
+    "W39": """
+        MARKET = {"rate": 0.0}
+        class Bond:
+            def price(self): return 100 / (1 + MARKET["rate"])
+        see(call(lambda bond: MARKET.update(rate=0.25) or bond.price(), remote(lambda: Bond()).remote()))
+    """,
+    "W40": """
+        import os
+        open("override.csv", "w").close()
+        see(call(lambda: os.path.exists("override.csv")))
+    """,
+}
+
+
+@pytest.mark.parametrize(
+    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+)
+def test_a_known_difference_from_one_process_is_gone(site, bug):
+    compare(site, STILL_DIFFERENT[bug])
 
 
 def compare(site, body: str) -> None:

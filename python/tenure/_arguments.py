@@ -16,7 +16,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from tenure import _classes, _globals
-from tenure._changes import has_identity
+from tenure._reach import has_identity
 
 
 class Script:

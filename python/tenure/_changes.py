@@ -1,298 +1,295 @@
-"""Which of the driver's changes to its modules, such as `config.RATE = 0.05`, travel with its functions.
+"""A caller's changes to its modules, such as `config.RATE = 0.05`, travel with its functions.
 
-A variable travels if the driver has changed it since the import, and the code that the job has sent can reach
-it by name. So a driver's own counters, results and connections stay where they are.
+A variable travels if it has changed since the import, and the code that the caller has sent can reach it. So
+a driver's own counters, results and connections stay where they are.
 
 **Tasks with different changes never share a worker.** Otherwise what a module has worked out and cached in a
 base run would be there in the stressed one.
 """
 
 import contextlib
-import dis
-import enum
 import functools
-import gc
+import importlib
 import sys
 import threading
 import warnings
-from collections import deque
-from collections.abc import Callable, Iterator
-from types import CodeType, FunctionType, ModuleType, NoneType
+from collections.abc import Iterator
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
-from weakref import WeakValueDictionary
 
-from tenure import _classes, _modules
-from tenure._native import ObjectRef, checksum
+from tenure import _globals, _inheritance, _modules, _pickling, _reach
+from tenure._native import ObjectRef, checksum, unpickle
+from tenure._reach import Variable
+from tenure._summaries import summary_of
 from tenure._watch import Watch
 
-_MOST_PARTS = 1000
-"""How far into one value the search for code goes."""
 _LARGEST_LOADED_BYTES = 16 << 20
 """A larger value is left to the worker, if the task's own code would load it."""
 _MANY_VERSIONS = 100
-_DEFAULTS = ("__defaults__", "__kwdefaults__")
-_LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
-_GENERATORS = {"Generator", "Random", "RandomState"}
-
-
-class Variable(NamedTuple):
-    module: str
-    path: tuple[str, ...]
-    """A global, or the way from one to an attribute."""
-
-    def holder(self) -> Any:
-        return functools.reduce(getattr, self.path[:-1], sys.modules[self.module])
-
-    def read(self) -> object:
-        holder, name = self.holder(), self.path[-1]
-        return getattr(holder, name) if type(holder) is FunctionType else vars(holder).get(name)
+_DEEPEST_ENTRY = 4
 
 
 class Changes(NamedTuple):
     group: int
     """The workers that have them. It is the same for equal changes."""
-    data: bytes
-    """A pickle of each variable, with its module's file and its value."""
-    handles: list[ObjectRef[Any]]
+    layers: tuple[tuple[bytes, list[ObjectRef[Any]]], ...]
+    """Pickled steps: the driver's, and then those of each task on the way down to this call."""
 
 
-current: Changes | None = None
-"""A driver's, as of its last call. A worker's are those of its group, and its tasks' children get them."""
+class _Assignment(NamedTuple):
+    variable: Variable
+    callers_file: str
+    value: object
+    is_in_place: bool
 
-Measure = Callable[[object], tuple[int, object]]
-"""Pickles a value, and returns its size and its checksum."""
-Freeze = Callable[[object], tuple[bytes, list[ObjectRef[Any]]]]
+
+class _Entries(NamedTuple):
+    """Part of a dict or an object. The worker keeps its own locks, connections and generators in it."""
+
+    entries: dict[Any, object]
 
 
-class Reach:
-    """What a driver's code can reach in its modules. It only grows, and errs towards more."""
+class _Packed(NamedTuple):
+    value: object
+    size: int
+    checksum: object
 
-    def __init__(self, measure: Measure, freeze: Freeze) -> None:
-        self._measure, self._freeze = measure, freeze
-        self._versions = 0
+
+inherited: Changes | None = None
+"""Those of this worker's group."""
+
+
+class Caller:
+    """A driver, or one task."""
+
+    def __init__(self, is_task: bool) -> None:
+        self.reach = _reach.Reach()
+        self.changes = inherited
+        self._is_task = is_task
         self._lock = threading.RLock()
-        self._names: set[str] = set()
-        """Of modules and of variables."""
-        self._whole_modules: set[str] = set()
-        """Those whose variables may be looked up by a name that is not in the code."""
-        self._classes: WeakValueDictionary[int, type] = WeakValueDictionary()
         self._explored = 0
-        """How many names there were when the rest was worked out."""
-        self._variables: dict[Variable, None] = {}
-        self._functions: dict[int, FunctionType] = {}
+        """How many names had been reached when `changes` was worked out."""
+        self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
-        self._watch: Watch | None = None
-
-    def note(self, code: Any, is_by_value: bool) -> None:
-        """A module, a class or a function has been pickled."""
-        if issubclass(type(code), type) and _is_users(code.__module__):
-            self._classes[id(code)] = code
-        if issubclass(type(code), ModuleType):
-            self._names.update(filter(_is_users, [object.__getattribute__(code, "__dict__").get("__name__")]))
-        elif not is_by_value:
-            if _classes.is_of_the_job(module := str(code.__module__)):
-                self._names.update((module, code.__qualname__.partition(".")[0]))
-        elif type(code) is FunctionType:
-            self._note_names(code)
-
-    def subclasses(self) -> list[type]:
-        """Those that `__subclasses__` would find, if any code calls it. Nothing else may refer to them."""
-        found = list(self._classes.values()) if "__subclasses__" in self._names else []
-        count = len(found)
-        for cls in found:
-            found += type.__subclasses__(cls)
-        return found[count:]
+        self._first_imports: list[str] = []
+        self._versions = 0
 
     def is_explored(self) -> bool:
-        return len(self._names) == self._explored
+        return len(self.reach.names) == self._explored
 
     def update(self, is_thorough: bool = False) -> None:
-        """Sets `current`. Only a thorough update sees changes inside large values."""
-        if not is_thorough and self.is_explored() and not (self._watch and self._watch.has_changed()):
+        """Sets `changes`. Only a thorough update sees changes inside large values."""
+        if not is_thorough and self.is_explored() and not self._watch.has_changed():
             return
         with self._lock:
             count = None
-            while count != len(self._names):  # Pickling a changed value may add names.
-                count = len(self._names)
-                if count != self._explored or (self._watch and self._watch.has_changed()):
-                    self._explore()
-                if (checksums := self._changed()) != self._checksums:
-                    self._publish(checksums)
+            while count != len(self.reach.names):  # Pickling a changed value may add names.
+                if not self.is_explored() or self._watch.has_changed():
+                    self._watch = self.reach.explore()
+                count = len(self.reach.names)
+                self._publish(self._changed())
             self._explored = count
 
-    def _publish(self, checksums: dict[Variable, object]) -> None:
-        global current
-        values = [(it, vars(sys.modules[it.module]).get("__file__") or "", it.read()) for it in checksums]
-        group = int(checksum(repr(checksums).encode())[:16], 16)
-        current = Changes(group, *self._freeze(values)) if values else None
-        before, self._checksums = self._checksums, checksums
-        self._versions += 1
-        if self._versions == _MANY_VERSIONS:
-            module, path = min(it for it in before | checksums if before.get(it) != checksums.get(it))
+    def _publish(self, changed: dict[Variable, _Packed]) -> None:
+        checksums = {variable: packed.checksum for variable, packed in changed.items()}
+        imports = self._imported_before(changed)
+        if (checksums, imports) == (self._checksums, self._first_imports):
+            return
+        steps = [
+            _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it))
+            for it, packed in changed.items()
+        ]
+        before = inherited or Changes(0, ())
+        group = int(checksum(repr((before.group, checksums, imports)).encode())[:16], 16)
+        layers = *before.layers, _pickling.freeze((imports, steps))
+        self.changes = Changes(group, layers) if steps else inherited
+        different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
+        self._checksums, self._first_imports = checksums, imports
+        self._versions += bool(different)
+        if different and self._versions == _MANY_VERSIONS:
+            module, path = min(different)
             warnings.warn(
-                f"This driver keeps changing {'.'.join([module, *path])}, which its tasks' code mentions. "
+                f"This program keeps changing {'.'.join([module, *path])}, which its tasks' code mentions. "
                 "Each new value needs new workers, which is slow. Pass it as an argument instead.",
                 stacklevel=1,
             )
 
-    def _note_names(self, function: FunctionType) -> None:
-        names, namespace = _names_in(function.__code__), function.__globals__
-        self._names |= names
-        self._names.add(str(namespace.get("__name__")))
-        if not _LOOKUPS.isdisjoint(names):
-            modules = [it.__name__ for it in map(namespace.get, names) if type(it) is ModuleType]
-            self._whole_modules.update(
-                modules, [namespace["__name__"]] if names & {"globals", "modules"} else []
-            )
+    def _imported_before(self, changed: dict[Variable, _Packed]) -> list[str]:
+        """The modules that must not see the changes as they are imported, since here they did not."""
+        records = _modules.records.copy()
+        users = _inheritance._with_dependents({it.module for it in changed}, records) if changed else ()
+        reached = (name for name in records if name in users and self.reach.is_reached(name))
+        return [name for name in reached if not records[name].follows_a_change and records[name].marks]
 
-    def _explore(self) -> None:
-        self._variables, self._functions = {}, {}
-        modules = [name for name in _modules.names() if _classes.is_importable(sys.modules.get(name))]
-        visited: dict[int, object] = {}
-        while new := [it for it in self._named_in(modules) if it not in self._variables]:
-            self._variables |= dict.fromkeys(new)
-            for variable in new:
-                self._find_code(variable.read(), visited)
-        watch = Watch()
-        watch.add_length(sys.modules)
-        for module in filter(self.is_reached, modules):
-            watch.add_length(vars(sys.modules[module]))
-        for variable in list(self._variables):
-            value = variable.read()
-            watch.add_variables(vars(variable.holder()), variable.path)
-            is_class = issubclass(type(value), type) and not issubclass(type(value), enum.EnumType)
-            if is_class and value.__module__ == variable.module:
-                watch.add_class(value)  # type: ignore[arg-type]
-                names = (name for name in list(vars(value)) if name[:2] != "__" and name != "_abc_impl")
-                self._variables |= {Variable(variable.module, (*variable.path, it)): None for it in names}
-        watch.start()
-        self._watch = watch
-
-    def is_reached(self, module: str) -> bool:
-        return module in self._names or module.rpartition(".")[2] in self._names
-
-    def _named_in(self, modules: list[str]) -> Iterator[Variable]:
-        defaults = {id(it) for each in self._functions.values() for it in _defaults(each) if has_identity(it)}
-        for module in modules if defaults else ():
-            names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
-            self._names.update(names, [module] if names else [])
-        for module in filter(self.is_reached, modules):
-            names = set(vars(sys.modules[module]))
-            for name in sorted(names if module in self._whole_modules else names & self._names):
-                if name[:2] != "__":
-                    yield Variable(module, (name,))
-
-    def _find_code(self, value: object, visited: dict[int, object]) -> None:
-        waiting, room = deque[Any]([value]), _MOST_PARTS
-        while waiting:
-            if id(part := waiting.popleft()) in visited:
-                continue
-            visited[id(part)] = part
-            if issubclass(kind := type(part), ModuleType):
-                self.note(part, False)
-            elif kind is FunctionType:
-                if _is_users(part.__globals__.get("__name__")):
-                    self._functions[id(part)] = part
-                    self._note_names(part)
-                waiting += part.__closure__, part.__defaults__, part.__kwdefaults__, vars(part)
-            elif issubclass(kind, type):
-                if _is_users(part.__module__):
-                    self.note(part, False)
-                    waiting += *list(vars(part).values()), *part.__bases__
-            elif room > 0 and (kind not in (dict, list, set, tuple) or len(part) <= _MOST_PARTS):
-                parts = [it for it in gc.get_referents(part) if gc.is_tracked(it)]
-                waiting += kind, *parts
-                room -= len(parts)
-
-    def _changed(self) -> dict[Variable, object]:
-        changed = {it for it in self._variables if it.module in sys.modules and _modules.is_changed(*it)}
+    def _changed(self) -> dict[Variable, _Packed]:
+        """In the order in which their modules' imports ended."""
+        changed = {it for it in self.reach.variables if _is_changed(it, is_thorough=not self._is_task)}
         if not changed:
             return {}
-        measure = functools.cache(self._measure_variable)
         left = set[Variable]()
-        for loaded in self._loaded_together(changed):
+        for loaded in list(self._loaded_together(changed)):
             # A flag alone stands for an effect elsewhere, which the worker's own loader must have too.
             is_flag = all(type(it.read()) is bool for it in loaded & changed)
-            sizes = (float("inf") if (found := measure(it)) is None else found[0] for it in loaded)
-            (left if is_flag or sum(sizes) > _LARGEST_LOADED_BYTES else changed).update(loaded)
-        changed -= left
-        changed.update(
-            self._defaults_among({id(it) for it in map(Variable.read, changed) if has_identity(it)})
-        )
-        return {it: found[1] for it in sorted(changed) if (found := measure(it)) is not None}
-
-    def _measure_variable(self, variable: Variable) -> tuple[int, object] | None:
-        """`None` for what is left to the worker, such as a connection."""
-        # With a copy of the driver's generator, all workers would draw the same numbers.
-        if type(value := variable.read()).__name__ not in _GENERATORS and not _is_as_defined(variable, value):
-            with contextlib.suppress(Exception):
-                return self._measure(value)
-        return None
+            sizes = (_size_if_whole(it.read()) for it in loaded)
+            is_left = self._is_task or is_flag or sum(sizes) > _LARGEST_LOADED_BYTES
+            (left if is_left else changed).update(loaded)
+        if self._is_task:
+            kept = set(self._kept_by_functions())
+            left.update(it for it in changed if id(it.read()) in kept)
+        order = {name: index for index, name in enumerate(sys.modules.copy())}
+        in_order = sorted(changed - left, key=lambda it: (order.get(it.module, 0), it))
+        return {it: packed for it in in_order if (packed := _pack(it)) is not None}
 
     def _loaded_together(self, changed: set[Variable]) -> Iterator[set[Variable]]:
         """The globals of each loader that has run here: a function that reads one, and assigns to it.
 
         All of them travel or none does. Otherwise a flag might say that an empty table is loaded.
         """
-        globals_changed = {(it.module, *it.path) for it in changed}
-        for function in self._functions.values():
-            module, names = function.__globals__["__name__"], function.__code__.co_names
-            if any((module, name) in globals_changed for name in names):
-                read, assigned = _globals_of(function.__code__)
-                if any((module, name) in globals_changed for name in read & assigned):
-                    names = tuple((read | assigned) & function.__globals__.keys())
-                    yield {Variable(module, (it,)) for it in names if not _is_code(function.__globals__[it])}
+        for function in self.reach.functions.values():
+            namespace, module = function.__globals__, function.__globals__["__name__"]
+            if any((module, (name,)) in changed for name in function.__code__.co_names):
+                read, assigned, _ = _reach.globals_of(function.__code__)
+                if any((module, (name,)) in changed for name in read & assigned):
+                    names = (read | assigned) & namespace.keys()
+                    yield {Variable(module, (name,)) for name in names if not _is_code(namespace[name])}
 
-    def _defaults_among(self, objects: set[int]) -> Iterator[Variable]:
-        """After `def price(curve=CURVE)`, the default must go on being the object that the global is."""
-        for function in self._functions.values():
-            for name in () if objects.isdisjoint(map(id, _defaults(function))) else _DEFAULTS:
-                variable = Variable(function.__module__, (*function.__qualname__.split("."), name))
-                with contextlib.suppress(AttributeError, KeyError):
-                    if variable.module != "__main__" and variable.holder() is function:
-                        yield variable
+    def _kept_by_functions(self) -> Iterator[int]:
+        """The ids of caches and logs. They differ after every task, so each parent would need new workers."""
+        for function in self.reach.functions.values():
+            for name in _reach.globals_of(function.__code__)[2] & function.__globals__.keys():
+                yield id(function.__globals__[name])
 
 
-reach: Reach | None = None
-"""Only a driver has one."""
+caller: Caller | None = None
+"""A task has one from its first call on, if its worker has any of the job's modules."""
 
 
-def has_identity(value: object) -> bool:
-    """Equal numbers and strings may be one object by chance."""
-    return not issubclass(type(value), int | float | str | bytes | tuple | NoneType)
+def set_caller(new: Caller | None) -> None:
+    global caller
+    caller, _pickling.reach = new, None if new is None else new.reach
 
 
-def _defaults(function: FunctionType) -> list[object]:
-    return [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+def current() -> Changes | None:
+    return inherited if caller is None else caller.changes
 
 
-def _is_users(module: object) -> bool:
-    return module == "__main__" or (isinstance(module, str) and _classes.is_of_the_job(module))
+def _is_changed(variable: Variable, is_thorough: bool) -> bool:
+    record = _modules.records.get(variable.module)
+    if record is None or record.marks is None or not _modules.is_loaded(variable.module):
+        return False
+    if record.predates_tenure or record.follows_a_change or not _is_original(variable):
+        return _modules.is_changed(*variable)
+    summary = record.marks[variable.path].summary
+    if variable.path in record.changes:
+        return True
+    return (is_thorough or summary.is_small) and summary_of(variable.read(), _modules.records) != summary
 
 
-def _is_as_defined(variable: Variable, value: Any) -> bool:
-    """Whether it is code under its own name, which the worker's import makes too."""
-    if type(value).__module__ == "tenure._remote" or type(value) in (classmethod, property, staticmethod):
-        return len(variable.path) > 1 or getattr(value, "__name__", None) == variable.path[0]
-    is_code = issubclass(type(value), FunctionType | type)
-    return is_code and (value.__module__, value.__qualname__) == (variable.module, ".".join(variable.path))
+def _is_original(variable: Variable) -> bool:
+    """Whether it is still the object that the import made."""
+    record = _modules.records[variable.module]
+    mark, change = (record.marks or {}).get(variable.path), record.changes.get(variable.path)
+    return mark is not None and mark.id == id(variable.read()) and (change is None or change.is_in_place)
 
 
 def _is_code(value: object) -> bool:
     return callable(value) or issubclass(type(value), ModuleType)
 
 
-@functools.lru_cache(maxsize=4096)
-def _names_in(code: CodeType) -> frozenset[str]:
-    """Its globals, attributes and imports, and the strings that it may give to `getattr`."""
-    inner = (_names_in(each) for each in code.co_consts if type(each) is CodeType)
-    strings = (each for each in code.co_consts if type(each) is str and len(each) < 100)
-    return frozenset(code.co_names).union(strings, *inner)
+def _size_if_whole(value: object) -> float:
+    packed = _pack_value(value, with_generators=False)
+    return float("inf") if packed is None else packed.size
 
 
-@functools.lru_cache(maxsize=4096)
-def _globals_of(code: CodeType) -> tuple[set[str], set[str]]:
-    """Those that it reads, and those that it assigns to."""
-    steps = list(dis.get_instructions(code))
-    read = {step.argval for step in steps if step.opname == "LOAD_GLOBAL"}
-    return read, {step.argval for step in steps if step.opname == "STORE_GLOBAL"}
+def _pack(variable: Variable) -> _Packed | None:
+    """`None` for what is left to the worker.
+
+    With a copy of a module's generator all workers would draw the same numbers. So one travels only inside an
+    object that the caller has put there.
+    """
+    value = variable.read()
+    if not _is_original(variable):
+        return _pack_value(value, with_generators=not _pickling.is_generator(value))
+    return None if _is_definition(value) else _pack_entries(value, _DEEPEST_ENTRY)
+
+
+def _is_definition(value: object) -> bool:
+    kinds = FunctionType, type, classmethod, functools.cached_property, property, staticmethod
+    return issubclass(type(value), kinds) or type(value).__module__ == "tenure._remote"
+
+
+def _pack_value(value: object, with_generators: bool) -> _Packed | None:
+    with contextlib.suppress(Exception):
+        return _Packed(value, *_pickling.measure(value, with_generators))
+    return None
+
+
+def _pack_entries(value: object, depth: int) -> _Packed | None:
+    if (whole := _pack_value(value, with_generators=False)) is not None or not depth:
+        return whole
+    if _pickling.is_generator(value) or not (entries := _inheritance._entries_of(value)):
+        return None
+    each = {
+        key: _pack_entries(it, depth - 1) for key, it in entries.copy().items() if type(key) in (str, int)
+    }
+    packed = {key: it for key, it in each.items() if it is not None}
+    values, checksums = ({key: it[field] for key, it in packed.items()} for field in (0, 2))
+    return _Packed(_Entries(values), sum(it.size for it in packed.values()), checksums)
+
+
+# The worker's side
+
+
+def enter_group(group: int, layers: Any) -> None:
+    """It comes first in a function's pickle. A worker serves one group, so only its first task has work."""
+    global inherited
+    if inherited is not None:
+        return
+    for data, handles in layers:
+        imports, steps = unpickle(data, None, handles)
+        for name in imports:
+            _can_import(name)
+        for step in steps:
+            if _can_import(step.variable.module):
+                _assign(step)
+    inherited = Changes(group, layers)
+    _globals.forget_imports()
+    start_afresh()
+
+
+def start_afresh() -> None:
+    """This worker's modules count as unchanged from now on."""
+    _modules.watch()
+    for record in list(_modules.records.values()):
+        record.changes.clear()
+        record.predates_tenure = record.follows_a_change = False
+    for name in list(_modules.records):
+        _modules._note_end(name)
+
+
+def _can_import(module: str) -> bool:
+    """If it cannot be imported, no code here can read its variables either."""
+    with contextlib.suppress(Exception, SystemExit):
+        return bool(importlib.import_module(module))
+    return False
+
+
+def _assign(step: _Assignment) -> None:
+    """The worker's own object is kept if it can be, since others may refer to it."""
+    variable, value = step.variable, _globals.moved(step.value, step.callers_file, step.variable.module)
+    own, is_present = variable.read(), variable.path[-1] in vars(variable.holder())
+    if type(value) is _Entries:
+        _assign_entries(own, value)
+    elif is_present and _globals.are_equal(value, own):
+        return
+    elif not (step.is_in_place and _inheritance.refill(own, value)):
+        setattr(variable.holder(), variable.path[-1], value)
+
+
+def _assign_entries(own: object, sent: _Entries) -> None:
+    if (entries := _inheritance._entries_of(own)) is not None:
+        for key, value in sent.entries.items():
+            if type(value) is _Entries:
+                _assign_entries(entries.get(key), value)
+            else:
+                entries[key] = value

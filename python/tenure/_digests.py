@@ -19,7 +19,7 @@ from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _canonical, _classes, _native
+from tenure import _canonical, _classes, _native, _wrappers
 from tenure._native import ObjectRef
 from tenure._pickling import GENERATOR_TYPES, Pickled, ValuePickler, dump_value
 
@@ -113,7 +113,7 @@ class _ResultPickler(ValuePickler):
 
     def reduce_function(self, function: FunctionType) -> Any:
         reduced = self.reduce_as_usual(function)
-        if reduced is not NotImplemented:
+        if reduced is not NotImplemented and not _wrappers.is_wrapper(function):
             _, (_, module_attributes, *_), (_, slots), *_ = reduced
             # These are paths on this node. A function that uses them has them among its globals as well.
             module_attributes.pop("__file__", None)
@@ -168,6 +168,8 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_function
     if cls is TypeVar:
         return _ResultPickler.reduce_type_variable
+    if cls in (functools.cached_property, _wrappers.Cached):
+        return _ResultPickler.reduce_as_usual
     if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES or name == "dataclasses._MISSING_TYPE":
         return _ResultPickler.reduce_as_usual
     if name == "numpy.ndarray":

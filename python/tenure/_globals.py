@@ -23,8 +23,8 @@ from typing import Any, NamedTuple
 from cloudpickle import cloudpickle
 
 from tenure import _classes
-from tenure._changes import Variable, has_identity
 from tenure._code import local
+from tenure._reach import Variable, has_identity
 
 Namespace = dict[str, Any]
 
@@ -301,21 +301,24 @@ def set_function_state(function: FunctionType, state: Any) -> None:
     cloudpickle._function_setstate(function, state)
 
 
-def make_changes(changes: list[tuple[Variable, str, object]]) -> None:
-    """For good, in a worker that has run nothing yet. Each comes with its module's file in the driver."""
-    for variable, callers_file, value in changes:
-        try:
-            namespace = vars(importlib.import_module(variable.module))
-            holder, name = variable.holder(), variable.path[-1]
-        except (Exception, SystemExit):  # Then no code here can read the variable either.
-            continue
-        own = {name: value}
-        if move := _Move.between(callers_file, namespace.get("__file__") or "", variable.module):
-            move.apply(own)
-        # The worker's own object is kept if it can be, since others may refer to it.
-        is_present = name in vars(holder) or type(holder) is FunctionType
-        if not is_present or not _is_equal(own[name], fingerprint_of(variable.read())):
-            setattr(holder, name, own[name])
+def file_of(module: str) -> str:
+    return str(vars(sys.modules[module]).get("__file__") or "")
+
+
+def moved(value: object, callers_file: str, module: str) -> object:
+    """With the paths that the caller made from the module's `__file__` leading to this worker's copy."""
+    values = {"": value}
+    if (move := _Move.between(callers_file, file_of(module), module)) is not None:
+        move.apply(values)
+    return values[""]
+
+
+def are_equal(one: object, other: object) -> bool:
+    return _is_equal(one, fingerprint_of(other))
+
+
+def forget_imports() -> None:
+    """The globals as they are now count as what the imports gave."""
     _as_imported.clear()
 
 

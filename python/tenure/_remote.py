@@ -15,12 +15,12 @@ from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, 
 
 from cloudpickle import cloudpickle
 
-from tenure import _changes, _classes, _globals, _lacking, _loaded, _session
+from tenure import _changes, _classes, _globals, _lacking, _loaded, _modules, _session
 from tenure._code import reloads, sender
 from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
 from tenure._options import GroupedOptions, Options, TaskOptions
-from tenure._pickling import Sending
+from tenure._sending import Sending
 from tenure._watch import Watch
 
 R = TypeVar("R")
@@ -93,10 +93,13 @@ class _Function:
         return template, sending
 
     def look_for_changes(self) -> None:
+        if _changes.caller is None and _classes.running is not None and _modules.records:
+            _changes.set_caller(_changes.Caller(is_task=True))
+            _loaded.at_end.append(functools.partial(_changes.set_caller, None))
         if (sending := self.sending) is None:
             return
-        if _changes.reach is not None and sending.has_changes:
-            _changes.reach.update()
+        if (caller := _changes.caller) is not None and sending.has_changes:
+            caller.update()
         if sending.watch.has_changed():
             # Even if the new value equals the old, since tasks may have changed their copies of that.
             self._identity, self._pickled, self.sending = int.from_bytes(os.urandom(8)), None, None

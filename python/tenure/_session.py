@@ -6,7 +6,7 @@ import os
 import threading
 from collections.abc import Mapping
 
-from tenure import _changes, _companions, _lacking, _output, _pickling, _surroundings
+from tenure import _changes, _companions, _lacking, _output, _surroundings
 from tenure._code import imports, packages, sender
 from tenure._native import Client
 from tenure._options import check_amount, check_resources
@@ -100,7 +100,7 @@ def init(
             setup=setup.encode(),
         )
         sender.current = sender.Sender(driver, env, installed)
-        _changes.current, _changes.reach = None, _changes.Reach(_pickling.measure, _pickling.freeze)
+        _changes.set_caller(_changes.Caller(is_task=False))
         current, _notices = driver, _output.Notices(driver)
     _companions.introduce()
 
@@ -113,7 +113,7 @@ def shutdown() -> None:
             return
         leaving, notices, current, _notices = current, _notices, None, None
         code, sender.current = sender.current, None
-        _changes.current = _changes.reach = None
+        _changes.set_caller(None)
         try:
             leaving.close()
         finally:  # Ctrl-C ends its wait for repeated tasks.

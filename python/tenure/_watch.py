@@ -1,7 +1,7 @@
 """Tells, at every call, whether the caller has changed what a function was pickled with.
 
-It sees every assignment to a watched variable, and changes inside small plain data, arrays and frames. It does
-not see inside a large value, or any other object of a library's, since that would make every call slow.
+It sees every assignment to a watched variable, and changes inside small plain data, arrays and frames. It
+does not see inside a large value, or any other object of a library's, which would make every call slow.
 """
 
 import contextlib

@@ -14,7 +14,7 @@ import traceback
 from types import FrameType
 from typing import NoReturn
 
-from tenure import _companions, _digests, _output, _pool, _session, _surroundings  # noqa: F401 (the pickler is loaded before the fork)
+from tenure import _changes, _companions, _digests, _output, _pool, _session, _surroundings  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._native import Newborn, Worker
 from tenure._preload import LoadedFiles, Preloaded
 from tenure._setup import Setup
@@ -57,6 +57,7 @@ def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
         setup = Setup.decode(newborn.setup)
         worker = newborn.start()
         files = setup.apply(worker.client, own_modules)
+        _changes.start_afresh()
         _prepare(worker, setup)
         worker.serve(_has_user_threads, files)
         _pool.finish()

@@ -1,6 +1,7 @@
 """A task runs the driver's code with the driver's data files, or fails with an error that names the module."""
 
 import os
+import zipfile
 
 import pytest
 
@@ -238,3 +239,37 @@ def test_no_reader_takes_a_file_that_git_ignores_for_an_empty_one(site):
         ])
         """)
     assert driver.read() == [[True], "error", "error"], driver.output()
+
+
+@pytest.mark.parametrize(("imported", "version"), [("", "new"), ("import risklib", "old")])
+def test_folder_that_a_task_puts_first_on_its_path_counts_as_in_one_process(site, imported, version):
+    site.write("home/job/risklib.py", OLD)
+    folder = site.write("shared/risklib.py", NEW).parent
+    site.add_nodes()
+    driver = site.start(f"""{imported}
+def version():
+    sys.path.insert(0, "{folder}")
+    return __import__("risklib").version()
+report(run(version))""")
+    assert driver.read() == version, driver.output()
+
+
+@pytest.mark.parametrize("runtime_env", [{}, {"working_dir": "."}], ids=str)
+def test_file_whose_name_is_not_utf8_is_sent(site, runtime_env):
+    write_risk(site)
+    site.write(os.fsdecode(b"home/job/risk/scenarios/z\xfcrich.csv"), "2")
+    site.add_nodes()
+    driver = site.start(f"import risk; tenure.init(runtime_env={runtime_env}); report(run(risk.total_loss))")
+    assert driver.read() == 42, driver.output()
+
+
+def test_module_in_the_data_folder_of_a_wheel_is_found(site):
+    with zipfile.ZipFile(site.write("home/risklib-1-py3-none-any.whl"), "w") as wheel:
+        wheel.writestr("risklib-1.dist-info/WHEEL", "")
+        wheel.writestr("risklib-1.data/purelib/risklib.py", NEW)
+    site.add_nodes()
+    driver = site.start("""
+        tenure.init(runtime_env={"py_modules": ["../risklib-1-py3-none-any.whl"]})
+        report(run(lambda: __import__("risklib").version()))
+        """)
+    assert driver.read() == "new", driver.output()

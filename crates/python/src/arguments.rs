@@ -26,12 +26,13 @@ pub struct Encoded {
     pub handles: Vec<Py<ObjectRef>>,
 }
 
+/// Calls `lineage` once all is pickled.
 pub fn encode(
     session: &Session,
     task: &str,
     args: &Bound<'_, PyTuple>,
     kwargs: &Bound<'_, PyDict>,
-    lineage: Option<u64>,
+    lineage: impl FnOnce() -> PyResult<Option<u64>>,
 ) -> PyResult<Encoded> {
     let py = args.py();
     let named: Vec<_> = kwargs.iter().collect();
@@ -80,7 +81,7 @@ pub fn encode(
         };
     }
     let carried = handle::live(&mentions).collect();
-    let arguments = Arguments { slots, keywords, mentions, rest, lineage };
+    let arguments = Arguments { slots, keywords, mentions, rest, lineage: lineage()? };
     let args = postcard::to_extend(&arguments, Vec::with_capacity(64)).expect("a Vec takes any arguments");
     Ok(Encoded { args: args.into(), inputs, carried, handles })
 }

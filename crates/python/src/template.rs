@@ -175,9 +175,14 @@ impl Template {
         is_current: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
+        let mut is_outdated = false;
+        let lineage = || {
+            is_outdated = !is_current.call0()?.is_truthy()?;
+            Ok(if is_outdated { None } else { activity.next_child() })
+        };
         let arguments::Encoded { args, mut inputs, mut carried, handles } =
-            arguments::encode(session, &self.name, args, kwargs, activity.next_child())?;
-        if !is_current.call0()?.is_truthy()? {
+            arguments::encode(session, &self.name, args, kwargs, lineage)?;
+        if is_outdated {
             return Ok(py.NotImplemented().into_bound(py));
         }
         inputs.extend(self.stored.as_ref().map(|pickle| pickle.get().id));

@@ -28,7 +28,7 @@ impl Pickled {
     /// It leaves no buffers out.
     pub fn function(function: &Bound<'_, PyAny>) -> PyResult<Self> {
         Self::from_parts(
-            function.py().import("tenure._pickling")?.call_method1("dump_function", (function,))?,
+            function.py().import("tenure._sending")?.call_method1("dump_function", (function,))?,
         )
     }
 

@@ -1,0 +1,184 @@
+"""The variables of the job's modules that some code can reach, judged by the names in it.
+
+It errs towards more. Every pickle notes its code here, and the search goes on through the modules' own.
+"""
+
+import dis
+import enum
+import functools
+import gc
+import sys
+from collections import deque
+from collections.abc import Iterator
+from types import CodeType, FunctionType, ModuleType, NoneType
+from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
+
+from tenure import _classes, _modules
+from tenure._watch import Watch
+
+_MOST_PARTS = 1000
+"""How far into one value the search for code goes."""
+_LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
+_MUTATORS = {"add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update"}
+
+
+class Variable(NamedTuple):
+    module: str
+    path: tuple[str, ...]
+    """A global, or a class and its attribute."""
+
+    def holder(self) -> Any:
+        return functools.reduce(getattr, self.path[:-1], sys.modules[self.module])
+
+    def read(self) -> Any:
+        return vars(self.holder()).get(self.path[-1])
+
+
+class Reach:
+    """It only grows."""
+
+    def __init__(self) -> None:
+        self.names: set[str] = set()
+        """Of modules and of variables."""
+        self.variables: dict[Variable, None] = {}
+        self.functions: dict[int, FunctionType] = {}
+        """The modules' own."""
+        self._whole_modules: set[str] = set()
+        """Those whose variables may be looked up by a name that is not in the code."""
+        self._classes: WeakValueDictionary[int, type] = WeakValueDictionary()
+
+    def note(self, code: Any, is_by_value: bool) -> None:
+        """A module, a class or a function has been pickled."""
+        if issubclass(type(code), type) and _is_users(code.__module__):
+            self._classes[id(code)] = code
+        if issubclass(type(code), ModuleType):
+            self.names.update(filter(_is_users, [object.__getattribute__(code, "__dict__").get("__name__")]))
+        elif not is_by_value:
+            if _classes.is_of_the_job(module := str(code.__module__)):
+                self.names.update((module, code.__qualname__.partition(".")[0]))
+        elif type(code) is FunctionType:
+            self._note_names(code)
+
+    def subclasses(self) -> list[type]:
+        """Those that `__subclasses__` would find, if any code calls it. Nothing else may refer to them."""
+        found = list(self._classes.values()) if "__subclasses__" in self.names else []
+        count = len(found)
+        for cls in found:
+            found += type.__subclasses__(cls)
+        return found[count:]
+
+    def _note_names(self, function: FunctionType) -> None:
+        names, namespace = _names_in(function.__code__), function.__globals__
+        self.names |= names
+        self.names.add(str(namespace.get("__name__")))
+        if not _LOOKUPS.isdisjoint(names):
+            modules = [it.__name__ for it in map(namespace.get, names) if type(it) is ModuleType]
+            self._whole_modules.update(
+                modules, [namespace["__name__"]] if names & {"globals", "modules"} else []
+            )
+
+    def explore(self) -> Watch:
+        """Works out `variables` and `functions`. The watch says when to do that again."""
+        self.variables, self.functions = {}, {}
+        modules = [name for name in list(_modules.records) if _classes.is_importable(sys.modules.get(name))]
+        visited: dict[int, object] = {}
+        count, new = None, list[Variable]()
+        while new or count != len(self.names):
+            count, new = len(self.names), [it for it in self._named_in(modules) if it not in self.variables]
+            self.variables |= dict.fromkeys(new)
+            for variable in new:
+                self._find_code(variable.read(), visited)
+        watch = Watch()
+        watch.add_length(sys.modules)
+        for module in filter(self.is_reached, modules):
+            watch.add_length(vars(sys.modules[module]))
+        for variable in list(self.variables):
+            value = variable.read()
+            watch.add_variables(vars(variable.holder()), variable.path)
+            is_class = issubclass(type(value), type) and not issubclass(type(value), enum.EnumType)
+            if is_class and value.__module__ == variable.module:
+                watch.add_class(value)
+                names = (name for name in list(vars(value)) if name[:2] != "__" and name != "_abc_impl")
+                self.variables |= {Variable(variable.module, (*variable.path, it)): None for it in names}
+        watch.start()
+        return watch
+
+    def is_reached(self, module: str) -> bool:
+        return module in self.names or module.rpartition(".")[2] in self.names
+
+    def _named_in(self, modules: list[str]) -> Iterator[Variable]:
+        defaults = {id(it) for each in self.functions.values() for it in _defaults(each) if has_identity(it)}
+        for module in modules if defaults else ():
+            names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
+            self.names.update(names, [module] if names else [])
+        for module in filter(self.is_reached, modules):
+            names = set(vars(sys.modules[module]))
+            if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
+                for used in _modules.uses_of(module) & _modules.records.keys():
+                    self.names.update([used], (path[0] for path in _modules.records[used].changes))
+            for name in sorted(names if module in self._whole_modules else names & self.names):
+                if name[:2] != "__":
+                    yield Variable(module, (name,))
+
+    def _find_code(self, value: object, visited: dict[int, object]) -> None:
+        waiting, room = deque[Any]([value]), _MOST_PARTS
+        while waiting:
+            if id(part := waiting.popleft()) in visited:
+                continue
+            visited[id(part)] = part
+            if issubclass(kind := type(part), ModuleType):
+                self.note(part, False)
+            elif kind is FunctionType:
+                if _is_users(part.__globals__.get("__name__")):
+                    self.functions[id(part)] = part
+                    self._note_names(part)
+                waiting += part.__closure__, part.__defaults__, part.__kwdefaults__, vars(part)
+            elif issubclass(kind, type):
+                if _is_users(part.__module__):
+                    self.note(part, False)
+                    waiting += *list(vars(part).values()), *part.__bases__
+            elif room > 0 and (kind not in (dict, list, set, tuple) or len(part) <= _MOST_PARTS):
+                parts = [it for it in gc.get_referents(part) if gc.is_tracked(it)]
+                waiting += kind, *parts
+                room -= len(parts)
+
+
+def has_identity(value: object) -> bool:
+    """Equal numbers and strings may be one object by chance."""
+    return not issubclass(type(value), int | float | str | bytes | tuple | NoneType)
+
+
+def _defaults(function: FunctionType) -> list[object]:
+    return [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+
+
+def _is_users(module: object) -> bool:
+    return module == "__main__" or (isinstance(module, str) and _classes.is_of_the_job(module))
+
+
+@functools.lru_cache(maxsize=4096)
+def _names_in(code: CodeType) -> frozenset[str]:
+    """Its globals, attributes and imports, and the strings that it may give to `getattr`."""
+    inner = (_names_in(each) for each in code.co_consts if type(each) is CodeType)
+    strings = (each for each in code.co_consts if type(each) is str and len(each) < 100)
+    return frozenset(code.co_names).union(strings, *inner)
+
+
+@functools.lru_cache(maxsize=4096)
+def globals_of(code: CodeType) -> tuple[set[str], set[str], set[str]]:
+    """Those that it reads, those that it assigns to, and those that it changes as `CACHE[key] = ...` does."""
+    steps = list(dis.get_instructions(code))
+    reads = [step for step in steps if step.opname == "LOAD_GLOBAL"]
+    changes = {
+        _start_of(step) for step in steps if step.opname == "STORE_SUBSCR" or step.argrepr in _MUTATORS
+    }
+    return (
+        {step.argval for step in reads},
+        {step.argval for step in steps if step.opname == "STORE_GLOBAL"},
+        {step.argval for step in reads if _start_of(step) in changes},
+    )
+
+
+def _start_of(step: dis.Instruction) -> object:
+    return step.positions and (step.positions.lineno, step.positions.col_offset)

@@ -1,0 +1,132 @@
+"""The pickle of a task's function, with all that a worker must load before it."""
+
+import io
+import pickle
+import weakref
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any
+
+from tenure import _changes, _classes, _globals, _wrappers
+from tenure._code import sender
+from tenure._native import ObjectRef
+from tenure._pickling import FunctionPickler, Pickled, dump
+from tenure._watch import Watch
+
+
+class _TaskPickler(FunctionPickler):
+    """For the function of a task, which shares the globals of the worker's modules."""
+
+    def __init__(self, watch: Watch, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._watch = watch
+        self.has_script = False
+        self._homes: dict[int, str | None] = {}
+
+    def reducer_override(self, obj: object) -> Any:
+        reduced = super().reducer_override(obj)
+        if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
+            self._watch.add_class(obj)
+        if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
+            return reduced
+        self._watch.add_function(obj)
+        home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(
+            obj
+        )
+        make, arguments, state, *_ = reduced
+        if home is not None:
+            arguments = (home, _classes.running is not None, *arguments)
+            return _globals.make_function, arguments, state, None, None, _globals.set_function_state
+        if _globals.is_of_the_script(obj):
+            self.has_script = True
+            return make, arguments, state, None, None, _globals.set_state_of_copy
+        return reduced
+
+
+class Sending:
+    """A task's function on its way. Pickling it fills in the rest."""
+
+    def __init__(self, function: object) -> None:
+        self.function = function
+        self.watch = Watch()
+        self.changes: _changes.Changes | None = None
+        self.caller: Callable[[], _changes.Caller | None] = lambda: None
+        self.unreached: set[str] = set()
+        """The modules whose objects it has copies of, since no task's code could reach them."""
+        self.has_changes = not str(getattr(function, "__module__", "")).startswith("tenure.")
+        """False for the function of a pool, which has its own rules for what its workers inherit."""
+
+    def has_all_changes(self) -> bool:
+        """It is asked again once a call's arguments are pickled, since their code may reach further."""
+        if not self.has_changes:
+            return True
+        if (caller := _changes.caller) is None:
+            return self.changes is _changes.inherited
+        if self.unreached and any(map(caller.reach.is_reached, self.unreached)):
+            return False
+        return self.caller() is caller and caller.is_explored() and self.changes is caller.changes
+
+
+class _Loads:
+    """Is loaded as what the function returns."""
+
+    def __init__(self, function: Callable[..., object], *args: object) -> None:
+        self.function, self.args = function, args
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.function, self.args
+
+
+def dump_function(sending: object) -> Pickled:
+    """Its buffers stay inside the pickle, so the arrays that it closes over are writable, as they were."""
+    if not isinstance(sending, Sending):
+        sending = Sending(sending)
+        sending.has_changes = False
+    pickler = _TaskPickler(sending.watch, file := io.BytesIO(), protocol=5)
+    handles = dump(pickler, sending.function)
+    sending.watch.add_value(sending.function)
+    sending.watch.start()
+    # Only that first pickle shows what the function can reach.
+    if sending.has_changes and (steps := _first_steps(sending, pickler)):
+        handles = _dump_after(steps, sending.function, file := io.BytesIO())
+    if (code := sender.current) is not None:
+        code.note_function()
+    return file.getvalue(), [], handles
+
+
+def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
+    """What a worker must load before the function."""
+    steps: list[object] = []
+    reach = None
+    if (caller := _changes.caller) is not None:
+        caller.update(is_thorough=True)
+        reach, sending.caller = caller.reach, weakref.ref(caller)
+    if (changes := _changes.current()) is not None:
+        steps.append(_Loads(_changes.enter_group, *changes))
+    sending.changes = changes
+    steps += [] if reach is None else reach.subclasses()
+    pickled = pickler.memo.copy() if pickler.has_script and _classes.modules_of_the_job() else {}
+    for key, variables in _globals.objects_of_modules(pickled).items() if pickled else ():
+        if reach is None or any(reach.is_reached(it.module) for it in variables):
+            steps.append(_Loads(_globals.unite, pickled[key][1], variables[0]))
+        else:
+            sending.unreached.update(it.module for it in variables)
+    return steps
+
+
+def _dump_after(steps: list[object], function: object, file: io.BytesIO) -> list[ObjectRef[Any]]:
+    """Writes one pickle, which loads and discards each step, and then loads the function."""
+    pickler = _TaskPickler(Watch(), file, protocol=5)
+    pickler.handles = {}
+    for step in steps:
+        pickler.dump(step)
+        file.seek(-len(pickle.STOP), io.SEEK_CUR)
+        file.write(pickle.POP)
+    # Wherever the function has one of these objects, it is to get what `unite` has returned.
+    memo = pickler.memo.copy()
+    for step in steps:
+        if type(step) is _Loads and step.function is _globals.unite:
+            memo[id(step.args[0])] = memo[id(step)][0], step.args[0]
+    pickler.memo = memo
+    pickler.dump(function)
+    return list(pickler.handles)
