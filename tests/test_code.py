@@ -21,6 +21,7 @@ from support.trace import eventually
 from tenure._code import cache
 from tenure._code.parcels import Archive
 from tenure._code.unpacked import Unpacked
+from tenure._code.unsent import is_placeholder
 
 PRICING = {
     "pricing/__init__.py": "from pricing.curves import discount",
@@ -269,7 +270,7 @@ def test_a_package_takes_its_code_along_but_not_its_ignored_or_bulky_files(clust
     project.write({"large/__init__.py": "", "large/history.csv": "0" * 65 * MIB})
     get([attribute("small", "__name__"), attribute("large", "__name__")])
     found = (file for package in slots(node) for file in package.glob("*.*") if file.is_file())
-    files = {f"{file.parent.name}/{file.name}" for file in found}
+    files = {f"{file.parent.name}/{file.name}" for file in found if not is_placeholder(file)}
     assert {name for name in files if name.startswith(("small", "large"))} == {
         "small/__init__.py",
         "small/_version.py",

@@ -88,7 +88,8 @@ MODULES = {
         def model(): return "flat"
         def named(): return model()
         class Swap:
-            spread = 0
+            spread, cap = 0, 1
+            class Leg: days = 360
             def __float__(self): return RATE + self.spread
     """,
     "derived": """
@@ -397,6 +398,12 @@ PROGRAMS = {
         see(get([first.remote(each) for each in results]))
         fault()
         see([get(each)[0] for each in reversed(results)])
+    """,
+    "a module's nested class is changed, and an attribute is deleted": """
+        import config
+        config.Swap.Leg.days = 365
+        del config.Swap.cap
+        see(call(lambda: [config.Swap.Leg.days, hasattr(config.Swap, "cap")]))
     """,
     "a module has what it copied from one that the driver had changed": """
         import config, early

@@ -49,6 +49,10 @@ class _Entries(NamedTuple):
     entries: dict[Any, object]
 
 
+class _Deleted:
+    pass
+
+
 class _Packed(NamedTuple):
     value: object
     size: int
@@ -207,6 +211,8 @@ def _pack(variable: Variable) -> _Packed | None:
     With a copy of a module's generator all workers would draw the same numbers. So one travels only inside an
     object that the caller has put there.
     """
+    if not variable.exists():
+        return _Packed(_Deleted(), 0, None)
     value = variable.read()
     if not _is_original(variable):
         return _pack_value(value, with_generators=not _pickling.is_generator(value))
@@ -277,8 +283,11 @@ def _can_import(module: str) -> bool:
 def _assign(step: _Assignment) -> None:
     """The worker's own object is kept if it can be, since others may refer to it."""
     variable, value = step.variable, _globals.moved(step.value, step.callers_file, step.variable.module)
-    own, is_present = variable.read(), variable.path[-1] in vars(variable.holder())
-    if type(value) is _Entries:
+    own, is_present = variable.read(), variable.exists()
+    if type(value) is _Deleted:
+        if is_present:
+            delattr(variable.holder(), variable.path[-1])
+    elif type(value) is _Entries:
         _assign_entries(own, value)
     elif is_present and _globals.are_equal(value, own):
         return

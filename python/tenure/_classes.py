@@ -154,11 +154,15 @@ def _place_in_a_module(cls: type) -> str | None:
 def modules_of_the_job() -> list[ModuleType]:
     """In the order in which their imports ended."""
     modules = sys.modules.copy()
-    return [modules[name] for name in filter(is_of_the_job, modules) if is_importable(modules[name])]
+    return [modules[name] for name in filter(_has_local_file, modules) if is_importable(modules[name])]
+
+
+def is_of_the_job(name: str) -> bool:
+    return name in sys.modules and _has_local_file(name)
 
 
 @functools.cache
-def is_of_the_job(name: str) -> bool:
+def _has_local_file(name: str) -> bool:
     module = sys.modules.get(name)
     file = vars(module).get("__file__") if type(module) is ModuleType else None
     return isinstance(file, str) and local.is_local(file)

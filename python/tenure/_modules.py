@@ -304,13 +304,22 @@ def is_loaded(name: str) -> bool:
 
 def variables_of(name: str) -> Iterator[tuple[Path, object]]:
     for key, value in _entries(sys.modules[name]) if is_loaded(name) else ():
-        is_class = issubclass(type(value), type)
         if not issubclass(type(value), ModuleType) or sys.modules.get(f"{name}.{key}") is not value:
             yield (key,), value
-        if is_class and _namespace(value).get("__module__") == name:
-            # An enum keeps caches under names such as `_value2member_map_`.
-            attributes = ((each, it) for each, it in _entries(value) if not each[:1] == each[-1:] == "_")
-            yield from (((key, attribute), it) for attribute, it in attributes)
+        yield from attributes_of(value, name, (key,))
+
+
+def attributes_of(cls: object, module: str, path: Path) -> Iterator[tuple[Path, object]]:
+    """Those of a class of this module, and of the classes that are defined inside it."""
+    if issubclass(type(cls), type) and _namespace(cls).get("__module__") == module:
+        for key, value in _entries(cls):
+            if not key[:1] == key[-1:] == "_":  # An enum keeps caches such as `_value2member_map_`.
+                yield (*path, key), value
+                if issubclass(type(value), type) and _qualified_name(value) == ".".join((*path, key)):
+                    yield from attributes_of(value, module, (*path, key))
+
+
+_qualified_name = vars(type)["__qualname__"].__get__
 
 
 def _namespace(holder: Any) -> Any:

@@ -31,6 +31,9 @@ class Variable(NamedTuple):
     def holder(self) -> Any:
         return functools.reduce(getattr, self.path[:-1], sys.modules[self.module])
 
+    def exists(self) -> bool:
+        return self.path[-1] in vars(self.holder())
+
     def read(self) -> Any:
         return vars(self.holder()).get(self.path[-1])
 
@@ -81,7 +84,8 @@ class Reach:
     def explore(self) -> Watch:
         """Works out `variables` and `functions`. The watch says when to do that again."""
         self.variables, self.functions = {}, {}
-        modules = [name for name in list(_modules.records) if _classes.is_importable(sys.modules.get(name))]
+        loaded = (name for name in list(_modules.records) if type(sys.modules.get(name)) is ModuleType)
+        modules = [name for name in loaded if _classes.is_importable(sys.modules[name])]
         visited: dict[int, object] = {}
         count, new = None, list[Variable]()
         while new or count != len(self.names):
@@ -96,13 +100,22 @@ class Reach:
         for variable in list(self.variables):
             value = variable.read()
             watch.add_variables(vars(variable.holder()), variable.path)
-            is_class = issubclass(type(value), type) and not issubclass(type(value), enum.EnumType)
-            if is_class and value.__module__ == variable.module:
-                watch.add_class(value)
-                names = (name for name in list(vars(value)) if name[:2] != "__" and name != "_abc_impl")
-                self.variables |= {Variable(variable.module, (*variable.path, it)): None for it in names}
+            if not issubclass(type(value), enum.EnumType):
+                self._add_attributes(variable, watch)
         watch.start()
         return watch
+
+    def _add_attributes(self, variable: Variable, watch: Watch) -> None:
+        """Those that a class of the module has, or had when it was imported."""
+        if not issubclass(type(cls := variable.read()), type) or cls.__module__ != variable.module:
+            return
+        attributes = dict(_modules.attributes_of(cls, *variable))
+        classes = {path: it for path, it in attributes.items() if issubclass(type(it), type)}
+        for each in (cls, *classes.values()):
+            watch.add_class(each)
+        marks = _modules.records[variable.module].marks or {}
+        deleted = (path for path in marks if path[:-1] == variable.path)
+        self.variables |= {Variable(variable.module, path): None for path in (*attributes, *deleted)}
 
     def is_reached(self, module: str) -> bool:
         return module in self.names or module.rpartition(".")[2] in self.names
@@ -113,7 +126,7 @@ class Reach:
             names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
             self.names.update(names, [module] if names else [])
         for module in filter(self.is_reached, modules):
-            names = set(vars(sys.modules[module]))
+            names = {*vars(sys.modules[module]), *(path[0] for path in _modules.records[module].marks or ())}
             if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
                 for used in _modules.uses_of(module) & _modules.records.keys():
                     self.names.update([used], (path[0] for path in _modules.records[used].changes))
