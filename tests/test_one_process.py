@@ -405,6 +405,14 @@ PROGRAMS = {
         del config.Swap.cap
         see(call(lambda: [config.Swap.Leg.days, hasattr(config.Swap, "cap")]))
     """,
+    "a module has the script's object as it is then": """
+        import config
+        class Model:
+            def __call__(self): return [self.kind, SHOCK]
+        config.model, task = Model(), remote(config.named)
+        for Model.kind, SHOCK in [("flat", 1), ("flat", 2), ("steep", 2)]:
+            see(get(task.remote()))
+    """,
     "a module has what it copied from one that the driver had changed": """
         import config, early
         config.RATE = 0.25
@@ -536,6 +544,12 @@ PROGRAMS = {
         results.append(task.remote(6, Bond()))
         see(call(lambda inside: MARKET.update(rate=7) or get(inside[0]).price()[0], [put(Bond())]))
         see(call(lambda read: MARKET.update(rate=8) or read(), lambda: MARKET["rate"]))
+        def calibrate():
+            global LEVEL
+            LEVEL = 5
+            return lambda: LEVEL
+        LEVEL = 0
+        see(call(lambda read: 0 * LEVEL + read(), call(calibrate)))
         @remote
         def keep(inside):
             global KEPT
@@ -744,6 +758,11 @@ STILL_DIFFERENT = {
             def price(self): return 100 / (1 + MARKET["rate"])
         see(call(lambda bond: MARKET.update(rate=0.25) or bond.price(), remote(lambda: Bond()).remote()))
     """,
+    "W42": """
+        import config
+        config.CURVE = [0.5, bytes(17 << 20)]
+        see(call(lambda: config.curve()[0]))
+    """,
     "W40": """
         import os
         open("override.csv", "w").close()
@@ -757,6 +776,18 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_from_one_process_is_gone(site, bug):
     compare(site, STILL_DIFFERENT[bug])
+
+
+def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(site):
+    site.write("home/job/engine.py", MODULES["engine"])
+    site.add_nodes()
+    driver = site.start("""
+        import engine
+        engine.ENGINE = engine.Engine()
+        engine.ENGINE.paths = 9
+        report([run(lambda: engine.ENGINE.paths), run(engine.square, 2)])
+        """)
+    assert driver.read() == ["error", 4] and "has changed engine.ENGINE" in driver.finish()
 
 
 def compare(site, body: str) -> None:

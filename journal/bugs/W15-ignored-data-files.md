@@ -1,4 +1,4 @@
-# W15: a task that asks for regular files passes over those that git ignores (open)
+# W15: a task that asks for regular files passes over those that git ignores
 
 ## How it showed
 
@@ -11,20 +11,17 @@ Such a file is not sent, since it may be a secret. Its placeholder is a socket, 
 
 ## Fix
 
-None yet. These were weighed:
-
-| Placeholder | Against it |
-|---|---|
-| **A socket**, as now | `isfile` is false. It is listed, it exists, and every attempt to open it fails. |
-| A broken link | `exists` is false too. |
-| A regular file with no permissions | Root reads it, as empty. |
-| An empty file, and an audit hook that refuses to open it | Native code and subprocesses read it, as empty. |
-| The file itself | It closes the gap, but sends `.env` files and keys that the guide says stay behind. |
+The placeholder is now a link to `/proc/self/clear_refs`, which is a regular file that not even root can read or map
+(`_code/unsent.py`). An audit hook refuses to open it from Python, since NumPy would trust its size of 0. Native code that
+trusts that size and never reads still sees an empty file. An empty file of our own was rejected because every native
+reader would, and sending the file because it may be a secret.
 
 ## Tests
 
-`asks_for_regular_files`, which is expected to fail.
+`asks_for_regular_files` and `no_reader_takes_a_file_that_git_ignores_for_an_empty_one`.
+`test_a_package_takes_its_code_along_but_not_its_ignored_or_bulky_files` took "no regular file" for "not sent", and now asks
+whether the file is a placeholder.
 
 ## Cost
 
-None.
+The audit hook, as for [W20](W20-data-outside-packages.md).

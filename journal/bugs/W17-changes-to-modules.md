@@ -1,4 +1,4 @@
-# W17: a task does not see what the driver changed in a module (open)
+# W17: a task does not see what the driver changed in a module
 
 ## How it showed
 
@@ -12,18 +12,28 @@ A module travels as its source. Only the globals that a function pickled by valu
 
 ## Fix
 
-None. Two were worked out and not built. Sending every global that helpers mention would give all workers the driver's
-unseeded generator and its temporary paths, and would fail on its connections. Letting a script's changed copy stand in
-for the module's has the same faults, because a worker cannot tell a change by the driver from an import that gives
-another value each time.
+A variable of the job's modules travels with each function if it has changed since the import (`_modules.py`), and the code
+that the job has sent can reach it by name (`_reach.py`). Tasks with different changes run in different groups of workers, and
+a new worker makes the changes once, in place where the driver did (`_changes.py`). A call's arguments may bring code that
+reaches further, so the call is made again if pickling them finds more.
 
-Left to try: the driver takes a fingerprint of a local module's globals when its import ends, and sends those that
-differ from it. Until then, pass settings as arguments.
+Putting the values in place for each task, in shared workers, was built first. It failed: a curve that a base run had cached
+in the module was still there in the stressed run.
+
+A worker keeps its own locks, connections and generators ([W38](W38-generators-of-modules.md)), and some of what the task's own
+code would load ([W42](W42-left-to-the-worker.md)). Using a new value that could not be pickled raises. As after a fork, whatever
+else the driver has made lazily, such as a temporary path, is now the same in all workers. Changes that `_modules.py` cannot see
+([W5g](W5g-changes-that-are-not-seen.md)) do not travel here either.
 
 ## Tests
 
-`test_a_task_sees_what_the_driver_changed_in_a_module`, which is expected to fail.
+`test_a_task_sees_what_the_driver_changed_in_a_module`, and in `tests/test_one_process.py` "each call has the driver's modules as they
+are then", "a module has what it copied from one that the driver had changed", "a module's object is changed in place", "a
+module's nested class is changed" and "what the driver loaded for itself does no harm".
 
 ## Cost
 
-None.
+Each new value needs new workers: about 9 ms on a busy machine, plus their imports. A program that changes such a variable
+100 times is warned. With 100 variables in reach, a call takes about 4 µs more, and a function's first call about 0.3 ms more.
+By reasoning, that first call also reads up to 64 MiB of each large variable in reach, and every function carries the changed
+values. A handle among them stays held for as long as the group's workers live.

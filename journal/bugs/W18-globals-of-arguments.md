@@ -1,4 +1,4 @@
-# W18: an argument's methods have their own copy of the script's globals (open)
+# W18: an argument's methods have their own copy of the script's globals
 
 ## How it showed
 
@@ -11,14 +11,16 @@ The function and its arguments are separate pickles, and each has a copy of the 
 
 ## Fix
 
-None, and none was built. Giving an argument's functions the task's globals would break what is right today: they see
-what the driver has assigned since the function's first call. A fix must choose for each name, as `_script.py` does for
-pools. Until then, pass the state as an argument, or put it in a module with the class.
+The script's functions in a call's own arguments, and in what the driver has `put`, get the namespace of the task's function
+(`_arguments.py`). The function's values stand, since it is now sent again after an assignment ([W30](W30-variables-of-the-first-call.md)).
+If a large value was changed in place, an argument's newer copy stands in for that task, and a `put` with a newer copy raises.
+Another task's result is not covered: see [W39](W39-globals-of-results.md).
 
 ## Tests
 
-`test_the_methods_of_an_argument_share_the_scripts_globals_with_the_task`, which is expected to fail.
+`test_the_methods_of_an_argument_share_the_scripts_globals_with_the_task`, and "a task and what it is given have one script"
+in `tests/test_one_process.py`.
 
 ## Cost
 
-None.
+By reasoning: each such task takes the digest of each object that both pickles have among their globals.

@@ -1,4 +1,4 @@
-# W19: a class has the attributes of an earlier moment (open)
+# W19: a class has the attributes of an earlier moment
 
 ## How it showed
 
@@ -12,14 +12,14 @@ A function is pickled at its first call, and reading changes no class that a tas
 
 ## Fix
 
-None, and none was built. Letting a newer pickle win after the task has started would undo W6, since a base run that
-read a stressed value would take its rate. Left to try: send a class's current attributes with each call. Until then,
-keep what changes in instances, or pass the instance or its handle as an argument of its own.
+The caller pickles a function again when it has changed an attribute of one of its classes, as part of
+[W30](W30-variables-of-the-first-call.md). Reading still changes no class. A class that arrives only in an old `put` has the
+attributes that it had then, as it did at d808c23: that value is as it was sent.
 
 ## Tests
 
-`test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes`, which is expected to fail.
+`test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes`.
 
 ## Cost
 
-None.
+That of W30.

@@ -1,4 +1,4 @@
-# W20: a task that lists data outside any package finds none (open)
+# W20: a task that lists data outside any package finds none
 
 ## How it showed
 
@@ -13,14 +13,17 @@ for an empty one.
 
 ## Fix
 
-None, and none was built. Entering a checkout whose code equals the driver's would read old data in silence. A
-placeholder does not help, since `glob` ignores every `OSError`. Left to try: an audit hook that raises when a task
-lists a path that only the driver has. Until then, give `working_dir`, or keep the data in a package.
+A worker that lacks the driver's folders installs an audit hook (`_code/unsent.py`). When the job's own code lists a folder that
+stands for one of the driver's, with `glob`, `pathlib`, `listdir`, `scandir` or `walk`, the worker asks the driver what it would
+find, and raises if any of that is missing. Such folders are the current directory, the one beside a module, and paths within the
+driver's own folders that the node lacks. Listings by installed libraries are left alone, since they search `sys.path`. Asking
+whether one file exists is not covered: see [W40](W40-files-that-seem-absent.md).
 
 ## Tests
 
-`test_data_outside_any_package_does_not_silently_vanish`, which is expected to fail.
+`test_data_outside_any_package_does_not_silently_vanish` and `no_way_to_list_the_drivers_data_finds_nothing`.
 
 ## Cost
 
-None.
+In such a worker each audit event takes about 0.13 µs more, and `id()` is one. Each such listing takes a round trip to the
+driver. A task that lists its own output under a relative path now raises if the driver has other files there.

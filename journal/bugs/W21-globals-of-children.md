@@ -23,3 +23,9 @@ A function that leads only to modules and other such functions is still pickled 
 Each parent pickles its child function, with all its data, once. Measured on a busy machine, a parent with one trivial
 child took about 100 µs when it did so, against 35 to 52 µs when it did not. By reasoning, a global that has become
 unpicklable now fails later parents too.
+
+## Review
+
+An independent review found that a parent's changes to a *module* did not reach its child
+([W31](W31-modules-of-a-parent.md)), nor did those made between two calls (W30). `_has_state` held: it only saves a pickle, and
+errs towards pickling. A global that has become unpicklable fails with a clear error.

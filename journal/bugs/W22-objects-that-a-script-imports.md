@@ -11,12 +11,11 @@ The script's function is pickled with copies of its globals, and the module's fu
 
 ## Fix
 
-The pickle says which of the job's modules hold each such object. When a task starts, a copy that equals the worker's
-object as first seen gives way to it (`Imported` in `_globals.py`).
+If the job's code can reach a module that holds such an object, the function's pickle loads that object first, and exchanges it
+for the worker's if the two are equal (`unite` in `_globals.py`). Every reference in the function then gets that one.
 
-This is partial. The copy stays, as before, if the driver has changed it ([W17](W17-changes-to-modules.md)), if an
-earlier task changed the worker's before it was first compared, if another of the script's objects refers to it, or if
-only the task's body imports the module.
+The copy stays if the worker's object differed when it was first compared: because each import gives another, or because an
+earlier task had changed it.
 
 ## Tests
 
@@ -24,6 +23,11 @@ only the task's body imports the module.
 
 ## Cost
 
-By reasoning: pickling such a function looks through the job's modules, and loading it takes the object's digest. What a
+By reasoning: such a function is pickled twice, and loading it imports the module and takes the object's digest. What a
 task does to the object now stays in its worker, as in a pool's process. A second global that is a part of the object
 stays a copy.
+
+## Review
+
+The first fix counted references, and an independent review got the old value through a default argument, a second global and
+an import in the task's body. That rule is deleted. The test is "a module's object is shared by any route".

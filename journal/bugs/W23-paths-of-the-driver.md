@@ -23,3 +23,8 @@ still the driver's.
 
 By reasoning: one pass over each such dict when a function is loaded. A task that writes under such a path now writes to
 the node's copy.
+
+## Review
+
+An independent review kept the rule: it moves only a path that leads to something that was sent, and does nothing where the node
+shares the driver's folder, which a task that writes there confirmed. It now also applies to the driver's changes (W17).

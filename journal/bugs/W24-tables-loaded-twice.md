@@ -26,3 +26,10 @@ is not recognised.
 ## Cost
 
 By reasoning: two more passes over the module's namespace for each task that has values of the driver's.
+
+## Review
+
+An independent review broke it with a program that was right at d808c23: two decorated functions mentioned a run's random id, and a
+loader added to an array, which doubled. A constant of the driver's no longer makes a function keep what it assigns. A table that
+the driver has loaded now travels with its flag (W17), whatever their kinds. The two rules remain for a parent's values, and for
+mutable values that differ at each import. The test is "a module's object is changed in place".

@@ -19,3 +19,7 @@ It follows them, unless they lead round in a circle.
 ## Cost
 
 By reasoning: the driver lists the linked folder once, and a node makes a placeholder for each of its files.
+
+## Review
+
+An independent review read the change, and found nothing.

@@ -20,3 +20,7 @@ Their attributes travel with those of the class (`_classes.py`).
 ## Cost
 
 By reasoning: an enum whose members have an unpicklable attribute can no longer be sent.
+
+## Review
+
+An independent review tried `__new__`, members that refer to each other, aliases and flags, and found [W32](W32-aliases-of-enums.md).

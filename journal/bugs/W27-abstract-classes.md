@@ -21,3 +21,7 @@ That attribute is never deleted.
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the change, and found nothing.

@@ -7,6 +7,7 @@ one process they have one namespace. So the functions of the call's own argument
 
 import builtins
 import math
+import sys
 import weakref
 from collections import Counter
 from collections.abc import Iterable
@@ -107,6 +108,12 @@ class Script:
 
 current: Script | None = None
 """That of the running task."""
+
+
+def is_callers(function: FunctionType) -> bool:
+    """Whether it has the caller's own script, and not a copy that came with a result."""
+    own = getattr(sys.modules.get("__main__"), "__dict__", None) if current is None else current.namespace
+    return function.__globals__ is own
 
 
 def reduce(reduced: Any) -> Any:

@@ -53,6 +53,10 @@ class _Deleted:
     pass
 
 
+class _Unsent(NamedTuple):
+    why: str
+
+
 class _Packed(NamedTuple):
     value: object
     size: int
@@ -142,7 +146,7 @@ class Caller:
             left.update(it for it in changed if id(it.read()) in kept)
         order = {name: index for index, name in enumerate(sys.modules.copy())}
         in_order = sorted(changed - left, key=lambda it: (order.get(it.module, 0), it))
-        return {it: packed for it in in_order if (packed := _pack(it)) is not None}
+        return {it: packed for it in in_order if (packed := _pack(it, not self._is_task)) is not None}
 
     def _loaded_together(self, changed: set[Variable]) -> Iterator[set[Variable]]:
         """The globals of each loader that has run here: a function that reads one, and assigns to it.
@@ -201,11 +205,11 @@ def _is_code(value: object) -> bool:
 
 
 def _size_if_whole(value: object) -> float:
-    packed = _pack_value(value, with_generators=False)
+    packed = _pack_value(value)
     return float("inf") if packed is None else packed.size
 
 
-def _pack(variable: Variable) -> _Packed | None:
+def _pack(variable: Variable, may_refuse: bool) -> _Packed | None:
     """`None` for what is left to the worker.
 
     With a copy of a module's generator all workers would draw the same numbers. So one travels only inside an
@@ -215,8 +219,15 @@ def _pack(variable: Variable) -> _Packed | None:
         return _Packed(_Deleted(), 0, None)
     value = variable.read()
     if not _is_original(variable):
-        return _pack_value(value, with_generators=not _pickling.is_generator(value))
+        return None if _pickling.is_generator(value) else _pack_new(variable, may_refuse)
     return None if _is_definition(value) else _pack_entries(value, _DEEPEST_ENTRY)
+
+
+def _pack_new(variable: Variable, may_refuse: bool) -> _Packed | None:
+    try:
+        return _Packed(value := variable.read(), *_pickling.measure(value, with_generators=True))
+    except Exception as error:
+        return _Packed(_Unsent(str(error)), 0, "unsent") if may_refuse else None
 
 
 def _is_definition(value: object) -> bool:
@@ -224,14 +235,14 @@ def _is_definition(value: object) -> bool:
     return issubclass(type(value), kinds) or type(value).__module__ == "tenure._remote"
 
 
-def _pack_value(value: object, with_generators: bool) -> _Packed | None:
+def _pack_value(value: object) -> _Packed | None:
     with contextlib.suppress(Exception):
-        return _Packed(value, *_pickling.measure(value, with_generators))
+        return _Packed(value, *_pickling.measure(value, with_generators=False))
     return None
 
 
 def _pack_entries(value: object, depth: int) -> _Packed | None:
-    if (whole := _pack_value(value, with_generators=False)) is not None or not depth:
+    if (whole := _pack_value(value)) is not None or not depth:
         return whole
     if _pickling.is_generator(value) or not (entries := _inheritance._entries_of(value)):
         return None
@@ -287,6 +298,10 @@ def _assign(step: _Assignment) -> None:
     if type(value) is _Deleted:
         if is_present:
             delattr(variable.holder(), variable.path[-1])
+    elif type(value) is _Unsent:
+        if own is not None:  # A module that connects on first use starts with `None`.
+            name = ".".join([variable.module, *variable.path])
+            setattr(variable.holder(), variable.path[-1], _inheritance._Unusable(name, value.why, "the task"))
     elif type(value) is _Entries:
         _assign_entries(own, value)
     elif is_present and _globals.are_equal(value, own):

@@ -245,10 +245,10 @@ def refill(own: Any, value: Any) -> bool:
 class _Unusable:
     """Stands for a value that could not be sent. Calls that do not use it still work."""
 
-    def __init__(self, name: str, why: str) -> None:
+    def __init__(self, name: str, why: str, place: str = "the pool's initializer") -> None:
         vars(self)["_message"] = (
             f"The program has changed {name}, and the new value cannot be sent to this worker: {why}. "
-            "Make that change in the pool's initializer."
+            f"Make that change in {place}."
         )
 
     def _refuse(self, *args: object, **kwargs: object) -> NoReturn:

@@ -19,7 +19,7 @@ from typing import Any
 
 import cloudpickle
 
-from tenure import _arguments, _classes, _globals, _ufuncs, _wrappers
+from tenure import _arguments, _classes, _ufuncs, _wrappers
 from tenure._code import sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
@@ -51,7 +51,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             reduced = _classes.reduce(obj, self.dates_classes) if is_class else super().reducer_override(obj)
             if reach is not None:
                 reach.note(obj, is_by_value=reduced is not NotImplemented)
-            if type(self) is ValuePickler and type(obj) is FunctionType and _globals.is_of_the_script(obj):
+            if type(self) is ValuePickler and type(obj) is FunctionType and _arguments.is_callers(obj):
                 return reduced if reduced is NotImplemented else _arguments.reduce(reduced)
             return reduced
         if type(obj).__name__ == "_MISSING_TYPE" and type(obj).__module__ == "dataclasses":

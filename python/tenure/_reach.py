@@ -9,9 +9,10 @@ import functools
 import gc
 import sys
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import islice
 from types import CodeType, FunctionType, ModuleType, NoneType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
 from tenure import _classes, _modules
@@ -87,12 +88,15 @@ class Reach:
         loaded = (name for name in list(_modules.records) if type(sys.modules.get(name)) is ModuleType)
         modules = [name for name in loaded if _classes.is_importable(sys.modules[name])]
         visited: dict[int, object] = {}
+        unnamed = {name: _names_of_variables(name) for name in modules}
         count, new = None, list[Variable]()
         while new or count != len(self.names):
-            count, new = len(self.names), [it for it in self._named_in(modules) if it not in self.variables]
+            count, new = len(self.names), list(self._take_named(unnamed))
+            known = len(self.functions)
             self.variables |= dict.fromkeys(new)
             for variable in new:
                 self._find_code(variable.read(), visited)
+            self._name_defaults(islice(self.functions.values(), known, None), modules)
         watch = Watch()
         watch.add_length(sys.modules)
         for module in filter(self.is_reached, modules):
@@ -102,6 +106,11 @@ class Reach:
             watch.add_variables(vars(variable.holder()), variable.path)
             if not issubclass(type(value), enum.EnumType):
                 self._add_attributes(variable, watch)
+        for part in visited.values():  # A variable may hold the script's code, which travels by value.
+            if type(part) is FunctionType and part.__globals__.get("__name__") == "__main__":
+                watch.add_function(part)
+            elif issubclass(type(part), type) and part.__module__ == "__main__":
+                watch.add_class(cast(type, part))
         watch.start()
         return watch
 
@@ -111,7 +120,7 @@ class Reach:
             return
         attributes = dict(_modules.attributes_of(cls, *variable))
         classes = {path: it for path, it in attributes.items() if issubclass(type(it), type)}
-        for each in (cls, *classes.values()):
+        for each in cast(list[type], [cls, *classes.values()]):
             watch.add_class(each)
         marks = _modules.records[variable.module].marks or {}
         deleted = (path for path in marks if path[:-1] == variable.path)
@@ -120,19 +129,21 @@ class Reach:
     def is_reached(self, module: str) -> bool:
         return module in self.names or module.rpartition(".")[2] in self.names
 
-    def _named_in(self, modules: list[str]) -> Iterator[Variable]:
-        defaults = {id(it) for each in self.functions.values() for it in _defaults(each) if has_identity(it)}
-        for module in modules if defaults else ():
-            names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
-            self.names.update(names, [module] if names else [])
-        for module in filter(self.is_reached, modules):
-            names = {*vars(sys.modules[module]), *(path[0] for path in _modules.records[module].marks or ())}
+    def _take_named(self, unnamed: dict[str, set[str]]) -> Iterator[Variable]:
+        for module in filter(self.is_reached, unnamed):
             if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
                 for used in _modules.uses_of(module) & _modules.records.keys():
                     self.names.update([used], (path[0] for path in _modules.records[used].changes))
-            for name in sorted(names if module in self._whole_modules else names & self.names):
-                if name[:2] != "__":
-                    yield Variable(module, (name,))
+            named = set(unnamed[module]) if module in self._whole_modules else unnamed[module] & self.names
+            unnamed[module] -= named
+            yield from (Variable(module, (name,)) for name in sorted(named) if name[:2] != "__")
+
+    def _name_defaults(self, functions: Iterable[FunctionType], modules: list[str]) -> None:
+        """After `def price(curve=CURVE)`, the function reads that variable without its name."""
+        defaults = {id(it) for each in functions for it in _defaults(each) if has_identity(it)}
+        for module in modules if defaults else ():
+            names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
+            self.names.update(names, [module] if names else [])
 
     def _find_code(self, value: object, visited: dict[int, object]) -> None:
         waiting, room = deque[Any]([value]), _MOST_PARTS
@@ -160,6 +171,11 @@ class Reach:
 def has_identity(value: object) -> bool:
     """Equal numbers and strings may be one object by chance."""
     return not issubclass(type(value), int | float | str | bytes | tuple | NoneType)
+
+
+def _names_of_variables(module: str) -> set[str]:
+    """They include those that have been deleted."""
+    return {*vars(sys.modules[module]), *(path[0] for path in _modules.records[module].marks or ())}
 
 
 def _defaults(function: FunctionType) -> list[object]:

@@ -7,6 +7,7 @@ does not see inside a large value, or any other object of a library's, which wou
 import contextlib
 import copyreg
 import functools
+import heapq
 import math
 import pickle
 from collections import OrderedDict, deque
@@ -24,6 +25,7 @@ _MOST_PARTS = 1000
 """How much of the variables' values is watched. Each part adds to the time of every call."""
 _CELLS_PER_PART = 8
 _PLAIN_CLASSES = {"__main__", "argparse", "types"}
+_WITHOUT_PARTS = {FunctionType, bool, float, int, str}
 _TABLES = {"numpy", "pandas", "polars"}
 
 
@@ -68,7 +70,7 @@ class Watch:
         self._views.append(vars(cls).values())
 
     def start(self) -> None:
-        self._look_inside(deque([*self._values, *self._parts()]))
+        self._look_inside([*self._values, *self._parts()])
         self._sized += self._views
         self._values, self._lengths = list(self._parts()), list(map(len, self._sized))
         self._bytes = list(map(_bytes_of, self._tables))
@@ -89,25 +91,33 @@ class Watch:
             return variables
         return chain(variables, map(getattr, self._objects, self._attributes, repeat(None)), *self._views)
 
-    def _look_inside(self, waiting: deque[Any]) -> None:
-        room, visited = _MOST_PARTS, {}
-        while waiting:
-            if id(value := waiting.popleft()) in visited:
-                continue
-            visited[id(value)] = value
-            if (cells := _cells_in(value)) is not None and cells < room * _CELLS_PER_PART:
-                self._tables.append(value)
-                room -= 1 + cells // _CELLS_PER_PART
-            if 0 < len(slots := _slots_of(value)) <= room:
-                room -= len(slots)
-                self._objects += [value] * len(slots)
-                self._attributes += slots
-                waiting.extend(getattr(value, name) for name in slots)
-            views = _views_of(value)
-            if (size := sum(map(len, views))) <= room:
-                room -= size
-                waiting.extend(chain(*views))
-                self._views += [view for view in views if type(view) is not tuple]
+    def _look_inside(self, found: list[object]) -> None:
+        """The smallest values come first, so that a table does not crowd out the settings."""
+        room, visited, waiting = _MOST_PARTS, dict[int, object](), list[tuple[int, int, object]]()
+        while True:
+            for value in found:
+                if id(value) not in visited and type(value) not in _WITHOUT_PARTS:
+                    visited[id(value)] = value
+                    heapq.heappush(waiting, (_size_of(value), len(visited), value))
+            if not waiting or waiting[0][0] > room:
+                return
+            size, _, value = heapq.heappop(waiting)
+            room, found = room - size, self._add_parts(value)
+
+    def _add_parts(self, value: object) -> list[object]:
+        if _cells_in(value) is not None:
+            self._tables.append(value)
+        slots, views = _slots_of(value), _views_of(value)
+        self._objects += [value] * len(slots)
+        self._attributes += slots
+        self._views += [view for view in views if type(view) is not tuple]
+        return [*(getattr(value, name) for name in slots), *chain(*views)]
+
+
+def _size_of(value: object) -> int:
+    if (cells := _cells_in(value)) is not None:
+        return 1 + cells // _CELLS_PER_PART
+    return len(_slots_of(value)) + sum(map(len, _views_of(value)))
 
 
 def _cells_in(value: Any) -> int | None:

@@ -1,0 +1,22 @@
+# W34: `__subclasses__` found none in a task
+
+## How it showed
+
+A task that priced every subclass of `Product` priced nothing.
+
+## Cause
+
+Nothing in the function's pickle referred to them.
+
+## Fix
+
+If the code that a caller has sent mentions `__subclasses__`, its functions bring along the subclasses of the user's classes that
+it can reach. One that is defined after a function was last pickled is not among them.
+
+## Tests
+
+"a script's classes and wrappers are whole" in `tests/test_one_process.py`.
+
+## Cost
+
+By reasoning: such a job's functions are larger, and fail if a subclass cannot be pickled.

@@ -1,0 +1,21 @@
+# W41: a Polars column named like a regular expression had no stable digest
+
+## How it showed
+
+Two equal frames with a column `^a.*$` had different digests, so a rebuild would have been refused.
+
+## Cause
+
+Polars' methods select a series by its name, and took that for a pattern.
+
+## Fix
+
+The column is renamed before it is hashed.
+
+## Tests
+
+"named like a pattern" in the corpus of `tests/test_digests.py`.
+
+## Cost
+
+None.
