@@ -225,7 +225,7 @@ def _pack(variable: Variable, may_refuse: bool) -> _Packed | None:
 
 def _pack_new(variable: Variable, may_refuse: bool) -> _Packed | None:
     try:
-        return _Packed(value := variable.read(), *_pickling.measure(value, with_generators=True))
+        return _Packed(variable.read(), *_pickling.measure(variable.read(), with_generators=True))
     except Exception as error:
         return _Packed(_Unsent(str(error)), 0, "unsent") if may_refuse else None
 
