@@ -27,9 +27,7 @@ impl Pickled {
 
     /// It leaves no buffers out.
     pub fn function(function: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::from_parts(
-            function.py().import("tenure._sending")?.call_method1("dump_function", (function,))?,
-        )
+        Self::from_parts(function.py().import("tenure._sending")?.call_method1("dump_function", (function,))?)
     }
 
     /// A pickle with no buffers, whose handles travel apart from it.
