@@ -790,6 +790,50 @@ def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(
     assert driver.read() == ["error", 4] and "has changed engine.ENGINE" in driver.finish()
 
 
+def test_parents_that_fill_a_modules_caches_do_not_each_need_a_new_worker(site):
+    source = """
+        import os
+        MEMO, CALLS = {}, 0
+        class Pricer:
+            count = 0
+            def __init__(self): self.memo, self.rate = {}, 0
+            def price(self, trade):
+                global CALLS
+                self.memo[trade] = MEMO[trade] = CALLS = CALLS + 1
+                Pricer.count += 1
+                return self.rate, os.getpid()
+        PRICER = Pricer()
+        """
+    site.write("home/job/memo.py", source)
+    site.add_nodes()
+    driver = site.start("""
+        import memo
+        def parent(trade):
+            memo.PRICER.rate = 5
+            return memo.PRICER.price(trade) and run(lambda: memo.PRICER.price(trade))
+        rates, workers = zip(*(run(parent, trade) for trade in range(10)))
+        report([rates, len(set(workers)) <= 3])
+        """)
+    assert driver.read() == [[5] * 10, True], driver.output()
+
+
+def test_what_a_driver_drops_from_a_modules_registry_is_let_go(site):
+    site.write("home/job/registry.py", "KEPT = {}\ndef keep(value): KEPT[0] = value")
+    site.add_nodes()
+    driver = site.start("""
+        import registry, weakref
+        class Box: pass
+        box = Box()
+        box.handle, alive = tenure.put(1), weakref.ref(box)
+        registry.keep(box)
+        run(registry.keep, 1)
+        del box, registry.KEPT[0]
+        while alive() is not None: time.sleep(0.1)
+        report(run(lambda: list(registry.KEPT.values())))
+        """)
+    assert driver.read() == [1], driver.output()
+
+
 def compare(site, body: str) -> None:
     program = START + textwrap.dedent(body)
     for module, source in MODULES.items():

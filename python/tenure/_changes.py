@@ -13,6 +13,7 @@ import importlib
 import sys
 import threading
 import warnings
+import weakref
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -27,6 +28,7 @@ _LARGEST_LOADED_BYTES = 16 << 20
 """A larger value is left to the worker, if the task's own code would load it."""
 _MANY_VERSIONS = 100
 _DEEPEST_ENTRY = 4
+_WATCH_LIFE_S = 5
 
 
 class Changes(NamedTuple):
@@ -81,6 +83,7 @@ class Caller:
         self._checksums: dict[Variable, object] = {}
         self._first_imports: list[str] = []
         self._versions = 0
+        self._will_forget = False
 
     def is_explored(self) -> bool:
         return len(self.reach.names) == self._explored
@@ -97,6 +100,20 @@ class Caller:
                 count = len(self.reach.names)
                 self._publish(self._changed())
             self._explored = count
+
+    def _forget_soon(self) -> None:
+        """The watch refers to the variables' values, and must not keep a dropped handle or view for long."""
+        if not self._is_task and not self._will_forget:
+            timer = threading.Timer(_WATCH_LIFE_S, _forget, [weakref.ref(self)])
+            timer.name, timer.daemon = "tenure-watch", True
+            with contextlib.suppress(RuntimeError):  # There is no thread to be had.
+                timer.start()
+                self._will_forget = True
+
+    def forget(self) -> None:
+        with self._lock:
+            self._explored, self._watch = -1, Watch()
+            self._will_forget = False
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
         checksums = {variable: packed.checksum for variable, packed in changed.items()}
@@ -134,6 +151,7 @@ class Caller:
         changed = {it for it in self.reach.variables if _is_changed(it, is_thorough=not self._is_task)}
         if not changed:
             return {}
+        self._forget_soon()
         left = set[Variable]()
         for loaded in list(self._loaded_together(changed)):
             # A flag alone stands for an effect elsewhere, which the worker's own loader must have too.
@@ -141,12 +159,17 @@ class Caller:
             sizes = (_size_if_whole(it.read()) for it in loaded)
             is_left = self._is_task or is_flag or sum(sizes) > _LARGEST_LOADED_BYTES
             (left if is_left else changed).update(loaded)
-        if self._is_task:
-            kept = set(self._kept_by_functions())
-            left.update(it for it in changed if id(it.read()) in kept)
+        objects, attributes = self._caches()
+        caches = (it for it in changed if id(it.read()) in objects or it.path[-1] in attributes)
+        # The handles in a driver's own registry would be held for as long as the workers live.
+        left.update(it for it in caches if self._is_task or _may_have_handles(it.read()))
         order = {name: index for index, name in enumerate(sys.modules.copy())}
         in_order = sorted(changed - left, key=lambda it: (order.get(it.module, 0), it))
-        return {it: packed for it in in_order if (packed := _pack(it, not self._is_task)) is not None}
+        return {
+            it: packed
+            for it in in_order
+            if (packed := _pack(it, not self._is_task, attributes if self._is_task else set())) is not None
+        }
 
     def _loaded_together(self, changed: set[Variable]) -> Iterator[set[Variable]]:
         """The globals of each loader that has run here: a function that reads one, and assigns to it.
@@ -156,20 +179,38 @@ class Caller:
         for function in self.reach.functions.values():
             namespace, module = function.__globals__, function.__globals__["__name__"]
             if any((module, (name,)) in changed for name in function.__code__.co_names):
-                read, assigned, _ = _reach.globals_of(function.__code__)
+                read, assigned, *_ = _reach.uses_in(function.__code__)
                 if any((module, (name,)) in changed for name in read & assigned):
                     names = (read | assigned) & namespace.keys()
                     yield {Variable(module, (name,)) for name in names if not _is_code(namespace[name])}
 
-    def _kept_by_functions(self) -> Iterator[int]:
-        """The ids of caches and logs. They differ after every task, so each parent would need new workers."""
+    def _caches(self) -> tuple[set[int], set[str]]:
+        """The objects and the attributes that the reached code writes to.
+
+        They differ after every task, so a parent that passed them on would always need new workers.
+        """
+        objects, attributes = set[int](), set[str]()
         for function in self.reach.functions.values():
-            for name in _reach.globals_of(function.__code__)[2] & function.__globals__.keys():
-                yield id(function.__globals__[name])
+            namespace, uses = function.__globals__, _reach.uses_in(function.__code__)
+            objects.update(id(namespace[name]) for name in uses.filled if name in namespace)
+            if function.__name__ in self.reach.names and function.__name__[:2] != "__":
+                attributes |= uses.attributes
+        return objects, attributes
 
 
 caller: Caller | None = None
 """A task has one from its first call on, if its worker has any of the job's modules."""
+
+
+def _forget(reference: "weakref.ref[Caller]") -> None:
+    if (known := reference()) is not None:
+        known.forget()
+
+
+def _may_have_handles(value: object) -> bool:
+    with contextlib.suppress(Exception):
+        return bool(_pickling.dump_value(value, _pickling.FunctionPickler)[2])
+    return True
 
 
 def set_caller(new: Caller | None) -> None:
@@ -209,7 +250,7 @@ def _size_if_whole(value: object) -> float:
     return float("inf") if packed is None else packed.size
 
 
-def _pack(variable: Variable, may_refuse: bool) -> _Packed | None:
+def _pack(variable: Variable, may_refuse: bool, caches: set[str]) -> _Packed | None:
     """`None` for what is left to the worker.
 
     With a copy of a module's generator all workers would draw the same numbers. So one travels only inside an
@@ -220,7 +261,7 @@ def _pack(variable: Variable, may_refuse: bool) -> _Packed | None:
     value = variable.read()
     if not _is_original(variable):
         return None if _pickling.is_generator(value) else _pack_new(variable, may_refuse)
-    return None if _is_definition(value) else _pack_entries(value, _DEEPEST_ENTRY)
+    return None if _is_definition(value) else _pack_entries(value, _DEEPEST_ENTRY, caches)
 
 
 def _pack_new(variable: Variable, may_refuse: bool) -> _Packed | None:
@@ -241,14 +282,14 @@ def _pack_value(value: object) -> _Packed | None:
     return None
 
 
-def _pack_entries(value: object, depth: int) -> _Packed | None:
-    if (whole := _pack_value(value)) is not None or not depth:
+def _pack_entries(value: object, depth: int, caches: set[str]) -> _Packed | None:
+    entries = None if _pickling.is_generator(value) else _inheritance._entries_of(value)
+    left_out = caches & entries.keys() if entries and entries is not value else set()
+    whole = None if left_out else _pack_value(value)
+    if whole is not None or not depth or not entries:
         return whole
-    if _pickling.is_generator(value) or not (entries := _inheritance._entries_of(value)):
-        return None
-    each = {
-        key: _pack_entries(it, depth - 1) for key, it in entries.copy().items() if type(key) in (str, int)
-    }
+    keys = [key for key in list(entries) if type(key) in (str, int) and key not in left_out]
+    each = {key: _pack_entries(entries[key], depth - 1, caches) for key in keys}
     packed = {key: it for key, it in each.items() if it is not None}
     values, checksums = ({key: it[field] for key, it in packed.items()} for field in (0, 2))
     return _Packed(_Entries(values), sum(it.size for it in packed.values()), checksums)

@@ -21,7 +21,7 @@ from tenure._watch import Watch
 _MOST_PARTS = 1000
 """How far into one value the search for code goes."""
 _LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
-_MUTATORS = {"add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update"}
+_MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
 
 
 class Variable(NamedTuple):
@@ -194,18 +194,30 @@ def _names_in(code: CodeType) -> frozenset[str]:
     return frozenset(code.co_names).union(strings, *inner)
 
 
+class Uses(NamedTuple):
+    """What a function does with names that outlast its call."""
+
+    read: set[str]
+    assigned: set[str]
+    filled: set[str]
+    """The globals that it changes as `CACHE[key] = value` does."""
+    attributes: set[str]
+    """Those of `self`, or of a global, that it assigns to or fills."""
+
+
 @functools.lru_cache(maxsize=4096)
-def globals_of(code: CodeType) -> tuple[set[str], set[str], set[str]]:
-    """Those that it reads, those that it assigns to, and those that it changes as `CACHE[key] = ...` does."""
+def uses_in(code: CodeType) -> Uses:
     steps = list(dis.get_instructions(code))
     reads = [step for step in steps if step.opname == "LOAD_GLOBAL"]
-    changes = {
-        _start_of(step) for step in steps if step.opname == "STORE_SUBSCR" or step.argrepr in _MUTATORS
-    }
-    return (
+    instance = code.co_varnames[:1] if code.co_argcount and "." in code.co_qualname else ()
+    roots = {_start_of(step) for step in steps if step.opname == "LOAD_GLOBAL" or step.argrepr in instance}
+    fills = {_start_of(step) for step in steps if step.opname == "STORE_SUBSCR" or step.argval in _MUTATORS}
+    places = {"STORE_ATTR": roots, "LOAD_ATTR": roots & fills}
+    return Uses(
         {step.argval for step in reads},
         {step.argval for step in steps if step.opname == "STORE_GLOBAL"},
-        {step.argval for step in reads if _start_of(step) in changes},
+        {step.argval for step in reads if _start_of(step) in fills},
+        {step.argval for step in steps if _start_of(step) in places.get(step.opname, ())},
     )
 
 

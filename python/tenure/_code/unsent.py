@@ -85,7 +85,7 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
     if event == "open":
         if _withheld and (path := _text(args[0])) and os.path.basename(path) in _withheld:
             _check_opening(path)
-    elif event in _LISTINGS and _is_called_by_the_job(sys._getframe(1)):
+    elif event in _LISTINGS and _is_called_by_the_job(sys._getframe().f_back):
         _check_listing(*_pattern_of(event, args))
 
 
