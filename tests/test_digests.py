@@ -325,3 +325,9 @@ def test_tables_still_find_none_once_its_hash_is_fixed(script):
         assert list(map(cached, keys() * 2)) == list(map(repr, keys() * 2))
         """)
     program.succeed(60)
+
+
+def test_a_polars_column_that_is_named_like_a_pattern_has_one_digest():
+    frame = corpus.pl.DataFrame({"^a.*$": [1, None, 3], "ab": [1, 2, 3]})
+    in_chunks = corpus.pl.concat([frame[:1], frame[1:]], rechunk=False)
+    assert digest(frame) == digest(in_chunks) != digest(frame.reverse())

@@ -14,7 +14,7 @@ The column is renamed before it is hashed.
 
 ## Tests
 
-"named like a pattern" in the corpus of `tests/test_digests.py`.
+`test_a_polars_column_that_is_named_like_a_pattern_has_one_digest`.
 
 ## Cost
 

@@ -256,7 +256,6 @@ POLARS = {
     "sum by group": lambda rng: polars(rng).group_by("desk").agg(pl.col("price").sum()).sort("desk"),
     "lists by group": lambda rng: polars(rng).group_by("book").agg("desk", "lots").sort("book"),
     "nulls by group": lambda rng: polars(rng).group_by("book").agg(pl.col("lots").max()).sort("book"),
-    "named like a pattern": lambda rng: polars(rng).rename({"desk": "^d.*$"}),
     "unique": lambda rng: polars(rng).select("desk").unique().sort("desk"),
     "counts": lambda rng: polars(rng)["desk"].value_counts().sort("desk"),
     "join": lambda rng: polars(rng).join(polars(rng)[:50], "book", "left").sort("day", "day_right"),
