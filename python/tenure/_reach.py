@@ -118,7 +118,7 @@ class Reach:
         """Those that a class of the module has, or had when it was imported."""
         if not issubclass(type(cls := variable.read()), type) or cls.__module__ != variable.module:
             return
-        attributes = dict(_modules.attributes_of(cls, *variable))
+        attributes = dict(_modules._attributes_of(cls, variable.path))
         classes = {path: it for path, it in attributes.items() if issubclass(type(it), type)}
         for each in cast(list[type], [cls, *classes.values()]):
             watch.add_class(each)
