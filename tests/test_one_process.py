@@ -87,6 +87,8 @@ MODULES = {
             return RNG.random()
         def model(): return "flat"
         def named(): return model()
+        @functools.singledispatch
+        def fee(trade): return 0
         class Swap:
             spread, cap = 0, 1
             class Leg: days = 360
@@ -412,6 +414,14 @@ PROGRAMS = {
         config.model, task = Model(), remote(config.named)
         for Model.kind, SHOCK in [("flat", 1), ("flat", 2), ("steep", 2)]:
             see(get(task.remote()))
+    """,
+    "a module's function has what the script has registered": """
+        import config
+        class Bond: pass
+        task = remote(config.fee)
+        see(get(task.remote(Bond())))
+        config.fee.register(Bond, lambda bond: 5)
+        see([get(task.remote(Bond())), get(task.remote(1))])
     """,
     "a module has what it copied from one that the driver had changed": """
         import config, early

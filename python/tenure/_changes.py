@@ -21,7 +21,7 @@ from typing import Any, NamedTuple
 from tenure import _globals, _inheritance, _modules, _pickling, _reach
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._reach import Variable
-from tenure._summaries import summary_of
+from tenure._summaries import registry_of, summary_of
 from tenure._watch import Watch
 
 _LARGEST_LOADED_BYTES = 16 << 20
@@ -261,6 +261,8 @@ def _pack(variable: Variable, may_refuse: bool, caches: set[str]) -> _Packed | N
     value = variable.read()
     if not _is_original(variable):
         return None if _pickling.is_generator(value) else _pack_new(variable, may_refuse)
+    if registry := registry_of(value):  # Its default is the worker's own function.
+        return _pack_value(_inheritance._Registry({it: registry[it] for it in registry if it is not object}))
     return None if _is_definition(value) else _pack_entries(value, _DEEPEST_ENTRY, caches)
 
 
@@ -343,11 +345,14 @@ def _assign(step: _Assignment) -> None:
         if own is not None:  # A module that connects on first use starts with `None`.
             name = ".".join([variable.module, *variable.path])
             setattr(variable.holder(), variable.path[-1], _inheritance._Unusable(name, value.why, "the task"))
+    elif type(value) is _inheritance._Registry:
+        for kind, implementation in value.items():
+            own.register(kind, implementation)
     elif type(value) is _Entries:
         _assign_entries(own, value)
     elif is_present and _globals.are_equal(value, own):
         return
-    elif not (step.is_in_place and _inheritance.refill(own, value)):
+    elif not (step.is_in_place and _inheritance._refill(own, value)):
         setattr(variable.holder(), variable.path[-1], value)
 
 

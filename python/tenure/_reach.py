@@ -11,7 +11,7 @@ import sys
 from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import islice
-from types import CodeType, FunctionType, ModuleType, NoneType
+from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
@@ -104,7 +104,9 @@ class Reach:
         for variable in list(self.variables):
             value = variable.read()
             watch.add_variables(vars(variable.holder()), variable.path)
-            if not issubclass(type(value), enum.EnumType):
+            if type(value) is FunctionType and (registry := vars(value).get("registry")) is not None:
+                watch.add_length(registry if type(registry) is MappingProxyType else ())
+            elif not issubclass(type(value), enum.EnumType):
                 self._add_attributes(variable, watch)
         for part in visited.values():  # A variable may hold the script's code, which travels by value.
             if type(part) is FunctionType and part.__globals__.get("__name__") == "__main__":
