@@ -21,10 +21,10 @@ def _read(at, salt, error=None, tag=7, seconds=1, **traits):
     )
 
 
-def _roster(at, name="n1", alive=True, incarnation=1, excluded_by=(), seconds=0.1, answered=True):
+def _roster(at, name="n1", alive=True, incarnation=1, excluded_by=(), seconds=0.1, answered=True, id=None):
     member = {
         "name": name,
-        "id": name,
+        "id": id or name,
         "incarnation": incarnation,
         "alive": alive,
         "excluded_by": excluded_by,
@@ -81,6 +81,7 @@ FORGERIES = [
     ("verdicts", [_roster(100, "n1", alive=False)]),
     ("verdicts", [_roster(112, "n1", incarnation=2)]),
     ("verdicts", [_roster(130, "n2", incarnation=2), _roster(135, "n2", alive=False)]),
+    ("verdicts", [*(_roster(at, "n2", id="new") for at in (121.9, 175)), _roster(180, "n2", False, id="new")]),
     ("verdicts", [_roster(100, "j0", alive=False)]),
     ("verdicts", [_roster(74, "j0", alive=False)]),
     ("exclusion", [_roster(23, "n1", excluded_by=["j0"])]),

@@ -152,7 +152,7 @@ class Judge(judge.Judge):
 
     def false_verdicts(self):
         """A restarted node has a new id, and its old one may be listed as alive until the head can tell."""
-        lives = {}
+        lives, latest = {}, {}
         for roster in self.of["roster"]:
             for member in roster.members:
                 life = lives.get(member["id"])
@@ -160,14 +160,23 @@ class Judge(judge.Judge):
                     self.judged["verdicts on drivers" if life.name in self.jobs else "verdicts on nodes"] += 1
                     if not self.may_be_declared_dead(lives.pop(member["id"]), roster.at):
                         yield roster.at, f"{life.name} was declared dead"
+                if member["alive"] and member["id"] not in lives:
+                    life = lives[member["id"]] = Event(**member, first=roster.start, born_of=None)
+                    if before := latest.get(life.name):
+                        life.born_of = before.born_of if before.id == life.id else self.kill_of(before, roster.at)
+                    latest[life.name] = life
                 if member["alive"]:
-                    lives.setdefault(member["id"], Event(**member, first=roster.start)).last = roster.start
+                    lives[member["id"]].last = roster.start
+
+    def kill_of(self, life: Event, at: float) -> Outage | None:
+        """The restart that gave a node its id may not be over when that id is first seen, but cannot end it."""
+        kills = self.struck(life.name, life.first, at, KILLS)
+        return next((it for it in kills if it.end > life.first and it != life.born_of), None)
 
     def may_be_declared_dead(self, life: Event, at: float) -> bool:
         if life.name in self.jobs:
             return bool(self.long_silences(life.name, life.last, at))
-        kills = (it for it in self.struck(life.name, life.first, at, KILLS) if it.end > life.first)
-        return any(kills) or bool(self.struck(life.name, life.last, at))
+        return bool(self.kill_of(life, at)) or bool(self.struck(life.name, life.last, at))
 
     def wrong_exclusions(self):
         shown = defaultdict(list)

@@ -478,10 +478,11 @@ impl Read {
         let ReadId { process, request } = id;
         let reply = match (self.mode, failure) {
             (ReadMode::Get, None) if self.short == 0 => {
-                Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }
+                Reply::Got { request, got: Got::Values(self.hand_over(process, services)), may_pass: false }
             }
             (ReadMode::Get, failure) => {
-                if failure.as_ref().is_some_and(|it| may_pass(it, &services.cx)) {
+                let may_pass = failure.as_ref().is_some_and(|it| may_pass(it, &services.cx));
+                if may_pass {
                     services.cx.signal(Signal::PassingFailure(id));
                 }
                 if failure.is_some() {
@@ -489,7 +490,7 @@ impl Read {
                     send_acknowledgements(results.copied(), &mut services.cx);
                 }
                 self.abandon(id, services);
-                Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
+                Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed), may_pass }
             }
             (ReadMode::Wait { .. }, _) => {
                 let ready = (0..)

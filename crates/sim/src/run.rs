@@ -16,7 +16,7 @@ use crate::oracle::Exemption;
 use crate::plan::{Pace, Plan};
 use crate::process::Process;
 use crate::recording::Recordings;
-use crate::shell::Machines;
+use crate::shell::{Machine, Machines};
 use crate::story::Story;
 use crate::violation::{Checked, Violation, ensure, violation};
 use crate::world::World;
@@ -26,6 +26,7 @@ const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 const STALL_LIMIT: Duration = Duration::from_secs(120);
 const WORK_LIMIT: Duration = Duration::from_secs(3 * 3600);
 const TIDY_LIMIT: Duration = Duration::from_secs(180);
+const TRIM_TAKES: Duration = Duration::from_secs(2);
 /// What a silent driver borrowed is retained for an hour.
 const LOAN_LIMIT: Duration = Duration::from_secs(3600);
 /// Its own results are kept on disk for ten minutes.
@@ -219,6 +220,11 @@ fn has_stalled(began: Time, limit: Duration, world: &World) -> bool {
 fn tidy_up(world: &mut World) -> Checked {
     let (began, mut untidy) = (world.env.now(), Vec::new());
     loop {
+        // A loan may have ended just before this look, and the blocks that it freed are given back a moment later.
+        let is_trimming = |it: &Machine| it.core.leftovers().is_empty() && it.store.disk_bytes() > 0;
+        if world.machines.running().any(is_trimming) {
+            pass(TRIM_TAKES, world)?;
+        }
         let untidy_before = std::mem::replace(&mut untidy, leftovers(world).map(|(node, _)| node).collect());
         if untidy.is_empty() {
             break;
@@ -229,7 +235,8 @@ fn tidy_up(world: &mut World) -> Checked {
         for (node, mess) in lasting.filter(|_| has_stalled(began, TIDY_LIMIT, world)) {
             let machine = world.machines.get(node).expect("it is running");
             let may_be_loans = !has_stalled(began, TIDY_LIMIT + LOAN_LIMIT, world)
-                && (world.oracle.may_keep_loans(node) || world.oracle.keeps_replicas_of_loans(machine));
+                && (world.oracle.may_keep_loans(node)
+                    || world.oracle.keeps_replicas_of_loans(machine, &world.machines));
             let may_be_orphans = !has_stalled(began, TIDY_LIMIT + ORPHAN_LIMIT, world)
                 && world.oracle.keeps_only_orphans(machine, &world.machines);
             let exemption = Exemption::first_of([

@@ -376,6 +376,11 @@ impl Node {
         self.services.store.copies_in_memory()
     }
 
+    /// Whether the copy there, if any is left, only shortens a rebuild. It is slow.
+    pub fn is_archived(&self, extent: Extent) -> bool {
+        self.services.store.is_archived(extent)
+    }
+
     /// Cross-checks every index, and panics if two disagree. It is slow.
     pub fn validate(&self) {
         self.owners.validate();

@@ -23,6 +23,8 @@ pub(super) struct Entry {
     pub output: Option<u32>,
     /// Whether anybody may have seen the value, after which it must never change.
     pub is_seen: bool,
+    /// Whether it was put inside another value before it was finished.
+    pub was_contained_early: bool,
     pub inner: Option<Box<Inner>>,
     /// About how many bytes of recipe would go if it were kept.
     pub lineage_bytes: u32,
@@ -122,6 +124,7 @@ impl Entry {
             unshielded_readers: 0,
             output,
             is_seen: false,
+            was_contained_early: false,
             inner: None,
             lineage_bytes: 0,
             kept_bytes: 0,

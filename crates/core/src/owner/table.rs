@@ -490,12 +490,7 @@ impl Owner {
     /// Does one small piece of outstanding work. Returns whether there was any.
     pub(super) fn step(&mut self, services: &mut Services) -> bool {
         let (is_suspended, books) = (self.books.is_suspended(), &mut self.books);
-        let pass_on = |seq, results: &mut Results, cx: &mut Context| {
-            self.holders.pass_on_dormancy(seq, results, cx);
-            if is_suspended {
-                suspension::on_released(results, seq, cx);
-            }
-        };
+        let pass_on = before_release(&self.holders, is_suspended);
         if let Some(Changed { seq, tasks, is_wanted }) =
             books.waiters.next_changed(&mut books.results, services)
         {
@@ -543,6 +538,8 @@ impl Owner {
         self.holders.tick(&mut books.results, services.cx.now);
         books.tasks.tick(&mut books.results, services);
         books.results.park(services);
+        let pass_on = before_release(&self.holders, books.is_suspended());
+        books.results.collect_cycles(pass_on, services);
         lineage::expire(books, services.cx.now);
         lineage::scan(books, self.next_seq, services);
         failing::expire(books, services.cx.now);
@@ -669,5 +666,15 @@ impl Owner {
             return Refusal::StaleName;
         }
         if seq < self.lapsed_below { Refusal::Lapsed } else { Refusal::Freed }
+    }
+}
+
+/// What a silent driver may want again must be retained before the handles inside a value are let go.
+fn before_release(holders: &Holders, is_suspended: bool) -> impl Fn(Seq, &mut Results, &mut Context) {
+    move |seq, results, cx| {
+        holders.pass_on_dormancy(seq, results, cx);
+        if is_suspended {
+            suspension::on_released(results, seq, cx);
+        }
     }
 }

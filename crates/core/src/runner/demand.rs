@@ -164,7 +164,7 @@ impl Demand {
                 others,
                 blocked: submitter.blocked,
                 fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
-                backfill: self.backfill,
+                backfill: if is_full { 0 } else { self.backfill },
                 lacks_named: self.shortages.contains_key(&node),
             };
             // A dead submitter gets no message, so if it rejoins it must not count as told.

@@ -123,16 +123,15 @@ impl Runner {
 
 /// Most tasks have nothing to pass on, and then nothing is allocated.
 fn ancestry_of_child(parent: &Attempt, caller: Caller, me: NodeId) -> Option<Arc<Ancestry>> {
+    // A thread that an earlier task left running has nothing to do with this one's ancestors, or the nodes that it has lost.
+    if caller == Caller::Other {
+        let is_rebuild = parent.rank.rebuild || parent.ancestry.as_ref().is_some_and(|it| it.is_rebuild);
+        return is_rebuild.then(|| Arc::new(Ancestry { is_rebuild, ..Ancestry::default() }));
+    }
     let (mut ancestry, owner) = (parent.ancestry.clone(), parent.task.owner);
     let has_room = |it: &Ancestry| it.nodes.len() < Ancestry::MOST_NODES && !it.nodes.contains(&owner.node);
     if owner.process != ProcessId::DRIVER && owner.node != me && ancestry.as_deref().is_none_or(has_room) {
         Arc::make_mut(ancestry.get_or_insert_default()).nodes.push(owner.node);
-    }
-    // A thread that an earlier task left running is not to blame for the nodes that have failed under this one.
-    if let Some(ancestry) =
-        ancestry.as_mut().filter(|it| caller == Caller::Other && !it.lost_nodes.is_empty())
-    {
-        Arc::make_mut(ancestry).lost_nodes.clear();
     }
     if parent.rank.rebuild {
         Arc::make_mut(ancestry.get_or_insert_default()).is_rebuild = true;

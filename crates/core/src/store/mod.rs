@@ -564,6 +564,10 @@ impl Store {
         extents.filter(|(_, extent)| !extent.is_on_disk())
     }
 
+    pub fn is_archived(&self, extent: Extent) -> bool {
+        self.shelf.copies.iter().all(|(_, copy)| copy.extent != extent || copy.kind == Kind::Archived)
+    }
+
     pub fn has(&self, copy: CopyId) -> bool {
         self.shelf.copies.get(copy).is_some()
     }

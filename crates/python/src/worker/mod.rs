@@ -7,6 +7,7 @@ mod folder_watch;
 mod function;
 mod imports;
 mod lifeline;
+mod misses;
 mod none_hash;
 mod performer;
 mod process;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tenure_core::timing::HICCUP;
 use tenure_core::{NodeId, OwnerId, Time};
 
 use super::{Call, Oracle};
@@ -61,7 +62,7 @@ impl Oracle {
     /// Whether another attempt of the task overlapped this worker's, as far as the task's owner could tell. A retry or
     /// a rebuild only follows the earlier runs.
     pub(super) fn has_raced(&self, call: &Call, worker: OwnerId, machines: &Machines, env: &Env) -> bool {
-        let (Attempts { runs, end_heard, .. }, now) = (&*call.attempts.borrow(), env.now());
+        let (Attempts { runs, end_heard, sent }, now) = (&*call.attempts.borrow(), env.now());
         let own = runs.iter().rposition(|run| run.worker == worker);
         let began = own.map_or(now, |own| runs[own].began);
         let overlaps = |rival: &Run| {
@@ -71,9 +72,11 @@ impl Oracle {
                     || now - ended < STOP_ARRIVES_WITHIN + env.troubles.worst_delay(&path, ended, now)
             })
         };
-        // An attempt that waits for a new worker to start can be a straggler too.
+        // An attempt that waits for a new worker to start can be a straggler too, and so can one that has long been fetching.
         let has_waiting_rival = |it: &Machine| {
-            self.history.worker_started(it.id, call.job, began)
+            let is_late = |sent: &Sent| began - sent.at >= HICCUP;
+            (self.history.worker_started(it.id, call.job, began)
+                || sent.iter().rfind(|sent| sent.to == it.id).is_some_and(is_late) && it.id != worker.node)
                 && it.core.count_attempts_of(call.id) > usize::from(it.id == worker.node)
         };
         runs.iter().enumerate().any(|(index, run)| Some(index) != own && overlaps(run))

@@ -219,7 +219,16 @@ impl Oracle {
     /// answers.
     pub(super) fn lenders(&self, call: &Call) -> FxHashSet<NodeId> {
         let given = self.with_all_inside(call.handles().chain(call.outputs()), |_| true);
-        let found = call.fate.get().last_ran_on.into_iter().flat_map(|worker| self.holds.ever_by(worker));
+        // A backup is the last to begin, and the attempt that it lost to is the last to end.
+        let last_to_end =
+            call.attempts.borrow().runs.iter().max_by_key(|run| run.ended).map(|run| run.worker);
+        let found = call
+            .fate
+            .get()
+            .last_ran_on
+            .into_iter()
+            .chain(last_to_end)
+            .flat_map(|worker| self.holds.ever_by(worker));
         let found = found.filter(|(_, hold)| hold.since >= call.submitted).map(|(result, _)| result);
         given
             .into_iter()

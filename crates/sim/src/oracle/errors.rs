@@ -19,6 +19,9 @@ const LEAST_SILENCE: Duration = Duration::from_secs(6);
 /// ...if the head, too, had trouble within it, and so may not yet be able to give a verdict.
 const SILENCE_WINDOW: Duration = Duration::from_secs(10);
 
+/// A provisional loss is withdrawn within this long of the end of the silence.
+const GUESS_OUTLASTS_CAUSE: Duration = Duration::from_secs(12);
+
 /// A rebuild does not use up `max_retries`, but is given up in the end.
 const REBUILD_RETRIES: u32 = 8;
 
@@ -50,6 +53,7 @@ impl Oracle {
             return Ok(());
         }
         if failure.is_provisional && failure.cause == Cause::OwnerLost {
+            self.check_withdrawn(reader, read, failure, env)?;
             let is_guess = |&result: &ResultId| match result == failure.result {
                 true => self.may_give_up_on_own_driver(reader, result.owner, env),
                 false => self.may_pass_on_a_guess(reader, result, failure.result, env),
@@ -74,6 +78,26 @@ impl Oracle {
             }
         }
         verdict
+    }
+
+    /// A guess that an owner is lost must not be shown long after that owner, and all who pass the guess on, are back in touch.
+    fn check_withdrawn(&self, reader: OwnerId, read: &Read, guess: &Failure, env: &Env) -> Checked {
+        if self.history.is_dead(guess.result.owner) || self.history.stopped.contains(&guess.node) {
+            return Ok(());
+        }
+        let lineage = read.results.iter().flat_map(|&result| self.lineage(result));
+        let mut nodes = FxHashSet::from_iter([reader.node, guess.node, guess.result.owner.node]);
+        for call in lineage.filter_map(|result| self.call(result)) {
+            nodes.insert(call.id.owner.node);
+            nodes.extend(call.runners.borrow().iter());
+        }
+        let sites: Vec<_> = nodes.iter().map(|&node| Site::Node(node)).chain([Site::Head]).collect();
+        let seemed_dead = nodes.iter().filter(|node| !self.history.stopped.contains(node));
+        let seemed_dead = seemed_dead.filter_map(|&node| self.history.seemed_dead_until(node));
+        let in_touch = seemed_dead.fold(env.troubles.hindered_until(&sites), Time::max);
+        let (is_recent, age) = (in_touch > env.ago(GUESS_OUTLASTS_CAUSE), env.now() - in_touch);
+        ensure!(is_recent, ErrorsHaveCause, read.results[0], "{guess:?} stands {age:?} after its cause");
+        Ok(())
     }
 
     fn judge_one(&self, reader: OwnerId, result: ResultId, failure: &Failure, env: &Env) -> Checked {

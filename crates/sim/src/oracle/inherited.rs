@@ -12,7 +12,9 @@ impl Oracle {
     /// A worker is being killed, and its node keeps its table. Its own handles no longer count.
     pub(super) fn inherited(&mut self, worker: OwnerId, env: &mut Env) {
         env.coverage.count("table: inherited");
-        self.history.life_mut(worker).is_inherited = true;
+        let life = self.history.life_mut(worker);
+        // The node decided this before it heard of the worker's exit, even if that came ahead of its effects.
+        (life.is_inherited, life.mourned) = (true, None);
     }
 
     /// Whether the result went with a worker that was killed for a freed handle, because it was made with that handle.

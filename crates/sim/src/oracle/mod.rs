@@ -267,7 +267,10 @@ impl Oracle {
                     self.call_of(task).expect("it was submitted").attempts.borrow_mut().end_heard = now;
                     match outcome {
                         Outcome::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
-                        Outcome::NoWorker(_) => self.waits.note_no_worker(to, from, now),
+                        Outcome::NoWorker(_) => {
+                            let job = self.history.life(task.owner).job;
+                            self.waits.note_no_worker(to, from, job, now)
+                        }
                         _ => {}
                     }
                 }

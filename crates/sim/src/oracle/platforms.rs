@@ -6,9 +6,13 @@ use tenure_core::{NodeId, Platform, Time};
 
 use super::{Call, Oracle};
 use crate::env::Env;
+use crate::troubles::Site;
 
 /// A node of the right kind may take this long to restart, from its verdict.
 const RESTART_GRACE: Duration = Duration::from_secs(15);
+
+/// With no fault in the way, every member has heard of a node's return within this long.
+const NEWS_TAKES: Duration = Duration::from_secs(5);
 
 impl Oracle {
     /// Whether the task has given different values on one kind of platform.
@@ -44,9 +48,21 @@ impl Oracle {
                 && plan.resources.can_run(&call.task.needs)
                 && plan.store_bytes >= self.largest_value(call)
                 && self.history.was_described(node, call.id.owner.node, call.submitted)
-                && !was_lost(node)
+                && (!was_lost(node) || self.was_back_for(call, node, env))
         };
         has_differed && !self.history.plans.keys().any(could_have_run_it)
+    }
+
+    /// Whether the node had come back from its verdict well before the task last began, and has been well since.
+    fn was_back_for(&self, call: &Call, node: NodeId, env: &Env) -> bool {
+        let sites = [Site::Head, Site::Node(node), Site::Node(call.id.owner.node)];
+        let attempts = call.attempts.borrow();
+        let asked = attempts.sent.last().map(|sent| sent.at).min(attempts.runs.last().map(|run| run.began));
+        let back =
+            self.history.outlawed_until(node).filter(|&back| Some(back) >= self.history.declared_at(node));
+        !self.history.stopped.contains(&node)
+            && back
+                .is_some_and(|back| Some(back.max(env.troubles.hindered_until(&sites)) + NEWS_TAKES) < asked)
     }
 
     /// Whether an ancestor is running again after making a value, and the task's parent is on another kind than this node.

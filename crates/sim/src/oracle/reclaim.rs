@@ -190,11 +190,16 @@ impl Oracle {
         silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
     }
 
-    /// Whether the node has nothing in memory, and has on disk a replica that a suspended table's recipes may start from.
-    pub fn keeps_replicas_of_loans(&self, machine: &Machine) -> bool {
+    /// Whether the node has nothing in memory, and all that it has on disk is of tables that are kept for a silent driver.
+    pub fn keeps_replicas_of_loans(&self, machine: &Machine, machines: &Machines) -> bool {
+        let has_recipes = |it: &Machine| it.core.leftovers().iter().any(|(table, _)| *table == "tasks");
+        let is_kept = |owner: OwnerId| {
+            self.was_suspended(owner)
+                || self.may_keep_loans(owner.node) && machines.get(owner.node).is_some_and(has_recipes)
+        };
         matches!(machine.core.leftovers()[..], [("copies", _), ("extents", _)])
             && machine.core.usage().store_bytes == 0
-            && machine.core.owners_of_copies().any(|owner| self.was_suspended(owner))
+            && machine.core.owners_of_copies().all(is_kept)
     }
 
     /// Whether all that the node has left is on disk, and is of drivers that went silent and never came back.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{CATCH_UP, EXPECTED_BACK_FOR, HEAD_SILENCE, VERDICT_AFTER};
-use tenure_core::{INLINE_BYTES, NodeId, OwnerId, Resources, ResultId, Seq, TaskId, Time, UNIT};
+use tenure_core::{INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, Seq, TaskId, Time, UNIT};
 
 use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
@@ -47,6 +47,9 @@ const HELD_BACK_FOR: Duration = Duration::from_secs(60).saturating_add(VERDICT_A
 /// A stalled task looks again at least this often.
 const LONGEST_STALL_PAUSE: Duration = Duration::from_secs(30);
 
+/// Up to this many bytes may be rebuilt ahead of their turn, in however many tasks, if the stores are large enough.
+const SMALL_OUTPUTS_BYTES: u64 = 16 << 20;
+
 /// A late answer counts for 6 s, and the overload that it is part of lasts 6 s more.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(12);
 
@@ -71,8 +74,8 @@ pub(super) struct Waits {
     overloaded_at: FxHashMap<NodeId, Time>,
     /// When each submitter last sent an attempt to each runner.
     sent_at: FxHashMap<(NodeId, NodeId), Time>,
-    /// When each submitter last heard from each runner that no worker would start.
-    no_worker_at: FxHashMap<(NodeId, NodeId), Time>,
+    /// When each submitter last heard from each runner that no worker of each job would start.
+    no_worker_at: FxHashMap<(NodeId, NodeId, JobId), Time>,
     /// When each runner was last seen outside the allocation of each task that has long been ready.
     outside_at: FxHashMap<(TaskId, NodeId), Time>,
 }
@@ -82,8 +85,8 @@ impl Waits {
         self.sent_at.insert((submitter, runner), now);
     }
 
-    pub fn note_no_worker(&mut self, submitter: NodeId, runner: NodeId, now: Time) {
-        self.no_worker_at.insert((submitter, runner), now);
+    pub fn note_no_worker(&mut self, submitter: NodeId, runner: NodeId, job: JobId, now: Time) {
+        self.no_worker_at.insert((submitter, runner, job), now);
     }
 
     /// A task has started or ended on this node.
@@ -193,8 +196,8 @@ impl Oracle {
         entry.values.iter().filter(move |value| fixed.is_none_or(|digest| digest == value.digest))
     }
 
-    /// Whether it is a rebuild that its owner keeps in line behind an earlier one. That one must not be waiting for a third, so
-    /// it is subject to this check itself.
+    /// Whether it is a rebuild that its owner keeps in line behind an earlier one, for want of room to run ahead. That one must
+    /// not be waiting for a third, so it is subject to this check itself.
     fn is_in_line(&self, call: &Call, pending: &[Rc<Call>], machines: &Machines) -> bool {
         let Some(machine) = machines.get(call.id.owner.node) else { return false };
         let Some((ended, true)) = machine.core.place_in_line(call.id) else { return false };
@@ -207,7 +210,25 @@ impl Oracle {
                     .is_some_and(|(other, is_paced)| other <= ended && !is_paced)
                 && !other.inputs.iter().any(is_being_made)
         };
-        pending.iter().any(is_ahead)
+        pending.iter().any(is_ahead) && self.may_lack_room_ahead(call.id.owner, machines)
+    }
+
+    /// Whether all that the owner has rebuilt or is rebuilding would exceed the least budget for running ahead.
+    fn may_lack_room_ahead(&self, owner: OwnerId, machines: &Machines) -> bool {
+        let Some(machine) = machines.get(owner.node) else { return false };
+        let owned = self.calls.iter().filter(|call| call.id.owner == owner);
+        let is_in_line = |call: &&Rc<Call>| machine.core.place_in_line(call.id).is_some();
+        let rebuilds = owned.clone().filter(|call| is_in_line(call) || call.runs.get() > 1);
+        let sizes = rebuilds.flat_map(|call| &call.task.outputs).map(|it| it.size.next_multiple_of(1024));
+        let budget = |call: &Rc<Call>| {
+            let fits = |it: &&Machine| {
+                self.history.plan_of(it.id).resources.runs_tasks()
+                    && self.history.plan_of(it.id).resources.can_run(&call.task.needs)
+            };
+            machines.running().filter(fits).map(|it| self.history.store_bytes[&it.id]).min().unwrap_or(0) / 4
+        };
+        let least = owned.filter(is_in_line).map(budget).fold(SMALL_OUTPUTS_BYTES, u64::min);
+        sizes.sum::<u64>() > least || !self.history.with_full_disks.is_empty()
     }
 
     /// `None` if the node takes no tasks, or is about to run one on a new worker.
@@ -382,7 +403,10 @@ impl Oracle {
         let has_cause = is_troubled(owner)
             || self.history.slots.keys().filter(|&&node| is_troubled(node)).count() >= 4
             || env.troubles.minority_until() > env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
-        let is_on_dead_node = call.runners.borrow().last().is_some_and(|&node| !machines.is_running(node));
+        // If it has been sent on since the last audit, it has had no time to start.
+        let had = 1 + usize::from(call.fate.get().last_sent > self.audited_at);
+        let is_on_dead_node =
+            call.runners.borrow().iter().rev().take(had).any(|&node| !machines.is_running(node));
         self.waits.overloaded_at.get(&owner).is_some_and(|&at| at > env.ago(WAIT_LIMIT))
             && has_cause
             && (is_on_dead_node || !is_allocated(call, idle, machines))
@@ -419,7 +443,7 @@ impl Oracle {
         let was_sent = machines.running().any(|it| it.core.has_attempt_of(call.id));
         // The submitter's clock runs from when it hears of the failure.
         let broken_since = env.ago(BROKEN_FOR + WAIT_LIMIT);
-        let has_just_heard = self.waits.no_worker_at.get(&(owner, idle)) > Some(&broken_since);
+        let has_just_heard = self.waits.no_worker_at.get(&(owner, idle, call.job)) > Some(&broken_since);
         let mut false_starts =
             self.history.false_starts(call.job, if has_just_heard { Time::default() } else { broken_since });
         Exemption::first_of([

@@ -328,9 +328,10 @@ impl<P: Program> World<P> {
                 self.after(Duration::ZERO, Step::Node(node, Event::Revoked { process, claimed }));
             }
             // Only an archived replica may go to disk.
-            Effect::Disk(DiskOp::Spill { .. }) => {
+            Effect::Disk(DiskOp::Spill { from, .. }) => {
                 let (core, _) = self.cores[node.0 as usize].as_ref().expect("it was polled");
                 assert!(core.usage().store_bytes < STORE_BYTES / 2, "{node:?} spills for lack of room");
+                assert!(core.is_archived(from), "{node:?} spills a copy that is in use");
                 self.after(DELAY, Step::Node(node, Event::DiskDone(Ok(()))));
             }
             Effect::Reply(..)

@@ -20,12 +20,15 @@ impl Results {
         for handle in &own {
             self.hold(handle.seq);
             self.retain(handle.seq);
+            let entry = self.entry(handle.seq);
+            entry.was_contained_early |= !entry.is_finished();
         }
         borrowed.iter().for_each(|&handle| services.borrows.hold_arrival(handle, None, &services.cx));
         let own: Vec<_> = own.iter().map(|handle| handle.seq).collect();
         self.entry(seq).kept_bytes = self.kept_share(own.iter().copied()).try_into().unwrap_or(u32::MAX);
         let inner = Inner { own, borrowed: borrowed.clone(), is_holding: true, search: Search::NotMade };
         self.entry(seq).inner = Some(Box::new(inner));
+        self.look_for_cycle(seq);
         borrowed
     }
 

@@ -4,6 +4,7 @@
 //! rebuilt or is replicated, and the entry goes when nothing retains it either.
 
 mod containers;
+mod cycles;
 mod replicated;
 mod retained;
 mod values;
@@ -16,6 +17,7 @@ use super::timers::Timers;
 use crate::context::{Context, Services};
 use crate::timing::PARK_AFTER;
 use crate::{JobId, OwnerId, ResultId, Seq, TaskSeq};
+use cycles::Cycles;
 use retained::Retained;
 use values::CopyIndex;
 
@@ -36,6 +38,7 @@ pub(super) struct Results {
     /// Kept values that nothing holds, and when to move them to disk.
     parking: Timers<Seq>,
     retained: Retained,
+    cycles: Cycles,
     /// Spreads readers over the copies of a popular result.
     rotation: usize,
 }
@@ -62,6 +65,7 @@ impl Results {
             revived: Vec::new(),
             parking: Timers::default(),
             retained: Retained::default(),
+            cycles: Cycles::default(),
             rotation: 0,
         }
     }
