@@ -12,7 +12,7 @@ from harness.stage import Stage, shared_memory_bytes
 
 import tenure
 
-from .test_deadlines import await_note, keep, make_large, note, require_reclaimed, wrap
+from .test_deadlines import await_note, comes_true, keep, make_large, note, require_reclaimed, wrap
 
 
 def test_views_that_are_dropped_after_shutdown_leave_the_others_intact(site):
@@ -72,21 +72,29 @@ def return_the_other(index):
     return pickle.loads((scratch() / f"name{1 - index}").read_bytes()), make_large()
 
 
-def two_values_contain_each_other():
+def submit_the_second():
+    return submit(return_the_other, 1)
+
+
+def two_values_contain_each_other(owners):
     node = Stage(seed=0).add_node()
-    handles = [submit(return_the_other, index) for index in range(2)]
+    handles = [submit(return_the_other, 0), submit_the_second() if owners == 1 else get(submit(submit_the_second))]
     for index in range(2):
         (scratch() / f"name{index}").write_bytes(pickle.dumps(handles[index]))
     note("named")
     tenure.wait(handles, num_returns=2)
+    handles.pop()
+    time.sleep(5)
+    require(get(get(handles[0])[0])[0] == handles[0], "the values were not kept while one was held")
     del handles
     require_reclaimed([node])
+    require(comes_true(lambda: node.disk_bytes() < 16 * MIB, 10), "the values are still on disk")
 
 
-@pytest.mark.xfail(reason="T6")
-def test_two_values_that_contain_each_other_are_reclaimed(sandboxed):
-    """Only pickled handles can make such a cycle. It stays in memory for as long as its owner lives."""
-    sandboxed(two_values_contain_each_other)
+@pytest.mark.parametrize("owners", [1, pytest.param(2, marks=pytest.mark.xfail(reason="T6"))])
+def test_two_values_that_contain_each_other_are_reclaimed(sandboxed, owners):
+    """Only pickled handles can make such a cycle. One through two owners stays in memory for as long as they live."""
+    sandboxed(two_values_contain_each_other, owners)
 
 
 def the_last_holder_of_nested_containers_dies():

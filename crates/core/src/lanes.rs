@@ -30,12 +30,14 @@ struct Placed {
     lane: AttemptId,
     follower: Option<AttemptId>,
     is_void: bool,
+    constraints: Option<Arc<Constraints>>,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lane {
     /// That of its first attempt. All of them have the same needs.
     pub template: Arc<Template>,
+    /// Those of the first attempt that has not returned, since that is the one that a recall would move.
     pub constraints: Option<Arc<Constraints>>,
     pub footprint: Option<Footprint>,
     pub ran_us: u64,
@@ -115,7 +117,10 @@ impl Lanes {
         demand: Option<LaneDemand>,
     ) {
         let function = template.function;
-        self.attempts.insert(id, Placed { task, function, lane: id, follower: None, is_void: false });
+        self.attempts.insert(
+            id,
+            Placed { task, function, lane: id, follower: None, is_void: false, constraints: None },
+        );
         self.lanes.insert(
             id,
             Lane {
@@ -138,8 +143,12 @@ impl Lanes {
         Some((placed.task, self.lanes[&placed.lane].template.job.id, placed.function))
     }
 
-    pub fn constrain(&mut self, lane: AttemptId, constraints: Option<Arc<Constraints>>) {
-        self.lanes.entry(lane).and_modify(|lane| lane.constraints = constraints);
+    pub fn constrain(&mut self, id: AttemptId, constraints: Option<Arc<Constraints>>) {
+        let Some(placed) = self.attempts.get_mut(&id) else { return };
+        if let Some(lane) = self.lanes.get_mut(&placed.lane).filter(|lane| lane.front == id) {
+            lane.constraints = constraints.clone();
+        }
+        placed.constraints = constraints;
     }
 
     pub fn attach_footprint(&mut self, lane: AttemptId, footprint: Footprint) {
@@ -167,7 +176,8 @@ impl Lanes {
     pub fn follow(&mut self, leader: AttemptId, id: AttemptId, task: TaskId, function: FunctionId) {
         let leader = self.attempts.get_mut(&leader).expect("it can be followed");
         leader.follower = Some(id);
-        let placed = Placed { task, function, lane: leader.lane, follower: None, is_void: false };
+        let placed =
+            Placed { task, function, lane: leader.lane, follower: None, is_void: false, constraints: None };
         let lane = self.lanes.get_mut(&placed.lane).expect("a lane outlasts its attempts");
         lane.len += 1;
         lane.last = id;
@@ -177,11 +187,16 @@ impl Lanes {
     /// Also returns its turn, and the lane if that was the last of it.
     pub fn end(&mut self, id: AttemptId, outcome: &Outcome) -> Option<(Ended, Turn, Option<Lane>)> {
         let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
-        let Placed { task, function, lane: first, follower, is_void } = self.attempts.remove(&id)?;
+        let Placed { task, function, lane: first, follower, is_void, .. } = self.attempts.remove(&id)?;
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
         let turn = Turn { id, job: lane.template.job.id, function };
         if lane.front == id {
             lane.front = follower.unwrap_or(id);
+            if let Some(next) =
+                self.attempts.get(&lane.front).filter(|_| matches!(outcome, Outcome::Returned { .. }))
+            {
+                lane.constraints = next.constraints.clone();
+            }
         }
         lane.len -= 1;
         lane.ran_us += u64::from(ran_us);
@@ -242,4 +257,30 @@ fn sorted(attempts: impl Iterator<Item = (AttemptId, TaskId)>) -> Vec<(AttemptId
     let mut attempts: Vec<_> = attempts.collect();
     attempts.sort_unstable();
     attempts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::template;
+    use crate::{OwnerId, ProcessId, Reach, Resources, Seq, TaskSeq, UNIT};
+
+    #[test]
+    fn a_follower_is_not_kept_from_the_nodes_that_failed_its_leader() {
+        let (mut lanes, template) = (Lanes::default(), template(1, UNIT, Resources::cpus(1)));
+        let owner = OwnerId { node: NodeId(1), process: ProcessId::DRIVER };
+        let task = |seq| owner.task(TaskSeq::of_first_output(Seq(seq)));
+        lanes.start(AttemptId(1), task(1), template.clone(), None);
+        let barred = Constraints { barred: [NodeId(2)].into(), ..Constraints::default() };
+        lanes.constrain(AttemptId(1), Some(Arc::new(barred)));
+        lanes.follow(AttemptId(1), AttemptId(2), task(2), template.function);
+        assert!(lanes.iter().all(|lane| lane.constraints.is_some()));
+
+        let (outputs, read) = Default::default();
+        lanes.end(
+            AttemptId(1),
+            &Outcome::Returned { outputs, reach: Reach::Inputs, read, ran_us: 1, took_us: None },
+        );
+        assert!(lanes.iter().all(|lane| lane.constraints.is_none()));
+    }
 }

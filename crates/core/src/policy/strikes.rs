@@ -15,7 +15,7 @@
 use std::time::Duration;
 
 use super::outages::{Outage, OutageId, Outages};
-use crate::timing::PING_AFTER;
+use crate::timing::{PING_AFTER, PRESUME_LOST_AFTER};
 use crate::{AttemptId, NodeId, Resources, Supervision, Time};
 
 /// No task fails with fewer strikes than this, of which so many must be of isolated attempts.
@@ -190,7 +190,7 @@ impl Strikes {
         let other_outages = self.count_other_outages(outages);
         if self.call_for_hold() {
             let are_confirmed = self.all.iter().all(|strike| strike.is_confirmed(outages));
-            let limit = (FAIL_AT / (1.0 + other_outages).powi(3)).max(ALWAYS_FAIL_AT);
+            let limit = (FAIL_AT / (1.0 + other_outages).powi(FEWEST as i32)).max(ALWAYS_FAIL_AT);
             let is_sudden = self.all[1..].iter().all(|strike| strike.length() < SUDDEN);
             // If one node alone fits the task, its outages may as well be that machine's own fault.
             let may_be_the_machine = self.fit.most_nodes <= 1 && !is_sudden && other_outages == 0.0;
@@ -245,7 +245,7 @@ impl Strikes {
     fn count_other_outages(&self, outages: &Outages) -> f64 {
         let first = outage_of(&self.all[0], outages).at;
         let recent = outages.latest_first().take_while(|(_, outage)| first - outage.at < LATELY);
-        recent.filter(|&(id, outage)| self.is_background(id, outage, &self.all)).count() as f64
+        recent.filter(|&(id, _)| self.is_background(id, &self.all, outages)).count() as f64
     }
 
     /// The latest strikes may say more than all of them, if the cluster has become calmer.
@@ -262,7 +262,7 @@ impl Strikes {
     fn chance(&self, strikes: &[Strike], outages: &Outages, until: Time) -> f64 {
         let (first, later) = strikes.split_first().expect("there is a strike");
         let since = outages.latest_first().take_while(|&(id, _)| id > first.outage);
-        let misses = since.filter(|&(id, outage)| self.is_background(id, outage, strikes)).count();
+        let misses = since.filter(|&(id, _)| self.is_background(id, strikes, outages)).count();
         let seconds = |strike: &Strike| strike.length().as_secs_f64();
         let isolated: f64 = later.iter().filter(|strike| strike.was_isolated).map(seconds).sum();
         let on_all_nodes = outages.node_seconds(until) - outage_of(first, outages).node_seconds_before;
@@ -273,10 +273,14 @@ impl Strikes {
     }
 
     /// Nodes that recovered are the background only to a task that is accused of such outages.
-    fn is_background(&self, id: OutageId, outage: &Outage, strikes: &[Strike]) -> bool {
+    fn is_background(&self, id: OutageId, strikes: &[Strike], outages: &Outages) -> bool {
+        let outage = outages.get(id).expect("it is in the log");
+        // An ancestor's node may come back and fail again. News of the outage that was inherited is never this late.
+        let is_inherited = self.inherited.contains(&outage.node)
+            && self.all.get(1).is_none_or(|own| outage.at - outage_of(own, outages).at < PRESUME_LOST_AFTER);
         !outage.has_other_cause
             && outage.profile.as_ref().is_none_or(|it| it.resources.can_run(&self.fit.needs))
-            && !self.inherited.contains(&outage.node)
+            && !is_inherited
             && strikes.iter().all(|strike| strike.outage != id)
             && (outage.recovered_at.is_none() || strikes.iter().any(|strike| strike.has_failed == Some(true)))
     }

@@ -215,3 +215,23 @@ impl Submitter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Incarnation;
+
+    /// Its submitters would otherwise recall their work for an idle node, and send it straight back.
+    #[test]
+    fn a_closed_node_offers_no_backfill() {
+        let (mut demand, submitter) = (Demand::new(4 * UNIT), NodeId(2));
+        let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, Time::default());
+        demand.shift(submitter, &Resources::cpus(1), Activity::None, Activity::Blocked);
+        demand.set_backfill(UNIT);
+        for (closed, backfill) in [(None, UNIT), (Some(Closed::ToOthers), 0)] {
+            demand.set_closed(closed);
+            demand.report(&mut cx);
+            assert_eq!(demand.submitters[&submitter].told.backfill, backfill);
+        }
+    }
+}

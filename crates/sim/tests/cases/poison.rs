@@ -217,7 +217,7 @@ fn nor_does_one_that_a_task_submits() {
 #[test]
 fn nor_does_a_parent_on_four_nodes_that_are_all_isolating_attempts() {
     let parent = Task::new(run_all(vec![innocent(5.0); 12]), vec![value(SMALL, &[])]);
-    for seed in [1291] {
+    for seed in [1, 844, 1291] {
         let script = Script::new(4, run_all(vec![parent.clone(); 4]));
         saw(&passes(&with_churn(script, 4, 4.0, seed).0), "error: nodes crashed", 0..=0);
     }
@@ -322,4 +322,32 @@ fn nor_does_their_churn_excuse_a_poison_task() {
         let script = with_churn(Script::new(9, run_all([task.clone()])), 8, 4.0, seed);
         failed_after(&passes(&script.0), 4..=12);
     }
+}
+
+fn tells_of(script: &Script, text: &str) -> bool {
+    tenure_sim::replay(&script.0).story.all().any(|line| line.contains(text))
+}
+
+#[test]
+fn a_lost_node_and_a_reset_connection_isolate_no_task() {
+    let script = Script::new(1, run_all([innocent(10.0)])).at(5.0, crash(1, Manner::Plain));
+    assert!(!tells_of(&script.at(6.5, Fault::Reconnect(0)), "Isolated"));
+}
+
+#[test]
+fn a_thread_that_an_earlier_task_left_inherits_no_ancestors() {
+    let on = |slot, steps: Vec<Step>| task_on(slot, steps, value(SMALL, &[]));
+    let stray = on(2, vec![fork(&[], [sleep(2.0), submit(on(1, vec![]), &[], &[]), get(0)])]);
+    let parent = on(1, vec![submit(on(2, vec![sleep(5.0)]), &[], &[]), get(0)]);
+    let script = Script::new(2, [submit(stray, &[], &[]), get(0), submit(parent, &[], &[]), get(1)]);
+    assert!(!tells_of(&script, "Ancestry { nodes: [NodeId"));
+}
+
+/// Its owner sees exactly what it does in `so_does_one_on_a_few_nodes_that_restart`, where the task is guilty.
+#[test]
+#[should_panic(expected = "ErrorsHaveCause")]
+fn a_task_outlasts_four_crashes_that_each_come_just_as_it_starts() {
+    let script = Script::new(1, run_all([innocent(10.0)]));
+    let crashes = [3.5, 4.9, 6.3, 10.0].into_iter();
+    passes(&crashes.fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
 }
