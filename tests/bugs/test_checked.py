@@ -1,0 +1,172 @@
+"""More faults that check/check.py found, cut down. Each scene comes just before its test."""
+
+import pickle
+import time
+
+import pytest
+from cluster import MIB, Cluster, wait_until
+from harness.calls import submit
+from harness.sandbox import scratch
+from harness.stage import Stage
+from network import Network
+
+import tenure
+
+from .test_lost_work import expect, finish, flag, lend, nodes_are_taken_away
+from .test_promises import hear, start_driver
+
+
+def tidies_up_before_it_raises(handles):
+    try:
+        return len(tenure.get(handles[0]))
+    except tenure.exceptions.OwnerLostError:
+        flag("told").touch()
+        wait_until(flag("back").exists, 60, "the lender's return")
+        raise
+
+
+def task_raises_after_its_lender_is_back(seconds):
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()
+    time.sleep(seconds)
+    length = submit(tidies_up_before_it_raises, [borrowed])
+    wait_until(flag("told").exists, 15, "the error")
+    lender.machine.resume()
+    expect(borrowed, bytes(MIB))
+    time.sleep(1)
+    flag("back").touch()
+    time.sleep(5)
+    assert tenure.get(length, timeout=30) == MIB
+
+
+@pytest.mark.parametrize("seconds", [7, pytest.param(22, marks=pytest.mark.xfail(reason="K1"))])
+def test_a_task_that_raises_after_its_lender_is_back_runs_again_at_once(sandboxed, seconds):
+    """Once the lender has had its verdict, the task stalls for 10 s, since the return that would wake it is past."""
+    sandboxed(task_raises_after_its_lender_is_back, seconds)
+
+
+def driver_is_cut_off_as_its_lender_returns():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "reader", """
+            def read(seconds):
+                try:
+                    return str(tenure.get(length, timeout=seconds))
+                except Exception as error:
+                    return type(error).__name__
+
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            hear("paused")
+            length = tenure.remote(lambda handles: len(tenure.get(handles[0]))).remote([curve])
+            tell("first", read(20))
+            hear("cut")
+            tell("second", read(1))
+            hear("healed")
+            tell("third", read(30))
+        """)  # fmt: skip
+        hear("loaded")
+        lender.pause()
+        (scratch() / "paused").touch()
+        assert hear("first") == "OwnerLostError"
+        heal = network.unplug(second)
+        lender.resume()
+        time.sleep(8)
+        (scratch() / "cut").touch()
+        assert hear("second") == "GetTimeoutError", f"8 s after the lender's return: {hear('second')}"
+        heal()
+        time.sleep(5)
+        (scratch() / "healed").touch()
+        assert hear("third") == "1000000"
+
+
+@pytest.mark.xfail(reason="K2")
+def test_a_driver_that_hears_nobody_is_not_shown_its_tasks_old_provisional_error(sandboxed):
+    """The lender has long been back. The driver's own handle fails all the same, for as long as its cut lasts."""
+    sandboxed(driver_is_cut_off_as_its_lender_returns)
+
+
+def driver_misses_its_lenders_return(fault):
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        reader = start_driver(cluster, second, "reader", """
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            is_cut = hear("read") == "cut"
+            try:
+                tenure.get(tenure.remote(len).remote(curve) if is_cut else curve, timeout=2)
+                tell("outcome", "right")
+            except Exception as error:
+                tell("outcome", type(error).__name__)
+        """)  # fmt: skip
+        hear("loaded")
+        lender.pause()
+        time.sleep(21)
+        network.unplug(second) if fault == "cut" else reader.pause()
+        time.sleep(1)
+        lender.resume()
+        time.sleep(8 if fault == "cut" else 21)
+        (scratch() / "read.new").write_text(fault)
+        (scratch() / "read.new").rename(scratch() / "read")
+        reader.resume()
+        assert hear("outcome") in ("right", "GetTimeoutError"), (
+            f"a live lender's value gave {hear('outcome')}"
+        )
+
+
+@pytest.mark.xfail(reason="K3", strict=False)
+@pytest.mark.parametrize("fault", ["cut", "pause"])
+def test_a_driver_that_has_been_out_of_touch_does_not_act_on_an_old_verdict(sandboxed, fault):
+    """The lender has long been back. Behind a cut the driver's own task fails, and after a pause its first read does."""
+    sandboxed(driver_misses_its_lenders_return, fault)
+
+
+def step(state, side):
+    time.sleep(0.1)
+    return bytes([state[0] + side[0]]) * MIB
+
+
+def side_inputs_are_rebuilt_on_many_nodes():
+    stage = Stage(0)
+    stage.add_nodes(6, store_bytes=64 * MIB)
+    state = tenure.put(bytes(MIB))
+    for _ in range(40):
+        finish(state := submit(step, state, submit(lambda: b"\1" * (12 * MIB))))
+    assert stage.cluster.usage().spilled_bytes_total == 0, "the first run spilled"
+    for node in stage.cluster.nodes:
+        node.kill()
+    for node in stage.cluster.nodes:
+        node.start()
+    stage.cluster.wait_for_nodes()
+    expect(state, bytes([40]) * MIB)
+    time.sleep(1.5)  # for the next heartbeats
+    assert not (spilled := stage.cluster.usage().spilled_bytes_total), f"it spilled {spilled // MIB} MiB"
+
+
+@pytest.mark.xfail(reason="K4", strict=False)
+def test_a_rebuild_on_many_nodes_spills_nothing_if_the_first_run_did_not(sandboxed):
+    """It may run ahead by a quarter of all the stores together, and most of that lands in one of them."""
+    sandboxed(side_inputs_are_rebuilt_on_many_nodes)
+
+
+@pytest.mark.xfail(reason="L8", strict=False)
+def test_an_innocent_task_outlasts_four_nodes_that_are_killed_under_it(sandboxed):
+    """It fails with NodeCrashedError. A task that kills its nodes after as long would look the same."""
+    sandboxed(nodes_are_taken_away, "restarted")
