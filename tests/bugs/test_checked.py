@@ -166,7 +166,5 @@ def test_a_rebuild_on_many_nodes_spills_nothing_if_the_first_run_did_not(sandbox
     sandboxed(side_inputs_are_rebuilt_on_many_nodes)
 
 
-@pytest.mark.xfail(reason="L8", strict=False)
 def test_an_innocent_task_outlasts_four_nodes_that_are_killed_under_it(sandboxed):
-    """It fails with NodeCrashedError. A task that kills its nodes after as long would look the same."""
     sandboxed(nodes_are_taken_away, "restarted")

@@ -77,7 +77,7 @@ def submit_the_second():
 
 
 def two_values_contain_each_other(owners):
-    node = Stage(seed=0).add_node()
+    node = (stage := Stage(seed=0)).add_node()
     handles = [submit(return_the_other, 0), submit_the_second() if owners == 1 else get(submit(submit_the_second))]
     for index in range(2):
         (scratch() / f"name{index}").write_bytes(pickle.dumps(handles[index]))
@@ -88,7 +88,7 @@ def two_values_contain_each_other(owners):
     require(get(get(handles[0])[0])[0] == handles[0], "the values were not kept while one was held")
     del handles
     require_reclaimed([node])
-    require(comes_true(lambda: node.disk_bytes() < 16 * MIB, 10), "the values are still on disk")
+    require(comes_true(lambda: stage.disk_bytes() < 16 * MIB, 10), "the values are still on disk")
 
 
 @pytest.mark.parametrize("owners", [1, pytest.param(2, marks=pytest.mark.xfail(reason="T6"))])

@@ -134,8 +134,9 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
 fn has_another_node(books: &Books, seq: TaskSeq, services: &Services) -> bool {
     let task = books.tasks.get(seq).expect("it has a run");
     task.constraints().filter(|it| it.prefers_idle_node).is_some_and(|constraints| {
-        let is_ancestor = |node| constraints.ancestors.contains(&node);
-        let prospect = services.placement.policy.untried_prospect(&task.template, constraints, is_ancestor);
+        // Its last try may be kept for an ancestor's node, and each rule would then wait for the other.
+        let is_closed = |node| constraints.ancestors.contains(&node) || constraints.barred.contains(&node);
+        let prospect = services.placement.policy.untried_prospect(&task.template, constraints, is_closed);
         prospect != Prospect::None
     })
 }

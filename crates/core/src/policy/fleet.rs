@@ -512,6 +512,10 @@ impl Fleet {
         self.nodes.values().map(|seat| &*seat.profile)
     }
 
+    pub fn seats(&self) -> impl Iterator<Item = &Seat> {
+        self.nodes.values()
+    }
+
     pub fn seat(&self, node: NodeId) -> Option<&Seat> {
         self.nodes.get(&node)
     }

@@ -23,6 +23,10 @@ const FEWEST: usize = 4;
 const FEWEST_ISOLATED: usize = 2;
 const MOST_REMEMBERED: usize = 16;
 
+/// Whoever kills nodes, such as an operator or a reclaimer of spot machines, may go for the busy ones, so strikes are not
+/// independent. A task that has always run for a while first gets this many, as long as more nodes are left than it has cost.
+const FEWEST_IF_SLOW: usize = 8;
+
 /// A slow task that has its nodes to itself leaves too little time without it for any chance to become small. So this many
 /// strikes are enough while no other node fails. It also bounds the cuts that are excused, since a task can cause those.
 const ENOUGH: usize = 12;
@@ -64,6 +68,7 @@ pub(crate) struct Strikes {
 struct Fit {
     needs: Resources,
     unfit_share: f64,
+    answering: usize,
     /// The most that have been live at once.
     most_nodes: usize,
 }
@@ -168,10 +173,15 @@ impl Strikes {
         self.all.len() >= FEWEST - 1 && self.all.last().is_some_and(|last| last.was_isolated)
     }
 
-    /// Of `live` nodes, `fitting` could run a task with these needs.
-    pub fn set_fit(&mut self, needs: &Resources, fitting: usize, live: usize) {
+    /// Of `live` nodes, `fitting` could run a task with these needs, and `answering` of those are no suspects.
+    pub fn set_fit(&mut self, needs: &Resources, (fitting, answering): (usize, usize), live: usize) {
         let unfit_share = (live - fitting) as f64 / live.max(1) as f64;
-        self.fit = Fit { needs: needs.clone(), unfit_share, most_nodes: self.fit.most_nodes.max(fitting) };
+        self.fit = Fit {
+            needs: needs.clone(),
+            unfit_share,
+            answering,
+            most_nodes: self.fit.most_nodes.max(fitting),
+        };
     }
 
     /// `None` if all of their outages have been withdrawn.
@@ -194,7 +204,10 @@ impl Strikes {
             let is_sudden = self.all[1..].iter().all(|strike| strike.length() < SUDDEN);
             // If one node alone fits the task, its outages may as well be that machine's own fault.
             let may_be_the_machine = self.fit.most_nodes <= 1 && !is_sudden && other_outages == 0.0;
-            let is_decisive = |at| !may_be_the_machine && self.least_chance(outages, at) <= limit;
+            let can_spare_more = self.all.len() < FEWEST_IF_SLOW.min(self.fit.answering)
+                && self.all[1..].iter().all(|strike| strike.length() >= SUDDEN);
+            let is_decisive =
+                |at| !may_be_the_machine && !can_spare_more && self.least_chance(outages, at) <= limit;
             let are_enough = self.all.len() >= ENOUGH && other_outages == 0.0;
             if now - last >= SUDDEN && are_confirmed && (are_enough || is_decisive(now)) {
                 self.all.iter().for_each(|strike| outages.explain(strike.outage));

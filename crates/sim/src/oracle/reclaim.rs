@@ -195,6 +195,7 @@ impl Oracle {
         let has_recipes = |it: &Machine| it.core.leftovers().iter().any(|(table, _)| *table == "tasks");
         let is_kept = |owner: OwnerId| {
             self.was_suspended(owner)
+                || self.history.taken_for_silent_drivers.contains(&owner.node)
                 || self.may_keep_loans(owner.node) && machines.get(owner.node).is_some_and(has_recipes)
         };
         matches!(machine.core.leftovers()[..], [("copies", _), ("extents", _)])

@@ -50,9 +50,16 @@ fn a_poison_task_fails_after_four_nodes() {
 }
 
 #[test]
-fn so_does_one_that_takes_its_time() {
+fn one_that_takes_its_time_costs_eight_nodes_or_half_of_them() {
     for (harm, seconds) in HARMS.into_iter().flat_map(|harm| [(harm, 2.0), (harm, 15.0)]) {
-        Script::new(16, run_all([poison(seconds, harm)])).check(|report| failed_after(report, 4..=4));
+        let harm = match harm {
+            Harm::Crash { manner, .. } => Harm::Crash { manner, restart_after: 10 * LONG },
+            Harm::Freeze(_) => Harm::Freeze(10 * LONG),
+        };
+        for (nodes, cost) in [(10, 5), (16, 8), (32, 8)] {
+            let script = Script::new(nodes, run_all([poison(seconds, harm)]));
+            failed_after(&passes(&script.0), cost..=cost);
+        }
     }
 }
 
@@ -98,16 +105,21 @@ fn nested(task: Task, depth: usize) -> Task {
 /// Each ancestor raises once, because its read fails. None is taken for the culprit.
 #[track_caller]
 fn failed_alone(report: &Report, depth: usize) {
-    failed_after(report, 4..=4);
+    failed_alone_after(report, depth, 4);
+}
+
+#[track_caller]
+fn failed_alone_after(report: &Report, depth: usize, most: u64) {
+    failed_after(report, 4..=most);
     saw(report, "error: raised", depth as u64..);
 }
 
 #[test]
 fn one_that_a_task_submits_fails_and_its_ancestors_are_told() {
     for (harm, depth) in HARMS.into_iter().flat_map(|harm| [(harm, 1), (harm, 3), (harm, 6)]) {
-        for seconds in [0.0, 2.0] {
+        for (seconds, most) in [(0.0, 4), (2.0, 8)] {
             let script = Script::new(16, run_all([nested(poison(seconds, harm), depth)]));
-            script.check(|report| failed_alone(report, depth));
+            script.check(|report| failed_alone_after(report, depth, most));
         }
     }
 }
@@ -341,6 +353,19 @@ fn a_thread_that_an_earlier_task_left_inherits_no_ancestors() {
     let parent = on(1, vec![submit(on(2, vec![sleep(5.0)]), &[], &[]), get(0)]);
     let script = Script::new(2, [submit(stray, &[], &[]), get(0), submit(parent, &[], &[]), get(1)]);
     assert!(!tells_of(&script, "Ancestry { nodes: [NodeId"));
+}
+
+#[test]
+fn a_suspects_last_try_does_not_wait_for_a_node_that_it_is_barred_from() {
+    let child = Task {
+        max_retries: Some(1),
+        ..Task::new([sleep(0.6), Step::Crash { runs: 3 }], vec![value(SMALL, &[])])
+    };
+    let parent = task_on(1, [submit(child, &[], &[]), sleep(10.0), get(0)], value(SMALL, &[]));
+    let mut script = Script::new(2, run_all([parent]));
+    script.0.nodes[1].resources.cpu = tenure_core::UNIT;
+    let script = script.at(3.5, crash(2, Manner::Plain)).at(4.9, crash(2, Manner::Plain));
+    script.check(|report| assert!(report.took < Duration::from_secs(30), "{:?}", report.took));
 }
 
 /// Its owner sees exactly what it does in `so_does_one_on_a_few_nodes_that_restart`, where the task is guilty.

@@ -393,9 +393,10 @@ impl Scheduler {
         self.fleet.seat(node).is_some()
     }
 
-    /// How many of the live nodes could run such a task.
-    pub fn runners_that_fit(&self, needs: &Resources) -> usize {
-        self.fleet.profiles().filter(|it| it.resources.can_run(needs)).count()
+    /// How many of the live nodes could run such a task, and how many of those are no suspects.
+    pub fn runners_that_fit(&self, needs: &Resources) -> (usize, usize) {
+        let fitting = self.fleet.seats().filter(|seat| seat.profile.resources.can_run(needs));
+        fitting.fold((0, 0), |(all, answering), seat| (all + 1, answering + usize::from(!seat.is_suspect)))
     }
 
     pub fn runners(&self) -> usize {
