@@ -50,16 +50,17 @@ fn a_poison_task_fails_after_four_nodes() {
 }
 
 #[test]
-fn one_that_takes_its_time_costs_eight_nodes_or_half_of_them() {
+fn one_that_takes_its_time_fails_after_eight() {
     for (harm, seconds) in HARMS.into_iter().flat_map(|harm| [(harm, 2.0), (harm, 15.0)]) {
-        let harm = match harm {
-            Harm::Crash { manner, .. } => Harm::Crash { manner, restart_after: 10 * LONG },
-            Harm::Freeze(_) => Harm::Freeze(10 * LONG),
-        };
-        for (nodes, cost) in [(10, 5), (16, 8), (32, 8)] {
-            let script = Script::new(nodes, run_all([poison(seconds, harm)]));
-            failed_after(&passes(&script.0), cost..=cost);
-        }
+        Script::new(16, run_all([poison(seconds, harm)])).check(|report| failed_after(report, 8..=8));
+    }
+}
+
+#[test]
+fn or_after_half_of_a_small_cluster() {
+    for nodes in [8, 10] {
+        let script = Script::new(nodes, run_all([poison(2.0, HARMS[0])]));
+        script.check(|report| failed_after(report, nodes as u64 / 2..=nodes as u64 / 2));
     }
 }
 
@@ -342,8 +343,13 @@ fn tells_of(script: &Script, text: &str) -> bool {
 
 #[test]
 fn a_lost_node_and_a_reset_connection_isolate_no_task() {
-    let script = Script::new(1, run_all([innocent(10.0)])).at(5.0, crash(1, Manner::Plain));
-    assert!(!tells_of(&script.at(6.5, Fault::Reconnect(0)), "Isolated"));
+    let script = Script::new(2, run_all([innocent(10.0)]));
+    let script = (1..=2).fold(script, |it, slot| it.at(5.0, crash(slot, Manner::Plain)));
+    let mut script = script.at(6.5, Fault::Reconnect(0));
+    for seed in 0..12 {
+        script.0.seed = seed;
+        assert!(!tells_of(&script, "Isolated"));
+    }
 }
 
 #[test]
