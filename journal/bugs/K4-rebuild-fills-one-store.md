@@ -1,6 +1,6 @@
 # K4: a rebuild on many nodes fills one store, and spills
 
-**Open.** It is what is left of [L1](L1-room-for-a-rebuild.md).
+It was what is left of [L1](L1-room-for-a-rebuild.md).
 
 ## How it showed
 
@@ -12,10 +12,14 @@ spilled 624 MiB on one node, while four stores were nearly empty. That breaks B8
 `fits_budget`, in `owner/pacing/mod.rs`, lets rebuilds run ahead by a quarter of all the stores together, which can be more than one store. Most of
 the side inputs then ran on one node. What was made ahead gives way only once the disk is full too.
 
-## What a user sees, and how to avoid it
+## Fix
 
-A rebuild writes to disk where the first run did not, which costs time. Larger stores do not help by themselves, since the budget grows with them.
+The budget is also at most half of the largest store.
 
 ## Tests
 
-`on_many_nodes_spills_nothing` in `tests/bugs/test_checked.py`, which is expected to fail.
+`on_many_nodes_spills_nothing` in `tests/bugs/test_checked.py`.
+
+## Cost
+
+Reasoned: on more than two nodes, a rebuild of large values runs less far ahead. It still runs at once whatever its first run did.

@@ -18,23 +18,30 @@ verdict was a strike, whatever had led to it.
 - A node that hears its own verdict, and has not stalled within a minute, tells its submitters that it was only cut off. That strike is dropped.
   A task can cause a cut, so only twelve are dropped.
 
-Four different nodes that are killed or frozen under one task, while no other is, still fail it. A guilty task shows exactly the same. So do four
-cuts of which none has healed yet.
+- A task that ran for over a second before each strike gets eight nodes, as long as more are left than it has cost. Four kills in a row, aimed at the busy node,
+  failed one in every run of the check's `singles`.
+- With other outages about, the chance at which a task fails is divided by their fourth power, and not their cube. A later outage of an ancestor's node is one of those.
+  With a fault every 4 s on four nodes, 2 seeds in 1,500 had blamed an innocent child, one for each of those two reasons. Counting the outages under other isolated attempts was tried, and changed nothing.
 
-Still open: on four nodes with a fault every 4 s, an innocent parent was blamed in 2 of 600 seeds. The other outages had hit isolated attempts of other
-tasks, and so did not count as background. Counting them would let two slow poison tasks excuse each other for ever. The ignored case
-`nor_does_a_parent_on_four_nodes…` shows it.
+**What is left cannot be fixed.** The owner sees only that nodes die under the task, and the contract says that a task which does that to node after node fails. So
+for any limit, an innocent task that is killed that often at the same moments looks the same. The limit is four if each node dies within a second of the task's start, or
+the cluster has five nodes or fewer, and otherwise up to eight. The user gets `NodeCrashedError`, and can submit the task again. About 1 simulator seed in 40,000 does that by chance.
+`a_task_outlasts_four_crashes_that_each_come_just_as_it_starts` shows it, and is expected to panic.
 
 ## Tests
 
 `outlasts_four_outages` and `is_not_blamed` in `tests/bugs/test_lost_work.py`. In the simulator's `cases/poison.rs`, `the_calm_of_nodes…` and
-`nor_does_their_churn…`. In `policy/strikes.rs`, `cuts_are_no_strikes…`. None was replaced.
+`nor_does_their_churn…`. In `policy/strikes.rs`, `cuts_are_no_strikes…`. `outlasts_four_nodes_that_are_killed` in `tests/bugs/test_checked.py`, and `nor_does_a_parent_on_four_nodes…`, which is no longer ignored.
+
+Two cases required a slow poison task to fail at four nodes, which no rule can do while an innocent one outlasts four. `so_does_one_that_takes_its_time` became
+`one_that_takes_its_time_fails_after_eight` and `or_after_half_of_a_small_cluster`. `one_that_a_task_submits_fails…` allows eight for its slow child.
 
 ## Cost
 
-A poison task that takes over a second costs the only node that fits it twelve restarts, where it cost four to six. One that cuts its machine off costs
+Measured: a poison task that takes over a second costs 8 nodes of 16, where it cost 4, and is held back for up to a minute before each of the extra ones.
+It costs the only node that fits it twelve restarts, where it cost four to six. One that cuts its machine off costs
 twelve more (reasoned). The protocol has one more message, `WasOnlyCutOff`.
 
 ## Independent review
 
-The diff was read, and 12,000 seeds were run. Nothing was found.
+The diff was read, and 12,000 seeds were run. Nothing was found. The last two rules came later, and nobody else has read them.

@@ -24,22 +24,25 @@ In three ways, 64 MiB stayed in shared memory for longer than promise 3's 30 s.
    longer excuses a result that is inside another owner's value.
 3. A value does not hold itself. Whoever reads it holds it already.
 
-**Still open:** two or more values that contain each other stay in memory for as long as their owners live. Only pickled handles
-can make such a cycle. No edge of it can be left uncounted, since a reader of either value needs the other, and the values may have
-different owners. That needs a search for cycles across owners, which was not tried.
+4. One owner's values that contain each other are found by trial deletion (`owner/results/cycles.rs`). Only a result that was put inside another
+   before it was finished can close a cycle, so no other is searched from.
+
+**Still open:** a cycle through two owners stays in memory for as long as both live. No edge of it can be left uncounted, since a reader of either value
+needs the other. Each owner sees only that another node is listed, so it needs a trace across nodes that is safe under cuts and pauses. That was not built: a mistake
+there would free a held value. To avoid it, do not return a handle that was unpickled before its task had finished.
 
 ## Tests
 
 - `…dropped_after_shutdown…`, `…inside_another_owners_value…` and `…contains_its_own_handle…`, which first showed it.
 - `tests/bugs/test_leftovers.py`: hundreds of small views that are dropped in any order; a child that was forked before or after
-  `shutdown`; a value inside the values of two other owners. `test_two_values_that_contain_each_other_are_reclaimed` is expected to fail.
+  `shutdown`; a value inside the values of two other owners. `test_two_values_that_contain_each_other_are_reclaimed`, which also reads through a cycle that is still held. Its case of two owners is expected to fail.
 
 No test was replaced.
 
 ## Cost
 
 Protocol: the new message `HeldForSilent`, which is sent only while a holder is silent. A value may move to disk up to 20 s after
-its silent holder has come back. Neither was measured.
+its silent holder has come back. An owner that has a cycle walks what that leads to every 2 s. None of this was measured.
 
 ## Independent review
 

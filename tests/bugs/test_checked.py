@@ -160,9 +160,7 @@ def side_inputs_are_rebuilt_on_many_nodes():
     assert not (spilled := stage.cluster.usage().spilled_bytes_total), f"it spilled {spilled // MIB} MiB"
 
 
-@pytest.mark.xfail(reason="K4", strict=False)
 def test_a_rebuild_on_many_nodes_spills_nothing_if_the_first_run_did_not(sandboxed):
-    """It may run ahead by a quarter of all the stores together, and most of that lands in one of them."""
     sandboxed(side_inputs_are_rebuilt_on_many_nodes)
 
 

@@ -289,7 +289,7 @@ impl Oracle {
     }
 
     /// Whether a task that the result waits for may have given up on that one's owner with no verdict, either for want of
-    /// an input or in its own `get`. The reader is never a driver that is told so of itself.
+    /// an input or in its own `get`. The reader is never a driver that is told so of itself, and the result has never been ready.
     fn may_pass_on_a_guess(&self, reader: OwnerId, result: ResultId, lost: ResultId, env: &Env) -> bool {
         let has_given_up = |call: &Rc<Call>| {
             let is_silent_to = |process| {
@@ -313,6 +313,7 @@ impl Oracle {
                     .any(|run| has_read(run.worker) && is_silent_to(run.worker))
         };
         reader != lost.owner
+            && self.results[&result].handed_out.is_none()
             && self.lineage(result).into_iter().filter_map(|it| self.call(it)).any(has_given_up)
     }
 

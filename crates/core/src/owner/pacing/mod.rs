@@ -128,9 +128,13 @@ impl Pacing {
         if !self.capacities.contains_key(needs) {
             self.capacities.insert(needs.clone(), services.placement.policy.capacity_for(needs));
         }
-        let Capacity { store_bytes, tasks } = self.capacities[needs];
+        let Capacity { store_bytes, largest_store_bytes, tasks } = self.capacities[needs];
         let bytes = self.ahead_bytes + task.first_run.output_bytes();
-        bytes <= (store_bytes / STORES_PER_BUDGET).min(self.limit_bytes.unwrap_or(u64::MAX))
+        // Each turn goes to the node that has just become free, so all that is made ahead may land in one store.
+        bytes
+            <= (store_bytes / STORES_PER_BUDGET)
+                .min(largest_store_bytes / 2)
+                .min(self.limit_bytes.unwrap_or(u64::MAX))
             && (bytes <= SMALL_OUTPUTS_BYTES
                 || (self.ahead.len() as u64) < AHEAD_PER_CPU.saturating_mul(tasks))
     }

@@ -67,6 +67,7 @@ pub(crate) struct Scheduler {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Capacity {
     pub store_bytes: u64,
+    pub largest_store_bytes: u64,
     pub tasks: u64,
 }
 
@@ -333,6 +334,7 @@ impl Scheduler {
         let fitting = self.fleet.profiles().filter(|profile| profile.resources.can_run(needs));
         fitting.fold(Capacity::default(), |sum, profile| Capacity {
             store_bytes: sum.store_bytes.saturating_add(profile.store_bytes),
+            largest_store_bytes: sum.largest_store_bytes.max(profile.store_bytes),
             tasks: sum.tasks.saturating_add((profile.resources.cpu / needs.weight()).max(1)),
         })
     }
