@@ -21,5 +21,5 @@ In `tests/bugs/test_lost_work.py`: `does_not_count_after_its_verdict`, which now
 
 ## Cost
 
-A dead driver cannot be told from a paused one, unless its node saw it go. So a task's fallback for such a driver never counts: the task runs again every 10 to 30 s, and
+A dead driver cannot be told from a paused one, unless the head saw it go. So a task's fallback for such a driver never counts: the task runs again every 10 to 30 s, and
 fails with that error after 5 minutes. `Reply::Got`, between a node and its processes, has one more field.

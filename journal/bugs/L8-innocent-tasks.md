@@ -19,7 +19,7 @@ verdict was a strike, whatever had led to it.
   A task can cause a cut, so only twelve are dropped.
 
 - A task that ran for over a second before each strike gets eight nodes, as long as more are left than it has cost. Four kills in a row, aimed at the busy node,
-  failed one in every run of the check's `singles`.
+  failed one in the check's `singles`.
 - With other outages about, the chance at which a task fails is divided by their fourth power, and not their cube. A later outage of an ancestor's node is one of those.
   With a fault every 4 s on four nodes, 2 seeds in 1,500 had blamed an innocent child, one for each of those two reasons. Counting the outages under other isolated attempts was tried, and changed nothing.
 

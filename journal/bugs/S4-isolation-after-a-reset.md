@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Simulator seed 22692: a driver's connections were reset, and a node then started nothing for 16 s, so that it could isolate an innocent task.
+Simulator seed 22692: a driver's connections were reset, and a node then started nothing for over 5 s, so that it could isolate an innocent task.
 
 ## Cause
 

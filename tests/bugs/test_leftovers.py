@@ -78,7 +78,10 @@ def submit_the_second():
 
 def two_values_contain_each_other(owners):
     node = (stage := Stage(seed=0)).add_node()
-    handles = [submit(return_the_other, 0), submit_the_second() if owners == 1 else get(submit(submit_the_second))]
+    handles = [
+        submit(return_the_other, 0),
+        submit_the_second() if owners == 1 else get(submit(submit_the_second)),
+    ]
     for index in range(2):
         (scratch() / f"name{index}").write_bytes(pickle.dumps(handles[index]))
     note("named")
