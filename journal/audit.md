@@ -684,7 +684,7 @@ In each the system did as it is meant to. **Nobody else has read these.**
 
 | Seed | What the oracle got wrong | Now |
 |---|---|---|
-| 12408 | It looked less than a second after a loan's hour had ended, before the freed blocks were given back. | It looks 2 s later, at a node whose tables are empty. |
+| 12408 | It looked less than a second after a loan's hour had ended, before the freed blocks were given back. | It looks 2 s later, if a node has nothing on disk but such blocks. |
 | 14219 | Replicas on disk were allowed for a suspended table, but not for a task that sleeps until a silent driver is back. | Both, for the same hour, and only while the owner's node has recipes. |
 | 19756 | A node decided to kill a worker, and so to keep its table, just before it heard that the worker had crashed. | That is an inherited table, whichever of the two the shell sees first. |
 | 15894 | A backup raced an attempt that was still fetching, which did not count as a race. | It does, if that attempt is on another node and was sent a second earlier. |

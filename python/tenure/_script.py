@@ -25,7 +25,7 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _pickling, _script_copy
+from tenure import _classes, _pickling, _script_copy, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
@@ -33,11 +33,20 @@ from tenure._writable import SMALL_BYTES, CallPickler, writes_to_shared_memory
 
 _LARGEST_BASE_BYTES = 16 << 20
 
-_DEFINITIONS = (type, FunctionType)
+_DEFINITIONS = (type, FunctionType, _wrappers.Cached)
 _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 _CONSTANTS = (*_DEFINITIONS, BuiltinFunctionType, ModuleType, classmethod, staticmethod, property)
 _FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
 _MODULE_ATTRIBUTES = ("__package__", "__name__", "__path__", "__file__")
+_WAYS_TO_ALL_GLOBALS = {
+    "__globals__",
+    "__main__",
+    "__subclasses__",
+    "f_globals",
+    "get_type_hints",
+    "getmodule",
+}
+_WAYS_TO_A_MODULE = {"__import__", "import_module", "modules"}
 _WITHOUT_IDENTITY = (*_CONSTANTS, tuple, enum.Enum, logging.Logger, pickle.PickleBuffer)
 _WITH_IMMUTABLE_VALUES = sys.stdlib_module_names | {"numpy", "pandas", "tenure"}
 
@@ -98,7 +107,8 @@ class Script:
 
     def is_kept(self, function: FunctionType) -> bool:
         """Otherwise it is a lambda or a closure, which a program may make anew for every call."""
-        if any(id(holder) in self._holders for holder in (function, *(function.__closure__ or ()))):
+        holders = function, *(function.__closure__ or ())
+        if _wrappers.is_wrapper(function) or any(id(holder) in self._holders for holder in holders):
             return True
         first, *rest = function.__qualname__.split(".")
         found = function.__globals__.get(first)
@@ -181,7 +191,9 @@ class _Walk:
 
 def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
     """Those that code can reach through it. A namespace leads to none, since most of its names are unused."""
-    if isinstance(holder, FunctionType):
+    if _wrappers.is_wrapper(holder):
+        yield from ((holder, name, value) for name, value in _wrappers.attributes_of(holder).items())
+    elif isinstance(holder, FunctionType):
         yield from ((holder.__globals__, name, holder.__globals__[name]) for name in _globals_of(holder))
         yield from ((holder, name, value) for name in _FUNCTION_SLOTS if (value := getattr(holder, name)))
         yield from ((holder, name, value) for name, value in vars(holder).items())
@@ -205,34 +217,31 @@ def _looks_names_up(code: CodeType) -> bool:
     """Whether it may use globals that it does not mention, as in `globals().get(f"price_{kind}")`."""
     if {"globals", "eval", "exec"}.intersection(cloudpickle._extract_code_globals(code)):
         return True
-    if "__main__" in code.co_names or {"modules", "__name__"} <= set(code.co_names):
+    names, texts = set(code.co_names), [it for it in code.co_consts if isinstance(it, str)]
+    if names & _WAYS_TO_ALL_GLOBALS or (names & _WAYS_TO_A_MODULE and "__main__" in texts):
         return True
-    if "modules" in code.co_names and "__main__" in code.co_consts:
+    if names & _WAYS_TO_A_MODULE and "__name__" in cloudpickle._extract_code_globals(code):
         return True
-    inner = (constant for constant in code.co_consts if isinstance(constant, CodeType))
-    return "__subclasses__" in code.co_names or any(map(_looks_names_up, inner))
+    if names & {"eval", "query"} and any("@" in text for text in texts):  # As pandas names a variable.
+        return True
+    return any(_looks_names_up(it) for it in code.co_consts if isinstance(it, CodeType))
 
 
 def _can_be_sent(value: object) -> bool:
     """A script has much that no call could use, such as the pool itself."""
     with contextlib.suppress(Exception):
-        _pickling.dump_value(value, _TrialPickler)
+        _pickling.dump_value(value, CallPickler)
         return True
     return False
-
-
-class _TrialPickler(CallPickler):
-    def reducer_override(self, obj: Any) -> Any:
-        if isinstance(obj, functools._lru_cache_wrapper) and obj.__module__ == "__main__":
-            raise pickle.PicklingError("It would be pickled by a name that no worker has.")
-        return super().reducer_override(obj)
 
 
 def _is_by_value(obj: object) -> bool:
     if isinstance(obj, type):
         reduced = _classes.reduce(obj, False)
         return isinstance(reduced, tuple) and len(reduced) > 2 and not _classes.is_of_a_module(obj)
-    return isinstance(obj, FunctionType) and not cloudpickle._should_pickle_by_reference(obj)
+    if isinstance(obj, FunctionType):
+        return not cloudpickle._should_pickle_by_reference(obj)
+    return _wrappers.is_wrapper(obj)
 
 
 class _Reference(NamedTuple):
@@ -250,11 +259,15 @@ class _Recipe:
     def __reduce__(self) -> tuple[Any, ...]:
         holder = self._holder
         if isinstance(holder, dict):
-            return dict, ([(name, holder[name]) for name in _MODULE_ATTRIBUTES if name in holder],)
+            return _script_copy.make_namespace, (
+                {it: holder[it] for it in _MODULE_ATTRIBUTES if it in holder},
+            )
         if isinstance(holder, CellType):
             return _script_copy.make_cell, ()
         if isinstance(holder, type):
             return _script_copy.make_class, _classes.reduce(holder, False)[:2]
+        if _wrappers.is_wrapper(holder):
+            return _wrappers.recipe_for(holder)
         cells = tuple(map(_Reference, holder.__closure__ or ()))
         names = {
             name: getattr(holder, name) for name in ("__name__", "__qualname__", "__module__", "__doc__")
@@ -318,7 +331,10 @@ class _PiecePickler(_HolderPickler):
         numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
         if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
             # Two frames may share arrays until either is written to, and loaded ones would not know that.
-            return obj.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+            own = {name: it for name, it in vars(obj).items() if name[:1] != "_"}
+            return _with_attributes(obj.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
+        if numpy is not None and _is_array_with_attributes(obj, numpy.ndarray):
+            return _with_attributes(obj.__reduce__(), vars(obj))
         if numpy is not None and type(obj) is numpy.ndarray and (view := self._reduce_view(obj)) is not None:
             return view
         return super().reducer_override(obj)
@@ -329,6 +345,8 @@ class _PiecePickler(_HolderPickler):
         if type(base) is not type(view) or not base.flags.forc or base.dtype.hasobject:
             return None
         if writes_to_shared_memory(base) or not view.size:
+            return None
+        if base.dtype.kind in "mM" and view.dtype.kind == "i":  # The base itself is pickled as such a view.
             return None
         if id(base) not in self._piece.positions:
             owner = self._script.owner_of(base)
@@ -353,6 +371,21 @@ class _PiecePickler(_HolderPickler):
         piece.positions[key] = len(piece.objects)
         piece.objects.append(obj)
         return None
+
+
+def _is_array_with_attributes(obj: Any, array: Any) -> bool:
+    kind = type(obj)
+    is_plain = issubclass(kind, array) and all(
+        getattr(kind, name) is getattr(array, name) for name in ("__reduce__", "__reduce_ex__")
+    )
+    return is_plain and kind.__name__ != "memmap" and bool(getattr(obj, "__dict__", None))
+
+
+def _with_attributes(reduced: Any, attributes: dict[str, object]) -> Any:
+    """NumPy and pandas leave out those that a program has added, such as a unit. A fork has them."""
+    if not attributes or len(reduced) < 3:
+        return reduced
+    return *reduced[:2], (reduced[2], attributes), None, None, _script_copy.set_state_and_attributes
 
 
 def _has_identity(obj: object) -> bool:

@@ -1,13 +1,12 @@
 """A pool's worker's copy of the script's state. `_script` explains holders, variables and pieces.
 
 **A variable here changes only if this worker changes it, or the caller has changed its own.** If both have,
-the worker's stands, as in a process pool. Where that would hide an assignment of the caller's, or split one
-object in two, the call raises.
+the worker's stands, as in a process pool. Where that would hide an assignment of the caller's, split one
+object in two, or keep some of the caller's changes to an object but not the rest, the call raises.
 """
 
 import builtins
 import contextlib
-import dis
 import functools
 import importlib
 import io
@@ -15,20 +14,17 @@ import pickle
 import sys
 import zlib
 from collections.abc import Callable, Container, Iterator
-from types import CellType, CodeType, FunctionType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _native, _pickling
+from tenure import _classes, _native, _pickling, _summaries, _wrappers
 from tenure._native import ObjectRef
 from tenure._results import get
 
 _MISSING: Any = object()
-
-_assigned_by_code: set[tuple[int, str]] = set()
-"""The globals that the initializer's code assigns to, each with the `id` of its namespace."""
 
 
 class Parcel(NamedTuple):
@@ -66,6 +62,8 @@ class _Piece:
     def __init__(self, value: Any, objects: list[object], needs: "list[_Piece]", origins: frozenset[int]):
         self.value, self.objects, self.needs, self.origins = value, objects, needs, origins
         self.as_loaded: object = None
+        self.is_original = True
+        """Otherwise the caller had changed it since the pool first sent it."""
 
     def fingerprint(self) -> object:
         """Of its own objects only."""
@@ -97,6 +95,8 @@ class Copy:
         """The holders that have been given their variables."""
         self._variables: dict[tuple[int, str], _Variable] = {}
         self._pieces: WeakValueDictionary[int, _Piece] = WeakValueDictionary()
+        self._of_initializer: set[tuple[int, str]] = set()
+        """The variables that it can reach. Had it set one to the value that it had, that would not show."""
         self._state = State({}, {}, [], [])
         self._new_pieces: list[_Piece] = []
         self._used_modules: Container[str] = ()
@@ -126,10 +126,7 @@ class Copy:
         return self._holders[key]
 
     def note_initializer(self, state: State) -> None:
-        for function in (self._holders[key] for key in state.holders):
-            if isinstance(function, FunctionType):
-                stores = (it for it in dis.get_instructions(function) if it.opname == "STORE_GLOBAL")
-                _assigned_by_code.update((id(function.__globals__), it.argval) for it in stores)
+        self._of_initializer = {variable[:2] for variable in state.variables}
 
     def keys_by_id(self) -> dict[int, int]:
         return {id(holder): key for key, holder in self._holders.items()}
@@ -162,7 +159,7 @@ class Copy:
             last = _Variable(
                 number, assignments, None, _MISSING if key in self._filled else _read(holder, name)
             )
-        if _is_workers(holder, name, last, assignments):
+        if _is_workers(holder, name, last, assignments) or (key, name) in self._of_initializer:
             self._variables[key, name] = last._replace(number=number, assignments=assignments)
         else:
             piece = self._piece(number)
@@ -182,6 +179,7 @@ class Copy:
         if parcel.homes:
             value = objects[0] = self._unite(value, parcel.homes, is_newer=bool(older))
         piece = self._pieces[number] = _Piece(value, objects, list(needs.values()), parcel.origins)
+        piece.is_original = number in parcel.origins
         self._new_pieces.append(piece)
         return piece
 
@@ -215,11 +213,10 @@ def _is_workers(holder: object, name: str, last: _Variable, assignments: int) ->
         return True
     if last.piece is None:
         return False
-    if assignments != last.assignments and (id(holder), name) in _assigned_by_code:
-        return True  # An assignment of the value that it had already cannot be seen.
-    if assignments == last.assignments:
+    is_in_place = assignments == last.assignments
+    if is_in_place and assignments == 1 and last.piece.is_original:
         return last.piece.has_any_change()
-    if last.piece.is_changed():
+    if last.piece.has_any_change() if is_in_place else last.piece.is_changed():
         raise _conflict(f"the script's {name!r}")
     return False
 
@@ -269,20 +266,18 @@ class _FingerprintPickler(_pickling.ValuePickler):
         super().__init__(*args, **kwargs)
 
     def reducer_override(self, obj: Any) -> Any:
-        return (id, (id(obj),)) if isinstance(obj, type | FunctionType) else super().reducer_override(obj)
+        if isinstance(obj, type | FunctionType | _wrappers.Cached):
+            return id, (id(obj),)
+        reduced = _wrappers.reduce(obj) or super().reducer_override(obj)
+        if reduced is NotImplemented and str(type(obj).__module__).startswith("pandas"):
+            return _summaries.reduce_without_caches(obj)
+        return reduced
 
 
 def fingerprint(value: object, left_out: Container[int] = ()) -> object:
     """Changes when the value does, apart from its functions and classes. It means nothing elsewhere."""
     data, buffers, handles = _pickling.dump_value(value, functools.partial(_FingerprintPickler, left_out))
     return _native.checksum(data), [zlib.crc32(each) for each in buffers], [each.hex() for each in handles]
-
-
-def _look_up(namespace: dict[str, Any], name: str) -> object:
-    """So that `getattr(sys.modules[__name__], name)` finds the script's globals."""
-    if name.startswith("__") or name not in namespace:
-        raise AttributeError(f"module '__main__' has no attribute {name!r}")
-    return namespace[name]
 
 
 current = Copy()
@@ -294,6 +289,22 @@ current = Copy()
 
 def find_holder(key: int) -> Any:
     return current.holder(key)
+
+
+def set_state_and_attributes(obj: Any, state: tuple[object, dict[str, object]]) -> None:
+    obj.__setstate__(state[0])
+    vars(obj).update(state[1])
+
+
+def make_namespace(attributes: dict[str, Any]) -> dict[str, Any]:
+    """The script's is that of `__main__`, so that `sys.modules[__name__]` leads to it."""
+    if attributes.get("__name__") != "__main__":
+        return attributes
+    main = ModuleType("__main__")
+    # With this process's own spec, a child that is spawned does not run the script.
+    vars(main).update(attributes, __spec__=sys.modules["__main__"].__spec__)
+    sys.modules["__main__"] = main
+    return vars(main)
 
 
 def make_cell() -> CellType:
@@ -309,8 +320,6 @@ def make_function(
 ) -> FunctionType:
     """The last argument has the submodules that it uses, which are imported by being loaded."""
     namespace.setdefault("__builtins__", vars(builtins))
-    if namespace.get("__name__") == "__main__":
-        vars(sys.modules["__main__"])["__getattr__"] = functools.partial(_look_up, namespace)
     function = FunctionType(code, namespace, None, None, cells)
     for name, value in names.items():
         setattr(function, name, value)

@@ -26,7 +26,6 @@ const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 const STALL_LIMIT: Duration = Duration::from_secs(120);
 const WORK_LIMIT: Duration = Duration::from_secs(3 * 3600);
 const TIDY_LIMIT: Duration = Duration::from_secs(180);
-const TRIM_TAKES: Duration = Duration::from_secs(2);
 /// What a silent driver borrowed is retained for an hour.
 const LOAN_LIMIT: Duration = Duration::from_secs(3600);
 /// Its own results are kept on disk for ten minutes.
@@ -220,11 +219,6 @@ fn has_stalled(began: Time, limit: Duration, world: &World) -> bool {
 fn tidy_up(world: &mut World) -> Checked {
     let (began, mut untidy) = (world.env.now(), Vec::new());
     loop {
-        // A loan may have ended just before this look, and the blocks that it freed are given back a moment later.
-        let is_trimming = |it: &Machine| it.core.leftovers().is_empty() && it.store.disk_bytes() > 0;
-        if world.machines.running().any(is_trimming) {
-            pass(TRIM_TAKES, world)?;
-        }
         let untidy_before = std::mem::replace(&mut untidy, leftovers(world).map(|(node, _)| node).collect());
         if untidy.is_empty() {
             break;
@@ -247,6 +241,11 @@ fn tidy_up(world: &mut World) -> Checked {
         }
         ensure!(world.env.now() - began < WORK_LIMIT, NoLeftovers, None, "the cluster never comes to rest");
         pass(if idle < TIDY_LIMIT { Duration::from_secs(1) } else { Duration::from_secs(60) }, world)?;
+        // So rare a look may fall between the freeing of a node's last copy and the trimming of its disk.
+        let is_trimming = |it: &Machine| it.core.usage().disk_bytes == 0 && it.store.disk_bytes() > 0;
+        if idle >= TIDY_LIMIT && world.machines.running().any(is_trimming) {
+            pass(Duration::from_secs(2), world)?;
+        }
     }
     world.machines.running().for_each(|machine| machine.core.validate());
     Ok(())

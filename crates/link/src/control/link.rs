@@ -17,6 +17,7 @@ use tracing::{debug, warn};
 
 use super::{Ledger, SEGMENT_BYTES, batch};
 use crate::alarm::Alarm;
+use crate::black_holes;
 use crate::dial::DialError;
 use crate::frame::{self, Violation};
 use crate::greeting::Purpose;
@@ -50,6 +51,10 @@ struct Connection {
     /// The peer dialled it through a relay.
     is_relayed: bool,
 }
+
+/// One connection may stall because of a cut. If its successor stalls too before anything is acknowledged, and a third
+/// is then made, handshakes get through and the messages do not.
+const STALLS_IN_A_BLACK_HOLE: u32 = 2;
 
 impl Connection {
     fn is_delivering(&self) -> bool {
@@ -85,6 +90,10 @@ pub(super) struct Link {
     dial: Option<Dial>,
     /// The highest that either end is known to have used.
     generation: u64,
+    /// The connections that have been replaced while the kernel was retransmitting, since the last acknowledgement.
+    stalls: u32,
+    /// Whether the latest is to be counted so. The peer may close it before its successor is adopted.
+    has_stalled: bool,
     redials: Redials,
     idle: IdleTimeout,
     last_used: Instant,
@@ -102,6 +111,8 @@ impl Link {
             connection: None,
             dial: None,
             generation: 0,
+            stalls: 0,
+            has_stalled: false,
             redials: Redials::new(now),
             idle: IdleTimeout::default(),
             last_used: now,
@@ -202,6 +213,7 @@ impl Link {
         };
         self.last_used = Instant::now();
         if self.ledger.acked() > acked {
+            (self.stalls, self.has_stalled) = (0, false);
             self.redials.on_acked(self.ledger.awaits_ack(), self.last_used);
             self.dial.take_if(|dial| matches!(dial, Dial::Queued { reason: Reason::Stalled, .. }));
         }
@@ -223,7 +235,12 @@ impl Link {
         why.into()
     }
 
+    fn note_stall(&mut self) {
+        self.has_stalled |= self.connection.as_ref().is_some_and(|it| it.wire.is_retransmitting());
+    }
+
     fn start_dial(&mut self, permit: DialPermit, reason: Reason) {
+        self.note_stall();
         self.generation = self.generation.saturating_add(1);
         let generation = self.generation;
         let purpose =
@@ -255,6 +272,13 @@ impl Link {
     fn adopt(&mut self, Connection { wire, rank, is_relayed }: Connection) {
         if self.connection.as_ref().is_some_and(|current| current.rank > rank) {
             return;
+        }
+        self.note_stall();
+        self.stalls += u32::from(std::mem::take(&mut self.has_stalled));
+        if self.stalls >= STALLS_IN_A_BLACK_HOLE
+            && let Some(address) = wire.far_end()
+        {
+            black_holes::record(address.ip());
         }
         let path = if wire.is_tunnelled() { Path::Tunnel } else { Path::Direct };
         match wire.settle(GAUGE) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tenure_core::timing::HEARTBEAT;
 use tenure_core::{
-    ConnectionId, Head, HeadConfig, HeadEffect, HeadEvent, Origin, RosterRecord, Time, ToHead,
+    ConnectionId, Head, HeadConfig, HeadEffect, HeadEvent, Origin, RosterRecord, TermId, Time, ToHead,
 };
 use tenure_schema::Mutator;
 
@@ -106,8 +106,10 @@ impl Target for HeadTarget {
         self.idle();
         self.forger.observe(&self.saved);
         let origin = Origin::Successor(self.saved.clone());
-        self.core =
-            Head::new(HeadConfig { origin, host: [127, 0, 0, 0].into(), remembrance: REMEMBRANCE }, self.now);
+        self.core = Head::new(
+            HeadConfig { origin, term: TermId(2), host: [127, 0, 0, 0].into(), remembrance: REMEMBRANCE },
+            self.now,
+        );
         self.idle();
     }
 
