@@ -225,7 +225,7 @@ mod tests {
     #[test]
     fn a_closed_node_offers_no_backfill() {
         let (mut demand, submitter) = (Demand::new(4 * UNIT), NodeId(2));
-        let mut cx = Context::new(Incarnation { node: NodeId(1), number: 0 }, Time::default());
+        let mut cx = Context::new(Incarnation::unassigned(NodeId(1)), Time::default());
         demand.shift(submitter, &Resources::cpus(1), Activity::None, Activity::Blocked);
         demand.set_backfill(UNIT);
         for (closed, backfill) in [(None, UNIT), (Some(Closed::ToOthers), 0)] {
