@@ -197,7 +197,10 @@ impl Borrows {
             let later = if refusal.is_some() { loan.claims.split_off(claims) } else { Vec::new() };
             self.gates.resolve(std::mem::replace(&mut loan.claims, later), result, refusal, cx);
             loan.state = refusal.map_or(State::Listed, State::Refused);
-            self.unconfirmed.remove(&result);
+            // The owner says so only if it has yet to hear that the handle came from a name, and it may never.
+            if refusal != Some(Refusal::Freed) {
+                self.unconfirmed.remove(&result);
+            }
             if !loan.claims.is_empty() {
                 loan.state = State::Unlisted;
                 again.push(result);

@@ -373,3 +373,18 @@ fn a_result_that_is_held_again_before_it_is_swept_can_be_read() {
         passes(&script.0);
     }
 }
+
+#[test]
+fn a_task_that_carries_a_stale_name_runs_though_its_refusal_crossed_a_verdict() {
+    let carrier = task_on(1, [sleep(1.0)], value(SMALL, &[]));
+    let loader = [sleep(5.0), Step::Load(0), sleep(40.0), submit(carrier, &[], &[0]), get(1)];
+    let cut = |from, to, seconds| Fault::Cut { from, to, span: Duration::from_secs(seconds) };
+    let (here, there) = (Some(Place::Node(0)), Some(Place::Node(2)));
+    Script::new(1, loader)
+        .driver([put(SMALL, &[]), publish(0), release(0), sleep(60.0)])
+        .at(4.9, cut(there, here, 2))
+        .at(5.5, cut(None, here, 30))
+        .at(5.5, cut(here, None, 30))
+        // That is the driver's last read of the name itself.
+        .check(|report| saw(report, "error", 1..=1));
+}
