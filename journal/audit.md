@@ -690,6 +690,8 @@ In each the system did as it is meant to. **Nobody else has read these.**
 | 15894 | A backup raced an attempt that was still fetching, which did not count as a race. | It does, if that attempt is on another node and was sent a second earlier. |
 | 14607 | `TaskAwaitsCalm` looked at the task's latest node, 18 ms after it had been moved from the dead one. | The one before counts too, until the next audit. |
 | 22674 | It took a shelved attempt's lenders from the backup that had lost to it. | It also takes them from the run that ended last. |
+| 39172 | `JobAwaitsQuorum` looked only at the first result of a `get`. | It looks at each. |
+| 35801 | A task that woke with its driver started 20 ms before its node was listed again, which counted as an early free. | That passes for one second, and only while the owner would grant the hold. |
 
 ### Still looser than at d808c23
 

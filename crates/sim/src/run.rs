@@ -186,7 +186,7 @@ fn finish_work(world: &mut World) -> Checked {
             let (results, waits): (Vec<_>, Vec<_>) = processes.flat_map(Process::describe).unzip();
             return Err(violation!(
                 Progress,
-                results.into_iter().flatten().last(),
+                results.iter().rev().find_map(|awaited| awaited.first().copied()),
                 "stuck: {}",
                 waits.join("; ")
             ));
@@ -197,7 +197,7 @@ fn finish_work(world: &mut World) -> Checked {
 /// Whether the head has been in a minority until lately, and some busy process needs one of its verdicts.
 fn work_awaits_quorum(World { machines, oracle, env, .. }: &World) -> bool {
     let awaits_verdict = |process: &Process| {
-        process.describe().any(|(awaited, _)| oracle.awaits_verdict(process.id(), awaited, machines, env))
+        process.describe().any(|(awaited, _)| oracle.awaits_verdict(process.id(), &awaited, machines, env))
     };
     // The grace period of a driver begins only when the head stops withholding its verdicts.
     let awaits_driver =

@@ -307,6 +307,11 @@ impl Node {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
     }
 
+    /// The same, or it is retained for a silent driver, so that a hold would be granted.
+    pub fn can_be_held(&self, result: ResultId) -> bool {
+        self.owners.get(result.owner).is_some_and(|owner| owner.can_be_held(result.seq))
+    }
+
     /// Whether this node still serves the table of a worker that it has killed.
     pub fn has_inherited(&self, owner: OwnerId) -> bool {
         self.owners.get(owner).is_some_and(|owner| owner.is_inherited())

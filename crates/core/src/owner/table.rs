@@ -558,6 +558,10 @@ impl Owner {
         self.books.results.is_held(seq)
     }
 
+    pub fn can_be_held(&self, seq: Seq) -> bool {
+        self.holders.can_list(seq, &self.books.results)
+    }
+
     pub fn is_pending(&self, task: TaskSeq) -> bool {
         self.books.tasks.get(task).is_some_and(|task| task.run.is_some() && !task.is_asleep())
     }

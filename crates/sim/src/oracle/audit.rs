@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::timing::DORMANCY;
+use tenure_core::timing::{DORMANCY, HICCUP};
 use tenure_core::{NodeId, OwnerId, ResultId, Time};
 
 use super::holds::Hold;
@@ -71,6 +71,17 @@ impl Oracle {
             return Ok(());
         }
         let holds = self.holds.on(result);
+        // A task that wakes with its driver may start before its node is listed again. The result has not been freed.
+        let has_just_woken = |hold: &Hold| {
+            let task = self.running.get(&hold.process);
+            env.now() - hold.since < HICCUP && task.is_some_and(|task| self.was_suspended(task.owner))
+        };
+        if holds.iter().any(has_just_woken)
+            && machines.get(result.owner.node).is_some_and(|it| it.core.can_be_held(result))
+            && holds.iter().all(|hold| has_just_woken(hold) || self.excuse_hold(result, *hold, env))
+        {
+            return Ok(());
+        }
         ensure!(!self.is_owed(result, env), NeverFreedWhileHeld, result, "it is freed under {holds:?}");
         Ok(())
     }

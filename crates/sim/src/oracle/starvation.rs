@@ -525,20 +525,19 @@ impl Oracle {
             || nodes.iter().any(|&node| self.history.outlawed_until(node) > Some(since))
     }
 
-    /// Whether the process, or the result that it waits for, has to do with a dead node that had no verdict until lately.
+    /// Whether the process, or a result that it waits for, has to do with a dead node that had no verdict until lately.
     pub fn awaits_verdict(
         &self,
         process: OwnerId,
-        awaited: Option<ResultId>,
+        awaited: &[ResultId],
         machines: &Machines,
         env: &Env,
     ) -> bool {
-        let lineage = awaited.into_iter().flat_map(|result| self.lineage(result));
+        let lineage = awaited.iter().flat_map(|&result| self.lineage(result));
         let mut nodes = lineage.flat_map(|result| self.nodes_that_had(result));
-        let maker = awaited.and_then(|result| self.call(result));
-        let has_its_task = |it: &&Machine| {
-            it.id == process.node || maker.is_some_and(|call| it.core.has_attempt_of(call.id))
-        };
+        let makers = || awaited.iter().filter_map(|&result| self.call(result));
+        let has_its_task =
+            |it: &&Machine| it.id == process.node || makers().any(|call| it.core.has_attempt_of(call.id));
         // A node that has forgotten a verdict, or joined after the head had, needs a new one.
         let is_forgotten = |node| {
             let is_unaware = |it: &Machine| !it.core.knows_of(node);

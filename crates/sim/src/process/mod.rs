@@ -99,7 +99,7 @@ impl Process {
     }
 
     /// What each thread that has more to do is waiting for.
-    pub fn describe(&self) -> impl Iterator<Item = (Option<tenure_core::ResultId>, String)> {
+    pub fn describe(&self) -> impl Iterator<Item = (Vec<tenure_core::ResultId>, String)> {
         let busy = self.threads.values().filter(|thread| !thread.is_parked());
         busy.map(|thread| (thread.awaited(), format!("{:?}: {thread}", self.client.id)))
     }

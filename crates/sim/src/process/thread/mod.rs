@@ -140,11 +140,11 @@ impl Thread {
     }
 
     /// The first of the results that it waits for.
-    pub fn awaited(&self) -> Option<ResultId> {
-        match &self.questions.first()?.1 {
-            Question::Get(handles, _) => Some(handles[0].result),
-            Question::Wait { results, .. } | Question::Hold(results, ..) => Some(results[0]),
-            _ => None,
+    pub fn awaited(&self) -> Vec<ResultId> {
+        match self.questions.first().map(|(_, question)| question) {
+            Some(Question::Get(handles, _)) => handles.iter().map(|it| it.result).collect(),
+            Some(Question::Wait { results, .. } | Question::Hold(results, ..)) => results.to_vec(),
+            _ => Vec::new(),
         }
     }
 
