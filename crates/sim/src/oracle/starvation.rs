@@ -329,10 +329,6 @@ impl Oracle {
         };
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
-        let headless_until = env.troubles.hindered_until(&[Site::Head, Site::Node(owner)]);
-        let tries_dead_nodes = headless_until.max(env.troubles.minority_until()) > since
-            && call.fate.get().last_sent > since
-            && call.runners.borrow().iter().filter(|&&node| !machines.is_running(node)).count() > 1;
         Exemption::first_of([
             (
                 Exemption::TaskAwaitsNode,
@@ -348,7 +344,6 @@ impl Oracle {
                 Exemption::TaskAwaitsVerdict,
                 needed.any(|it| self.may_await_verdict(it, &runners, machines, env)),
             ),
-            (Exemption::TaskTriesDeadNodes, tries_dead_nodes),
             (
                 Exemption::TaskAwaitsIsolation,
                 call.attempts.borrow().sent.last().is_some_and(|sent| sent.is_isolated)
@@ -404,7 +399,8 @@ impl Oracle {
             || self.history.slots.keys().filter(|&&node| is_troubled(node)).count() >= 4
             || env.troubles.minority_until() > env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
         // If it has been sent on since the last audit, it has had no time to start.
-        let had = 1 + usize::from(call.fate.get().last_sent > self.audited_at);
+        let had =
+            1 + usize::from(call.attempts.borrow().sent.last().is_some_and(|sent| sent.at > self.audited_at));
         let is_on_dead_node =
             call.runners.borrow().iter().rev().take(had).any(|&node| !machines.is_running(node));
         self.waits.overloaded_at.get(&owner).is_some_and(|&at| at > env.ago(WAIT_LIMIT))
