@@ -51,6 +51,80 @@ MODULES = {
         class Loan:
             def price(self): return 100 / (1 + CURVE["rate"])
     """,
+    "config": """
+        import functools, random, threading, numpy as np
+        RATE, PARAMETERS, SUBMITTED, LOCK = 0.0, {"paths": 1}, [], None
+        TABLE, IS_LOADED, IS_SET_UP, RNG, CURVE = np.zeros(200_000), False, False, None, None
+        def set_rate(rate):
+            global RATE
+            RATE = rate
+        def paths(parameters=PARAMETERS): return parameters["paths"]
+        @functools.cache
+        def discount(): return 1 / (1 + RATE)
+        def curve():
+            global CURVE
+            CURVE = CURVE or [RATE]
+            return CURVE
+        def total():
+            global IS_LOADED
+            if not IS_LOADED:
+                TABLE[:] += 1
+                IS_LOADED = True
+            return TABLE.sum()
+        def set_up():
+            global IS_SET_UP, LOCK
+            if not IS_SET_UP:
+                np.set_printoptions(precision=2)
+                IS_SET_UP = True
+            return str(np.array([1 / 3]))
+        def lock():
+            global LOCK
+            LOCK = LOCK or threading.Lock()
+            return LOCK
+        def draw():
+            global RNG
+            RNG = RNG or random.Random()
+            return RNG.random()
+        def model(): return "flat"
+        def named(): return model()
+        @functools.singledispatch
+        def fee(trade): return 0
+        class Swap:
+            spread, cap = 0, 1
+            class Leg: days = 360
+            def __float__(self): return RATE + self.spread
+    """,
+    "derived": """
+        from config import RATE
+        DOUBLE = 2 * RATE
+        def double(): return DOUBLE
+    """,
+    "early": """
+        from config import RATE
+        def rate(): return RATE
+    """,
+    "engine": """
+        import random, threading, types, tenure, uuid, numpy as np
+        class Engine:
+            def __init__(self): self.lock, self.rng, self.paths = threading.Lock(), random.Random(), 1
+        ENGINE, SETTINGS, SHOCKS, MEMO = Engine(), types.SimpleNamespace(rate=0), [], {}
+        rate = (lambda settings: lambda: settings.rate)(SETTINGS)
+        def square(number):
+            MEMO[number] = number * number
+            return MEMO[number]
+
+        RUN, TOTALS, LOADS = uuid.uuid4().hex, np.zeros(1), 0
+        def load():
+            global LOADS
+            if not LOADS: TOTALS[0], LOADS = TOTALS[0] + 1, 1
+            return TOTALS[0]
+        one, other = (tenure.remote(lambda: RUN and load()) for _ in range(2))
+    """,
+    "plugin": """
+        import engine
+        engine.SHOCKS.append(0.1)
+        def shocks(): return engine.SHOCKS
+    """,
     "dice": """
         import random
         RNG = random.Random(0)
@@ -288,6 +362,214 @@ PROGRAMS = {
         pricing.SPREAD = 0.0
         see(call(pricing.spread))
     """,
+    "each call has the script's variables as they are then": """
+        import numpy as np, types
+        LIMITS, WEIGHTS, OPTIONS = {"desks": [1]}, np.zeros(3), types.SimpleNamespace(paths=1)
+        class Model: shocks = {}
+        def main():
+            def read():
+                return [RATE, size, sum(LIMITS["desks"]), WEIGHTS[0], OPTIONS.paths, dict(Model.shocks)]
+            task = remote(lambda: large(read()))
+            named, results = task.options(name="named") if hasattr(task, "options") else task, []
+            def submit(): results.extend([task.remote(), named.remote()])
+            global RATE
+            for RATE, size in [(1, 1), (2, 1), (2, 2), (2.0, 2)]: submit()
+            LIMITS["desks"].append(2), submit()
+            WEIGHTS.fill(1), submit()
+            for OPTIONS.paths in (2, 3): submit()
+            Model.shocks.update(crash=1), submit()
+            see(repr(get([first.remote(each) for each in results])))
+            fault()
+            see([get(each)[0] for each in reversed(results)])
+        main()
+    """,
+    "each call has the driver's modules as they are then": """
+        import config
+        apply = remote(lambda function, *args: large(function(*args)))
+        results = [apply.remote(abs, -1)]
+        for rate in (0.25, 1.0, 0.0):
+            config.set_rate(rate)
+            config.CURVE, config.Swap.spread = None, 2 * rate
+            config.PARAMETERS["paths"] += 1
+            config.discount.cache_clear()
+            results += [apply.remote(each) for each in (config.discount, config.curve, config.paths)]
+            results.append(apply.remote(float, config.Swap()))
+        config.model, config.ADDED = lambda: "steep", 3
+        results += [apply.remote(config.named), apply.remote(lambda name: getattr(config, name), "ADDED")]
+        results.append(apply.remote(lambda: call(config.paths)))
+        see(get([first.remote(each) for each in results]))
+        fault()
+        see([get(each)[0] for each in reversed(results)])
+    """,
+    "a module's nested class is changed, and an attribute is deleted": """
+        import config
+        config.Swap.Leg.days = 365
+        del config.Swap.cap
+        see(call(lambda: [config.Swap.Leg.days, hasattr(config.Swap, "cap")]))
+    """,
+    "a module has the script's object as it is then": """
+        import config
+        class Model:
+            def __call__(self): return [self.kind, SHOCK]
+        config.model, task = Model(), remote(config.named)
+        for Model.kind, SHOCK in [("flat", 1), ("flat", 2), ("steep", 2)]:
+            see(get(task.remote()))
+    """,
+    "a module's function has what the script has registered": """
+        import config
+        class Bond: pass
+        task = remote(config.fee)
+        see(get(task.remote(Bond())))
+        config.fee.register(Bond, lambda bond: 5)
+        see([get(task.remote(Bond())), get(task.remote(1))])
+    """,
+    "a module has what it copied from one that the driver had changed": """
+        import config, early
+        config.RATE = 0.25
+        import derived, engine, plugin
+        config.RATE = 1
+        see([call(derived.double), call(lambda: [config.RATE, early.rate()]), call(plugin.shocks)])
+    """,
+    "what the driver loaded for itself does no harm": """
+        import config
+        config.total(), config.set_up(), config.lock(), config.draw()
+        see([call(config.total), call(config.set_up), call(lambda: config.lock().locked())])
+        see(len({call(config.draw) for _ in range(3)}))
+        CALLS = []
+        count = remote(lambda: CALLS.append(config.RATE) or len(CALLS))
+        for _ in range(3):
+            config.SUBMITTED.append(count.remote())
+        see(sorted(get(config.SUBMITTED)))
+    """,
+    "a module's object is changed in place, and keeps its lock and its generator": """
+        import engine
+        engine.ENGINE.rng.random()
+        draws = set()
+        for size in (2, 3):
+            engine.ENGINE.paths = engine.SETTINGS.rate = size
+            see([call(lambda: [engine.ENGINE.paths, engine.ENGINE.lock.locked()]), call(engine.rate)])
+            draws.add(call(lambda: engine.ENGINE.rng.random()))
+        see([len(draws), get(engine.one.remote()), get(engine.other.remote())])
+    """,
+    "a child has the modules that its parent has": """
+        import config, engine, market
+        config.RATE = 0.5
+        child = remote(lambda: [market.rate(), config.discount(), engine.square(0)])
+        @remote
+        def scenario(rate):
+            market.shift(rate), engine.square(rate)
+            return large([get(child.remote()), call(lambda: get(child.remote()))])
+        results = [scenario.remote(rate) for rate in (1, 2, 0.0)]
+        see(get([first.remote(each) for each in results]))
+        fault()
+        see([get(each)[0] for each in reversed(results)])
+    """,
+    "a variable that is set again starts afresh": """
+        import collections, numpy as np, pandas as pd
+        @dataclasses.dataclass(slots=True)
+        class Options: paths: int = 0
+        options, order, frame = Options(), collections.OrderedDict(a=1, b=2), pd.DataFrame({"loss": [1.0]})
+        task = remote(lambda: [rng.normal(), options.paths, list(order), frame.sum().sum()])
+        for change in ("0", "0", "options.paths = 1", "order.move_to_end('a')", "frame['gain'] = 2"):
+            rng = np.random.default_rng(1)
+            exec(change)
+            see(get(task.remote()))
+        task = remote(lambda: [options.paths, list(order), frame.sum().sum()])
+        for change in ("0", "options.paths = 2", "order.move_to_end('b')", "frame.iloc[0, 0] = 5"):
+            exec(change)
+            see(get(task.remote()))
+    """,
+    "a module's object is shared by any route": """
+        from market import CURVE, shift
+        def in_the_body():
+            import market
+            return market.shift(0.1) or CURVE["rate"]
+        model = {"curve": CURVE}
+        see(call(in_the_body))
+        CURVE["rate"] = 0.0
+        see(call(lambda: shift(0.2) or [CURVE["rate"], model["curve"]["rate"]]))
+        CURVE["rate"] = 0.0
+        see(call(lambda curve=CURVE: shift(0.3) or curve["rate"]))
+    """,
+    "a script's classes and wrappers are whole": """
+        class Access(enum.IntFlag): READ, WRITE, BOTH, VIEW = 1, 2, 3, 1
+        class Tenor(float, enum.Enum):
+            def __new__(cls, days):
+                member = float.__new__(cls, days / 360)
+                member._value_ = days
+                return member
+            MONTH, YEAR = 30, 360
+        @dataclasses.dataclass
+        class Trade:
+            size: int = 1
+            legs: list = dataclasses.field(default_factory=list)
+            @functools.cached_property
+            def twice(self): return 2 * self.size
+        class Swap(Trade): pass
+        @functools.cache
+        def fibonacci(n): return n if n < 2 else fibonacci(n - 1) + fibonacci(n - 2)
+        def extend():
+            @dataclasses.dataclass
+            class Priced(Trade): price: int = 2
+            return large([dataclasses.asdict(Priced()), Trade(), Tenor.YEAR, Access.VIEW])
+
+        see(call(lambda: [list(Access.__members__), Access(3).name]))
+        see(call(lambda: [Tenor.YEAR * 100, Tenor.YEAR.value, Tenor(30).name]))
+        see(call(lambda: [each.__name__ for each in Trade.__subclasses__()]))
+        see(call(lambda trade: [trade.twice, fibonacci(10)], Trade(2)))
+        result = remote(extend).remote()
+        see(call(lambda pair: pair[0][0], result))
+        fault()
+        see(get(result)[0][1:] == [Trade(), Tenor.YEAR, Access.READ])
+    """,
+    "a script's estimator follows the script": """
+        import numpy as np, sklearn.base, sklearn.linear_model, sklearn.pipeline
+        class Scale(sklearn.base.BaseEstimator):
+            def fit(self, x, y): return self
+            def transform(self, x): return x * SCALE
+        x, SCALE = np.random.default_rng(0).normal(size=(50, 3)), 1
+        model = sklearn.pipeline.make_pipeline(Scale(), sklearn.linear_model.Ridge())
+        fit = remote(lambda model: round(model.fit(x, x.sum(axis=1)).score(x, x.sum(axis=1)), 9))
+        for SCALE in (1, 0.1):
+            see(get(fit.remote(model)))
+            x[:, 0] *= 2
+            see(get(fit.remote(put(model))))
+    """,
+    "a task and what it is given have one script": """
+        import math, numpy as np
+        MARKET, SHOCK, FEE, TABLE, CURVE, KEPT = {"rate": 0.0}, 0, 1, [], np.zeros(100_000), None
+        def fee(): return FEE
+        class Bond:
+            def price(self): return [MARKET["rate"], SHOCK, fee(), math.fsum(TABLE), CURVE[0]]
+        def stress(size, bond):
+            global SHOCK
+            SHOCK = MARKET["rate"] = size
+            TABLE or TABLE.append(7)
+            return large([CURVE[0], bond.price()])
+        task, old = remote(stress), put(Bond())
+        results = [task.remote(1, Bond()), task.remote(2, old), task.remote(3, Bond())]
+        FEE = 2
+        results += [task.remote(4, Bond()), task.remote(5, put(Bond()))]
+        CURVE[0] = 9
+        results.append(task.remote(6, Bond()))
+        see(call(lambda inside: MARKET.update(rate=7) or get(inside[0]).price()[0], [put(Bond())]))
+        see(call(lambda read: MARKET.update(rate=8) or read(), lambda: MARKET["rate"]))
+        def calibrate():
+            global LEVEL
+            LEVEL = 5
+            return lambda: LEVEL
+        LEVEL = 0
+        see(call(lambda read: 0 * LEVEL + read(), call(calibrate)))
+        @remote
+        def keep(inside):
+            global KEPT
+            KEPT = KEPT or get(inside[0])
+            return KEPT.price()[2]
+        see([get(keep.remote([put(Bond())])) for _ in range(3)])
+        see(get([first.remote(each) for each in results]))
+        fault()
+        see([get(each)[0] for each in reversed(results)])
+    """,
     "a module's table is loaded once": """
         import book
         see([get(task.remote()) for task in (book.total, book.count, book.total)])
@@ -434,7 +716,6 @@ def test_a_program_gives_what_it_gives_in_one_process(site, name):
     compare(site, PROGRAMS[name])
 
 
-@pytest.mark.xfail(reason="W17")
 @pytest.mark.parametrize(
     "task", ["lambda: market.VOLATILITY", "market.volatility", "lambda: [CURVE['rate'], market.rate()]"]
 )
@@ -448,7 +729,6 @@ def test_a_task_sees_what_the_driver_changed_in_a_module(site, task):
     compare(site, program)
 
 
-@pytest.mark.xfail(reason="W18")
 def test_the_methods_of_an_argument_share_the_scripts_globals_with_the_task(site):
     program = """
         MARKET = {"rate": 0.0}
@@ -459,7 +739,6 @@ def test_the_methods_of_an_argument_share_the_scripts_globals_with_the_task(site
     compare(site, program)
 
 
-@pytest.mark.xfail(reason="W19")
 def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
     program = """
         class Model: rate = 0
@@ -468,6 +747,101 @@ def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
             see(get(task.remote([put(Model())])))
         """
     compare(site, program)
+
+
+STILL_DIFFERENT = {
+    "W37": """
+        import numpy as np
+        shocks = np.zeros(100_000)
+        task = remote(lambda: shocks.sum())
+        for shocks[0] in (1, 2):
+            see(get(task.remote()))
+    """,
+    "W38": """
+        import dice
+        dice.seed(5)
+        see(call(lambda: dice.RNG.random()))
+    """,
+    "W39": """
+        MARKET = {"rate": 0.0}
+        class Bond:
+            def price(self): return 100 / (1 + MARKET["rate"])
+        see(call(lambda bond: MARKET.update(rate=0.25) or bond.price(), remote(lambda: Bond()).remote()))
+    """,
+    "W42": """
+        import config
+        config.CURVE = [0.5, bytes(17 << 20)]
+        see(call(lambda: config.curve()[0]))
+    """,
+    "W40": """
+        import os
+        open("override.csv", "w").close()
+        see(call(lambda: os.path.exists("override.csv")))
+    """,
+}
+
+
+@pytest.mark.parametrize(
+    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+)
+def test_a_known_difference_from_one_process_is_gone(site, bug):
+    compare(site, STILL_DIFFERENT[bug])
+
+
+def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(site):
+    site.write("home/job/engine.py", MODULES["engine"])
+    site.add_nodes()
+    driver = site.start("""
+        import engine
+        engine.ENGINE = engine.Engine()
+        engine.ENGINE.paths = 9
+        report([run(lambda: engine.ENGINE.paths), run(engine.square, 2)])
+        """)
+    assert driver.read() == ["error", 4] and "has changed engine.ENGINE" in driver.finish()
+
+
+def test_parents_that_fill_a_modules_caches_do_not_each_need_a_new_worker(site):
+    source = """
+        import os
+        MEMO, CALLS = {}, 0
+        class Pricer:
+            count = 0
+            def __init__(self): self.memo, self.rate = {}, 0
+            def price(self, trade):
+                global CALLS
+                self.memo[trade] = MEMO[trade] = CALLS = CALLS + 1
+                Pricer.count += 1
+                return self.rate, os.getpid()
+        PRICER = Pricer()
+        """
+    site.write("home/job/memo.py", source)
+    site.add_nodes()
+    driver = site.start("""
+        import memo
+        def parent(trade):
+            memo.PRICER.rate = 5
+            return memo.PRICER.price(trade) and run(lambda: memo.PRICER.price(trade))
+        rates, workers = zip(*(run(parent, trade) for trade in range(10)))
+        report([rates, len(set(workers)) <= 3])
+        """)
+    assert driver.read() == [[5] * 10, True], driver.output()
+
+
+def test_what_a_driver_drops_from_a_modules_registry_is_let_go(site):
+    site.write("home/job/registry.py", "KEPT = {}\ndef keep(value): KEPT[0] = value")
+    site.add_nodes()
+    driver = site.start("""
+        import registry, weakref
+        class Box: pass
+        box = Box()
+        box.handle, alive = tenure.put(1), weakref.ref(box)
+        registry.keep(box)
+        run(registry.keep, 1)
+        del box, registry.KEPT[0]
+        while alive() is not None: time.sleep(0.1)
+        report(run(lambda: list(registry.KEPT.values())))
+        """)
+    assert driver.read() == [1], driver.output()
 
 
 def compare(site, body: str) -> None:

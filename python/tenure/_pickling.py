@@ -6,26 +6,35 @@ its holds before it unpickles anything.
 
 import contextlib
 import copyreg
+import functools
 import io
 import marshal
 import pickle
 import random
 import sys
+import zlib
 from collections.abc import Callable
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 
-from tenure import _classes, _globals, _ufuncs
+from tenure import _arguments, _classes, _ufuncs, _wrappers
 from tenure._code import sender
 from tenure._columns import REDUCERS
-from tenure._native import ObjectRef, handle_at
+from tenure._native import ObjectRef, checksum, handle_at
+from tenure._reach import Reach
 
 Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
 """The pickle, the buffers that were left out of it, and the handles that it mentions."""
 
 GENERATOR_TYPES = {"Random", "RandomState", "MT19937"}
+
+_CODE = (FunctionType, type, ModuleType, _wrappers.Cached)
+_WRAPPERS = {FunctionType, _wrappers.Cached, functools.cached_property}
+
+reach: Reach | None = None
+"""That of the driver or the task that is making calls. It is told of all code that is pickled."""
 
 
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -35,8 +44,21 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is ObjectRef:
             return handle_at, (self.handles.setdefault(obj, len(self.handles)),)
-        if issubclass(type(obj), type):
-            return _classes.reduce(obj, self.dates_classes)
+        if type(obj) in _WRAPPERS and (wrapper := _wrappers.reduce(obj)) is not None:
+            return wrapper
+        if issubclass(type(obj), _CODE):
+            is_class = issubclass(type(obj), type)
+            reduced = _classes.reduce(obj, self.dates_classes) if is_class else super().reducer_override(obj)
+            if reach is not None:
+                reach.note(obj, is_by_value=reduced is not NotImplemented)
+            if type(self) is ValuePickler and type(obj) is FunctionType and _arguments.is_callers(obj):
+                return reduced if reduced is NotImplemented else _arguments.reduce(reduced)
+            return reduced
+        if type(obj).__name__ == "_MISSING_TYPE" and type(obj).__module__ == "dataclasses":
+            return getattr, (
+                sys.modules["dataclasses"],
+                "MISSING",
+            )  # A copy would pass for a field's default.
         if issubclass(type(obj), BaseException):
             return _reduce_exception(obj)
         if type(obj).__name__ in GENERATOR_TYPES and (shared := _reduce_global_generator(obj)) is not None:
@@ -81,50 +103,44 @@ class FunctionPickler(ValuePickler):
         return super().reducer_override(obj)
 
 
-class _TaskPickler(FunctionPickler):
-    """For the function of a task, which shares the globals of the worker's modules."""
-
-    def __init__(self, *args: Any, **kwargs: Any) -> None:
-        super().__init__(*args, **kwargs)
-        self._homes: dict[int, str | None] = {}
-
-    def reducer_override(self, obj: object) -> Any:
-        reduced = super().reducer_override(obj)
-        if type(obj) is not FunctionType or reduced is NotImplemented:
-            return reduced
-        home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(
-            obj
-        )
-        make, arguments, state, *_ = reduced
-        if home is not None:
-            return _globals.make_function, (home, *arguments), state, None, None, _globals.set_function_state
-        if imported := _globals.imported_by(obj):
-            return make, arguments, (state, imported), None, None, _globals.set_state_of_copy
-        return reduced
-
-
 MakePickler = Callable[..., ValuePickler]
 
 
 def dump_value(value: object, pickler: MakePickler = ValuePickler) -> Pickled:
     file = io.BytesIO()
     buffers: list[pickle.PickleBuffer] = []
-    handles = _dump(pickler(file, protocol=5, buffer_callback=buffers.append), value)
+    handles = dump(pickler(file, protocol=5, buffer_callback=buffers.append), value)
     if (code := sender.current) is not None:
         code.note_value()
     return file.getvalue(), [buffer.raw() for buffer in buffers], handles
 
 
-def dump_function(function: object) -> Pickled:
-    """Its buffers stay inside the pickle, so the arrays that it closes over are writable, as they were."""
+def is_generator(value: object) -> bool:
+    return type(value).__name__ in ("Generator", *GENERATOR_TYPES) and _reduce_global_generator(value) is None
+
+
+class _PicklerWithoutGenerators(FunctionPickler):
+    def reducer_override(self, obj: object) -> Any:
+        if is_generator(obj):
+            raise pickle.PicklingError("It has a random generator.")
+        return super().reducer_override(obj)
+
+
+def measure(value: object, with_generators: bool) -> tuple[int, object]:
+    """The size of its pickle, and a checksum."""
+    pickler = FunctionPickler if with_generators else _PicklerWithoutGenerators
+    data, buffers, handles = dump_value(value, pickler)
+    checksums = checksum(data), *map(zlib.crc32, buffers), *(handle.hex() for handle in handles)
+    return len(data) + sum(map(len, buffers)), checksums
+
+
+def freeze(value: object) -> tuple[bytes, list[ObjectRef[Any]]]:
     file = io.BytesIO()
-    handles = _dump(_TaskPickler(file, protocol=5), function)
-    if (code := sender.current) is not None:
-        code.note_function()
-    return file.getvalue(), [], handles
+    handles = dump(FunctionPickler(file, protocol=5), value)
+    return file.getvalue(), handles
 
 
-def _dump(pickler: ValuePickler, value: object) -> list[ObjectRef[Any]]:
+def dump(pickler: ValuePickler, value: object) -> list[ObjectRef[Any]]:
     pickler.handles = {}
     pickler.dump(value)
     return list(pickler.handles)
