@@ -692,6 +692,7 @@ In each the system did as it is meant to. **Nobody else has read these.**
 | 22674 | It took a shelved attempt's lenders from the backup that had lost to it. | It also takes them from the run that ended last. |
 | 39172 | `JobAwaitsQuorum` looked only at the first result of a `get`. | It looks at each. |
 | 35801 | A task that woke with its driver started 20 ms before its node was listed again, which counted as an early free. | That passes for one second, and only while the owner would grant the hold. |
+| 2168 | A worker gave up on an owner while its own node, whose welcome was lost with the head, could not yet speak. | That time counts as silence, as it does for an owner that has yet to be admitted. |
 
 ### Still looser than at d808c23
 

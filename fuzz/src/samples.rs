@@ -237,8 +237,8 @@ fn replies() -> Vec<Reply> {
     vec![
         Reply::Define(template()),
         Reply::Run(Assignment { turn: 1, task: TASK, template: template().id, args: blob(), inputs }),
-        Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]), may_pass: false },
-        Reply::Got { request: RequestId(2), got: Got::Failed(failure()), may_pass: true },
+        Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]) },
+        Reply::Got { request: RequestId(2), got: Got::Failed(failure()) },
     ]
 }
 

@@ -1,4 +1,6 @@
-# L25: a task that caught a passing error had its fallback accepted
+# L25: a task that caught a passing error has its fallback accepted
+
+**Open.** A fix was built, and undone.
 
 ## How it showed
 
@@ -9,17 +11,22 @@ happened if a task caught the error of a rebuild that would have succeeded a mom
 
 An attempt was void only until the verdict. After that an exception was provisional ([L4](L4-passing-failures.md)), but a value was not.
 
-## Fix
+## What was tried
 
-The node's answer to a `get` says whether its failure may pass. A worker notes those of the running task's own threads and futures (`worker/misses.rs`). If the task
-then returns, it ends as if it had not caught the error, so it stalls, and its readers get that error with a note. If it has read those handles since, it just runs again.
-The worker decides this, since only it can tell the task's threads from those that an earlier task left. The simulator's tasks never catch an error, so it does not cover this.
+The node told a worker which failures may pass. If the running task's own threads or futures had met one and the task then returned, it ended as if it had not caught the
+error, and ran again every 10 to 30 s for 5 minutes. That cured both cases, on real processes.
+
+It caused another bug. A task that rightly handles the loss of a driver whose machine has really died, or a rebuild's lasting error, could never finish. That
+worked at d808c23, and the contract makes the error provisional only until a head has decided.
+
+No rule can serve both: until it returns, a paused driver looks exactly like one that has lost power, and the task's outcome must be decided before then. What can be
+told apart is fixed. The attempt is void before the verdict, and [if the driver is back before it ends](K1-exception-after-the-return.md).
+
+## What a user sees, and how to avoid it
+
+A task that catches `OwnerLostError`, or a rebuild's error, returns its fallback though a later read would have been right. Do not catch those in a task, or pass the
+handle as a top-level argument. The task then stalls, and runs when the value can be read.
 
 ## Tests
 
-In `tests/bugs/test_lost_work.py`: `does_not_count_after_its_verdict`, which now also has a future and a task that repeats its read, and `rebuilds_passing_error_does_not_count`.
-
-## Cost
-
-A dead driver cannot be told from a paused one, unless the head saw it go. So a task's fallback for such a driver never counts: the task runs again every 10 to 30 s, and
-fails with that error after 5 minutes. `Reply::Got`, between a node and its processes, has one more field.
+In `tests/bugs/test_lost_work.py`, `does_not_count_after_its_verdict` is expected to fail. `fallback_counts_if_the_lender_has_lost_power` pins the other side.

@@ -44,4 +44,4 @@ is tried again every 10 s for as long as a task is stalled on it. A handle that 
 The diff was read, and four new scenes and 12,000 seeds were run. Three faults were found, and are fixed. A task whose handle had been dropped was given
 up soon after its lender's verdict. So was one whose result only that lender held. And a provisional exception used up `retry_exceptions`' retries.
 
-It also found that a task which caught such an error had its value accepted. That is [L25](L25-fallback-values.md).
+It also found that a task which caught such an error has its value accepted. That is still open, as [L25](L25-fallback-values.md).

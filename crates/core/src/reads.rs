@@ -540,11 +540,10 @@ impl Read {
         let ReadId { process, request } = id;
         let reply = match (self.mode, failure) {
             (ReadMode::Get, None) if self.short == 0 => {
-                Reply::Got { request, got: Got::Values(self.hand_over(process, services)), may_pass: false }
+                Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }
             }
             (ReadMode::Get, failure) => {
-                let may_pass = failure.as_ref().is_some_and(|it| may_pass(it, &services.cx));
-                if let Some(failure) = failure.as_ref().filter(|_| may_pass) {
+                if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, &services.cx)) {
                     let is_judged =
                         failure.cause == Cause::OwnerLost && services.cx.roster.is_dead(failure.node);
                     services.cx.signal(Signal::PassingFailure(id, is_judged.then_some(failure.node)));
@@ -554,7 +553,7 @@ impl Read {
                     send_acknowledgements(results.copied(), &mut services.cx);
                 }
                 self.abandon(id, services);
-                Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed), may_pass }
+                Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
             }
             (ReadMode::Wait { .. }, _) => {
                 let ready = (0..)

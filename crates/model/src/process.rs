@@ -73,7 +73,7 @@ impl Process {
             // The node retires only a worker that holds nothing and owns nothing.
             Reply::Retire => self.doom(),
             Reply::Interrupt { turn } => self.threads.iter_mut().for_each(|thread| thread.interrupt(turn)),
-            Reply::Got { request, got, .. } => self.asker(request).on_got(got),
+            Reply::Got { request, got } => self.asker(request).on_got(got),
             Reply::Held { request, refused } => self.asker(request).on_held(&refused),
             _ => {}
         }

@@ -211,7 +211,7 @@ impl Client {
     }
 
     fn get<'py>(&self, refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<Vec<Bound<'py, PyAny>>> {
-        reads::get(self.open_session()?, &self.activity, refs, timeout)
+        reads::get(self.open_session()?, refs, timeout)
     }
 
     fn wait<'py>(
@@ -235,7 +235,6 @@ impl Client {
     fn watch(&self, handle: &ObjectRef) -> PyResult<u64> {
         let session = self.open_session()?;
         let request = session.channel.new_request();
-        self.activity.note_watch(request);
         reads::watch(session, handle, request).map(|()| request.0)
     }
 
@@ -270,7 +269,6 @@ impl Client {
     fn collect<'py>(&self, request: u64, handle: Bound<'py, ObjectRef>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let (py, request, handles) = (handle.py(), RequestId(request), [handle]);
         let reply = self.session.channel.answer(py, request, None)?;
-        self.activity.note_watched(request, handles[0].get().id, &reply);
         let values = reads::values(py, &self.session, &handles, reply, None)?;
         if values.is_none() {
             reads::watch(&self.session, handles[0].get(), request)?;

@@ -14,7 +14,6 @@ use crate::holds::{self, Claim};
 use crate::read_cache;
 use crate::session::Session;
 use crate::value::{self, Source};
-use crate::worker::Activity;
 
 pub type Handles<'py> = Vec<Bound<'py, ObjectRef>>;
 
@@ -27,22 +26,21 @@ const MOST_CACHED_AT_ONCE: usize = 1024;
 
 pub fn get<'py>(
     session: &Session,
-    activity: &Activity,
     refs: &Bound<'py, PyAny>,
     timeout_s: Option<f64>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let (py, timeout) = (refs.py(), timeout(timeout_s)?);
     let handles = handles_in(refs, "get")?;
     if handles.len() <= MOST_WITH_REPEATS || !has_repeats(&handles) {
-        return get_at_once(py, session, activity, &handles, timeout);
+        return get_at_once(py, session, &handles, timeout);
     }
     // The first request does the waiting, and its values keep the bytes at hand for the rest.
     let mut seen = FxHashSet::default();
     let distinct: Vec<_> = handles.iter().filter(|handle| seen.insert(handle.get().id)).cloned().collect();
-    let _at_hand = get_at_once(py, session, activity, &distinct, timeout)?;
+    let _at_hand = get_at_once(py, session, &distinct, timeout)?;
     let mut values = Vec::with_capacity(handles.len());
     for part in handles.chunks(MOST_WITH_REPEATS) {
-        values.extend(get_at_once(py, session, activity, part, timeout)?);
+        values.extend(get_at_once(py, session, part, timeout)?);
     }
     Ok(values)
 }
@@ -50,7 +48,6 @@ pub fn get<'py>(
 fn get_at_once<'py>(
     py: Python<'py>,
     session: &Session,
-    activity: &Activity,
     handles: &[Bound<'py, ObjectRef>],
     timeout: Option<Duration>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
@@ -66,7 +63,6 @@ fn get_at_once<'py>(
         }
         let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
         let reply = session.channel.ask(py, remaining, |request| Request::Get { request, results })?;
-        activity.note_read(handles.iter().map(|handle| handle.get().id), &reply);
         if let Some(values) = values(py, session, handles, reply, deadline)? {
             return Ok(values);
         }
@@ -84,7 +80,7 @@ pub fn watch(session: &Session, handle: &ObjectRef, request: RequestId) -> PyRes
         }
         Mention::Dead(id, why) => {
             let got = Got::Failed(errors::of_dead_handle(id, why).into());
-            session.channel.mailbox().file([Reply::Got { request, got, may_pass: false }]);
+            session.channel.mailbox().file([Reply::Got { request, got }]);
         }
     }
     Ok(())

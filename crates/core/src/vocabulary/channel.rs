@@ -187,7 +187,6 @@ pub enum Ending {
     /// `Create` was refused for an output.
     NoRoom(StoreFull),
     /// It was interrupted, or it needed an [`Argument::Previous`] that does not exist, or an input was unreadable.
-    /// Or one of its reads failed and then succeeded, so that its value may be a fallback.
     Abandoned,
     /// A file that the driver sent changed on this node meanwhile, so what the task made of it does not count.
     /// The worker may have kept what it read, so it takes no more orders, and waits to be killed.
@@ -245,8 +244,6 @@ pub enum Reply {
     Got {
         request: RequestId,
         got: Got,
-        /// Whether it is a failure that a later read may not have.
-        may_pass: bool,
     },
     /// The indexes of the ready results, ascending. There may be more than enough.
     Waited {

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use tenure_core::{Caller, Printed, Reply, RequestId, ResultId, TaskId, Template};
+use tenure_core::{Caller, Printed, TaskId, Template};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::misses::Misses;
 use crate::channel::Mailbox;
 use crate::output::Lines;
 
@@ -34,7 +33,6 @@ pub struct Running {
     children: u64,
     pub was_interrupted: bool,
     pub loaded_names: bool,
-    pub misses: Misses,
 }
 
 impl Activity {
@@ -48,7 +46,6 @@ impl Activity {
             children: 0,
             was_interrupted: false,
             loaded_names: false,
-            misses: Misses::default(),
         });
     }
 
@@ -77,26 +74,6 @@ impl Activity {
     pub fn note_loaded_name(&self) {
         if let Some(running) = &mut *self.running.lock() {
             running.loaded_names = true;
-        }
-    }
-
-    pub fn note_read(&self, asked: impl Iterator<Item = ResultId>, reply: &Reply) {
-        if let Some(running) = self.running.lock().as_mut().filter(|it| TURN.get() == Some(it.turn)) {
-            running.misses.note(asked, reply);
-        }
-    }
-
-    pub fn note_watch(&self, request: RequestId) {
-        if let Some(running) = self.running.lock().as_mut().filter(|it| TURN.get() == Some(it.turn)) {
-            running.misses.watches.insert(request);
-        }
-    }
-
-    pub fn note_watched(&self, request: RequestId, asked: ResultId, reply: &Reply) {
-        if let Some(running) = &mut *self.running.lock()
-            && running.misses.watches.remove(&request)
-        {
-            running.misses.note([asked].into_iter(), reply);
         }
     }
 

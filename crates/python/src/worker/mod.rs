@@ -7,7 +7,6 @@ mod folder_watch;
 mod function;
 mod imports;
 mod lifeline;
-mod misses;
 mod none_hash;
 mod performer;
 mod process;

@@ -18,7 +18,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::FolderWatch;
 use super::descriptors::Pipes;
 use super::function::{Function, LargeFunctions};
-use super::misses::Missed;
 use crate::arguments::{self, Decoded};
 use crate::channel::{Channel, Topic};
 use crate::client::Client;
@@ -104,15 +103,7 @@ impl<'a> Performer<'a> {
             sealed
         };
         let outcome = outcome.or_else(|error| errors::room_wanted(py, &error).map(Err).ok_or(error));
-        let (outcome, must_repeat) = match (ran.misses.judge(py), outcome) {
-            (Missed::ToTheEnd(error), Ok(Ok(_))) => (Err(error), false),
-            (missed, outcome) => (outcome, matches!(missed, Missed::ForAWhile)),
-        };
         let ending = match outcome {
-            Ok(Ok(unsent)) if must_repeat => {
-                drop(unsent);
-                Ending::Abandoned
-            }
             Ok(Ok(unsent)) => Ending::Returned {
                 outputs: unsent.into_iter().map(send).collect(),
                 loaded_names: ran.loaded_names,

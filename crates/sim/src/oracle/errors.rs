@@ -324,7 +324,9 @@ impl Oracle {
         let is_shunned = self.history.outlawed_until(reader.node).is_some_and(|until| until > since);
         // Nor can it ask one whose address it has not been told, or be answered by one that has yet to be admitted.
         let known_from = self.history.introduced(reader.node, owner.node).unwrap_or(env.now());
-        let joined = self.history.joined_at(owner.node).unwrap_or(env.now());
+        // Nor does it say anything before it has been admitted itself, though it may be given tasks.
+        let joined_at = |node| self.history.joined_at(node).unwrap_or(env.now());
+        let joined = joined_at(owner.node).max(joined_at(reader.node));
         let unknown = known_from.max(joined) - since.max(known_from.min(joined));
         // An answer shows life as of its ping, so the silence may span two pings and their answers.
         let (there, arrears) = (Site::Node(owner.node), |site| env.troubles.worst_arrears(site, since));
