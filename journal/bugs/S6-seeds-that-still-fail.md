@@ -4,7 +4,7 @@
 
 | Seed | What happens | Probable cause |
 |---|---|---|
-| 51797 | A task that nothing holds is stalled on another owner's task, which is stalled on a driver that never returns. It does not sleep, so what the two hold stays in memory for over 30 s. | Its node does not know of that driver's verdict, and `stalling::is_away` is then false. |
+| 51797 | A chain of tasks stalls on a driver that has been declared gone, and still shows a provisional `OwnerLostError` 110 s later. So what it holds stays in memory for over 30 s. | The first task of the chain is never failed for good, and `stalling::patience` has no limit for a node that is not away. Why was not found. The oracle's check that a guess is withdrawn skips dead owners. |
 | 57639 | A child that has inherited a strike is queued on a busy node for 5 s, while its parent's node is idle. | It keeps away from its parent's node as it should, and the oracle has not seen the strike. |
 
 No value is wrong in either. Seed 53049, another wait of 5 s, stopped failing after a merge, and was not looked into.
