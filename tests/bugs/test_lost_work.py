@@ -427,6 +427,21 @@ def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count_after_its_ver
     sandboxed(task_catches_the_loss_after_the_verdict)
 
 
+def task_catches_the_loss_of_a_dead_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()  # It never wakes, and so closes no connection.
+    length = submit(length_or_zero, [borrowed])
+    time.sleep(22)
+    expect(length, 0)
+
+
+def test_a_tasks_fallback_counts_if_the_lender_has_lost_power(sandboxed):
+    sandboxed(task_catches_the_loss_of_a_dead_lender)
+
+
 def needs_the_share():
     if flag("unmounted").exists():
         raise OSError("the share is not mounted")

@@ -50,9 +50,17 @@ fn a_poison_task_fails_after_four_nodes() {
 }
 
 #[test]
-fn so_does_one_that_takes_its_time() {
+fn one_that_takes_its_time_fails_after_eight() {
     for (harm, seconds) in HARMS.into_iter().flat_map(|harm| [(harm, 2.0), (harm, 15.0)]) {
-        Script::new(16, run_all([poison(seconds, harm)])).check(|report| failed_after(report, 4..=4));
+        Script::new(16, run_all([poison(seconds, harm)])).check(|report| failed_after(report, 8..=8));
+    }
+}
+
+#[test]
+fn or_after_half_of_a_small_cluster() {
+    for nodes in [8, 10] {
+        let script = Script::new(nodes, run_all([poison(2.0, HARMS[0])]));
+        script.check(|report| failed_after(report, nodes as u64 / 2..=nodes as u64 / 2));
     }
 }
 
@@ -98,16 +106,21 @@ fn nested(task: Task, depth: usize) -> Task {
 /// Each ancestor raises once, because its read fails. None is taken for the culprit.
 #[track_caller]
 fn failed_alone(report: &Report, depth: usize) {
-    failed_after(report, 4..=4);
+    failed_alone_after(report, depth, 4);
+}
+
+#[track_caller]
+fn failed_alone_after(report: &Report, depth: usize, most: u64) {
+    failed_after(report, 4..=most);
     saw(report, "error: raised", depth as u64..);
 }
 
 #[test]
 fn one_that_a_task_submits_fails_and_its_ancestors_are_told() {
     for (harm, depth) in HARMS.into_iter().flat_map(|harm| [(harm, 1), (harm, 3), (harm, 6)]) {
-        for seconds in [0.0, 2.0] {
+        for (seconds, most) in [(0.0, 4), (2.0, 8)] {
             let script = Script::new(16, run_all([nested(poison(seconds, harm), depth)]));
-            script.check(|report| failed_alone(report, depth));
+            script.check(|report| failed_alone_after(report, depth, most));
         }
     }
 }
@@ -215,11 +228,12 @@ fn nor_does_one_that_a_task_submits() {
 }
 
 #[test]
-#[ignore = "open: outages under other isolated attempts are no background, so heavy churn can look like calm"]
 fn nor_does_a_parent_on_four_nodes_that_are_all_isolating_attempts() {
     let parent = Task::new(run_all(vec![innocent(5.0); 12]), vec![value(SMALL, &[])]);
-    let script = Script::new(4, run_all(vec![parent; 4]));
-    saw(&passes(&with_churn(script, 4, 4.0, 1).0), "error: nodes crashed", 0..=0);
+    for seed in [1, 844, 1291] {
+        let script = Script::new(4, run_all(vec![parent.clone(); 4]));
+        saw(&passes(&with_churn(script, 4, 4.0, seed).0), "error: nodes crashed", 0..=0);
+    }
 }
 
 #[test]
@@ -321,4 +335,50 @@ fn nor_does_their_churn_excuse_a_poison_task() {
         let script = with_churn(Script::new(9, run_all([task.clone()])), 8, 4.0, seed);
         failed_after(&passes(&script.0), 4..=12);
     }
+}
+
+fn tells_of(script: &Script, text: &str) -> bool {
+    tenure_sim::replay(&script.0).story.all().any(|line| line.contains(text))
+}
+
+#[test]
+fn a_lost_node_and_a_reset_connection_isolate_no_task() {
+    let script = Script::new(2, run_all([innocent(10.0)]));
+    let script = (1..=2).fold(script, |it, slot| it.at(5.0, crash(slot, Manner::Plain)));
+    let mut script = script.at(6.5, Fault::Reconnect(0));
+    for seed in 0..12 {
+        script.0.seed = seed;
+        assert!(!tells_of(&script, "Isolated"));
+    }
+}
+
+#[test]
+fn a_thread_that_an_earlier_task_left_inherits_no_ancestors() {
+    let on = |slot, steps: Vec<Step>| task_on(slot, steps, value(SMALL, &[]));
+    let stray = on(2, vec![fork(&[], [sleep(2.0), submit(on(1, vec![]), &[], &[]), get(0)])]);
+    let parent = on(1, vec![submit(on(2, vec![sleep(5.0)]), &[], &[]), get(0)]);
+    let script = Script::new(2, [submit(stray, &[], &[]), get(0), submit(parent, &[], &[]), get(1)]);
+    assert!(!tells_of(&script, "Ancestry { nodes: [NodeId"));
+}
+
+#[test]
+fn a_suspects_last_try_does_not_wait_for_a_node_that_it_is_barred_from() {
+    let child = Task {
+        max_retries: Some(1),
+        ..Task::new([sleep(0.6), Step::Crash { runs: 3 }], vec![value(SMALL, &[])])
+    };
+    let parent = task_on(1, [submit(child, &[], &[]), sleep(10.0), get(0)], value(SMALL, &[]));
+    let mut script = Script::new(2, run_all([parent]));
+    script.0.nodes[1].resources.cpu = tenure_core::UNIT;
+    let script = script.at(3.5, crash(2, Manner::Plain)).at(4.9, crash(2, Manner::Plain));
+    script.check(|report| assert!(report.took < Duration::from_secs(30), "{:?}", report.took));
+}
+
+/// Its owner sees exactly what it does in `so_does_one_on_a_few_nodes_that_restart`, where the task is guilty.
+#[test]
+#[should_panic(expected = "ErrorsHaveCause")]
+fn a_task_outlasts_four_crashes_that_each_come_just_as_it_starts() {
+    let script = Script::new(1, run_all([innocent(10.0)]));
+    let crashes = [3.5, 4.9, 6.3, 10.0].into_iter();
+    passes(&crashes.fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
 }
