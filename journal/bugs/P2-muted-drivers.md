@@ -3,7 +3,7 @@
 ## How it showed
 
 A driver that could hear but not send rebuilt the results that it was reading. So did one that was cut off for 2 s while any other node was silent.
-The audit's seeds 8846125 and 8846130 were the first of these.
+Most repeats in the audit's seeds 8846125 and 8846130 were of the first kind.
 
 ## Cause
 

@@ -570,6 +570,42 @@ def test_a_driver_that_can_hear_but_not_send_computes_no_finished_result_again(s
         sandboxed(driver_is_muted, seconds, after_s)
 
 
+def return_a_handle_on_cue(handles):
+    with open(flag("carried"), "a") as file:
+        file.write("x")
+    wait_until(flag("cue").exists, 60, "the cue")
+    return handles, bytes(MIB)
+
+
+def submit_carrier():
+    puppet.held["carrier"] = submit(return_a_handle_on_cue, [tenure.put(1)])
+    wait_until(flag("carried").exists, 30, "the task")
+
+
+def read_carrier():
+    return len(tenure.get(puppet.held["carrier"], timeout=30)[1])
+
+
+def driver_is_muted_as_it_fetches_an_output():
+    stage = Stage(0, networked=True)
+    stage.add_node(1)
+    host = stage.network.add_host()
+    driver = puppet.Driver("driver", host.prefix)
+    driver.call(puppet.connect, stage.cluster.address, host.address)
+    driver.call(submit_carrier)
+    host.nft("table ip mute { chain out { type filter hook output priority 0; oif eth0 drop; }; }")
+    flag("cue").touch()
+    time.sleep(14)
+    host.nft("delete table ip mute")
+    require(driver.call(read_carrier) == MIB, "wrong value")
+    require(flag("carried").read_text() == "x", "the finished task ran again")
+
+
+def test_a_muted_driver_does_not_repeat_a_task_whose_output_it_must_fetch(sandboxed):
+    """An output with a handle inside is fetched to its owner at once. That download breaks during the cut."""
+    sandboxed(driver_is_muted_as_it_fetches_an_output)
+
+
 # Nodes that cannot store a value, or start a worker
 
 

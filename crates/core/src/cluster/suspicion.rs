@@ -285,6 +285,12 @@ impl Suspicion {
         self.isolation.as_ref().is_some_and(|isolation| isolation.is_isolated(now))
     }
 
+    /// Whether this driver's own pause or cut may be why it cannot reach the node.
+    pub fn excuses(&self, node: NodeId, now: Time) -> bool {
+        let is_in_short_cut = self.watches.get(&node).is_some_and(|watch| now < watch.excused_until);
+        !self.is_suspect(node) && (self.is_isolated(now) || is_in_short_cut)
+    }
+
     /// False for a driver that is, or has lately been, cut off.
     pub fn is_in_touch(&self, now: Time) -> bool {
         self.isolation.as_ref().is_none_or(|isolation| isolation.is_in_touch(now))

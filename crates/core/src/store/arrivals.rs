@@ -43,6 +43,8 @@ pub(super) struct Arrivals {
     /// When a source was last found to crawl.
     pub crawled: Option<Time>,
     next_transfer: u64,
+    /// The downloads that broke while this driver was cut off, and their sources. They go on when it is back.
+    interrupted: Vec<(CopyId, NodeId)>,
     /// These are told at the next tick, so that asking again does not spin.
     disappointed: Vec<Taker>,
     /// Copies that the disk would not read, and when to try each again.
@@ -316,6 +318,10 @@ impl Arrivals {
             }
             // It has been rebuilt here meanwhile.
             Err(_) if shelf.copies.get(copy).is_some() => self.start_over(copy, into, shelf, room, cx),
+            // The break is this driver's own, and giving up on the source could run a finished task again.
+            Err(DownloadError::Broken) if hops == 0 && cx.suspicion.excuses(from, cx.now) => {
+                self.interrupted.push((copy, from))
+            }
             Err(DownloadError::Missing | DownloadError::Broken) => self.download(copy, into, shelf, cx),
         }
     }
@@ -363,7 +369,18 @@ impl Arrivals {
         cx.effects.extend(stuck.map(|(&transfer, _)| Effect::Abort(transfer)));
     }
 
-    pub fn tick(&mut self, shelf: &Shelf, cx: &mut Context) {
+    pub fn tick(&mut self, shelf: &mut Shelf, cx: &mut Context) {
+        for (copy, source) in std::mem::take(&mut self.interrupted) {
+            if cx.suspicion.excuses(source, cx.now) && cx.roster.peer(source).is_some() {
+                cx.expect(source);
+                self.interrupted.push((copy, source));
+            } else {
+                let arrival = self.arrival(copy);
+                arrival.sources.insert(0, source);
+                let into = arrival.into.expect("it has waited with its room");
+                self.download(copy, into, shelf, cx);
+            }
+        }
         for taker in self.disappointed.drain(..) {
             cx.signal(Signal::Acquired { taker, extent: Err(Unavailable::NoSource) });
         }

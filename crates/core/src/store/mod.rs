@@ -520,7 +520,7 @@ impl Store {
         self.shelf.copies.enqueue_released(&mut self.shelf.extents);
         self.archive.tick(self.room.budget, &mut self.shelf, cx);
         self.orphans.tick(&mut self.shelf, cx);
-        self.arrivals.tick(&self.shelf, cx);
+        self.arrivals.tick(&mut self.shelf, cx);
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);
         self.shelf.restored.expire(&mut self.shelf.extents, cx.now);
         self.shelf.extents.trim(self.room.budget, cx);
