@@ -844,6 +844,16 @@ def test_what_a_driver_drops_from_a_modules_registry_is_let_go(site):
     assert driver.read() == [1], driver.output()
 
 
+def test_a_counter_that_the_driver_and_its_tasks_add_to_needs_no_new_workers(site):
+    site.write("home/job/stats.py", "CALLS = 0\ndef count():\n    global CALLS\n    CALLS += 1")
+    site.add_nodes()
+    driver = site.start("""
+        import stats
+        report(len({stats.count() or run(lambda: stats.count() or os.getpid()) for _ in range(10)}))
+        """)
+    assert driver.read() <= 3, driver.output()
+
+
 def compare(site, body: str) -> None:
     program = START + textwrap.dedent(body)
     for module, source in MODULES.items():

@@ -34,7 +34,8 @@ module's nested class is changed" and "what the driver loaded for itself does no
 ## Cost
 
 Each new value needs new workers: about 9 ms on a busy machine, plus their imports. A program that changes such a variable
-100 times is warned. With 100 variables in reach, a call takes about 4 µs more, and a function's first call about 0.3 ms more.
+100 times is warned. A log or a cache that both the driver's loop and its tasks fill costs a worker for each call, until it has
+about 1,000 parts. With 100 variables in reach, a call takes about 4 µs more, and a function's first call about 0.3 ms more.
 With all of scikit-learn as the job's own code, 1,400 were in reach: a call took 0.36 ms in all, and a first call 15 ms.
 By reasoning, that first call also reads up to 64 MiB of each large variable in reach, and every function carries the changed
 values. A handle among them stays held for as long as the group's workers live, so a registry of handles that the tasks'

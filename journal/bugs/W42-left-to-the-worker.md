@@ -3,7 +3,7 @@
 ## How it showed
 
 A module loads its curve if that is `None`. The driver assigns another of 17 MiB, and the task loads the default. The same goes
-for a flag that a function both reads and sets, and for a parent's change to a variable that its children's code writes, or inside
+for a flag that a function both reads and sets, for a counter that the task's code adds to, and for a parent's change to a variable that its children's code writes, or inside
 a value of over 64 KiB.
 
 ## Cause

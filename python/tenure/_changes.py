@@ -153,9 +153,11 @@ class Caller:
             return {}
         self._forget_soon()
         left = set[Variable]()
-        for loaded in list(self._loaded_together(changed)):
+        for loaded, counted in list(self._loaded_together(changed)):
             # A flag alone stands for an effect elsewhere, which the worker's own loader must have too.
-            is_flag = all(type(it.read()) is bool for it in loaded & changed)
+            # A counter is each process's own too, or every call would need a new worker.
+            counters = {it for it in loaded if it.path[0] in counted and type(it.read()) in (int, float)}
+            is_flag = all(type(it.read()) is bool for it in loaded & changed - counters)
             sizes = (_size_if_whole(it.read()) for it in loaded)
             is_left = self._is_task or is_flag or sum(sizes) > _LARGEST_LOADED_BYTES
             (left if is_left else changed).update(loaded)
@@ -171,18 +173,20 @@ class Caller:
             if (packed := _pack(it, not self._is_task, attributes if self._is_task else set())) is not None
         }
 
-    def _loaded_together(self, changed: set[Variable]) -> Iterator[set[Variable]]:
+    def _loaded_together(self, changed: set[Variable]) -> Iterator[tuple[set[Variable], set[str]]]:
         """The globals of each loader that has run here: a function that reads one, and assigns to it.
 
-        All of them travel or none does. Otherwise a flag might say that an empty table is loaded.
+        All of them travel or none does. Otherwise a flag might say that an empty table is loaded. Each
+        set comes with the names that the function adds to.
         """
         for function in self.reach.functions.values():
             namespace, module = function.__globals__, function.__globals__["__name__"]
             if any((module, (name,)) in changed for name in function.__code__.co_names):
-                read, assigned, *_ = _reach.uses_in(function.__code__)
+                read, assigned, *_, counted = _reach.uses_in(function.__code__)
                 if any((module, (name,)) in changed for name in read & assigned):
                     names = (read | assigned) & namespace.keys()
-                    yield {Variable(module, (name,)) for name in names if not _is_code(namespace[name])}
+                    data = {Variable(module, (name,)) for name in names if not _is_code(namespace[name])}
+                    yield data, counted
 
     def _caches(self) -> tuple[set[int], set[str]]:
         """The objects and the attributes that the reached code writes to.

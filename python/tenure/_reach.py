@@ -10,7 +10,7 @@ import gc
 import sys
 from collections import deque
 from collections.abc import Iterable, Iterator
-from itertools import islice
+from itertools import islice, pairwise
 from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
@@ -205,6 +205,8 @@ class Uses(NamedTuple):
     """The globals that it changes as `CACHE[key] = value` does."""
     attributes: set[str]
     """Those of `self`, or of a global, that it assigns to or fills."""
+    counted: set[str]
+    """The globals that it adds to with `+=`."""
 
 
 @functools.lru_cache(maxsize=4096)
@@ -220,6 +222,11 @@ def uses_in(code: CodeType) -> Uses:
         {step.argval for step in steps if step.opname == "STORE_GLOBAL"},
         {step.argval for step in reads if _start_of(step) in fills},
         {step.argval for step in steps if _start_of(step) in places.get(step.opname, ())},
+        {
+            step.argval
+            for last, step in pairwise(steps)
+            if (last.argrepr, step.opname) == ("+=", "STORE_GLOBAL")
+        },
     )
 
 
