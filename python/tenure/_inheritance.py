@@ -233,7 +233,7 @@ def _assign(step: _Assignment, loaded: dict[int, object]) -> None:
         for kind, implementation in value.items():
             own.register(kind, implementation)
         return
-    elif step.is_in_place and _refill(own, value):
+    elif step.is_in_place and refill(own, value):
         value = loaded[id(packed)] = own
     if value is not own:
         setattr(holder, path[-1], value)
@@ -263,7 +263,7 @@ def _refill_entries(own: object, unsent: _Unsent, loaded: dict[int, object]) -> 
     return True
 
 
-def _refill(own: Any, value: Any) -> bool:
+def refill(own: Any, value: Any) -> bool:
     """Changes the object itself if it can, since others may refer to it."""
     kind = type(own)
     if own is value or kind is not type(value):
@@ -281,9 +281,9 @@ def _refill(own: Any, value: Any) -> bool:
     elif kind.__name__ in ("Random", "RandomState"):
         own.__setstate__(value.__reduce__()[2])
     elif kind is MethodType:
-        return _refill(own.__self__, value.__self__)
+        return refill(own.__self__, value.__self__)
     elif (entries := _entries_of(own)) is not None:
-        return _refill(entries, vars(value))
+        return refill(entries, vars(value))
     else:
         return False
     return True
@@ -292,10 +292,10 @@ def _refill(own: Any, value: Any) -> bool:
 class _Unusable:
     """Stands for a value that could not be sent. Calls that do not use it still work."""
 
-    def __init__(self, name: str, why: str) -> None:
+    def __init__(self, name: str, why: str, place: str = "the pool's initializer") -> None:
         vars(self)["_message"] = (
             f"The program has changed {name}, and the new value cannot be sent to this worker: {why}. "
-            "Make that change in the pool's initializer."
+            f"Make that change in {place}."
         )
 
     def _refuse(self, *args: object, **kwargs: object) -> NoReturn:

@@ -1,0 +1,213 @@
+"""The variables of the job's modules that some code can reach, judged by the names in it.
+
+It errs towards more. Every pickle notes its code here, and the search goes on through the modules' own.
+"""
+
+import dis
+import enum
+import functools
+import gc
+import sys
+from collections import deque
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from types import CodeType, FunctionType, ModuleType, NoneType
+from typing import Any, NamedTuple, cast
+from weakref import WeakValueDictionary
+
+from tenure import _classes, _modules
+from tenure._watch import Watch
+
+_MOST_PARTS = 1000
+"""How far into one value the search for code goes."""
+_LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
+_MUTATORS = {"add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update"}
+
+
+class Variable(NamedTuple):
+    module: str
+    path: tuple[str, ...]
+    """A global, or a class and its attribute."""
+
+    def holder(self) -> Any:
+        return functools.reduce(getattr, self.path[:-1], sys.modules[self.module])
+
+    def exists(self) -> bool:
+        return self.path[-1] in vars(self.holder())
+
+    def read(self) -> Any:
+        return vars(self.holder()).get(self.path[-1])
+
+
+class Reach:
+    """It only grows."""
+
+    def __init__(self) -> None:
+        self.names: set[str] = set()
+        """Of modules and of variables."""
+        self.variables: dict[Variable, None] = {}
+        self.functions: dict[int, FunctionType] = {}
+        """The modules' own."""
+        self._whole_modules: set[str] = set()
+        """Those whose variables may be looked up by a name that is not in the code."""
+        self._classes: WeakValueDictionary[int, type] = WeakValueDictionary()
+
+    def note(self, code: Any, is_by_value: bool) -> None:
+        """A module, a class or a function has been pickled."""
+        if issubclass(type(code), type) and _is_users(code.__module__):
+            self._classes[id(code)] = code
+        if issubclass(type(code), ModuleType):
+            self.names.update(filter(_is_users, [object.__getattribute__(code, "__dict__").get("__name__")]))
+        elif not is_by_value:
+            if _classes.is_of_the_job(module := str(code.__module__)):
+                self.names.update((module, code.__qualname__.partition(".")[0]))
+        elif type(code) is FunctionType:
+            self._note_names(code)
+
+    def subclasses(self) -> list[type]:
+        """Those that `__subclasses__` would find, if any code calls it. Nothing else may refer to them."""
+        found = list(self._classes.values()) if "__subclasses__" in self.names else []
+        count = len(found)
+        for cls in found:
+            found += type.__subclasses__(cls)
+        return found[count:]
+
+    def _note_names(self, function: FunctionType) -> None:
+        names, namespace = _names_in(function.__code__), function.__globals__
+        self.names |= names
+        self.names.add(str(namespace.get("__name__")))
+        if not _LOOKUPS.isdisjoint(names):
+            modules = [it.__name__ for it in map(namespace.get, names) if type(it) is ModuleType]
+            self._whole_modules.update(
+                modules, [namespace["__name__"]] if names & {"globals", "modules"} else []
+            )
+
+    def explore(self) -> Watch:
+        """Works out `variables` and `functions`. The watch says when to do that again."""
+        self.variables, self.functions = {}, {}
+        loaded = (name for name in list(_modules.records) if type(sys.modules.get(name)) is ModuleType)
+        modules = [name for name in loaded if _classes.is_importable(sys.modules[name])]
+        visited: dict[int, object] = {}
+        unnamed = {name: _names_of_variables(name) for name in modules}
+        count, new = None, list[Variable]()
+        while new or count != len(self.names):
+            count, new = len(self.names), list(self._take_named(unnamed))
+            known = len(self.functions)
+            self.variables |= dict.fromkeys(new)
+            for variable in new:
+                self._find_code(variable.read(), visited)
+            self._name_defaults(islice(self.functions.values(), known, None), modules)
+        watch = Watch()
+        watch.add_length(sys.modules)
+        for module in filter(self.is_reached, modules):
+            watch.add_length(vars(sys.modules[module]))
+        for variable in list(self.variables):
+            value = variable.read()
+            watch.add_variables(vars(variable.holder()), variable.path)
+            if not issubclass(type(value), enum.EnumType):
+                self._add_attributes(variable, watch)
+        for part in visited.values():  # A variable may hold the script's code, which travels by value.
+            if type(part) is FunctionType and part.__globals__.get("__name__") == "__main__":
+                watch.add_function(part)
+            elif issubclass(type(part), type) and part.__module__ == "__main__":
+                watch.add_class(cast(type, part))
+        watch.start()
+        return watch
+
+    def _add_attributes(self, variable: Variable, watch: Watch) -> None:
+        """Those that a class of the module has, or had when it was imported."""
+        if not issubclass(type(cls := variable.read()), type) or cls.__module__ != variable.module:
+            return
+        attributes = dict(_modules.attributes_of(cls, *variable))
+        classes = {path: it for path, it in attributes.items() if issubclass(type(it), type)}
+        for each in cast(list[type], [cls, *classes.values()]):
+            watch.add_class(each)
+        marks = _modules.records[variable.module].marks or {}
+        deleted = (path for path in marks if path[:-1] == variable.path)
+        self.variables |= {Variable(variable.module, path): None for path in (*attributes, *deleted)}
+
+    def is_reached(self, module: str) -> bool:
+        return module in self.names or module.rpartition(".")[2] in self.names
+
+    def _take_named(self, unnamed: dict[str, set[str]]) -> Iterator[Variable]:
+        for module in filter(self.is_reached, unnamed):
+            if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
+                for used in _modules.uses_of(module):
+                    self.names.update([used], (path[0] for path in _modules.records[used].changes))
+            named = set(unnamed[module]) if module in self._whole_modules else unnamed[module] & self.names
+            unnamed[module] -= named
+            yield from (Variable(module, (name,)) for name in sorted(named) if name[:2] != "__")
+
+    def _name_defaults(self, functions: Iterable[FunctionType], modules: list[str]) -> None:
+        """After `def price(curve=CURVE)`, the function reads that variable without its name."""
+        defaults = {id(it) for each in functions for it in _defaults(each) if has_identity(it)}
+        for module in modules if defaults else ():
+            names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
+            self.names.update(names, [module] if names else [])
+
+    def _find_code(self, value: object, visited: dict[int, object]) -> None:
+        waiting, room = deque[Any]([value]), _MOST_PARTS
+        while waiting:
+            if id(part := waiting.popleft()) in visited:
+                continue
+            visited[id(part)] = part
+            if issubclass(kind := type(part), ModuleType):
+                self.note(part, False)
+            elif kind is FunctionType:
+                if _is_users(part.__globals__.get("__name__")):
+                    self.functions[id(part)] = part
+                    self._note_names(part)
+                waiting += part.__closure__, part.__defaults__, part.__kwdefaults__, vars(part)
+            elif issubclass(kind, type):
+                if _is_users(part.__module__):
+                    self.note(part, False)
+                    waiting += *list(vars(part).values()), *part.__bases__
+            elif room > 0 and (kind not in (dict, list, set, tuple) or len(part) <= _MOST_PARTS):
+                parts = [it for it in gc.get_referents(part) if gc.is_tracked(it)]
+                waiting += kind, *parts
+                room -= len(parts)
+
+
+def has_identity(value: object) -> bool:
+    """Equal numbers and strings may be one object by chance."""
+    return not issubclass(type(value), int | float | str | bytes | tuple | NoneType)
+
+
+def _names_of_variables(module: str) -> set[str]:
+    """They include those that have been deleted."""
+    return {*vars(sys.modules[module]), *(path[0] for path in _modules.records[module].marks or ())}
+
+
+def _defaults(function: FunctionType) -> list[object]:
+    return [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+
+
+def _is_users(module: object) -> bool:
+    return module == "__main__" or (isinstance(module, str) and _classes.is_of_the_job(module))
+
+
+@functools.lru_cache(maxsize=4096)
+def _names_in(code: CodeType) -> frozenset[str]:
+    """Its globals, attributes and imports, and the strings that it may give to `getattr`."""
+    inner = (_names_in(each) for each in code.co_consts if type(each) is CodeType)
+    strings = (each for each in code.co_consts if type(each) is str and len(each) < 100)
+    return frozenset(code.co_names).union(strings, *inner)
+
+
+@functools.lru_cache(maxsize=4096)
+def globals_of(code: CodeType) -> tuple[set[str], set[str], set[str]]:
+    """Those that it reads, those that it assigns to, and those that it changes as `CACHE[key] = ...` does."""
+    steps = list(dis.get_instructions(code))
+    reads = [step for step in steps if step.opname == "LOAD_GLOBAL"]
+    changes = {
+        _start_of(step) for step in steps if step.opname == "STORE_SUBSCR" or step.argrepr in _MUTATORS
+    }
+    return (
+        {step.argval for step in reads},
+        {step.argval for step in steps if step.opname == "STORE_GLOBAL"},
+        {step.argval for step in reads if _start_of(step) in changes},
+    )
+
+
+def _start_of(step: dis.Instruction) -> object:
+    return step.positions and (step.positions.lineno, step.positions.col_offset)
