@@ -35,6 +35,11 @@ def run(script, tmp_path):
 
 
 PROJECTS = {
+    "a plugin is the first to import its registry": {
+        "registry": "PRICERS = []\ndef read(): return PRICERS",
+        "swap": "import registry\nregistry.PRICERS.append('swap')",
+        "main": "import tenure, swap, registry\nprint(in_a_pool(registry.read))",
+    },
     "an import registers a plugin, or sets a value": {
         "registry": "PRICERS, RATE = {}, 1\ndef read(): return sorted(PRICERS), RATE",
         "swap": "import registry, threading\nregistry.PRICERS['swap'] = threading.Lock()",

@@ -18,6 +18,7 @@ These are still not seen, and a call then has the value that importing gives:
 - Changes inside an object of a library other than NumPy, SciPy, pandas, Arrow and scikit-learn, inside a closure or a function's defaults, under a name that starts with `__`, or past 64 MiB.
 - Changes to anything but a constant before tenure is imported.
 - A global of the script that only a module's function looks up, in `__main__`.
+- What an object's own `__getstate__` leaves out, also of a global of the script.
 - A value that cannot be pickled, in place of `None` or inside a dict or an object. It is taken for a connection that the worker will make itself.
 
 Make such changes in the initializer.
