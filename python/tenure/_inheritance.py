@@ -233,7 +233,7 @@ def _assign(step: _Assignment, loaded: dict[int, object]) -> None:
         for kind, implementation in value.items():
             own.register(kind, implementation)
         return
-    elif step.is_in_place and refill(own, value):
+    elif step.is_in_place and _refill(own, value):
         value = loaded[id(packed)] = own
     if value is not own:
         setattr(holder, path[-1], value)
@@ -263,7 +263,7 @@ def _refill_entries(own: object, unsent: _Unsent, loaded: dict[int, object]) -> 
     return True
 
 
-def refill(own: Any, value: Any) -> bool:
+def _refill(own: Any, value: Any) -> bool:
     """Changes the object itself if it can, since others may refer to it."""
     kind = type(own)
     if own is value or kind is not type(value):
@@ -281,9 +281,9 @@ def refill(own: Any, value: Any) -> bool:
     elif kind.__name__ in ("Random", "RandomState"):
         own.__setstate__(value.__reduce__()[2])
     elif kind is MethodType:
-        return refill(own.__self__, value.__self__)
+        return _refill(own.__self__, value.__self__)
     elif (entries := _entries_of(own)) is not None:
-        return refill(entries, vars(value))
+        return _refill(entries, vars(value))
     else:
         return False
     return True

@@ -339,17 +339,16 @@ def variables_of(name: str) -> Iterator[tuple[Path, object]]:
             yield (key,), value
         if type(value) is FunctionType and value.__module__ == name:
             yield from (((key, attribute), it) for attribute, it in _entries(value))
-        yield from attributes_of(value, name, (key,))
+        elif issubclass(type(value), type) and _namespace(value).get("__module__") == name:
+            yield from _attributes_of(value, (key,))
 
 
-def attributes_of(cls: object, module: str, path: Path) -> Iterator[tuple[Path, object]]:
-    """Those of a class of this module, and of the classes that are defined inside it."""
-    if issubclass(type(cls), type) and _namespace(cls).get("__module__") == module:
-        for key, value in _entries(cls):
-            if not key[:1] == key[-1:] == "_":  # An enum keeps caches such as `_value2member_map_`.
-                yield (*path, key), value
-                if issubclass(type(value), type) and _qualified_name(value) == ".".join((*path, key)):
-                    yield from attributes_of(value, module, (*path, key))
+def _attributes_of(kind: type, path: Path) -> Iterator[tuple[Path, object]]:
+    for key, value in _entries(kind):
+        if not key[:1] == key[-1:] == "_":  # An enum keeps caches under names such as `_value2member_map_`.
+            yield (*path, key), value
+            if issubclass(type(value), type) and _qualified_name(value) == f"{_qualified_name(kind)}.{key}":
+                yield from _attributes_of(value, (*path, key))
 
 
 _qualified_name = vars(type)["__qualname__"].__get__

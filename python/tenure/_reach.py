@@ -11,7 +11,7 @@ import sys
 from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import islice
-from types import CodeType, FunctionType, ModuleType, NoneType
+from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
@@ -21,7 +21,7 @@ from tenure._watch import Watch
 _MOST_PARTS = 1000
 """How far into one value the search for code goes."""
 _LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
-_MUTATORS = {"add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update"}
+_MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
 
 
 class Variable(NamedTuple):
@@ -104,7 +104,9 @@ class Reach:
         for variable in list(self.variables):
             value = variable.read()
             watch.add_variables(vars(variable.holder()), variable.path)
-            if not issubclass(type(value), enum.EnumType):
+            if type(value) is FunctionType and (registry := vars(value).get("registry")) is not None:
+                watch.add_length(registry if type(registry) is MappingProxyType else ())
+            elif not issubclass(type(value), enum.EnumType):
                 self._add_attributes(variable, watch)
         for part in visited.values():  # A variable may hold the script's code, which travels by value.
             if type(part) is FunctionType and part.__globals__.get("__name__") == "__main__":
@@ -118,7 +120,7 @@ class Reach:
         """Those that a class of the module has, or had when it was imported."""
         if not issubclass(type(cls := variable.read()), type) or cls.__module__ != variable.module:
             return
-        attributes = dict(_modules.attributes_of(cls, *variable))
+        attributes = dict(_modules._attributes_of(cls, variable.path))
         classes = {path: it for path, it in attributes.items() if issubclass(type(it), type)}
         for each in cast(list[type], [cls, *classes.values()]):
             watch.add_class(each)
@@ -132,7 +134,7 @@ class Reach:
     def _take_named(self, unnamed: dict[str, set[str]]) -> Iterator[Variable]:
         for module in filter(self.is_reached, unnamed):
             if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
-                for used in _modules.uses_of(module):
+                for used in _modules.uses_of(module) & _modules.records.keys():
                     self.names.update([used], (path[0] for path in _modules.records[used].changes))
             named = set(unnamed[module]) if module in self._whole_modules else unnamed[module] & self.names
             unnamed[module] -= named
@@ -194,18 +196,30 @@ def _names_in(code: CodeType) -> frozenset[str]:
     return frozenset(code.co_names).union(strings, *inner)
 
 
+class Uses(NamedTuple):
+    """What a function does with names that outlast its call."""
+
+    read: set[str]
+    assigned: set[str]
+    filled: set[str]
+    """The globals that it changes as `CACHE[key] = value` does."""
+    attributes: set[str]
+    """Those of `self`, or of a global, that it assigns to or fills."""
+
+
 @functools.lru_cache(maxsize=4096)
-def globals_of(code: CodeType) -> tuple[set[str], set[str], set[str]]:
-    """Those that it reads, those that it assigns to, and those that it changes as `CACHE[key] = ...` does."""
+def uses_in(code: CodeType) -> Uses:
     steps = list(dis.get_instructions(code))
     reads = [step for step in steps if step.opname == "LOAD_GLOBAL"]
-    changes = {
-        _start_of(step) for step in steps if step.opname == "STORE_SUBSCR" or step.argrepr in _MUTATORS
-    }
-    return (
+    instance = code.co_varnames[:1] if code.co_argcount and "." in code.co_qualname else ()
+    roots = {_start_of(step) for step in steps if step.opname == "LOAD_GLOBAL" or step.argrepr in instance}
+    fills = {_start_of(step) for step in steps if step.opname == "STORE_SUBSCR" or step.argval in _MUTATORS}
+    places = {"STORE_ATTR": roots, "LOAD_ATTR": roots & fills}
+    return Uses(
         {step.argval for step in reads},
         {step.argval for step in steps if step.opname == "STORE_GLOBAL"},
-        {step.argval for step in reads if _start_of(step) in changes},
+        {step.argval for step in reads if _start_of(step) in fills},
+        {step.argval for step in steps if _start_of(step) in places.get(step.opname, ())},
     )
 
 
