@@ -12,11 +12,11 @@ import itertools
 import logging
 import os
 import threading
+from _queue import SimpleQueue  # gevent replaces the one in `queue` with one that is not for threads.
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from concurrent.futures.process import BrokenProcessPool
-from queue import SimpleQueue
 from typing import Any, ParamSpec, TypeVar, Unpack
 from weakref import WeakSet
 

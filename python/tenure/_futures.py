@@ -69,6 +69,7 @@ class OnDemandThread:
     """A thread that exists only while there is work. Its users may be interrupted at any point."""
 
     def __init__(self, name: str) -> None:
+        _session.check_threads()
         self._name = name
         self._working = threading.Lock()
 

@@ -3,6 +3,7 @@
 import atexit
 import logging
 import os
+import sys
 import threading
 from collections.abc import Mapping
 
@@ -77,6 +78,7 @@ def init(
                 "tenure.init() has been called already. Call tenure.shutdown() first, or pass "
                 "ignore_reinit_error=True."
             )
+        check_threads()
         address = _resolve(address)
         if address is not None and (num_cpus is not None or resources is not None):
             raise ValueError(
@@ -134,6 +136,18 @@ def client() -> Client:
             init()
         assert current is not None
         return current
+
+
+def check_threads() -> None:
+    """Tenure's threads wait in native code, where a green thread would stop all the others for good."""
+    gevent, eventlet = sys.modules.get("gevent.monkey"), sys.modules.get("eventlet.patcher")
+    if (gevent and gevent.is_module_patched("threading")) or (
+        eventlet and eventlet.is_monkey_patched("thread")
+    ):
+        raise RuntimeError(
+            "Tenure needs real threads, and this process has replaced them with green ones. "
+            "Pass thread=False to gevent's patch_all() or eventlet's monkey_patch()."
+        )
 
 
 def _resolve(address: str | None) -> str | None:

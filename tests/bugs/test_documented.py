@@ -146,7 +146,6 @@ def shares(site, *jobs, settle=12, measure=30):
     ]
 
 
-@pytest.mark.xfail(reason="P3")
 def test_a_job_of_short_tasks_gets_its_share_beside_one_of_longer_tasks(site):
     """Beside tasks of 5 s, an equal job with tasks of 0.1 s gets far less than half of the CPUs, for as long
     as both run."""
@@ -155,7 +154,6 @@ def test_a_job_of_short_tasks_gets_its_share_beside_one_of_longer_tasks(site):
     assert short >= 0.85 * 4, f"{long:.1f} CPUs against {short:.1f}"
 
 
-@pytest.mark.xfail(reason="P3")
 def test_a_job_of_wide_tasks_gets_its_share_beside_one_of_narrow_tasks(site):
     """Beside 1-CPU tasks of 2 s, an equal job whose short tasks take a whole node is all but starved."""
     add_node(site, 8)

@@ -1,5 +1,6 @@
 //! What each local process has borrowed, pinned and begun to write, so that its death leaks nothing.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use crate::borrows::Borrows;
 use crate::context::Context;
 use crate::store::Store;
-use crate::{Extent, Map, ProcessId, ResultId, Set, Sizes, Template, TemplateId};
+use crate::{Extent, Map, ProcessId, ResultId, Seq, Set, Sizes, Template, TemplateId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Processes {
@@ -22,6 +23,8 @@ pub(crate) struct Account {
     /// Extents that it has been given to write in.
     pub drafts: Set<Extent>,
     pub templates: Map<TemplateId, Arc<Template>>,
+    /// Only a worker's are followed.
+    pub numbers: Numbers,
 }
 
 impl Processes {
@@ -73,6 +76,49 @@ impl Processes {
             ("process pins", sum(|account| account.pins.0.len())),
             ("drafts", sum(|account| account.drafts.len())),
         ]
+    }
+}
+
+/// Which numbers a process has given to results. Its threads may use them a little out of order.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Numbers {
+    /// None from this on is used.
+    next: u64,
+    /// The start and the end of each unused range below that.
+    gaps: BTreeMap<u64, u64>,
+}
+
+impl Numbers {
+    /// The numbers from here on are for exceptions, stand-ins and packs, which the owner numbers itself.
+    const LIMIT: u64 = 1 << 62;
+
+    /// Marks so many as used, and returns whether they were all free.
+    pub fn take(&mut self, Seq(first): Seq, count: u32) -> bool {
+        let end = first.saturating_add(count.into());
+        if first >= self.next && end <= Self::LIMIT {
+            self.note_gap(self.next, first);
+            self.next = end;
+            return true;
+        }
+        let Some((gap_start, gap_end)) = self.gap_at(first).filter(|gap| end <= gap.1) else { return false };
+        self.gaps.remove(&gap_start);
+        self.note_gap(gap_start, first);
+        self.note_gap(end, gap_end);
+        true
+    }
+
+    pub fn is_used(&self, Seq(number): Seq) -> bool {
+        number < self.next && self.gap_at(number).is_none()
+    }
+
+    fn gap_at(&self, number: u64) -> Option<(u64, u64)> {
+        self.gaps.range(..=number).next_back().map(|(&start, &end)| (start, end)).filter(|gap| number < gap.1)
+    }
+
+    fn note_gap(&mut self, start: u64, end: u64) {
+        if start < end {
+            self.gaps.insert(start, end);
+        }
     }
 }
 

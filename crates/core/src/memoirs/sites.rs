@@ -32,6 +32,10 @@ impl Sites {
         }
     }
 
+    pub fn contains(&self, id: SiteId) -> bool {
+        usize::from(id.0) < self.0.len()
+    }
+
     pub fn get(&self, id: SiteId) -> Option<Arc<Site>> {
         self.0.get(usize::from(id.0))?.0.clone()
     }

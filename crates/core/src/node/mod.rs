@@ -27,6 +27,7 @@ mod repeats;
 mod requests;
 mod signals;
 mod unanswered;
+mod vetting;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -7,19 +7,25 @@ use crate::owner::Owners;
 use crate::reads::{Known, ReadId};
 use crate::{
     Cover, Effect, Message, OwnerId, Payload, ProcessId, ReadMode, Refusal, Reply, Request, RequestId,
-    ResultId, Wanter,
+    ResultId, Violation, Wanter,
 };
 
 impl Node {
     pub(super) fn on_request(&mut self, process: ProcessId, request: Request) {
         // A doomed worker is not listened to, and all that it has is taken back when it exits.
-        let Some(owner) = self.owners.of_running(process) else {
+        if self.owners.of_running(process).is_none() {
             if let Request::Done(_) = request {
                 self.runner.on_done_late(process);
             }
-            return;
-        };
-        let services = &mut self.services;
+        } else if let Err(why) = self.vet(process, &request) {
+            self.expel(process, why);
+        } else {
+            self.serve(process, request);
+        }
+    }
+
+    fn serve(&mut self, process: ProcessId, request: Request) {
+        let (owner, services) = (self.owners.of(process).expect("it is alive"), &mut self.services);
         let account = services.processes.account(process);
         match request {
             Request::Define(template) => {
@@ -56,12 +62,13 @@ impl Node {
             }
             Request::Hold { request, results, cover } => self.on_hold(process, request, results, cover),
             Request::Release(results) => {
+                let me = OwnerId { node: services.cx.me.node, process };
                 for result in results {
                     if account.holds.remove(result) {
                         services.borrows.release(result, &mut services.cx);
-                    } else {
-                        assert_eq!(result.owner.process, process, "{process:?} does not hold {result:?}");
-                        owner.release(result.seq);
+                    } else if result.owner != me || !owner.release(result.seq) {
+                        return self
+                            .expel(process, Violation("the release of a handle that it does not have"));
                     }
                 }
             }

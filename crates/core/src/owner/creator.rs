@@ -26,10 +26,9 @@ impl Creator {
         }
     }
 
-    pub fn remove_handle(&mut self, seq: Seq) {
-        if let Self::Worker(handles) = self {
-            handles.remove(seq);
-        }
+    /// Returns whether it had one. A driver is trusted.
+    pub fn remove_handle(&mut self, seq: Seq) -> bool {
+        if let Self::Worker(handles) = self { handles.remove(seq) } else { true }
     }
 
     /// Returns the handles that the worker still had.

@@ -66,6 +66,10 @@ impl Owner {
         self.books.sites.add(site);
     }
 
+    pub fn has_site(&self, site: SiteId) -> bool {
+        self.books.sites.contains(site)
+    }
+
     pub fn on_defined(&mut self, template: &Template) {
         self.books.tasks.on_defined(template);
     }
@@ -123,9 +127,13 @@ impl Owner {
         is_held
     }
 
-    pub fn release(&mut self, seq: Seq) {
-        self.books.results.release(seq);
-        self.creator.remove_handle(seq);
+    /// Returns whether the process had such a handle.
+    pub fn release(&mut self, seq: Seq) -> bool {
+        let had_handle = self.creator.remove_handle(seq);
+        if had_handle {
+            self.books.results.release(seq);
+        }
+        had_handle
     }
 
     /// Starts to download what the process is likely to ask for after these.

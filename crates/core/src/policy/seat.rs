@@ -268,17 +268,19 @@ impl Seat {
     }
 
     pub fn has_window(&self, request: Request) -> bool {
+        // A job whose one task filled its window would have none queued when that ended, and so would lose its turn.
+        let share = self.share().max(request.needs.cpu);
         // Tasks that need no CPU get no backlog, or they would fill the window of a node whose CPUs are idle.
         let backlog = if self.has_no_backlog() || request.needs.cpu < request.needs.weight() {
             0
         } else {
-            self.share() * request.backlog_16ths / 16
+            share * request.backlog_16ths / 16
         };
         let can_backfill = (1..=self.backfill()).contains(&request.needs.cpu);
         // Such a task can start though every CPU is busy. Any lane that is blocked may be one of its kind.
         let unblocked = self.cpuless_lanes.saturating_sub(self.load.blocked / Resources::default().weight());
         let needs_no_cpu = request.needs.cpu == 0 && unblocked < self.cpus().div_ceil(UNIT);
-        self.active() < self.share() + backlog || can_backfill || needs_no_cpu
+        self.active() < share + backlog || can_backfill || needs_no_cpu
     }
 
     pub fn takes(&self, request: Request) -> bool {

@@ -52,7 +52,8 @@ impl Dispatch {
                 }
             }
         }
-        take_back_from_long_tasks(slots, pool, services)
+        let kept_until = slots.queue.kept_until(services.cx.now);
+        take_back_from_long_tasks(slots, pool, services).into_iter().chain(kept_until).min()
     }
 
     /// The queued attempts that lack a named resource and should go back, to try another node or to let an heir into the
@@ -124,6 +125,9 @@ impl Dispatch {
                         .get_or_insert_with(|| Reservation::new(job, needs, now))
                         .renew(pool, now);
                 }
+                continue;
+            }
+            if needs.cpu > 0 && !pool.has_cpu(needs.cpu + slots.queue.kept_from(job, now)) {
                 continue;
             }
             // An heir that borrows takes nothing that could be saved up, and its lender may be in the reservation's way.

@@ -351,6 +351,11 @@ impl Runner {
         Some(self.pool.get(process)?.job.id)
     }
 
+    /// How many outputs a worker's running task has.
+    pub fn returns_of_running(&self, process: ProcessId) -> Option<usize> {
+        Some(self.slots.get(self.pool.get(process)?.running()?)?.template.returns as usize)
+    }
+
     /// The workers, each with its job.
     pub fn workers(&self) -> impl Iterator<Item = (ProcessId, JobId)> {
         self.pool.iter().map(|worker| (worker.id, worker.job.id))

@@ -26,6 +26,10 @@ const TURN_PER_START: u32 = 4;
 /// How much more CPU time a job of average weight may have had than another, before it must give up a CPU.
 const ALLOWED_LEAD_US: u64 = 200_000;
 
+/// A CPU that a job frees while it is owed time is kept for it this long, since its submitter takes a round trip to send
+/// the next task. Otherwise another job's task would take the CPU, and might run for hours.
+const ANTICIPATION: Duration = Duration::from_millis(10);
+
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
@@ -67,6 +71,11 @@ struct Share {
     /// Its CPU time over its weight, up to `since`.
     had: u128,
     since: Time,
+    /// How far it was behind the floor when an attempt last left the queue.
+    owed: u128,
+    /// The CPU that is kept for it, and until when. See [`ANTICIPATION`].
+    kept_cpu: u64,
+    kept_until: Time,
     /// It had nothing here when its attempt came, and has yet to be served.
     has_just_arrived: bool,
     /// The longest that one of its tasks has spent importing here.
@@ -76,6 +85,10 @@ struct Share {
 impl Share {
     fn had_by(&self, then: Time) -> u128 {
         self.had + (then - self.since).as_micros() * u128::from(self.running_cpu * UNIT / self.weight)
+    }
+
+    fn kept_at(&self, now: Time) -> u64 {
+        if now < self.kept_until { self.kept_cpu } else { 0 }
     }
 
     /// The least that it should have of a new worker.
@@ -104,8 +117,10 @@ impl Queue {
         let share = self.share(&template.job, now);
         if share.len == 0 {
             share.has_just_arrived = share.running_cpu == 0;
-            // A job saves nothing up while it has all that it asks for, beyond the rest of its turn.
-            let credit = if share.running_cpu > 0 { share.handicap(NextWorker::NewForOneTurn) } else { 0 };
+            // A job saves nothing up while it has all that it asks for, beyond the rest of its turn. But it keeps what it
+            // is owed for an earlier wait, since its submitter may only be slow to refill a short window.
+            let turn = share.handicap(NextWorker::NewForOneTurn);
+            let credit = if share.running_cpu + share.kept_at(now) > 0 { turn.max(share.owed) } else { 0 };
             share.had = share.had.max(floor.saturating_sub(credit));
         }
         let index = share.lines.iter().position(|(needs, _)| *needs == template.needs).unwrap_or_else(|| {
@@ -122,6 +137,7 @@ impl Queue {
         let (_, line) =
             share.lines.iter_mut().find(|(needs, _)| *needs == template.needs).expect("it is queued");
         line.remove(&place).expect("it is queued");
+        share.owed = self.floor.saturating_sub(share.had);
         share.len -= 1;
         self.len -= 1;
     }
@@ -197,6 +213,7 @@ impl Queue {
     pub fn start_charging(&mut self, job: &Job, cpu: u64, now: Time) {
         let share = self.share(job, now);
         share.running_cpu += cpu;
+        share.kept_cpu = share.kept_cpu.saturating_sub(cpu);
         share.has_just_arrived = false;
         let had = share.had;
         // It may have gone ahead of jobs that have no worker here, which must not set newcomers back.
@@ -226,7 +243,23 @@ impl Queue {
     }
 
     pub fn stop_charging(&mut self, job: &Job, cpu: u64, now: Time) {
-        self.share(job, now).running_cpu -= cpu;
+        let share = self.share(job, now);
+        share.running_cpu -= cpu;
+        if share.owed > u128::from(ALLOWED_LEAD_US * UNIT) {
+            (share.kept_cpu, share.kept_until) = (share.kept_at(now) + cpu, now + ANTICIPATION);
+        }
+    }
+
+    /// The free CPU that a job must leave for those that have had less, and whose next tasks are on their way.
+    pub fn kept_from(&self, job: JobId, now: Time) -> u64 {
+        let is_behind =
+            |other: &Share| self.jobs.get(&job).is_some_and(|own| other.had_by(now) < own.had_by(now));
+        self.jobs.values().filter(|it| it.kept_at(now) > 0 && is_behind(it)).map(|it| it.kept_cpu).sum()
+    }
+
+    /// When some of that CPU is next given up.
+    pub fn kept_until(&self, now: Time) -> Option<Time> {
+        self.jobs.values().filter(|it| self.len > 0 && it.kept_at(now) > 0).map(|it| it.kept_until).min()
     }
 
     pub fn prune(&mut self, now: Time) {
@@ -249,6 +282,9 @@ impl Queue {
             own_weight: job.weight.max(1),
             running_cpu: 0,
             had: 0,
+            owed: 0,
+            kept_cpu: 0,
+            kept_until: now,
             since: now,
             has_just_arrived: false,
             start_cost: Duration::ZERO,
@@ -337,6 +373,22 @@ mod tests {
         let first = |worker| queue.heads(at_ms(1_000), |_| worker, |_, _| true)[0];
         assert_eq!(first(NextWorker::New), place(&slow, 0, 0));
         assert_eq!(first(NextWorker::NewForOneTurn), place(&other, 0, 0));
+    }
+
+    #[test]
+    fn a_job_that_has_waited_keeps_its_cpu_and_its_credit_until_its_next_task_can_come() {
+        let (mut queue, long, short) = (Queue::default(), job(1, 1), job(2, 1));
+        queue.push(place(&short, 0, 0), &short, at_ms(0));
+        queue.start_charging(&long.job, UNIT, at_ms(0));
+        queue.push(place(&long, 0, 0), &long, at_ms(0));
+        queue.start_charging(&long.job, UNIT, at_ms(5_000));
+        queue.start_charging(&short.job, UNIT, at_ms(5_000));
+        queue.remove(place(&short, 0, 0), &short);
+        queue.stop_charging(&short.job, UNIT, at_ms(5_100));
+        assert_eq!([5_101, 5_110].map(|ms| queue.kept_from(long.job.id, at_ms(ms))), [UNIT, 0]);
+        assert_eq!(queue.kept_from(short.job.id, at_ms(5_101)), 0);
+        queue.push(place(&short, 1, 0), &short, at_ms(5_101));
+        assert!(queue.jobs[&short.job.id].had < queue.floor / 10);
     }
 
     #[test]

@@ -100,6 +100,8 @@ pub(crate) enum Doom {
     /// It would have found that this handle had been freed.
     TooLate(ResultId),
     OutOfMemory,
+    /// It has made a request that no correct client makes.
+    Corrupt,
 }
 
 #[derive(Clone, Debug)]

@@ -124,7 +124,7 @@ impl Horizon {
 }
 
 impl Template {
-    fn check_limits(&self) -> Result<(), Violation> {
+    pub(crate) fn check_limits(&self) -> Result<(), Violation> {
         require((1..=RETURNS_LIMIT).contains(&self.returns), "a number of results out of range")?;
         require(self.timeout <= Some(TIMEOUT_LIMIT), "a time limit out of range")?;
         self.needs.check_limits()

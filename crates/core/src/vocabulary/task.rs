@@ -1,9 +1,11 @@
 //! What a task is: the part that many calls share, and what each needs of a node.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, FunctionId, JobId, TemplateId};
@@ -137,7 +139,8 @@ impl Resources {
 /// The templates that a node or a worker has been sent. It is bounded by starting again when it is full.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Defined {
-    ids: crate::Set<TemplateId>,
+    /// A hash of what nodes rely on in each. An id is a hash of the whole template, but a corrupt worker may reuse one.
+    shapes: crate::Map<TemplateId, u64>,
     bytes: usize,
 }
 
@@ -156,14 +159,16 @@ impl Defined {
     const OVERHEAD_BYTES: usize = 8 << 10;
 
     pub fn add(&mut self, template: &Template) -> Definition {
-        if self.ids.contains(&template.id) {
+        let shape =
+            FxBuildHasher.hash_one((template.job.id, template.returns, &template.needs, template.group));
+        if self.shapes.get(&template.id) == Some(&shape) {
             return Definition::Known;
         }
         let is_full = self.bytes > Self::LIMIT_BYTES;
         if is_full {
             *self = Self::default();
         }
-        self.ids.insert(template.id);
+        self.shapes.insert(template.id, shape);
         self.bytes += template.code.len() + Self::OVERHEAD_BYTES;
         if is_full { Definition::NewAfterForgetting } else { Definition::New }
     }

@@ -1,4 +1,4 @@
-//! Nothing that comes over the network may panic a node or a head, or make it spin.
+//! Nothing that comes over the network, or from a worker, may panic a node or a head, or make it spin.
 //!
 //! Each seed runs the simulator, and replays what each core was given. At many points a copy of the core
 //! branches off, and is given the rest of that traffic with some of it mutated or invented. The
@@ -45,7 +45,7 @@ trait Target: Clone {
 
     fn inject(&mut self, hostile: Self::Input);
 
-    /// The recorded input, changed. `None` unless it came over the network.
+    /// The recorded input, changed. `None` unless it came over the network or from a worker.
     fn mutate(&mut self, input: &Self::Input) -> Option<Self::Input>;
 
     fn invent(&mut self) -> Option<Self::Input>;
@@ -83,7 +83,7 @@ fn no_message_panics_a_node_or_a_head() {
     println!("seeds {seeds:?}: {HOSTILE_INPUTS:?} hostile inputs, {} distinct panics", panics.len());
     assert!(
         panics.is_empty(),
-        "bound the field in `vocabulary/limits.rs`, or refuse it in `node/admission.rs`"
+        "bound the field in `vocabulary/limits.rs`, or refuse it in `node/admission.rs` or `node/vetting.rs`"
     );
 }
 

@@ -1,4 +1,4 @@
-//! A node under attack from its peers, its head, downloaders and inquirers.
+//! A node under attack from its peers, its head, its workers, downloaders and inquirers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -83,12 +83,16 @@ impl NodeTarget {
         due
     }
 
-    fn would_fence(&self, event: Event) -> bool {
+    fn would_refuse(&self, event: Event) -> bool {
         let (mut core, mut effects) = (self.core.clone(), Vec::new());
+        let sender = if let Event::Request(process, _) = event { Some(process) } else { None };
         trace(format_args!("    trying {event:?}"));
         core.handle(self.now, event);
         core.poll(self.now, &mut effects);
-        effects.iter().any(|effect| matches!(effect, Effect::Fence(..)))
+        effects.iter().any(|effect| match effect {
+            Effect::Kill(process) => Some(*process) == sender,
+            _ => matches!(effect, Effect::Fence(..)),
+        })
     }
 
     fn answer_effects(&mut self, percent: u8) {
@@ -164,8 +168,8 @@ impl Target for NodeTarget {
 
     fn inject(&mut self, hostile: NodeInput) {
         let NodeInput::Event(event) = hostile else { unreachable!("only events are forged") };
-        // A fenced peer is heard no more, so most inputs that would be refused are left out.
-        if self.rng().u8(..10) == 0 || !self.would_fence(event.clone()) {
+        // A fenced peer or a killed worker is heard no more, so most inputs that would be refused are left out.
+        if self.rng().u8(..10) == 0 || !self.would_refuse(event.clone()) {
             self.handle(event);
         }
     }
@@ -177,13 +181,16 @@ impl Target for NodeTarget {
                 Some(Event::Received { from, to, messages: self.forger.mutate(messages)? })
             }
             Event::FromHead(ref message) => Some(Event::FromHead(self.forger.mutate(message)?)),
+            Event::Request(process, ref request) if self.processes.corrupt(process) => {
+                Some(Event::Request(process, self.forger.mutate(request)?))
+            }
             _ => None,
         };
         mutant.map(NodeInput::Event)
     }
 
     fn invent(&mut self) -> Option<NodeInput> {
-        Some(NodeInput::Event(match self.rng().u8(..20) {
+        Some(NodeInput::Event(match self.rng().u8(..28) {
             0 => Event::FromHead(self.forger.invent()?),
             1 => {
                 let (copy, end, hops, upstream) = self.forger.invent()?;
@@ -201,6 +208,10 @@ impl Target for NodeTarget {
             }
             3 => self.read_any_result()?,
             4 if self.rng().u8(..4) == 0 => Event::Unreadable(self.forger.invent()?),
+            20.. => {
+                let process = self.processes.corrupt_one(&mut self.forger.0.rng)?;
+                Event::Request(process, self.forger.invent()?)
+            }
             _ => self.invent_batch()?,
         }))
     }

@@ -1,7 +1,8 @@
-//! What a node's own driver and workers could say to it. They run this project's client, so they are trusted.
+//! What a node's own driver and workers could say to it. A driver's node is part of its process, so it is trusted.
 //!
 //! A process repeats its recorded requests for as long as it has been told just what it was told in the recording.
 //! After that they might be wrong, so a worker only ends its tasks in made-up ways, and a driver is silent.
+//! But a *corrupt* worker may say anything, since its task can write to its socket.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -40,6 +41,7 @@ pub struct Processes {
 struct Worker {
     has_started: bool,
     is_killed: bool,
+    is_corrupt: bool,
     is_revoking: bool,
     returns: BTreeMap<TemplateId, u32>,
     /// Each assignment's turn, and its number of outputs.
@@ -74,6 +76,7 @@ impl Processes {
         match *event {
             Event::Spawned(process) => worker(process).is_some_and(|it| !it.has_started),
             Event::Exited { process, .. } => worker(process).is_some_and(|it| !it.is_revoking),
+            Event::Request(process, _) if worker(process).is_some_and(|it| it.is_corrupt) => true,
             Event::Request(process, _) | Event::Revoked { process, .. } => self.follows_recording(process),
             _ => true,
         }
@@ -108,6 +111,18 @@ impl Processes {
         let process = rng.choice(running.map(|(&process, _)| process).collect::<Vec<_>>())?;
         self.diverged.insert(process);
         Some(process)
+    }
+
+    /// Returns whether the process is a worker that has started.
+    pub fn corrupt(&mut self, process: ProcessId) -> bool {
+        let Some(worker) = self.workers.get_mut(&process).filter(|it| it.has_started) else { return false };
+        worker.is_corrupt = true;
+        self.diverged.insert(process);
+        true
+    }
+
+    pub fn corrupt_one(&mut self, rng: &mut Rng) -> Option<ProcessId> {
+        rng.choice(self.workers.keys()).copied().filter(|&process| self.corrupt(process))
     }
 
     pub fn take_over_all(&mut self) {

@@ -15,12 +15,16 @@ pub(super) struct Claim {
     pub limit: u64,
     /// What it should have.
     pub target: u64,
+    /// What it would have if no job had long tasks.
+    pub deserved: u64,
     /// Whether its long tasks leave some of its fair share unused, or that share is all that it asks for.
     pub deserves_room: bool,
     /// The sums of its grants' `held` and `occupied`.
     pub held: u64,
     pub occupied: u64,
     pub nodes: BTreeSet<NodeId>,
+    /// The nodes on which it waits for other jobs' long tasks to end.
+    pub awaited: BTreeSet<NodeId>,
     /// Nodes that it has lost, and that may still have its workers and inputs.
     pub past: BTreeSet<NodeId>,
 }
@@ -36,13 +40,13 @@ pub(super) enum Step {
 
 impl Claim {
     pub fn new(ask: Ask) -> Self {
-        let (target, deserves_room, held, occupied, nodes, past) = Default::default();
-        Self { ask, limit: u64::MAX, target, deserves_room, held, occupied, nodes, past }
+        let (target, deserved, deserves_room, held, occupied, nodes, awaited, past) = Default::default();
+        Self { ask, limit: u64::MAX, target, deserved, deserves_room, held, occupied, nodes, awaited, past }
     }
 
     /// Whether it would use more than its fair share.
     pub fn is_limited(&self) -> bool {
-        self.ask.demand > self.target
+        self.ask.demand > self.target.min(self.deserved)
     }
 
     pub fn wants_more(&self, step: Step) -> bool {

@@ -37,6 +37,8 @@ struct Host {
     capacity: u64,
     free: u64,
     grants: SmallVec<[Grant; 2]>,
+    /// What each job should have here, beyond its grant, as other jobs' expiring parts come free.
+    awaited: BTreeMap<JobId, u64>,
     /// The value of `grants_made` when a job was last added here.
     last_granted: u64,
 }
@@ -56,7 +58,13 @@ impl Partition {
     pub fn add_node(&mut self, node: NodeId, capacity: u64) {
         self.hosts.entry(node).or_insert_with(|| {
             self.capacity += capacity;
-            Host { capacity, free: capacity, grants: SmallVec::new(), last_granted: 0 }
+            Host {
+                capacity,
+                free: capacity,
+                grants: SmallVec::new(),
+                awaited: BTreeMap::new(),
+                last_granted: 0,
+            }
         });
     }
 
@@ -65,7 +73,10 @@ impl Partition {
         self.capacity -= host.capacity;
         host.grants.clone().into_iter().for_each(|grant| self.set(node, Grant::none(grant.job)));
         self.hosts.remove(&node);
-        self.claims.values_mut().for_each(|claim| _ = claim.past.remove(&node));
+        for (&job, claim) in &mut self.claims {
+            claim.past.remove(&node);
+            self.changed.extend(claim.awaited.take(&node).map(|node| (job, node)));
+        }
     }
 
     pub fn capacity(&self) -> u64 {
@@ -101,6 +112,7 @@ impl Partition {
     pub fn remove_job(&mut self, job: JobId) {
         let nodes = self.claims.get(&job).map(|claim| claim.nodes.clone()).unwrap_or_default();
         nodes.into_iter().for_each(|node| self.set(node, Grant::none(job)));
+        self.set_awaited(job, BTreeMap::new());
         self.claims.remove(&job);
     }
 
@@ -130,18 +142,22 @@ impl Partition {
 
     /// Where the job should start tasks.
     pub fn grants_of(&self, job: JobId) -> impl Iterator<Item = (NodeId, u64)> {
-        let nodes = self.claims.get(&job).into_iter().flat_map(|claim| &claim.nodes);
-        nodes
-            .map(move |node| (*node, self.hosts[node].grant_of(job).usable()))
-            .filter(|(_, share)| *share > 0)
+        let nodes = self.claims.get(&job).into_iter().flat_map(|claim| claim.nodes.union(&claim.awaited));
+        let share = move |host: &Host| host.grant_of(job).usable() + host.awaited_by(job);
+        nodes.map(move |node| (*node, share(&self.hosts[node]))).filter(|(_, share)| *share > 0)
     }
 
     /// How a node should divide its time. A job that asks for less than its fair share counts as if it had the whole
     /// node. Otherwise a job that makes one call at a time would wait long for each, because it asks for so little.
     pub fn weights_on(&self, node: NodeId) -> impl Iterator<Item = (JobId, u64)> {
-        self.hosts.get(&node).into_iter().flat_map(|host| {
-            let weight = |it: &Grant| if self.claims[&it.job].is_limited() { it.held } else { host.capacity };
-            host.grants.iter().map(move |grant| (grant.job, weight(grant)))
+        self.hosts.get(&node).into_iter().flat_map(move |host| {
+            let awaited: u64 = host.awaited.values().sum();
+            let waiting = host.awaited.keys().map(|&job| host.grant_of(job)).filter(|grant| grant.held == 0);
+            host.grants.iter().copied().chain(waiting).map(move |Grant { job, held, expiring, .. }| {
+                // What one job awaits counts as its own already, or a job would be favoured for being over its share.
+                let due = held + host.awaited_by(job) - awaited.min(expiring);
+                (job, if self.claims[&job].is_limited() { due.max(1) } else { host.capacity })
+            })
         })
     }
 
@@ -155,6 +171,42 @@ impl Partition {
         for step in [Step::UseSurplus, Step::RelieveShortage] {
             self.grow_on_familiar_nodes(step);
             self.grow_on_new_nodes(step, &idle_cpu);
+        }
+        for job in self.claims.keys().copied().collect::<Vec<_>>() {
+            self.set_awaited(job, self.to_await(job));
+        }
+    }
+
+    /// A job that long tasks keep from its share must have tasks queued behind them. Otherwise their own job would replace
+    /// each as it ended, before the head had heard of that.
+    fn to_await(&self, job: JobId) -> BTreeMap<NodeId, u64> {
+        let claim = &self.claims[&job];
+        let mut lacking = claim.deserved.saturating_sub(claim.held.max(claim.target));
+        let mut awaited = BTreeMap::new();
+        for &node in claim.nodes.iter().chain(&claim.past) {
+            if lacking <= claim.deserved / TOLERANCE {
+                break;
+            }
+            let others = self.hosts.get(&node).into_iter().flat_map(|host| &host.grants);
+            let amount = others.filter(|it| it.job != job).map(|it| it.expiring).sum::<u64>().min(lacking);
+            if amount > 0 && !self.excluded.contains(&(job, node)) {
+                awaited.insert(node, amount);
+                lacking -= amount;
+            }
+        }
+        awaited
+    }
+
+    fn set_awaited(&mut self, job: JobId, awaited: BTreeMap<NodeId, u64>) {
+        let Some(claim) = self.claims.get_mut(&job) else { return };
+        let before = std::mem::replace(&mut claim.awaited, awaited.keys().copied().collect());
+        for &node in before.union(&claim.awaited) {
+            let (host, after) = (self.hosts.get_mut(&node).expect("it is in the pool"), awaited.get(&node));
+            if host.awaited.get(&job) != after {
+                host.awaited.remove(&job);
+                host.awaited.extend(after.map(|&amount| (job, amount)));
+                self.changed.insert((job, node));
+            }
         }
     }
 
@@ -182,6 +234,7 @@ impl Partition {
             let is_satisfied = deserved >= asks[index].demand;
             self.update_claim(job, |claim| {
                 claim.target = shares[index] + extras[index];
+                claim.deserved = deserved;
                 claim.deserves_room = is_satisfied || occupied < deserved;
             });
             if !is_satisfied && occupied > deserved + deserved / TOLERANCE {
@@ -335,12 +388,16 @@ impl Partition {
         let was_limited = claim.is_limited();
         change(claim);
         if claim.is_limited() != was_limited {
-            self.changed.extend(claim.nodes.iter().map(|&node| (job, node)));
+            self.changed.extend(claim.nodes.union(&claim.awaited).map(|&node| (job, node)));
         }
     }
 }
 
 impl Host {
+    fn awaited_by(&self, job: JobId) -> u64 {
+        self.awaited.get(&job).copied().unwrap_or(0)
+    }
+
     fn grant_of(&self, job: JobId) -> Grant {
         self.grants.iter().find(|grant| grant.job == job).copied().unwrap_or(Grant::none(job))
     }

@@ -152,3 +152,17 @@ fn a_job_is_given_another_node_for_one_that_it_has_excluded_and_other_jobs_may_h
     ask(&mut partition, 1, PLENTY);
     assert_eq!(nodes_of(&partition, 1), first);
 }
+
+#[test]
+fn a_job_that_has_lost_its_part_of_a_node_to_long_tasks_keeps_its_place_there() {
+    let mut partition = fleet(1, 8);
+    (0..2).for_each(|number| ask(&mut partition, number, 8 * UNIT));
+    for long_tasks in [7, 8] {
+        occupy(&mut partition, [NodeId(0)], 0, long_tasks * UNIT);
+        assert!(share_of(&partition, 1).abs_diff(4 * UNIT) < UNIT / 4);
+        let weights: Vec<_> = partition.weights_on(NodeId(0)).collect();
+        assert!(weights.len() == 2 && weights[0].1.abs_diff(weights[1].1) < UNIT / 4, "{weights:?}");
+    }
+    partition.remove_job(job(1));
+    assert_eq!(partition.weights_on(NodeId(0)).count(), 1);
+}
