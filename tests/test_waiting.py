@@ -271,6 +271,75 @@ def test_random_nested_program_finishes_beside_long_tasks(site, seed):
     assert driver.read(seconds=170) == 100, driver.output()
 
 
+# Tasks also wait for their elders' results, take them as arguments, wait in threads, fail, and need GPUs in any number.
+TANGLED_PROGRAM = """
+import random
+
+def use_gpus(count, folder=sys.argv[1]):
+    mark = f"{folder}/gpus.{os.getpid()}.{count}"
+    open(mark, "w").close()
+    time.sleep(0.005)
+    in_use = sum(int(name.split(".")[2]) for name in os.listdir(folder) if name.startswith("gpus."))
+    os.remove(mark)
+    assert in_use <= 3, f"{in_use} GPUs are in use"
+
+def wait_for(rng, refs):
+    ways = [way for name, way in WAYS.items() if name != "slow polls"]
+    how = rng.randrange(5)
+    if how == 0:
+        with concurrent.futures.ThreadPoolExecutor(3) as threads:
+            list(threads.map(lambda way, ref: way(ref), [rng.choice(ways) for _ in refs], refs))
+    elif how == 1:
+        while refs:
+            refs = tenure.wait(refs, timeout=rng.choice([None, 0, 0.03]))[1]
+    else:
+        for ref in rng.sample(refs, len(refs)):
+            rng.choice(ways)(ref)
+
+@tenure.remote(max_retries=0)
+def node(seed, size, needs, elders, _input):
+    rng, children, left = random.Random(seed), [], size - 1
+    while left:
+        part = left if rng.random() < 0.4 else rng.randint(1, min(left, rng.choice([2, left])))
+        children.append(spawn(rng, part, elders + children))
+        left -= part
+    if rng.random() < 0.1:
+        failed = tenure.remote(resources=needs)(lambda: 1 / 0).remote()
+        assert failed.future().exception()
+    for refs in rng.sample([children, elders], 2):
+        wait_for(rng, refs)
+        if needs["licence"]:
+            use(0.005)
+        if needs["gpu"]:
+            use_gpus(needs["gpu"])
+    return 1 + sum(tenure.get(children))
+
+def spawn(rng, size, elders):
+    needs = dict(licence=int(rng.random() < 0.15), gpu=rng.choice([1, 2, 3]) * (rng.random() < 0.2))
+    options = dict(num_cpus=rng.choice([0, 0.25, 0.5, 1, 1, 2]), memory=rng.choice([0, 0, 0, 1000]))
+    some = [elder for elder in elders if rng.random() < 0.3][:2]
+    given = rng.choice(elders) if elders and rng.random() < 0.2 else None
+    return node.options(resources=needs, **options).remote(rng.random(), size, needs, some, given)
+
+def finish(seed, size, seconds):
+    rng, roots = random.Random(seed), []
+    for _ in range(3):
+        roots.append(spawn(rng, size, roots))
+    return outcome(lambda: tenure.get(roots, timeout=seconds))
+
+long = [tenure.remote(num_cpus=cpus)(time.sleep).remote(3600) for cpus in (0, 1)]
+long.append(tenure.remote(lambda box: WAYS["short gets"](box[0])).remote(long[:1]))
+"""
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_random_program_whose_tasks_wait_for_each_other_finishes_within_its_resources(site, seed):
+    site.add_nodes(cpus=4, resources={"licence": 1, "gpu": 3})
+    site.add_nodes(seed % 2, cpus=2)
+    driver = site.start(f"{WAYS}{LICENCE}{TANGLED_PROGRAM}report(finish({seed}, 20, 150))")
+    assert driver.read(seconds=170) == [20] * 3, driver.output()
+
+
 def test_task_that_asks_for_more_cpus_than_any_node_may_have_is_refused(site):
     driver = site.start("report(outcome(lambda: tenure.remote(abs).options(num_cpus=2**16 + 1)))")
     assert driver.read() == "error"

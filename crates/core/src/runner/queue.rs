@@ -30,6 +30,9 @@ const ALLOWED_LEAD_US: u64 = 200_000;
 /// the next task. Otherwise another job's task would take the CPU, and might run for hours.
 const ANTICIPATION: Duration = Duration::from_millis(10);
 
+/// The most that a job stays owed once its queue is empty, so that it does not crowd others out for long.
+const MOST_OWED_US: u64 = 20_000_000;
+
 /// A job that has wanted nothing for this long is forgotten, and its debt with it.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
@@ -71,8 +74,9 @@ struct Share {
     /// Its CPU time over its weight, up to `since`.
     had: u128,
     since: Time,
-    /// How far it was behind the floor when an attempt last left the queue.
+    /// How far it has fallen behind the leading job while it had attempts queued, and how far while it had none.
     owed: u128,
+    forgone: u128,
     /// The CPU that is kept for it, and until when. See [`ANTICIPATION`].
     kept_cpu: u64,
     kept_until: Time,
@@ -119,10 +123,14 @@ impl Queue {
             share.has_just_arrived = share.running_cpu == 0;
             // A job saves nothing up while it has all that it asks for, beyond the rest of its turn. But it keeps what it
             // is owed for an earlier wait, since its submitter may only be slow to refill a short window.
-            let turn = share.handicap(NextWorker::NewForOneTurn);
-            let credit = if share.running_cpu + share.kept_at(now) > 0 { turn.max(share.owed) } else { 0 };
-            share.had = share.had.max(floor.saturating_sub(credit));
+            let is_active = share.running_cpu + share.kept_at(now) > 0;
+            let (turn, owed) =
+                if is_active { (share.handicap(NextWorker::NewForOneTurn), share.owed) } else { (0, 0) };
+            share.had = share.had.max(floor.saturating_sub(turn.max(owed)));
+            let behind = self.behind(template.job.id, now);
+            self.share(&template.job, now).forgone = behind.saturating_sub(owed);
         }
+        let share = self.jobs.get_mut(&template.job.id).expect("it has just been brought up to date");
         let index = share.lines.iter().position(|(needs, _)| *needs == template.needs).unwrap_or_else(|| {
             share.lines.push((template.needs.clone(), BTreeMap::new()));
             share.lines.len() - 1
@@ -133,11 +141,12 @@ impl Queue {
     }
 
     pub fn remove(&mut self, place: Place, template: &Template) {
+        let behind = self.behind(template.job.id, self.jobs[&template.job.id].since);
         let share = self.jobs.get_mut(&template.job.id).expect("it is queued");
         let (_, line) =
             share.lines.iter_mut().find(|(needs, _)| *needs == template.needs).expect("it is queued");
         line.remove(&place).expect("it is queued");
-        share.owed = self.floor.saturating_sub(share.had);
+        share.owed = behind.saturating_sub(share.forgone).min(u128::from(MOST_OWED_US * UNIT));
         share.len -= 1;
         self.len -= 1;
     }
@@ -273,6 +282,15 @@ impl Queue {
         self.len
     }
 
+    /// How much less the job has had than the one that has had most.
+    fn behind(&self, job: JobId, now: Time) -> u128 {
+        if self.jobs.len() == 1 {
+            return 0;
+        }
+        let most = self.jobs.values().map(|share| share.had_by(now)).max().unwrap_or(0);
+        most - self.jobs[&job].had_by(now)
+    }
+
     /// The job's share, brought up to date.
     fn share(&mut self, job: &Job, now: Time) -> &mut Share {
         let new = || Share {
@@ -283,6 +301,7 @@ impl Queue {
             running_cpu: 0,
             had: 0,
             owed: 0,
+            forgone: 0,
             kept_cpu: 0,
             kept_until: now,
             since: now,
@@ -381,9 +400,9 @@ mod tests {
         queue.push(place(&short, 0, 0), &short, at_ms(0));
         queue.start_charging(&long.job, UNIT, at_ms(0));
         queue.push(place(&long, 0, 0), &long, at_ms(0));
-        queue.start_charging(&long.job, UNIT, at_ms(5_000));
         queue.start_charging(&short.job, UNIT, at_ms(5_000));
         queue.remove(place(&short, 0, 0), &short);
+        queue.start_charging(&long.job, UNIT, at_ms(5_000));
         queue.stop_charging(&short.job, UNIT, at_ms(5_100));
         assert_eq!([5_101, 5_110].map(|ms| queue.kept_from(long.job.id, at_ms(ms))), [UNIT, 0]);
         assert_eq!(queue.kept_from(short.job.id, at_ms(5_101)), 0);
