@@ -190,6 +190,29 @@ def test_task_that_waits_on_a_future_made_by_an_earlier_task_lends_its_cpu(site)
     assert driver.read() == 7, driver.output()
 
 
+@pytest.mark.parametrize(
+    "wait",
+    [
+        "tenure.wait(refs)",
+        "poll(lambda: tenure.wait(refs, timeout=0)[0])",
+        "next(tenure.as_completed(refs))",
+        "[ref.future() for ref in refs][-1].result()",
+    ],
+)
+def test_task_lends_its_licence_to_the_last_of_many_that_it_waits_for(site, wait):
+    site.add_nodes(cpus=2, resources={"licence": 1})
+    driver = site.start(f"""{WAYS}{LICENCE}
+def parent():
+    gate, later = tenure.remote(time.sleep).remote(3600), tenure.remote(abs)
+    refs = [later.remote(gate) for _ in range(300)] + [licensed(use).remote(0)]
+    {wait}
+    return "done"
+
+report(run(parent, resources=dict(licence=1)))
+""")
+    assert driver.read() == "done", driver.output()
+
+
 def test_task_whose_cpu_has_gone_to_a_long_one_still_times_out_and_finishes(site):
     site.add_nodes()
     driver = site.start("""
