@@ -58,6 +58,7 @@ before the first run, so the fuzzers confirm the fixes and did not find them.
 - What the core, or a bulk transfer, does with a message that is well formed and untrue. Its sender knows the
   cluster's secret, and can run any code anyway. A broken invariant there is an assertion, as is a template whose
   program does not decode.
+- A driver's requests to its own node. A worker's are attacked by `make fuzz-core` ([H35](bugs/H35-requests-that-stop-a-node.md)).
 - The spill file has no structure to decode. Its bytes are checked against a checksum that is kept in memory. That
   goes for a pack of recipes too, which is decoded only after its check.
 - What the kernel says in `/proc` and of a control group.

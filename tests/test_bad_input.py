@@ -200,3 +200,13 @@ def test_a_handle_used_in_a_forked_child_raises_there_and_still_works_here(paren
     complaints, value = fork_and_read() if parent == "driver" else get(tenure.remote(fork_and_read).remote())
     assert ["fork" in complaint for complaint in complaints] == [True] * 3
     assert value == digest(noise(2))
+
+
+def test_task_that_loads_the_name_of_a_result_that_it_has_yet_to_make_stops_no_node():
+    def forge():
+        load_name, (name,) = tenure.put(0).__reduce__()
+        load_name(name[:12] + (1 << 40).to_bytes(8))
+
+    with pytest.raises(WorkerCrashedError):
+        get(tenure.remote(max_retries=0)(forge).remote())
+    assert get(echo.remote(1)) == 1

@@ -2,9 +2,11 @@
 
 import os
 import stat
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -394,3 +396,9 @@ def test_output_that_the_driver_cannot_show_does_not_fill_its_memory(script):
     """)
     driver.succeed()
     assert int(driver.stderr.split()[0]) < 400
+
+
+def test_driver_whose_threads_gevent_has_replaced_is_refused(monkeypatch):
+    monkeypatch.setitem(sys.modules, "gevent.monkey", SimpleNamespace(is_module_patched="threading".__eq__))
+    with pytest.raises(RuntimeError, match="thread=False"):
+        tenure.init(num_cpus=1)

@@ -50,3 +50,15 @@ beside long tasks and with nodes killed or paused. It found no hang in the limit
 - Protocol: `Rank.depth` is wider.
 - The number of workers no longer has a fixed ceiling. Reasoned: a flood that stays blocked gains 8 in an hour.
 - Measured once on a loaded machine, for `fib(19)` on one node of 4 CPUs: 2.3 s and 75 processes, against 4.7 s and 127.
+
+## Second review
+
+Somebody who wrote none of this ran 45 random programs of 90 to 360 tasks on one to three nodes, some with two jobs, and some
+with a node killed or paused. Their tasks poll, wait in threads and on futures, wait for their elders'
+results, hold licences, memory and up to three GPUs, and ask for 0 to 2 CPUs, beside long tasks. With no fault, all finished, and no
+resource had too many holders. With a fault only the answer was checked.
+
+One program with a paused node did not end in 4 runs of 12. It retried `OwnerLostError` without limit. The lost owner's descendants
+are not cancelled, so one was retried for ever while its waiter kept the licence. With 4 retries it finished 12 times of 12.
+
+`wait_for_each_other` in `tests/test_waiting.py` is a short version. Reading the code found one hang, [H36](H36-the-last-of-many.md).

@@ -38,3 +38,7 @@ lacks only what polling tasks hold. The simulator's random programs found three 
 Reasoned: the node cannot tell a task that sleeps between polls from one that computes, so tasks that do compute can
 oversubscribe the CPUs: twice over after 4 s, and six times over after an hour. Polling tasks that share a licence must take turns to sleep with it.
 In the simulator, a recursion 70 deep of such tasks takes up to two minutes.
+
+## Second review
+
+The fix held in the random programs that [H1](H1-nested-tasks-beside-a-long-one.md#second-review) describes.

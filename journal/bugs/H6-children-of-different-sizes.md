@@ -21,3 +21,7 @@ node is short, it tries each in turn, since it may be able to start only beside 
 ## Cost
 
 Reasoned: such a task may wait up to 2 s on a node where it cannot start, before it tries the next.
+
+## Second review
+
+The fix held in the random programs that [H1](H1-nested-tasks-beside-a-long-one.md#second-review) describes.

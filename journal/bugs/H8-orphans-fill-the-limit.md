@@ -21,3 +21,8 @@ depth. It is then the newest blocked task, so its descendants start at once, how
 ## Cost
 
 See H1. The orphans keep their processes until the verdict, so the job runs less widely meanwhile.
+
+## Second review
+
+The fix held in the random programs that [H1](H1-nested-tasks-beside-a-long-one.md#second-review) describes. They had no lost
+verdict, so for that case only the tests above stand.

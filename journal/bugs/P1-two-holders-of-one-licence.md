@@ -48,3 +48,30 @@ The first two are fixed: `can_still_cancel` and `holds_only_memory`.
 - Reasoned: a `get` in a task may take up to 4 s longer when its CPU has gone to a long task. In a task, waiting on a future
   costs one more round trip to the node.
 - Protocol: `Rank` has a new flag. Workers have three new requests, `Watch`, `Block` and `Unblock`.
+
+## Why what is left cannot be fixed
+
+A second attempt, by somebody else, found no rule that keeps one running holder and hangs nothing.
+
+**A timeout.** A parent has the only licence, and its child needs it. The parent calls `wait([child], timeout=1)`. Three programs are
+the same up to there. In A the parent waits again until the child is done. In B it uses the licence. In C it cancels the child, which
+would never end. The node must choose before it knows which it has:
+
+| The node | Then |
+|---|---|
+| does not lend | A hangs, which is H2. If it lends only after some timeouts, B and C can time out as often first. |
+| holds the answer until the child ends | C hangs. A long child cannot be told from an endless one. |
+| kills the child | In A, a sound task is cut short and run again, with no fault. That is W1, and corrupts output. |
+| stops the child with a signal | The child still has its licence checked out, or its memory on the GPU. |
+| fails the parent | A and C fail, though they are sound and use the licence once at a time. |
+| answers | B has two holders. |
+
+**A callback.** A parent that has added a callback and calls `time.sleep` may be waiting for the callback to set a flag, or may be about
+to use its licence. It makes no call in which the node could hold it. Not to lend hangs the first, and to lend shares in the second.
+
+So the last row stays, after 10 s. To avoid it, a task should not use a named resource while a child that needs it is unfinished:
+`get` the child, or cancel it and `wait` for it, first. Or it should leave the resource to its children.
+
+## Second review
+
+The fix held in the random programs that [H1](H1-nested-tasks-beside-a-long-one.md#second-review) describes.

@@ -166,13 +166,14 @@ impl Reads {
         self.open.keys().map(|id| id.process)
     }
 
-    /// Some of the results whose owners a read is waiting to hear from.
-    pub fn awaited(&self, id: ReadId) -> impl Iterator<Item = ResultId> {
-        let items = self.open.get(&id).into_iter().flat_map(|read| &read.items);
-        items
-            .filter(|(_, progress)| matches!(progress, Progress::Locating))
-            .map(|(result, _)| *result)
-            .take(HURRIED)
+    /// Some of the results whose owners a read is waiting to hear from: the first, and one page of the rest.
+    pub fn awaited(&self, id: ReadId, page: usize) -> impl Iterator<Item = ResultId> {
+        let items = self.open.get(&id).map_or(&[][..], |read| &read.items);
+        let is_awaited = |(_, progress): &&(ResultId, Progress)| matches!(progress, Progress::Locating);
+        let last_of_first = (0..).zip(items).filter(|(_, item)| is_awaited(item)).nth(HURRIED - 1);
+        let (first, rest) = items.split_at(last_of_first.map_or(items.len(), |(index, _)| index + 1));
+        let page = rest.chunks(HURRIED).nth(page % rest.len().div_ceil(HURRIED).max(1)).unwrap_or_default();
+        first.iter().chain(page).filter(is_awaited).map(|(result, _)| *result)
     }
 
     pub fn on_located(&mut self, item: Item, answer: Answer, services: &mut Services) {

@@ -60,8 +60,10 @@ impl Node {
 
     /// Tells the owners of what a worker's task is waiting for.
     pub(super) fn hurry_for(&mut self, process: ProcessId, is_due: impl Fn(&mut Runner, ResultId) -> bool) {
-        let Some((reads, rank)) = self.runner.awaited_reads(process) else { return };
-        for result in reads.into_iter().flat_map(|read| self.reads.awaited(read)) {
+        let Some((reads, page, rank)) = self.runner.awaited_reads(process, self.services.cx.now) else {
+            return;
+        };
+        for result in reads.into_iter().flat_map(|read| self.reads.awaited(read, page)) {
             if is_due(&mut self.runner, result) {
                 self.services.cx.send(result.owner.node, Message::Hurry { result, rank });
             }

@@ -22,7 +22,7 @@ impl Node {
         match request {
             Request::Define(template) => {
                 require(self.runner.job_of(process) == Some(template.job.id), "a template of another job")?;
-                template.check_limits()
+                template.check_options()
             }
             Request::Submit(call, _) => {
                 let template = self.services.processes.account(process).templates.get(&call.template);

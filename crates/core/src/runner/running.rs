@@ -3,6 +3,7 @@
 //! Whatever a blocked task waits for is *hurried*: it inherits a rank above that task's. It then starts sooner, and may
 //! use what the task lends (`lending`).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,32 @@ pub(super) const HURRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// This many of a blocked task's watches are hurried at a time.
 const WATCHES_HURRIED: usize = 256;
+
+/// Which of the many things that a task waits for are hurried besides the first. It moves on with time, since the task
+/// may need only one of them, and that one may need what the task lends.
+#[derive(Clone, Debug, Default)]
+pub(super) struct HurriedPage {
+    number: usize,
+    first_watch: Option<RequestId>,
+    until: Time,
+}
+
+impl HurriedPage {
+    /// The watches to hurry now.
+    fn watches(&mut self, all: &BTreeSet<RequestId>, now: Time) -> Vec<RequestId> {
+        let page = |first: Option<RequestId>| first.into_iter().flat_map(|first| all.range(first..));
+        if self.until <= now {
+            (self.number, self.until) = (self.number + 1, now + HURRY_AGAIN_AFTER);
+            let next = page(self.first_watch).nth(WATCHES_HURRIED);
+            self.first_watch = next.or_else(|| all.iter().nth(WATCHES_HURRIED)).copied();
+        }
+        all.iter()
+            .take(WATCHES_HURRIED)
+            .chain(page(self.first_watch).take(WATCHES_HURRIED))
+            .copied()
+            .collect()
+    }
+}
 
 impl Runner {
     /// Notes a call that a process makes, and returns the new task's depth and ancestry.
@@ -105,9 +132,9 @@ impl Runner {
             .collect()
     }
 
-    /// The reads that a worker's task may be waiting for, and the rank that their results' tasks inherit.
-    pub fn awaited_reads(&self, process: ProcessId) -> Option<(Vec<ReadId>, Rank)> {
-        let worker = self.pool.get(process)?;
+    /// The reads that a worker's task may be waiting for, which page of each to hurry, and the rank that those tasks inherit.
+    pub fn awaited_reads(&mut self, process: ProcessId, now: Time) -> Option<(Vec<ReadId>, usize, Rank)> {
+        let worker = self.pool.get_mut(process)?;
         let slot = self.slots.get(worker.running()?)?;
         let rank = Rank {
             inherits_resources: slot.attempt.rank.inherits_resources || !slot.template.needs.named.is_empty(),
@@ -116,8 +143,12 @@ impl Runner {
             depth: slot.attempt.rank.depth.saturating_add(1),
             rebuild: false,
         };
-        let requests = worker.reads.iter().chain(worker.watches.iter().take(WATCHES_HURRIED));
-        Some((requests.map(|&request| ReadId { process, request }).collect(), rank))
+        let requests = worker.reads.iter().copied().chain(worker.hurried_page.watches(&worker.watches, now));
+        Some((
+            requests.map(|request| ReadId { process, request }).collect(),
+            worker.hurried_page.number,
+            rank,
+        ))
     }
 }
 

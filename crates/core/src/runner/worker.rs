@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::imports::ImportClock;
 use super::lending::Polling;
+use super::running::HurriedPage;
 use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::timing::HICCUP;
@@ -50,6 +51,7 @@ pub(super) struct Worker {
     pub resumed: Time,
     /// When to hurry what those reads wait for.
     pub hurry_at: Time,
+    pub hurried_page: HurriedPage,
     /// The tasks that the running task has submitted.
     pub children: Vec<TaskSeq>,
     /// How many of its line it has finished since it was doomed.
@@ -133,6 +135,7 @@ impl Worker {
             blocked_since: now,
             resumed: now,
             hurry_at: now,
+            hurried_page: HurriedPage::default(),
             children: Vec::new(),
             finished_late: 0,
             is_revoking: false,

@@ -136,10 +136,15 @@ impl Horizon {
 }
 
 impl Template {
-    pub(crate) fn check_limits(&self) -> Result<(), Violation> {
+    fn check_limits(&self) -> Result<(), Violation> {
+        self.check_options().and(self.needs.check_limits())
+    }
+
+    /// A task may need more of a named resource than any node can offer. It then waits, and is sent nowhere.
+    pub(crate) fn check_options(&self) -> Result<(), Violation> {
         require((1..=RETURNS_LIMIT).contains(&self.returns), "a number of results out of range")?;
         require(self.timeout <= Some(TIMEOUT_LIMIT), "a time limit out of range")?;
-        self.needs.check_limits()
+        require(self.needs.cpu <= CPU_LIMIT * UNIT, "a number of CPUs out of range")
     }
 }
 
