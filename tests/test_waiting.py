@@ -294,7 +294,7 @@ def test_random_nested_program_finishes_beside_long_tasks(site, seed):
     assert driver.read(seconds=170) == 100, driver.output()
 
 
-# Tasks also wait for their elders' results, take them as arguments, wait in threads, fail, and need GPUs in any number.
+# Tasks also wait for their elders' results, take those as arguments, wait in threads, fail, and need GPUs.
 TANGLED_PROGRAM = """
 import random
 

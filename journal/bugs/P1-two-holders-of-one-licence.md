@@ -75,3 +75,5 @@ So the last row stays, after 10 s. To avoid it, a task should not use a named re
 ## Second review
 
 The fix held in the random programs that [H1](H1-nested-tasks-beside-a-long-one.md#second-review) describes.
+Reading found a race of a few instructions, in which a callback could be called before its task had its licence back. It is closed
+(`add_done_callback` in `_waiting.py`), and has no test of its own.

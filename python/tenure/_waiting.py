@@ -48,10 +48,18 @@ class TaskFuture(Future[T]):
             return super().done()
 
     def add_done_callback(self, fn: Callable[[Future[T]], object]) -> None:
-        if not super().done():
-            client, request = self._client, self._client.block()
-            super().add_done_callback(lambda done: client.unblock(request, not done.cancelled()))
-        super().add_done_callback(fn)
+        if super().done():
+            return super().add_done_callback(fn)
+        client, request = self._client, self._client.block()
+
+        # As two callbacks, the second could be called here while the first still waited in another thread.
+        def unblock_and_call(done: Future[T]) -> None:
+            try:
+                client.unblock(request, not done.cancelled())
+            finally:
+                fn(done)
+
+        return super().add_done_callback(unblock_and_call)
 
 
 class _Waiters(list[Any]):
