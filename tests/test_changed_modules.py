@@ -59,6 +59,53 @@ PROJECTS = {
             print(in_a_pool(read))
             """,
     },
+    "a function that the script registers shares its globals with the call": {
+        "hooks": "HOOKS = []\ndef run(): return [hook() for hook in HOOKS]",
+        "main": """
+            import tenure, hooks
+            SHOCK = 0
+            hooks.HOOKS.append(lambda: SHOCK)
+            def stress():
+                global SHOCK
+                SHOCK = 5
+                return hooks.run()
+            print(in_a_pool(stress))
+            """,
+    },
+    "attributes of an inner class, a function and a member of an enum are set": {
+        "config": """
+            import enum, numpy as np
+            Desk, STATE = enum.Enum("Desk", "RATES"), np.random.RandomState(1)
+            draw = STATE.rand
+            class Model:
+                class Options:
+                    steps = 1
+            def read(): return Model.Options.steps, read.shock, Desk.RATES.limit, draw(), STATE.rand()
+            """,
+        "main": """
+            import tenure, config
+            config.Model.Options.steps = config.read.shock = config.Desk.RATES.limit = 2
+            config.STATE.seed(2)
+            print(in_a_pool(config.read))
+            """,
+    },
+    "modules of a package read a value as they are imported": {
+        "desk__in____init__": "",
+        "desk__in__config": "RATE = 1",
+        "desk__in__early": "from . import (\n    config as settings,  # (shared)\n)\nRATE = settings.RATE",
+        "desk__in__middle": "from .config import *",
+        "desk__in__late": "import os, desk.config\nRATE = desk.config.RATE",
+        "main": """
+            import tenure, desk.early
+            desk.config.RATE = 2
+            import desk.middle
+            desk.config.RATE = 3
+            import desk.late
+            desk.config.RATE = 4
+            def read(): return desk.early.RATE, desk.middle.RATE, desk.late.RATE, desk.config.RATE
+            print(in_a_pool(read))
+            """,
+    },
     "an import reads a value through another module": {
         "config": "RATE, SHOCKS = 1, [1]",
         "helper": "import config\ndef read(): return config.RATE, list(config.SHOCKS)",
@@ -190,7 +237,7 @@ def test_what_is_only_read_or_is_worked_out_by_a_module_is_not_sent(run):
         data.FRAME.groupby("kind").loss.sum(), data.FRAME.loc[1], str(data.FRAME), str(data.HERE)
         data.LOG.info("")
         data.norm.rvs(), data.BELL.rvs(), data.MATRIX @ data.MATRIX, data.Kind.A | data.Kind.B
-        assert not (steps := _inheritance.steps_to_repeat()), steps
+        assert not (steps := _inheritance.steps_to_repeat(lambda value, _: value)), steps
         """
     run(main=main, data=data)
 
@@ -244,6 +291,18 @@ def test_importing_many_modules_looks_at_each_a_few_times(run):
         """
     plugins = {f"plugin{number}": "from core import TABLE\nOWN = [1]" for number in range(200)}
     run(main=main, core="TABLE = list(range(100_000))", **plugins)
+
+
+def test_an_import_looks_at_little_of_what_it_uses_through_others(run):
+    main = """
+        import tenure, layer199
+        looks, summary_of = [], tenure._modules.summary_of
+        tenure._modules.summary_of = lambda *args: looks.append(1) or summary_of(*args)
+        import user
+        assert 0 < len(looks) < 25, len(looks)
+        """
+    layers = {f"layer{n}": f"from layer{n - 1} import *\nTABLE = [1.0] * 5000" for n in range(171, 200)}
+    run(main=main, user="import layer199", layer170="", **layers)
 
 
 def test_the_tools_for_modules_work_as_without_tenure(run):
