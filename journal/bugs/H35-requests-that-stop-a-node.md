@@ -20,6 +20,8 @@ node is part of its own process.
 
 The fuzzing then found one more panic: a second template under the id of a first, with another number of results. A template
 is now sent again if what nodes rely on in it has changed (`Defined` in `vocabulary/task.rs`).
+A longer run found another, at seed 1001: a read under the id of an earlier one was given that one's late download. Reads now
+have serial numbers.
 
 ## Tests
 

@@ -53,6 +53,7 @@ pub(crate) struct ReadId {
 pub(crate) struct Item {
     pub read: ReadId,
     index: u32,
+    serial: u32,
 }
 
 /// Why a read could be answered.
@@ -71,6 +72,7 @@ pub(crate) enum ReadEnd {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Reads {
     open: Map<ReadId, Read>,
+    last_serial: u32,
     /// Those that may have a step to take.
     busy: BTreeSet<ReadId>,
     expiring: VecDeque<(Time, ReadId)>,
@@ -82,6 +84,8 @@ pub(crate) struct Reads {
 
 #[derive(Clone, Debug)]
 struct Read {
+    /// Tells it from an earlier read with the same id, whose downloads and questions may still be answered.
+    serial: u32,
     mode: ReadMode,
     items: Vec<(ResultId, Progress)>,
     /// The results that follow `items`, and have yet to be looked at.
@@ -135,7 +139,9 @@ impl Reads {
         let reader = OwnerId { node: services.cx.me.node, process: id.process };
         let may_outlast_owner = mode == ReadMode::Get && results.iter().any(|result| result.owner != reader);
         let now = services.cx.now;
+        self.last_serial = self.last_serial.wrapping_add(1);
         let mut read = Read {
+            serial: self.last_serial,
             mode,
             items: Vec::with_capacity(results.len()),
             wants_all: enough >= results.len(),
@@ -188,13 +194,13 @@ impl Reads {
     }
 
     pub fn on_located(&mut self, item: Item, answer: Answer, services: &mut Services) {
-        let Some(read) = self.open.get_mut(&item.read) else { return };
+        let Some(read) = self.open.get_mut(&item.read).filter(|it| it.serial == item.serial) else { return };
         let failure = read.on_answer(item, answer, services).err();
         self.end_if_done(item.read, failure, services);
     }
 
     pub fn on_acquired(&mut self, item: Item, extent: Result<Extent, Unavailable>, services: &mut Services) {
-        let Some(read) = self.open.get_mut(&item.read) else {
+        let Some(read) = self.open.get_mut(&item.read).filter(|it| it.serial == item.serial) else {
             return services.store.unpin_if_acquired(extent);
         };
         read.fetching -= 1;
@@ -268,13 +274,13 @@ impl Reads {
 
     fn confirm_due(&mut self, Services { cx, locator, .. }: &mut Services) -> Option<Time> {
         while let Some(&(due, id)) = self.confirming.front() {
-            if let Some(Read { items, witnesses, .. }) = self.open.get_mut(&id) {
+            if let Some(Read { items, witnesses, serial, .. }) = self.open.get_mut(&id) {
                 if due > cx.now {
                     return Some(due);
                 }
                 // Each comes back with its answer, so a silent owner is asked only once.
                 for (_, index) in witnesses.iter_mut().flat_map(Map::drain) {
-                    let asker = Asker::Read(Item { read: id, index });
+                    let asker = Asker::Read(Item { read: id, index, serial: *serial });
                     locator.ask(items[index as usize].0, Need::Finished, asker, cx);
                 }
                 self.confirming.push_back((cx.now + CONFIRM_OWNERS_EVERY, id));
@@ -377,11 +383,11 @@ impl Read {
             if let Some(result) = self.unseen.pop_front() {
                 self.look_at(id, result, known, services)?;
             } else if let Some(index) = self.unasked.pop_front() {
-                self.ask(Item { read: id, index }, services);
+                self.ask(Item { read: id, index, serial: self.serial }, services);
             } else if self.fetching < FETCHED_AT_ONCE
                 && let Some((index, location)) = self.unfetched.pop_front()
             {
-                self.fetch(Item { read: id, index }, &location, services)?;
+                self.fetch(Item { read: id, index, serial: self.serial }, &location, services)?;
             }
             // A loop of `wait`s would otherwise look at every result each time.
             if self.short == 0 || !self.has_steps() {
@@ -398,7 +404,7 @@ impl Read {
         known: &mut impl Known,
         services: &mut Services,
     ) -> Result<(), Arc<Failure>> {
-        let item = Item { read: id, index: self.items.len() as u32 };
+        let item = Item { read: id, index: self.items.len() as u32, serial: self.serial };
         self.items.push((result, Progress::Locating));
         let Some(answer) = known(result, self.mode, services) else {
             self.unasked.push_back(item.index);
@@ -592,7 +598,7 @@ impl Read {
                     services.locator.withdraw(
                         result,
                         self.mode.need(),
-                        Asker::Read(Item { read: id, index }),
+                        Asker::Read(Item { read: id, index, serial: self.serial }),
                     );
                 }
                 Progress::Ready(Some(view)) => services.store.unpin_view(&view),
