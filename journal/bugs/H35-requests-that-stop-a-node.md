@@ -21,11 +21,13 @@ node is part of its own process.
 The fuzzing then found one more panic: a second template under the id of a first, with another number of results. A template
 is now sent again if what nodes rely on in it has changed (`Defined` in `vocabulary/task.rs`).
 A longer run found another, at seed 1001: a read under the id of an earlier one was given that one's late download. Reads now
-have serial numbers.
+have serial numbers. At seed 1411, a peer's false word that a task had no borrowed handle panicked the task's owner
+(`owner/nested_reads.rs`), which now checks.
 
 ## Tests
 
-`crates/sim/tests/hostile` now mutates and invents workers' requests, so `make fuzz-core` does too. FUZZRUN
+`crates/sim/tests/hostile` now mutates and invents workers' requests, so `make fuzz-core` does too. Seeds 0 to 500 and 1000 to 2800 were run,
+about 6 million hostile inputs, but only a part of them after the last two fixes. The full 20,000 have not been run.
 `has_yet_to_make` in `tests/test_bad_input.py` does it from a real task. None was replaced.
 
 ## Cost

@@ -8,9 +8,13 @@ use super::books::Books;
 use super::entry::{Entry, Stage};
 use crate::{ResultId, Set, TaskSeq};
 
-/// Puts into the recipe what the first run has read. All of the task's handles are its owner's.
+/// Puts into the recipe what the first run has read, if all of the task's handles are its owner's.
 pub(super) fn record(books: &mut Books, seq: TaskSeq, read: &[ResultId]) {
     let task = books.tasks.get(seq).expect("it has a run");
+    // The runner says which handles the task took up, and may be wrong.
+    if task.handles().iter().any(|&handle| books.results.own(handle).is_none()) {
+        return;
+    }
     let read: Set<_> = read.iter().copied().collect();
     let may_be_lost =
         |entry: &Entry| entry.output.is_some() && matches!(entry.stage, Stage::Finished(Some(_)));
