@@ -3,10 +3,11 @@
 import atexit
 import logging
 import os
+import sys
 import threading
 from collections.abc import Mapping
 
-from tenure import _companions, _lacking, _output, _surroundings
+from tenure import _changes, _companions, _lacking, _output, _surroundings
 from tenure._code import imports, packages, sender
 from tenure._native import Client
 from tenure._options import check_amount, check_resources
@@ -77,6 +78,7 @@ def init(
                 "tenure.init() has been called already. Call tenure.shutdown() first, or pass "
                 "ignore_reinit_error=True."
             )
+        check_threads()
         address = _resolve(address)
         if address is not None and (num_cpus is not None or resources is not None):
             raise ValueError(
@@ -100,6 +102,7 @@ def init(
             setup=setup.encode(),
         )
         sender.current = sender.Sender(driver, env, installed)
+        _changes.set_caller(_changes.Caller(is_task=False))
         current, _notices = driver, _output.Notices(driver)
     _companions.introduce()
 
@@ -112,6 +115,7 @@ def shutdown() -> None:
             return
         leaving, notices, current, _notices = current, _notices, None, None
         code, sender.current = sender.current, None
+        _changes.set_caller(None)
         try:
             leaving.close()
         finally:  # Ctrl-C ends its wait for repeated tasks.
@@ -134,6 +138,18 @@ def client() -> Client:
             init()
         assert current is not None
         return current
+
+
+def check_threads() -> None:
+    """Tenure's threads wait in native code, where a green thread would stop all the others for good."""
+    gevent, eventlet = sys.modules.get("gevent.monkey"), sys.modules.get("eventlet.patcher")
+    if (gevent and gevent.is_module_patched("threading")) or (
+        eventlet and eventlet.is_monkey_patched("thread")
+    ):
+        raise RuntimeError(
+            "Tenure needs real threads, and this process has replaced them with green ones. "
+            "Pass thread=False to gevent's patch_all() or eventlet's monkey_patch()."
+        )
 
 
 def _resolve(address: str | None) -> str | None:

@@ -427,6 +427,21 @@ def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count_after_its_ver
     sandboxed(task_catches_the_loss_after_the_verdict)
 
 
+def task_catches_the_loss_of_a_dead_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()  # It never wakes, and so closes no connection.
+    length = submit(length_or_zero, [borrowed])
+    time.sleep(22)
+    expect(length, 0)
+
+
+def test_a_tasks_fallback_counts_if_the_lender_has_lost_power(sandboxed):
+    sandboxed(task_catches_the_loss_of_a_dead_lender)
+
+
 def needs_the_share():
     if flag("unmounted").exists():
         raise OSError("the share is not mounted")
@@ -568,6 +583,42 @@ def test_a_driver_that_can_hear_but_not_send_computes_no_finished_result_again(s
     # A cut that catches every link in mid-ping silences them all. So each round falls elsewhere between two pings.
     for after_s in (1.58, 1.67, 1.75):
         sandboxed(driver_is_muted, seconds, after_s)
+
+
+def return_a_handle_on_cue(handles):
+    with open(flag("carried"), "a") as file:
+        file.write("x")
+    wait_until(flag("cue").exists, 60, "the cue")
+    return handles, bytes(MIB)
+
+
+def submit_carrier():
+    puppet.held["carrier"] = submit(return_a_handle_on_cue, [tenure.put(1)])
+    wait_until(flag("carried").exists, 30, "the task")
+
+
+def read_carrier():
+    return len(tenure.get(puppet.held["carrier"], timeout=30)[1])
+
+
+def driver_is_muted_as_it_fetches_an_output():
+    stage = Stage(0, networked=True)
+    stage.add_node(1)
+    host = stage.network.add_host()
+    driver = puppet.Driver("driver", host.prefix)
+    driver.call(puppet.connect, stage.cluster.address, host.address)
+    driver.call(submit_carrier)
+    host.nft("table ip mute { chain out { type filter hook output priority 0; oif eth0 drop; }; }")
+    flag("cue").touch()
+    time.sleep(14)
+    host.nft("delete table ip mute")
+    require(driver.call(read_carrier) == MIB, "wrong value")
+    require(flag("carried").read_text() == "x", "the finished task ran again")
+
+
+def test_a_muted_driver_does_not_repeat_a_task_whose_output_it_must_fetch(sandboxed):
+    """An output with a handle inside is fetched to its owner at once. That download breaks during the cut."""
+    sandboxed(driver_is_muted_as_it_fetches_an_output)
 
 
 # Nodes that cannot store a value, or start a worker

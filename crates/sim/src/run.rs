@@ -16,8 +16,7 @@ use crate::oracle::Exemption;
 use crate::plan::{Pace, Plan};
 use crate::process::Process;
 use crate::recording::Recordings;
-use crate::shell::Machine;
-use crate::shell::Machines;
+use crate::shell::{Machine, Machines};
 use crate::story::Story;
 use crate::violation::{Checked, Violation, ensure, violation};
 use crate::world::World;
@@ -187,7 +186,7 @@ fn finish_work(world: &mut World) -> Checked {
             let (results, waits): (Vec<_>, Vec<_>) = processes.flat_map(Process::describe).unzip();
             return Err(violation!(
                 Progress,
-                results.into_iter().flatten().last(),
+                results.iter().rev().find_map(|awaited| awaited.first().copied()),
                 "stuck: {}",
                 waits.join("; ")
             ));
@@ -198,7 +197,7 @@ fn finish_work(world: &mut World) -> Checked {
 /// Whether the head has been in a minority until lately, and some busy process needs one of its verdicts.
 fn work_awaits_quorum(World { machines, oracle, env, .. }: &World) -> bool {
     let awaits_verdict = |process: &Process| {
-        process.describe().any(|(awaited, _)| oracle.awaits_verdict(process.id(), awaited, machines, env))
+        process.describe().any(|(awaited, _)| oracle.awaits_verdict(process.id(), &awaited, machines, env))
     };
     // The grace period of a driver begins only when the head stops withholding its verdicts.
     let awaits_driver =
@@ -230,7 +229,8 @@ fn tidy_up(world: &mut World) -> Checked {
         for (node, mess) in lasting.filter(|_| has_stalled(began, TIDY_LIMIT, world)) {
             let machine = world.machines.get(node).expect("it is running");
             let may_be_loans = !has_stalled(began, TIDY_LIMIT + LOAN_LIMIT, world)
-                && (world.oracle.may_keep_loans(node) || world.oracle.keeps_replicas_of_loans(machine));
+                && (world.oracle.may_keep_loans(node)
+                    || world.oracle.keeps_replicas_of_loans(machine, &world.machines));
             let may_be_orphans = !has_stalled(began, TIDY_LIMIT + ORPHAN_LIMIT, world)
                 && world.oracle.keeps_only_orphans(machine, &world.machines);
             let exemption = Exemption::first_of([

@@ -15,13 +15,17 @@
 use std::time::Duration;
 
 use super::outages::{Outage, OutageId, Outages};
-use crate::timing::PING_AFTER;
+use crate::timing::{PING_AFTER, PRESUME_LOST_AFTER};
 use crate::{AttemptId, NodeId, Resources, Supervision, Time};
 
 /// No task fails with fewer strikes than this, of which so many must be of isolated attempts.
 const FEWEST: usize = 4;
 const FEWEST_ISOLATED: usize = 2;
 const MOST_REMEMBERED: usize = 16;
+
+/// Whoever kills nodes, such as an operator or a reclaimer of spot machines, may go for the busy ones, so strikes are not
+/// independent. A task that has always run for a while first gets this many, as long as more nodes are left than it has cost.
+const FEWEST_IF_SLOW: usize = 8;
 
 /// A slow task that has its nodes to itself leaves too little time without it for any chance to become small. So this many
 /// strikes are enough while no other node fails. It also bounds the cuts that are excused, since a task can cause those.
@@ -64,6 +68,7 @@ pub(crate) struct Strikes {
 struct Fit {
     needs: Resources,
     unfit_share: f64,
+    answering: usize,
     /// The most that have been live at once.
     most_nodes: usize,
 }
@@ -168,10 +173,15 @@ impl Strikes {
         self.all.len() >= FEWEST - 1 && self.all.last().is_some_and(|last| last.was_isolated)
     }
 
-    /// Of `live` nodes, `fitting` could run a task with these needs.
-    pub fn set_fit(&mut self, needs: &Resources, fitting: usize, live: usize) {
+    /// Of `live` nodes, `fitting` could run a task with these needs, and `answering` of those are no suspects.
+    pub fn set_fit(&mut self, needs: &Resources, (fitting, answering): (usize, usize), live: usize) {
         let unfit_share = (live - fitting) as f64 / live.max(1) as f64;
-        self.fit = Fit { needs: needs.clone(), unfit_share, most_nodes: self.fit.most_nodes.max(fitting) };
+        self.fit = Fit {
+            needs: needs.clone(),
+            unfit_share,
+            answering,
+            most_nodes: self.fit.most_nodes.max(fitting),
+        };
     }
 
     /// `None` if all of their outages have been withdrawn.
@@ -190,11 +200,14 @@ impl Strikes {
         let other_outages = self.count_other_outages(outages);
         if self.call_for_hold() {
             let are_confirmed = self.all.iter().all(|strike| strike.is_confirmed(outages));
-            let limit = (FAIL_AT / (1.0 + other_outages).powi(3)).max(ALWAYS_FAIL_AT);
+            let limit = (FAIL_AT / (1.0 + other_outages).powi(FEWEST as i32)).max(ALWAYS_FAIL_AT);
             let is_sudden = self.all[1..].iter().all(|strike| strike.length() < SUDDEN);
             // If one node alone fits the task, its outages may as well be that machine's own fault.
             let may_be_the_machine = self.fit.most_nodes <= 1 && !is_sudden && other_outages == 0.0;
-            let is_decisive = |at| !may_be_the_machine && self.least_chance(outages, at) <= limit;
+            let can_spare_more = self.all.len() < FEWEST_IF_SLOW.min(self.fit.answering)
+                && self.all[1..].iter().all(|strike| strike.length() >= SUDDEN);
+            let is_decisive =
+                |at| !may_be_the_machine && !can_spare_more && self.least_chance(outages, at) <= limit;
             let are_enough = self.all.len() >= ENOUGH && other_outages == 0.0;
             if now - last >= SUDDEN && are_confirmed && (are_enough || is_decisive(now)) {
                 self.all.iter().for_each(|strike| outages.explain(strike.outage));
@@ -217,8 +230,8 @@ impl Strikes {
                 || (self.all.len() >= ENOUGH - FEWEST_ISOLATED && other_outages == 0.0);
             last.length() < SUDDEN || is_saturated || self.chance(&self.all, outages, now) <= limit
         });
-        // If the owner's own connections are reset, every attempt of the task is struck at once.
-        if is_suspicious && self.all.iter().all(|strike| strike.may_be_reset(outages, now)) {
+        // An isolation closes a node for long, so it does not begin on a strike that is about to be withdrawn.
+        if is_suspicious && self.all.iter().any(|strike| strike.may_be_reset(outages, now)) {
             return Some(Ruling::HoldBack);
         }
         Some(Ruling::Run(match supervised.iter().map(Strike::length).max() {
@@ -245,7 +258,7 @@ impl Strikes {
     fn count_other_outages(&self, outages: &Outages) -> f64 {
         let first = outage_of(&self.all[0], outages).at;
         let recent = outages.latest_first().take_while(|(_, outage)| first - outage.at < LATELY);
-        recent.filter(|&(id, outage)| self.is_background(id, outage, &self.all)).count() as f64
+        recent.filter(|&(id, _)| self.is_background(id, &self.all, outages)).count() as f64
     }
 
     /// The latest strikes may say more than all of them, if the cluster has become calmer.
@@ -262,7 +275,7 @@ impl Strikes {
     fn chance(&self, strikes: &[Strike], outages: &Outages, until: Time) -> f64 {
         let (first, later) = strikes.split_first().expect("there is a strike");
         let since = outages.latest_first().take_while(|&(id, _)| id > first.outage);
-        let misses = since.filter(|&(id, outage)| self.is_background(id, outage, strikes)).count();
+        let misses = since.filter(|&(id, _)| self.is_background(id, strikes, outages)).count();
         let seconds = |strike: &Strike| strike.length().as_secs_f64();
         let isolated: f64 = later.iter().filter(|strike| strike.was_isolated).map(seconds).sum();
         let on_all_nodes = outages.node_seconds(until) - outage_of(first, outages).node_seconds_before;
@@ -273,10 +286,14 @@ impl Strikes {
     }
 
     /// Nodes that recovered are the background only to a task that is accused of such outages.
-    fn is_background(&self, id: OutageId, outage: &Outage, strikes: &[Strike]) -> bool {
+    fn is_background(&self, id: OutageId, strikes: &[Strike], outages: &Outages) -> bool {
+        let outage = outages.get(id).expect("it is in the log");
+        // An ancestor's node may come back and fail again. News of the outage that was inherited is never this late.
+        let is_inherited = self.inherited.contains(&outage.node)
+            && self.all.get(1).is_none_or(|own| outage.at - outage_of(own, outages).at < PRESUME_LOST_AFTER);
         !outage.has_other_cause
             && outage.profile.as_ref().is_none_or(|it| it.resources.can_run(&self.fit.needs))
-            && !self.inherited.contains(&outage.node)
+            && !is_inherited
             && strikes.iter().all(|strike| strike.outage != id)
             && (outage.recovered_at.is_none() || strikes.iter().any(|strike| strike.has_failed == Some(true)))
     }
@@ -303,7 +320,7 @@ mod tests {
 
     #[test]
     fn a_dead_nodes_last_message_does_not_withdraw_its_strike() {
-        assert_eq!(ruling_after_reset(1), Some(Ruling::Run(Supervision::isolated(SHORTEST))));
+        assert_eq!(ruling_after_reset(1), Some(Ruling::HoldBack));
     }
 
     #[test]

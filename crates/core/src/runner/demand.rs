@@ -164,7 +164,7 @@ impl Demand {
                 others,
                 blocked: submitter.blocked,
                 fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
-                backfill: self.backfill,
+                backfill: if is_full { 0 } else { self.backfill },
                 lacks_named: self.shortages.contains_key(&node),
             };
             // A dead submitter gets no message, so if it rejoins it must not count as told.
@@ -212,6 +212,26 @@ impl Submitter {
             Activity::Fetching => Some(&mut self.fetching),
             Activity::Active => Some(&mut self.active),
             Activity::Blocked => Some(&mut self.blocked),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Incarnation;
+
+    /// Its submitters would otherwise recall their work for an idle node, and send it straight back.
+    #[test]
+    fn a_closed_node_offers_no_backfill() {
+        let (mut demand, submitter) = (Demand::new(4 * UNIT), NodeId(2));
+        let mut cx = Context::new(Incarnation::unassigned(NodeId(1)), Time::default());
+        demand.shift(submitter, &Resources::cpus(1), Activity::None, Activity::Blocked);
+        demand.set_backfill(UNIT);
+        for (closed, backfill) in [(None, UNIT), (Some(Closed::ToOthers), 0)] {
+            demand.set_closed(closed);
+            demand.report(&mut cx);
+            assert_eq!(demand.submitters[&submitter].told.backfill, backfill);
         }
     }
 }

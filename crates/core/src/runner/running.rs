@@ -3,6 +3,7 @@
 //! Whatever a blocked task waits for is *hurried*: it inherits a rank above that task's. It then starts sooner, and may
 //! use what the task lends (`lending`).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,32 @@ pub(super) const HURRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// This many of a blocked task's watches are hurried at a time.
 const WATCHES_HURRIED: usize = 256;
+
+/// Which of the many things that a task waits for are hurried besides the first. It moves on with time, since the task
+/// may need only one of them, and that one may need what the task lends.
+#[derive(Clone, Debug, Default)]
+pub(super) struct HurriedPage {
+    number: usize,
+    first_watch: Option<RequestId>,
+    until: Time,
+}
+
+impl HurriedPage {
+    /// The watches to hurry now.
+    fn watches(&mut self, all: &BTreeSet<RequestId>, now: Time) -> Vec<RequestId> {
+        let page = |first: Option<RequestId>| first.into_iter().flat_map(|first| all.range(first..));
+        if self.until <= now {
+            (self.number, self.until) = (self.number + 1, now + HURRY_AGAIN_AFTER);
+            let next = page(self.first_watch).nth(WATCHES_HURRIED);
+            self.first_watch = next.or_else(|| all.iter().nth(WATCHES_HURRIED)).copied();
+        }
+        all.iter()
+            .take(WATCHES_HURRIED)
+            .chain(page(self.first_watch).take(WATCHES_HURRIED))
+            .copied()
+            .collect()
+    }
+}
 
 impl Runner {
     /// Notes a call that a process makes, and returns the new task's depth and ancestry.
@@ -105,9 +132,9 @@ impl Runner {
             .collect()
     }
 
-    /// The reads that a worker's task may be waiting for, and the rank that their results' tasks inherit.
-    pub fn awaited_reads(&self, process: ProcessId) -> Option<(Vec<ReadId>, Rank)> {
-        let worker = self.pool.get(process)?;
+    /// The reads that a worker's task may be waiting for, which page of each to hurry, and the rank that those tasks inherit.
+    pub fn awaited_reads(&mut self, process: ProcessId, now: Time) -> Option<(Vec<ReadId>, usize, Rank)> {
+        let worker = self.pool.get_mut(process)?;
         let slot = self.slots.get(worker.running()?)?;
         let rank = Rank {
             inherits_resources: slot.attempt.rank.inherits_resources || !slot.template.needs.named.is_empty(),
@@ -116,23 +143,26 @@ impl Runner {
             depth: slot.attempt.rank.depth.saturating_add(1),
             rebuild: false,
         };
-        let requests = worker.reads.iter().chain(worker.watches.iter().take(WATCHES_HURRIED));
-        Some((requests.map(|&request| ReadId { process, request }).collect(), rank))
+        let requests = worker.reads.iter().copied().chain(worker.hurried_page.watches(&worker.watches, now));
+        Some((
+            requests.map(|request| ReadId { process, request }).collect(),
+            worker.hurried_page.number,
+            rank,
+        ))
     }
 }
 
 /// Most tasks have nothing to pass on, and then nothing is allocated.
 fn ancestry_of_child(parent: &Attempt, caller: Caller, me: NodeId) -> Option<Arc<Ancestry>> {
+    // A thread that an earlier task left running has nothing to do with this one's ancestors, or the nodes that it has lost.
+    if caller == Caller::Other {
+        let is_rebuild = parent.rank.rebuild || parent.ancestry.as_ref().is_some_and(|it| it.is_rebuild);
+        return is_rebuild.then(|| Arc::new(Ancestry { is_rebuild, ..Ancestry::default() }));
+    }
     let (mut ancestry, owner) = (parent.ancestry.clone(), parent.task.owner);
     let has_room = |it: &Ancestry| it.nodes.len() < Ancestry::MOST_NODES && !it.nodes.contains(&owner.node);
     if owner.process != ProcessId::DRIVER && owner.node != me && ancestry.as_deref().is_none_or(has_room) {
         Arc::make_mut(ancestry.get_or_insert_default()).nodes.push(owner.node);
-    }
-    // A thread that an earlier task left running is not to blame for the nodes that have failed under this one.
-    if let Some(ancestry) =
-        ancestry.as_mut().filter(|it| caller == Caller::Other && !it.lost_nodes.is_empty())
-    {
-        Arc::make_mut(ancestry).lost_nodes.clear();
     }
     if parent.rank.rebuild {
         Arc::make_mut(ancestry.get_or_insert_default()).is_rebuild = true;

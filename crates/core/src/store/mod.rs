@@ -520,7 +520,7 @@ impl Store {
         self.shelf.copies.enqueue_released(&mut self.shelf.extents);
         self.archive.tick(self.room.budget, &mut self.shelf, cx);
         self.orphans.tick(&mut self.shelf, cx);
-        self.arrivals.tick(&self.shelf, cx);
+        self.arrivals.tick(&mut self.shelf, cx);
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);
         self.shelf.restored.expire(&mut self.shelf.extents, cx.now);
         self.shelf.extents.trim(self.room.budget, cx);
@@ -562,6 +562,10 @@ impl Store {
         let copies = &self.shelf.copies;
         let extents = copies.of_owners(|_| true).filter_map(|id| Some((id, copies.get(id)?.extent)));
         extents.filter(|(_, extent)| !extent.is_on_disk())
+    }
+
+    pub fn is_archived(&self, extent: Extent) -> bool {
+        self.shelf.copies.iter().all(|(_, copy)| copy.extent != extent || copy.kind == Kind::Archived)
     }
 
     pub fn has(&self, copy: CopyId) -> bool {
