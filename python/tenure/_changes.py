@@ -10,18 +10,21 @@ base run would be there in the stressed one.
 import contextlib
 import functools
 import importlib
+import math
 import sys
 import threading
 import warnings
 import weakref
-from collections.abc import Iterator
-from types import FunctionType, ModuleType
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable
+from itertools import groupby
+from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _globals, _inheritance, _modules, _pickling, _reach
+from tenure import _classes, _globals, _inheritance, _loaders, _modules, _pickling, _reach
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._reach import Variable
-from tenure._summaries import registry_of, summary_of
+from tenure._summaries import is_data_of, registry_of, summary_of
 from tenure._watch import Watch
 
 _LARGEST_LOADED_BYTES = 16 << 20
@@ -43,12 +46,26 @@ class _Assignment(NamedTuple):
     callers_file: str
     value: object
     is_in_place: bool
+    is_by_imports: bool
+
+
+class _Imports(NamedTuple):
+    """The reached modules that use a changed one."""
+
+    before: list[str]
+    """These must not see the changes as they are imported, since here they did not."""
+    after: list[str]
+    """These must."""
 
 
 class _Entries(NamedTuple):
     """Part of a dict or an object. The worker keeps its own locks, connections and generators in it."""
 
     entries: dict[Any, object]
+    is_needed: bool = False
+    """Whether it is the job's own data, so that a worker which has none there must not pass over it."""
+    length: int | None = None
+    """If it stands for a list."""
 
 
 class _Deleted:
@@ -81,7 +98,7 @@ class Caller:
         """How many names had been reached when `changes` was worked out."""
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
-        self._first_imports: list[str] = []
+        self._last_imports = _Imports([], [])
         self._versions = 0
         self._will_forget = False
 
@@ -90,16 +107,22 @@ class Caller:
 
     def update(self, is_thorough: bool = False) -> None:
         """Sets `changes`. Only a thorough update sees changes inside large values."""
-        if not is_thorough and self.is_explored() and not self._watch.has_changed():
+        if not is_thorough and self._is_current():
             return
         with self._lock:
-            count = None
+            if not is_thorough and self._is_current():  # Another thread has done it.
+                return
+            watch, explored, count = self._watch, self._explored, None
             while count != len(self.reach.names):  # Pickling a changed value may add names.
-                if not self.is_explored() or self._watch.has_changed():
-                    self._watch = self.reach.explore()
+                if explored != len(self.reach.names) or watch.has_changed():
+                    watch = self.reach.explore()
                 count = len(self.reach.names)
                 self._publish(self._changed())
-            self._explored = count
+            # Only now, or another thread would take the old changes for current.
+            self._watch, self._explored = watch, count
+
+    def _is_current(self) -> bool:
+        return self.is_explored() and not self._watch.has_changed()
 
     def _forget_soon(self) -> None:
         """The watch refers to the variables' values, and must not keep a dropped handle or view for long."""
@@ -117,11 +140,11 @@ class Caller:
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
         checksums = {variable: packed.checksum for variable, packed in changed.items()}
-        imports = self._imported_before(changed)
-        if (checksums, imports) == (self._checksums, self._first_imports):
+        imports = self._imports(changed)
+        if (checksums, imports) == (self._checksums, self._last_imports):
             return
         steps = [
-            _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it))
+            _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it), _is_by_imports(it))
             for it, packed in changed.items()
         ]
         before = inherited or Changes(0, ())
@@ -129,7 +152,7 @@ class Caller:
         layers = *before.layers, _pickling.freeze((imports, steps))
         self.changes = Changes(group, layers) if steps else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
-        self._checksums, self._first_imports = checksums, imports
+        self._checksums, self._last_imports = checksums, imports
         self._versions += bool(different)
         if different and self._versions == _MANY_VERSIONS:
             module, path = min(different)
@@ -139,54 +162,54 @@ class Caller:
                 stacklevel=1,
             )
 
-    def _imported_before(self, changed: dict[Variable, _Packed]) -> list[str]:
-        """The modules that must not see the changes as they are imported, since here they did not."""
+    def _imports(self, changed: dict[Variable, _Packed]) -> _Imports:
         records = _modules.records.copy()
         users = _inheritance._with_dependents({it.module for it in changed}, records) if changed else ()
-        reached = (name for name in records if name in users and self.reach.is_reached(name))
-        return [name for name in reached if not records[name].follows_a_change and records[name].marks]
+        reached = [name for name in records if name in users and self.reach.is_reached(name)]
+        before = [name for name in reached if not records[name].follows_a_change and records[name].marks]
+        after = {name for name in reached if records[name].follows_a_change}
+        return _Imports(before, [name for name in sys.modules.copy() if name in after] if after else [])
 
     def _changed(self) -> dict[Variable, _Packed]:
         """In the order in which their modules' imports ended."""
-        changed = {it for it in self.reach.variables if _is_changed(it, is_thorough=not self._is_task)}
+        variables = [it for it in self.reach.variables if not self._is_log(it)]
+        changed = {it for it in variables if _is_changed(it, is_thorough=not self._is_task)}
+        packed = self._pack_all(changed)
+        if stale := _not_reproduced(packed):
+            packed = self._pack_all(changed | {it for it in variables if it.module in stale})
+        return packed
+
+    def _is_log(self, variable: Variable) -> bool:
+        """The tasks only add to it, so no result depends on it. Sending it would take a worker per call."""
+        if not self.reach.is_only_added_to(variable):
+            return False
+        if type(variable.read()) in (int, float):
+            return True
+        self._forget_soon()
+        return type(variable.read()) in (list, dict, deque, Counter, defaultdict) and _is_original(variable)
+
+    def _pack_all(self, changed: set[Variable]) -> dict[Variable, _Packed]:
         if not changed:
             return {}
         self._forget_soon()
-        left = set[Variable]()
-        for loaded, counted in list(self._loaded_together(changed)):
-            # A flag alone stands for an effect elsewhere, which the worker's own loader must have too.
-            # A counter is each process's own too, or every call would need a new worker.
-            counters = {it for it in loaded if it.path[0] in counted and type(it.read()) in (int, float)}
-            is_flag = all(type(it.read()) is bool for it in loaded & changed - counters)
-            sizes = (_size_if_whole(it.read()) for it in loaded)
-            is_left = self._is_task or is_flag or sum(sizes) > _LARGEST_LOADED_BYTES
-            (left if is_left else changed).update(loaded)
+        changed, left = set(changed), set[Variable]()
+        for loader in list(_loaders.among(self.reach, changed)):
+            sizes = {it: _size_if_whole(it.read()) for it in loader.written | loader.given}
+            if self._is_task:
+                left.update(sizes)
+            elif loader.is_for_one_process or sum(sizes.values()) > _LARGEST_LOADED_BYTES:
+                large = (it for it in loader.given if _LARGEST_LOADED_BYTES < sizes[it] < math.inf)
+                left.update(loader.written, large)
+            else:
+                changed.update(sizes)
         objects, attributes = self._caches()
         caches = (it for it in changed if id(it.read()) in objects or it.path[-1] in attributes)
         # The handles in a driver's own registry would be held for as long as the workers live.
         left.update(it for it in caches if self._is_task or _may_have_handles(it.read()))
         order = {name: index for index, name in enumerate(sys.modules.copy())}
         in_order = sorted(changed - left, key=lambda it: (order.get(it.module, 0), it))
-        return {
-            it: packed
-            for it in in_order
-            if (packed := _pack(it, not self._is_task, attributes if self._is_task else set())) is not None
-        }
-
-    def _loaded_together(self, changed: set[Variable]) -> Iterator[tuple[set[Variable], set[str]]]:
-        """The globals of each loader that has run here: a function that reads one, and assigns to it.
-
-        All of them travel or none does. Otherwise a flag might say that an empty table is loaded. Each
-        set comes with the names that the function adds to.
-        """
-        for function in self.reach.functions.values():
-            namespace, module = function.__globals__, function.__globals__["__name__"]
-            if any((module, (name,)) in changed for name in function.__code__.co_names):
-                read, assigned, *_, counted = _reach.uses_in(function.__code__)
-                if any((module, (name,)) in changed for name in read & assigned):
-                    names = (read | assigned) & namespace.keys()
-                    data = {Variable(module, (name,)) for name in names if not _is_code(namespace[name])}
-                    yield data, counted
+        packer = _Packer(self.reach, self._is_task, attributes if self._is_task else set())
+        return {it: packed for it in in_order if (packed := packer.pack(it)) is not None}
 
     def _caches(self) -> tuple[set[int], set[str]]:
         """The objects and the attributes that the reached code writes to.
@@ -230,8 +253,12 @@ def _is_changed(variable: Variable, is_thorough: bool) -> bool:
     record = _modules.records.get(variable.module)
     if record is None or record.marks is None or not _modules.is_loaded(variable.module):
         return False
-    if record.predates_tenure or record.follows_a_change or not _is_original(variable):
-        return _modules.is_changed(*variable)
+    if record.predates_tenure:
+        _modules.compare_with_source(variable.module)
+    if not _is_original(variable):
+        return variable.path in record.changes or _modules.mark_now(*variable) != record.marks.get(
+            variable.path
+        )
     summary = record.marks[variable.path].summary
     if variable.path in record.changes:
         return True
@@ -245,8 +272,29 @@ def _is_original(variable: Variable) -> bool:
     return mark is not None and mark.id == id(variable.read()) and (change is None or change.is_in_place)
 
 
-def _is_code(value: object) -> bool:
-    return callable(value) or issubclass(type(value), ModuleType)
+def _is_by_imports(variable: Variable) -> bool:
+    change = _modules.records[variable.module].changes.get(variable.path)
+    return change is not None and change.is_by_imports
+
+
+def _not_reproduced(sent: dict[Variable, _Packed]) -> set[str]:
+    """The modules whose imports followed other changes than those that a worker will have made by then.
+
+    All their variables travel. Any other module keeps what its import gives, such as the id of its process.
+    """
+    records = _modules.records.copy()
+    followers = {name for name, record in records.items() if record.follows_a_change}
+    pickled = _pickling.freeze(list(sent.values()))[0] if followers else b""
+    # Merely loading the changes might import one.
+    if any(bytes([len(name) % 256]) + name.encode() in pickled for name in followers):
+        return followers
+    made = {it for it in sent if not _is_by_imports(it)}
+    stale = {name for name in followers if not records[name].changes_found.keys() <= made}
+    for module, variables in groupby(sent if followers else (), lambda it: it.module):
+        if users := followers & _inheritance._with_dependents({module}, records) - {module}:
+            now = {it: _modules.mark_now(*it) for it in variables}
+            stale.update(name for name in users if not now.items() <= records[name].changes_found.items())
+    return followers & _inheritance._with_dependents(stale, records) if stale else stale
 
 
 def _size_if_whole(value: object) -> float:
@@ -254,27 +302,68 @@ def _size_if_whole(value: object) -> float:
     return float("inf") if packed is None else packed.size
 
 
-def _pack(variable: Variable, may_refuse: bool, caches: set[str]) -> _Packed | None:
-    """`None` for what is left to the worker.
+class _Packer:
+    """Its methods return `None` for what is left to the worker."""
 
-    With a copy of a module's generator all workers would draw the same numbers. So one travels only inside an
-    object that the caller has put there.
-    """
-    if not variable.exists():
-        return _Packed(_Deleted(), 0, None)
-    value = variable.read()
-    if not _is_original(variable):
-        return None if _pickling.is_generator(value) else _pack_new(variable, may_refuse)
-    if registry := registry_of(value):  # Its default is the worker's own function.
-        return _pack_value(_inheritance._Registry({it: registry[it] for it in registry if it is not object}))
-    return None if _is_definition(value) else _pack_entries(value, _DEEPEST_ENTRY, caches)
+    def __init__(self, reach: _reach.Reach, is_task: bool, caches: set[str]) -> None:
+        """`caches` are attributes that stay behind."""
+        self._is_task, self._caches = is_task, caches
+        functions = (it for it in reach.functions.values() if it.__name__ != "__init__")
+        self._uses = [_reach.uses_in(it.__code__) for it in functions]
+
+    def pack(self, variable: Variable) -> _Packed | None:
+        if not variable.exists():
+            return _Packed(_Deleted(), 0, None)
+        value = variable.read()
+        if not _is_original(variable):
+            return None if _pickling.is_generator(value) else self._pack_new(variable.path[-1], value)
+        if registry := registry_of(value):  # Its default is the worker's own function.
+            return _pack_value(
+                _inheritance._Registry({it: registry[it] for it in registry if it is not object})
+            )
+        return None if _is_definition(value) else self._pack_entries(variable.path[-1], value, _DEEPEST_ENTRY)
+
+    def _pack_new(self, name: str, value: object) -> _Packed | None:
+        """With a copy of a module's generator all workers would draw the same numbers.
+
+        So one travels only inside an object that the tasks' own code cannot have put there.
+        """
+        try:
+            with_generators = not any(name in it.assigned or name in it.attributes for it in self._uses)
+            return _Packed(value, *_pickling.measure(value, with_generators))
+        except Exception as error:
+            return None if self._is_task else _Packed(_Unsent(str(error)), 0, "unsent")
+
+    def _pack_entries(self, name: object, value: Any, depth: int, is_cache: bool = False) -> _Packed | None:
+        is_cache = is_cache or self._is_task or any(name in it.filled | it.attributes for it in self._uses)
+        entries = None if _pickling.is_generator(value) else _inheritance._entries_of(value)
+        left_out = self._caches & entries.keys() if entries and entries is not value else set()
+        whole = None if left_out else _pack_value(value)
+        if whole is None and type(value) is list and not is_cache and any(map(_is_jobs_data, value)):
+            return _Packed(_Entries({}, True, len(value)), 0, len(value))
+        if whole is not None or not depth or not entries or _is_machinery(value):
+            return whole
+        keys = [key for key in list(entries) if type(key) in (str, int) and key not in left_out]
+        each = {key: self._pack_entries(key, entries[key], depth - 1, is_cache) for key in keys}
+        # A flag that says "connected" must stay behind with the connection.
+        unsent = {key for key, it in each.items() if it is None}
+        beside = {key for it in self._uses if not unsent.isdisjoint(it.attributes) for key in it.attributes}
+        flags = {key for key in beside if type(entries.get(key)) is bool}
+        packed = {key: it for key, it in each.items() if it is not None and key not in flags}
+        values, checksums = ({key: it[field] for key, it in packed.items()} for field in (0, 2))
+        is_needed = not is_cache and _is_jobs_data(value)
+        return _Packed(_Entries(values, is_needed), sum(it.size for it in packed.values()), checksums)
 
 
-def _pack_new(variable: Variable, may_refuse: bool) -> _Packed | None:
-    try:
-        return _Packed(variable.read(), *_pickling.measure(variable.read(), with_generators=True))
-    except Exception as error:
-        return _Packed(_Unsent(str(error)), 0, "unsent") if may_refuse else None
+def _is_jobs_data(value: object) -> bool:
+    module = str(type(value).__module__)
+    return (module == "__main__" or _classes.is_of_the_job(module)) and not callable(value)
+
+
+def _is_machinery(value: object) -> bool:
+    """Such as a pool of threads, which would wait for ever if it were told that one of them is idle."""
+    module = str(type(value).__module__)
+    return not isinstance(value, dict) and not is_data_of(module, _modules.records)
 
 
 def _is_definition(value: object) -> bool:
@@ -283,22 +372,11 @@ def _is_definition(value: object) -> bool:
 
 
 def _pack_value(value: object) -> _Packed | None:
+    if _loaders.is_output_or_input(value):
+        return None
     with contextlib.suppress(Exception):
         return _Packed(value, *_pickling.measure(value, with_generators=False))
     return None
-
-
-def _pack_entries(value: object, depth: int, caches: set[str]) -> _Packed | None:
-    entries = None if _pickling.is_generator(value) else _inheritance._entries_of(value)
-    left_out = caches & entries.keys() if entries and entries is not value else set()
-    whole = None if left_out else _pack_value(value)
-    if whole is not None or not depth or not entries:
-        return whole
-    keys = [key for key in list(entries) if type(key) in (str, int) and key not in left_out]
-    each = {key: _pack_entries(entries[key], depth - 1, caches) for key in keys}
-    packed = {key: it for key, it in each.items() if it is not None}
-    values, checksums = ({key: it[field] for key, it in packed.items()} for field in (0, 2))
-    return _Packed(_Entries(values), sum(it.size for it in packed.values()), checksums)
 
 
 # The worker's side
@@ -310,12 +388,19 @@ def enter_group(group: int, layers: Any) -> None:
     if inherited is not None:
         return
     for data, handles in layers:
+        loaded = set(sys.modules)
         imports, steps = unpickle(data, None, handles)
-        for name in imports:
+        for name in loaded.intersection(imports.after):
+            raise RuntimeError(
+                f"This node preloads {name}, which the caller imported after it had changed a module that "
+                f"{name} uses. Do not preload it, or import it before that change."
+            )
+        for name in imports.before:
             _can_import(name)
-        for step in steps:
-            if _can_import(step.variable.module):
-                _assign(step)
+        _assign_all(it for it in steps if not it.is_by_imports)
+        if [name for name in imports.after if _can_import(name)]:  # They may have added to a registry again.
+            _assign_all(it for it in steps if it.is_in_place and not it.is_by_imports)
+        _assign_all(it for it in steps if it.is_by_imports)
     inherited = Changes(group, layers)
     _globals.forget_imports()
     start_afresh()
@@ -338,6 +423,12 @@ def _can_import(module: str) -> bool:
     return False
 
 
+def _assign_all(steps: Iterable[_Assignment]) -> None:
+    for step in steps:
+        if _can_import(step.variable.module):
+            _assign(step)
+
+
 def _assign(step: _Assignment) -> None:
     """The worker's own object is kept if it can be, since others may refer to it."""
     variable, value = step.variable, _globals.moved(step.value, step.callers_file, step.variable.module)
@@ -353,17 +444,24 @@ def _assign(step: _Assignment) -> None:
         for kind, implementation in value.items():
             own.register(kind, implementation)
     elif type(value) is _Entries:
-        _assign_entries(own, value)
+        if (unusable := _assign_entries(own, value, ".".join([variable.module, *variable.path]))) is not None:
+            setattr(variable.holder(), variable.path[-1], unusable)
     elif is_present and _globals.are_equal(value, own):
         return
     elif not (step.is_in_place and _inheritance._refill(own, value)):
         setattr(variable.holder(), variable.path[-1], value)
 
 
-def _assign_entries(own: object, sent: _Entries) -> None:
-    if (entries := _inheritance._entries_of(own)) is not None:
+def _assign_entries(own: Any, sent: _Entries, name: str) -> object:
+    """Returns what is to take the place of `own`, if that lacks objects which the caller has added."""
+    if sent.is_needed and (own is _Deleted or (type(own) is list and sent.length not in (None, len(own)))):
+        return _inheritance._Unusable(name, "it has a part such as a lock or a random generator", "the task")
+    if own is not _Deleted and (entries := _inheritance._entries_of(own)) is not None:
         for key, value in sent.entries.items():
-            if type(value) is _Entries:
-                _assign_entries(entries.get(key), value)
-            else:
+            if type(value) is not _Entries:
                 entries[key] = value
+                continue
+            unusable = _assign_entries(entries.get(key, _Deleted), value, f"{name}[{key!r}]")
+            if unusable is not None:
+                entries[key] = unusable
+    return None

@@ -71,6 +71,8 @@ class Record:
         self.predates_tenure = False
         self.follows_a_change = False
         """Whether its import may have read what the program had changed in another."""
+        self.changes_found: dict[Variable, Mark | None] = {}
+        """The changed variables of the modules that it uses, as they were then."""
 
     def source(self) -> bytes:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
@@ -233,6 +235,9 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
         it.follows_a_change or not all(change.is_by_imports for change in it.changes.values())
         for it in filter(None, map(records.get, uses_of(name)))
     )
+    for used in uses_of(name) if record.follows_a_change else ():
+        it = records[used]
+        record.changes_found |= it.changes_found | {(used, at): (it.marks or {}).get(at) for at in it.changes}
     if old is not None and old.marks is not None:  # A name that the module does not assign keeps its value.
         record.changes = {
             path: it for path, it in old.changes.items() if marks.get(path) == old.marks.get(path)
@@ -277,17 +282,8 @@ def look(
     return size
 
 
-def is_changed(name: str, path: Path) -> bool:
-    """Whether a variable may have another value than importing its module would give it."""
-    record = records.get(name)
-    if record is None or record.marks is None or not is_loaded(name):
-        return False
-    if record.predates_tenure:
-        compare_with_source(name)
-    if record.follows_a_change or path in record.changes:
-        return True
-    now = (_mark(name, value, {}) for each, value in variables_of(name) if each == path)
-    return next(now, None) != record.marks.get(path)
+def mark_now(name: str, path: Path) -> Mark | None:
+    return next((_mark(name, value, {}) for each, value in variables_of(name) if each == path), None)
 
 
 def compare_with_source(name: str) -> None:

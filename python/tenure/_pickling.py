@@ -5,6 +5,7 @@ its holds before it unpickles anything.
 """
 
 import contextlib
+import copy
 import copyreg
 import functools
 import io
@@ -14,16 +15,16 @@ import random
 import sys
 import zlib
 from collections.abc import Callable
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType, NoneType
 from typing import Any
 
 import cloudpickle
 
-from tenure import _arguments, _classes, _ufuncs, _wrappers
+from tenure import _arguments, _classes, _globals, _ufuncs, _wrappers
 from tenure._code import sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
-from tenure._reach import Reach
+from tenure._reach import Reach, Variable
 
 Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
 """The pickle, the buffers that were left out of it, and the handles that it mentions."""
@@ -134,9 +135,35 @@ def measure(value: object, with_generators: bool) -> tuple[int, object]:
     return len(data) + sum(map(len, buffers)), checksums
 
 
+class _PicklerOfChanges(FunctionPickler):
+    """A module's sentinel is compared by identity, so the reader takes its own, if that is equal."""
+
+    def reducer_override(self, obj: object) -> Any:
+        if _is_token(obj) and (variables := self._homes.get(id(obj))) and (twin := copy.copy(obj)) is not obj:
+            return _globals.unite, (twin, variables[0])
+        return super().reducer_override(obj)
+
+    @functools.cached_property
+    def _homes(self) -> dict[int, list[Variable]]:
+        modules = _classes.modules_of_the_job()
+        return _globals.objects_of_modules({id(it) for each in modules for it in vars(each).copy().values()})
+
+
+def _is_token(value: object) -> bool:
+    """An object that equals only itself, and has no parts but numbers and strings."""
+    if type(value) is object:
+        return True
+    is_jobs = _classes.is_of_the_job(str(type(value).__module__)) and not isinstance(value, type)
+    if not is_jobs or type(value).__eq__ is not vars(object)["__eq__"] or hasattr(type(value), "__slots__"):
+        return False
+    return all(
+        type(it) in (bool, float, int, str, NoneType) for it in getattr(value, "__dict__", {}).values()
+    )
+
+
 def freeze(value: object) -> tuple[bytes, list[ObjectRef[Any]]]:
     file = io.BytesIO()
-    handles = dump(FunctionPickler(file, protocol=5), value)
+    handles = dump(_PicklerOfChanges(file, protocol=5), value)
     return file.getvalue(), handles
 
 

@@ -20,6 +20,7 @@ from tenure._watch import Watch
 
 _MOST_PARTS = 1000
 """How far into one value the search for code goes."""
+_ADD_IN_PLACE = bytes((dis.opmap["BINARY_OP"], 13))
 _LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
 _MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
 
@@ -44,7 +45,7 @@ class Reach:
 
     def __init__(self) -> None:
         self.names: set[str] = set()
-        """Of modules and of variables."""
+        """Of modules and of variables. A global that some code only adds to has a `+` before its name."""
         self.variables: dict[Variable, None] = {}
         self.functions: dict[int, FunctionType] = {}
         """The modules' own."""
@@ -131,12 +132,17 @@ class Reach:
     def is_reached(self, module: str) -> bool:
         return module in self.names or module.rpartition(".")[2] in self.names
 
+    def is_only_added_to(self, variable: Variable) -> bool:
+        is_named = variable.path[0] in self.names or variable.module in self._whole_modules
+        return not is_named and len(variable.path) == 1
+
     def _take_named(self, unnamed: dict[str, set[str]]) -> Iterator[Variable]:
         for module in filter(self.is_reached, unnamed):
             if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
                 for used in _modules.uses_of(module) & _modules.records.keys():
                     self.names.update([used], (path[0] for path in _modules.records[used].changes))
-            named = set(unnamed[module]) if module in self._whole_modules else unnamed[module] & self.names
+            named = {it for it in unnamed[module] if it in self.names or f"+{it}" in self.names}
+            named = set(unnamed[module]) if module in self._whole_modules else named
             unnamed[module] -= named
             yield from (Variable(module, (name,)) for name in sorted(named) if name[:2] != "__")
 
@@ -193,7 +199,24 @@ def _names_in(code: CodeType) -> frozenset[str]:
     """Its globals, attributes and imports, and the strings that it may give to `getattr`."""
     inner = (_names_in(each) for each in code.co_consts if type(each) is CodeType)
     strings = (each for each in code.co_consts if type(each) is str and len(each) < 100)
-    return frozenset(code.co_names).union(strings, *inner)
+    logs = _logs_of(code)
+    return frozenset(f"+{it}" if it in logs else it for it in code.co_names).union(strings, *inner)
+
+
+def _logs_of(code: CodeType) -> set[str]:
+    """The globals that it mentions only as in `LOG.append(x)`, `TOTAL += x` or `COUNTS[key] += x`."""
+    if "append" not in code.co_names and _ADD_IN_PLACE not in code.co_code:
+        return set()
+    steps = list(dis.get_instructions(code))
+    starts = {_start_of(step) for step in steps if step.argrepr == "+=" or step.argval == "append"} - {None}
+    added, others = set[str](), set[str]()
+    for step, following in pairwise(steps):
+        if step.opname == "LOAD_GLOBAL":
+            is_attribute = following.opname in ("LOAD_ATTR", "LOAD_METHOD") and following.argval != "append"
+            (added if _start_of(step) in starts and not is_attribute else others).add(step.argval)
+        elif step.opcode in dis.hasname and step.opname != "STORE_GLOBAL":
+            others.add(step.argval)
+    return added - others
 
 
 class Uses(NamedTuple):
@@ -205,8 +228,9 @@ class Uses(NamedTuple):
     """The globals that it changes as `CACHE[key] = value` does."""
     attributes: set[str]
     """Those of `self`, or of a global, that it assigns to or fills."""
+    attributes_read: set[str]
     counted: set[str]
-    """The globals that it adds to with `+=`."""
+    """The globals that it counts in with `+= 1`."""
 
 
 @functools.lru_cache(maxsize=4096)
@@ -222,10 +246,11 @@ def uses_in(code: CodeType) -> Uses:
         {step.argval for step in steps if step.opname == "STORE_GLOBAL"},
         {step.argval for step in reads if _start_of(step) in fills},
         {step.argval for step in steps if _start_of(step) in places.get(step.opname, ())},
+        {step.argval for step in steps if step.opname == "LOAD_ATTR"},
         {
             step.argval
-            for last, step in pairwise(steps)
-            if (last.argrepr, step.opname) == ("+=", "STORE_GLOBAL")
+            for amount, sign, step in zip(steps, steps[1:], steps[2:], strict=False)
+            if (amount.argrepr, sign.argrepr, step.opname) == ("1", "+=", "STORE_GLOBAL")
         },
     )
 

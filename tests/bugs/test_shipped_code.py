@@ -235,10 +235,11 @@ def test_no_reader_takes_a_file_that_git_ignores_for_an_empty_one(site):
         report([
             run(lambda: [each.is_file() for each in os.scandir(os.path.dirname(path()))]),
             run(lambda: len(numpy.fromfile(path()))),
+            run(lambda: len(numpy.fromfile(os.path.realpath(path())))),
             run(lambda: subprocess.check_output(["cat", path()], text=True)),
         ])
         """)
-    assert driver.read() == [[True], "error", "error"], driver.output()
+    assert driver.read() == [[True], "error", "error", "error"], driver.output()
 
 
 @pytest.mark.parametrize(("imported", "version"), [("", "new"), ("import risklib", "old")])

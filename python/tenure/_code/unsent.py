@@ -85,6 +85,8 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
     if event == "open":
         if _withheld and (path := _text(args[0])) and os.path.basename(path) in _withheld:
             _check_opening(path)
+        elif _withheld and path and path.endswith("/clear_refs") and args[2] & os.O_ACCMODE == os.O_RDONLY:
+            raise OSError(errno.ENXIO, "A file that was not sent links here", path)  # As after `resolve()`.
     elif event in _LISTINGS and _is_called_by_the_job(sys._getframe().f_back):
         _check_listing(*_pattern_of(event, args))
 

@@ -1,0 +1,109 @@
+"""Loaders: functions that read a variable of a module and assign to it, as `if CURVE is None: ...` does.
+
+What one has written travels all together or not at all. Otherwise a flag might say that an empty table is
+loaded, or a worker might fill the driver's table a second time.
+"""
+
+import io
+import logging
+import os
+from collections.abc import Iterator
+from types import FunctionType, ModuleType
+from typing import NamedTuple
+
+from tenure._reach import Reach, Variable, has_identity, uses_in
+
+_OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp"}
+
+
+class Loader(NamedTuple):
+    written: set[Variable]
+    given: set[Variable]
+    """Other objects that it mentions, which it may have changed in a way that its code does not show."""
+    is_for_one_process: bool
+
+
+def among(reach: Reach, changed: set[Variable]) -> Iterator[Loader]:
+    """Those that may have made any of these changes."""
+    by_name: dict[str, list[FunctionType]] = {}
+    for function in reach.functions.values():
+        by_name.setdefault(function.__name__, []).append(function)
+    names = {it.path[-1] for it in changed}
+    for function in reach.functions.values():
+        if names.isdisjoint(function.__code__.co_names):
+            continue
+        uses, calls = uses_in(function.__code__), _calls_of(function, by_name)
+        of_classes = _attributes_written(function, changed)
+        assigned = _globals_of(function, uses.assigned).union(*map(_assigned_by_a_step, calls))
+        if changed.isdisjoint(of_classes | assigned & _globals_of(function, uses.read)):
+            continue
+        written = of_classes | assigned | _globals_of(function, uses.filled) | _filled_by(calls, changed)
+        given = {it for it in _globals_of(function, uses.read) - written if _may_be_filled(it.read())}
+        counters = _globals_of(function, uses.counted)
+        values = [it.read() for it in (written | given) & changed - counters]
+        yield Loader(written, given, _is_for_one_process(function, values))
+
+
+def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:
+    """A flag alone stands for an effect elsewhere, which the worker's own loader must have too.
+
+    A counter is each process's own too, or every call would need a new worker. So is a temporary path.
+    """
+    if _OF_THE_PROCESS.isdisjoint(function.__code__.co_names):
+        return all(type(it) is bool for it in values)
+    return all(issubclass(type(it), int | str | os.PathLike) for it in values)
+
+
+def _globals_of(function: FunctionType, names: set[str]) -> set[Variable]:
+    namespace = function.__globals__
+    return {Variable(namespace["__name__"], (name,)) for name in names if name in namespace}
+
+
+def _attributes_written(function: FunctionType, changed: set[Variable]) -> set[Variable]:
+    """Those of its own class, if it is a class method."""
+    code = function.__code__
+    if code.co_varnames[:1] != ("cls",):
+        return set()
+    module, path = function.__globals__["__name__"], code.co_qualname.split(".")[:-1]
+    uses = uses_in(code)
+    written = changed & {Variable(module, (*path, name)) for name in uses.attributes}
+    return written if any(it.path[-1] in uses.attributes_read for it in written) else set()
+
+
+def _calls_of(function: FunctionType, by_name: dict[str, list[FunctionType]]) -> list[FunctionType]:
+    """Itself and all that it may call, judged by their names."""
+    found, waiting = [function], by_name.copy()
+    for each in found:
+        found += (it for name in each.__code__.co_names for it in waiting.pop(name, ()))
+    return found
+
+
+def _assigned_by_a_step(function: FunctionType) -> set[Variable]:
+    """For `if not IS_READY: set_up()`. It takes no arguments, and sets a flag to the value that it has."""
+    if function.__code__.co_argcount > len(function.__defaults__ or ()):
+        return set()
+    flags = [it for it in function.__code__.co_consts if type(it) is bool]
+    assigned = _globals_of(function, uses_in(function.__code__).assigned)
+    return {it for it in assigned if type(it.read()) is not bool or it.read() in flags}
+
+
+def _filled_by(functions: list[FunctionType], changed: set[Variable]) -> set[Variable]:
+    objects, attributes = set[int](), set[str]()
+    for each in functions:
+        uses = uses_in(each.__code__)
+        objects.update(id(it.read()) for it in _globals_of(each, uses.filled))
+        attributes |= uses.attributes
+    tables = (it for it in changed if len(it.path) == 1 and _may_be_filled(it.read()))
+    return {it for it in tables if id(it.read()) in objects or it.path[0] in attributes}
+
+
+def _may_be_filled(value: object) -> bool:
+    is_code = callable(value) or issubclass(type(value), ModuleType)
+    is_lock = type(value).__module__ == "_thread"
+    return has_identity(value) and not (is_code or is_lock or is_output_or_input(value))
+
+
+def is_output_or_input(value: object) -> bool:
+    """Loggers and open files can be pickled, but a logger loses its handlers, and a file becomes its text."""
+    each = list(value.values()) if type(value) is dict and value else [value]
+    return all(issubclass(type(it), logging.Logger | logging.LoggerAdapter | io.TextIOWrapper) for it in each)

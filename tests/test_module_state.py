@@ -1,0 +1,284 @@
+"""What a driver has done to its modules reaches its tasks, and what belongs to one process does not."""
+
+import pytest
+
+EFFECT = """
+    import mimetypes
+    def register(): mimetypes.add_type("text/curve", ".curve")
+    def is_registered(): return mimetypes.guess_type("a.curve")[0] == "text/curve"
+"""
+
+# The driver runs `check` of each module, after its `change` if it has one, and then a task does.
+MODULES = {
+    "a table of another module is filled once": """
+        import registry
+        IS_LOADED = False
+        def check():
+            global IS_LOADED
+            if not IS_LOADED:
+                registry.enter(7)
+                IS_LOADED = True
+            return registry.ITEMS == [7]
+    """,
+    "a setting beside a counter travels": """
+        import sys
+        CALLS, IS_ANTITHETIC = 0, False
+        def change(): sys.modules[__name__].IS_ANTITHETIC = True
+        def check():
+            global CALLS
+            CALLS += 1
+            return IS_ANTITHETIC and CALLS > 0
+    """,
+    "a setting of a connection travels": """
+        import socket, sys
+        URL, CONNECTION = "test", None
+        def change(): sys.modules[__name__].URL = "live"
+        def check():
+            global CONNECTION
+            if CONNECTION is None: CONNECTION = URL, socket.socket()
+            return CONNECTION[0] == "live"
+    """,
+    "a number that is added to is no counter": """
+        RATE = 0
+        def shift(by):
+            global RATE
+            RATE += by
+        def change(): shift(5)
+        def check(): return shift(0) or RATE == 5
+    """,
+    "settings that are loaded under a lock travel": """
+        import threading
+        LOCK, SETTINGS = threading.Lock(), None
+        def settings():
+            global SETTINGS
+            with LOCK:
+                if SETTINGS is None: SETTINGS = {"rate": 0}
+            return SETTINGS
+        def change(): settings()["rate"] = 5
+        def check(): return settings()["rate"] == 5
+    """,
+    "a flag stays with its connection": """
+        import socket
+        class Database:
+            def __init__(self): self.socket, self.is_open = None, False
+            def number(self):
+                if not self.is_open: self.socket, self.is_open = socket.socket(), True
+                return self.socket.fileno()
+        class Shared:
+            socket, is_open = None, False
+            @classmethod
+            def number(cls):
+                if not cls.is_open: cls.socket, cls.is_open = socket.socket(), True
+                return cls.socket.fileno()
+        DATABASE = Database()
+        def check(): return DATABASE.number() > 0 and Shared.number() > 0
+    """,
+    "a loader may be two functions": """
+        import effect, socket
+        UNSET = object()
+        IS_SET_UP, SOCKET = False, UNSET
+        def set_up():
+            global IS_SET_UP
+            effect.register()
+            IS_SET_UP = True
+        def connect():
+            global SOCKET
+            SOCKET = socket.socket()
+        def number():
+            if SOCKET is UNSET: connect()
+            return SOCKET.fileno()
+        def ensure(): IS_SET_UP or set_up()
+        def check(): return ensure() or effect.is_registered() and number() > 0
+    """,
+    "a worker makes its own loggers and opens its own files": """
+        import logging
+        LOG, LOGS, FILE = None, {}, None
+        def make(name): return logging.getLogger(name).setLevel(5) or logging.getLogger(name)
+        def log():
+            global LOG
+            LOG = LOG or make("one")
+            return LOG
+        def file():
+            global FILE
+            FILE = FILE or open(__file__)
+            return FILE
+        def check():
+            if "two" not in LOGS: LOGS["two"] = make("two")
+            return log().level == LOGS["two"].level == 5 and file().fileno() > 0
+    """,
+    "a worker makes its own name": """
+        import os
+        NAME = None
+        def name():
+            global NAME
+            NAME = NAME or f"scratch-{os.getpid()}"
+            return NAME
+        def check(): return name() == f"scratch-{os.getpid()}"
+    """,
+    "a worker makes its own generator": """
+        import os, random
+        class Dice:
+            only = None
+            def __init__(self): self.maker, self.generator = os.getpid(), random.Random()
+        def dice():
+            if Dice.only is None: Dice.only = Dice()
+            return Dice.only
+        def check(): return dice().maker == os.getpid()
+    """,
+    "a pool of threads is the worker's own": """
+        import concurrent.futures, time, types
+        ENGINE = types.SimpleNamespace(pool=concurrent.futures.ThreadPoolExecutor(1), paths=0)
+        def change(): ENGINE.paths = 5
+        def check():
+            is_right = ENGINE.paths == 5 and ENGINE.pool.submit(bool, 1).result(10)
+            time.sleep(0.1)  # Its thread becomes idle.
+            return is_right
+    """,
+    "a sentinel in a changed value is itself": """
+        class Currency: pass
+        UNSET, USD = object(), Currency()
+        RATES = {"default": UNSET}
+        def change(): RATES[USD] = 5
+        def check(): return RATES["default"] is UNSET and RATES.get(USD) == 5
+    """,
+}
+
+
+def start(site, program: str, **modules: str):
+    for name, source in modules.items():
+        site.write(f"home/job/{name}.py", source)
+    site.add_nodes()
+    return site.start(program)
+
+
+def test_a_task_finds_in_each_module_what_the_driver_does(site):
+    modules = {f"case{number}": source for number, source in enumerate(MODULES.values())}
+    program = f"""
+        for name, module in zip({list(MODULES)}, map(__import__, {list(modules)})):
+            vars(module).get("change", int)()
+            report([name, module.check(), run(module.check)])
+        """
+    registry = "ITEMS = []\ndef enter(item): ITEMS.append(item)"
+    driver = start(site, program, effect=EFFECT, registry=registry, **modules)
+    assert [driver.read() for _ in MODULES] == [[name, True, True] for name in MODULES], driver.output()
+
+
+def test_a_module_that_is_imported_after_a_change_keeps_the_values_of_its_own_process(site):
+    model = (
+        "import config, os\nPID, RATE = os.getpid(), config.RATE\ndef read(): return RATE, PID == os.getpid()"
+    )
+    program = """
+        import config
+        config.RATE = 1
+        import model
+        first = run(model.read)
+        config.RATE = 2
+        report([first, run(model.read)[0]])
+        """
+    driver = start(site, program, config="RATE = 0", model=model)
+    assert driver.read() == [[1, True], 1], driver.output()
+
+
+def test_a_plugin_that_is_imported_after_a_change_registers_once(site):
+    plugin = "import config, shocks\nshocks.ALL.append(config.RATE)\ndef read(): return shocks.ALL"
+    program = """
+        import config, shocks
+        config.RATE = 1
+        import plugin
+        report(run(plugin.read))
+        """
+    driver = start(site, program, config="RATE = 0", shocks="ALL = []", plugin=plugin)
+    assert driver.read() == [1], driver.output()
+
+
+def test_a_thread_does_not_send_old_values_while_another_works_out_the_new(site):
+    config = """
+        import threading, time
+        PICKLING = threading.Event()
+        class Slow:
+            def __reduce__(self): return PICKLING.set() or time.sleep(0.2) or int, (1,)
+        RATE = 0
+        def rate(): return RATE
+        """
+    program = """
+        import config, threading
+        rate = tenure.remote(config.rate)
+        tenure.get(rate.remote())
+        config.RATE = config.Slow()
+        threading.Thread(target=rate.remote).start()
+        config.PICKLING.wait()
+        report(tenure.get(rate.remote(), timeout=30))
+        """
+    driver = start(site, program, config=config)
+    assert driver.read() == 1, driver.output()
+
+
+def test_logs_that_the_driver_and_its_tasks_only_add_to_need_no_new_workers(site):
+    stats = """
+        import os
+        LOG, COUNTS, SECONDS = [], {"calls": 0}, 0.0
+        def note():
+            global SECONDS
+            LOG.append(1)
+            COUNTS["calls"] += 1
+            SECONDS += 0.5
+            return os.getpid()
+        def read(): return len(LOG), COUNTS["calls"], SECONDS
+        """
+    program = """
+        import stats
+        report([len({stats.note() and run(stats.note) for _ in range(10)}) <= 3, run(stats.read)])
+        """
+    driver = start(site, program, stats=stats)
+    assert driver.read() == [True, [10, 10, 5]], driver.output()
+
+
+def test_a_task_does_not_pass_over_added_objects_that_cannot_be_sent(site):
+    book = """
+        import threading
+        class Trade:
+            def __init__(self): self.lock, self.size = threading.Lock(), 5
+        LISTED, NAMED = [], {}
+        def listed(): return sum(it.size for it in LISTED)
+        def named(): return sum(it.size for it in NAMED.values())
+        """
+    program = """
+        import book
+        book.LISTED.append(book.Trade())
+        book.NAMED["swap"] = book.Trade()
+        report([run(book.listed), run(book.named)])
+        """
+    driver = start(site, program, book=book)
+    assert driver.read() == ["error", "error"], driver.output()
+
+
+STILL_DIFFERENT = {
+    "W86": (
+        """
+        import effect
+        DONE = set()
+        def check():
+            if "curve" not in DONE: effect.register(), DONE.add("curve")
+            return effect.is_registered()
+        """,
+        "import case; case.check()",
+    ),
+    "W87": (
+        "import reader\nRATE = reader.rate()\ndef check(): return RATE == 1",
+        "import config, reader; config.RATE = 1; import case",
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+)
+def test_a_known_difference_in_a_modules_state_is_gone(site, bug):
+    case, program = STILL_DIFFERENT[bug]
+    others = {
+        "effect": EFFECT,
+        "config": "RATE = 0",
+        "reader": "import config\ndef rate(): return config.RATE",
+    }
+    driver = start(site, f"{program}; report(run(case.check))", case=case, **others)
+    assert driver.read() is True, driver.output()
