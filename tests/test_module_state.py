@@ -252,6 +252,20 @@ def test_a_task_does_not_pass_over_added_objects_that_cannot_be_sent(site):
     assert driver.read() == ["error", "error"], driver.output()
 
 
+def test_a_view_that_a_function_was_sent_with_is_let_go_when_the_script_drops_it(site):
+    program = """
+        import numpy, weakref
+        PRICES = tenure.get(tenure.put(numpy.ones(100_000)))
+        total, alive = tenure.remote(lambda: float(sum(PRICES))), weakref.ref(PRICES)
+        first, PRICES = tenure.get(total.remote()), [2]
+        deadline = time.monotonic() + 30
+        while alive() is not None and time.monotonic() < deadline: time.sleep(0.1)
+        report([first, alive() is None, tenure.get(total.remote())])
+        """
+    driver = start(site, program)
+    assert driver.read() == [100_000, True, 2], driver.output()
+
+
 STILL_DIFFERENT = {
     "W86": (
         """

@@ -11,7 +11,10 @@ from tenure import _changes, _classes, _globals, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, dump
-from tenure._watch import Watch
+from tenure._watch import Watch, let_go_soon
+
+_LARGE_BYTES = 32 << 10
+"""A smaller pickle has no copy of a view of the store."""
 
 
 class _TaskPickler(FunctionPickler):
@@ -86,6 +89,8 @@ def dump_function(sending: object) -> Pickled:
     handles = dump(pickler, sending.function)
     sending.watch.add_value(sending.function)
     sending.watch.start()
+    if file.tell() > _LARGE_BYTES and _classes.running is None:
+        let_go_soon(sending.watch, lambda: sender.current is not None)
     # Only that first pickle shows what the function can reach.
     if sending.has_changes and (steps := _first_steps(sending, pickler)):
         handles = _dump_after(steps, sending.function, file := io.BytesIO())

@@ -10,8 +10,10 @@ import functools
 import heapq
 import math
 import pickle
+import threading
+import weakref
 from collections import OrderedDict, deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import chain, repeat
 from operator import is_not
 from types import FunctionType, MemberDescriptorType, MethodType
@@ -24,6 +26,7 @@ from tenure import _classes
 _MOST_PARTS = 1000
 """How much of the variables' values is watched. Each part adds to the time of every call."""
 _CELLS_PER_PART = 8
+_LOOK_PERIOD_S = 5
 _PLAIN_CLASSES = {"__main__", "argparse", "types"}
 _WITHOUT_PARTS = {FunctionType, bool, float, int, str}
 _TABLES = {"numpy", "pandas", "polars"}
@@ -43,6 +46,7 @@ class Watch:
         self._values: list[object] = []
         self._lengths: list[int] = []
         self._bytes: list[bytes | None] = []
+        self._is_spent = False
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
         for name in names:
@@ -76,14 +80,24 @@ class Watch:
         self._bytes = list(map(_bytes_of, self._tables))
 
     def has_changed(self) -> bool:
-        if self._sized and list(map(len, self._sized)) != self._lengths:
-            return True
         if self._tables and list(map(_bytes_of, self._tables)) != self._bytes:
+            return True
+        return self._has_other_parts() or self._is_spent
+
+    def _has_other_parts(self) -> bool:
+        if self._sized and list(map(len, self._sized)) != self._lengths:
             return True
         try:
             return bool(self._values) and any(map(is_not, self._parts(), self._values))
         except ValueError:  # A cell has been emptied.
             return True
+
+    def let_go_if_changed(self) -> bool:
+        """It needs the old values only until it has seen a change. Any thread may call this."""
+        if self._has_other_parts():
+            self._is_spent = True
+            self._values, self._views, self._sized, self._objects, self._tables = [], [], [], [], []
+        return self._is_spent
 
     def _parts(self) -> Iterator[object]:
         variables = map(dict.get, self._namespaces, self._names)
@@ -112,6 +126,39 @@ class Watch:
         self._attributes += slots
         self._views += [view for view in views if type(view) is not tuple]
         return [*(getattr(value, name) for name in slots), *chain(*views)]
+
+
+_large: "weakref.WeakSet[Watch]" = weakref.WeakSet()
+_large_lock = threading.Lock()
+_timer: threading.Timer | None = None
+
+
+def let_go_soon(watch: Watch, is_in_use: Callable[[], bool]) -> None:
+    """A view that the program has dropped must not pin its object until the function's next call."""
+    with _large_lock:
+        _large.add(watch)
+        if _timer is None or not _timer.is_alive():
+            _look_later(is_in_use)
+
+
+def _look_later(is_in_use: Callable[[], bool]) -> None:
+    global _timer
+    _timer = threading.Timer(_LOOK_PERIOD_S, _look, [is_in_use])
+    _timer.name, _timer.daemon = "tenure-watch", True
+    with contextlib.suppress(RuntimeError):  # There is no thread to be had.
+        _timer.start()
+
+
+def _look(is_in_use: Callable[[], bool]) -> None:
+    global _timer
+    with _large_lock:
+        watches = list(_large)
+    spent = [it for it in watches if it.let_go_if_changed()]
+    with _large_lock:
+        _large.difference_update(spent)
+        _timer = None
+        if _large and is_in_use():
+            _look_later(is_in_use)
 
 
 def _size_of(value: object) -> int:

@@ -242,6 +242,22 @@ def test_no_reader_takes_a_file_that_git_ignores_for_an_empty_one(site):
     assert driver.read() == [[True], "error", "error", "error"], driver.output()
 
 
+def test_a_task_may_write_a_file_that_git_ignores_and_a_new_worker_does_not_take_it_for_the_drivers(site):
+    site.write("home/job/desk/.gitignore", "*.log\n*.txt")
+    site.write("home/job/desk/cache.txt", "the driver's")
+    source = """
+        import logging, pathlib
+        FOLDER, RATE = pathlib.Path(__file__).parent, 0
+        logging.getLogger("desk").addHandler(logging.FileHandler(FOLDER / "desk.log"))
+        def write(): return (FOLDER / "cache.txt").write_text("own") and read()
+        def read(): return RATE, (FOLDER / "cache.txt").read_text()
+        """
+    site.write("home/job/desk/__init__.py", source)
+    site.add_nodes()
+    driver = site.start("import desk; own = run(desk.write); desk.RATE = 1; report([own, run(desk.read)])")
+    assert driver.read() == [[0, "own"], "error"], driver.output()
+
+
 @pytest.mark.parametrize(("imported", "version"), [("", "new"), ("import risklib", "old")])
 def test_folder_that_a_task_puts_first_on_its_path_counts_as_in_one_process(site, imported, version):
     site.write("home/job/risklib.py", OLD)

@@ -98,9 +98,10 @@ class Unpacked:
                 self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644)
 
     def _make_placeholder(self, name: str) -> None:
-        cache.remove(path := self._path(name))
-        os.makedirs(os.path.dirname(path), exist_ok=True)
-        os.symlink(unsent.PLACEHOLDER, path)
+        """In one step, or another worker would take the gap for damage."""
+        os.makedirs(os.path.dirname(path := self._path(name)), exist_ok=True)
+        os.symlink(unsent.PLACEHOLDER, link := os.path.join(self.slot.path, f"link-{os.urandom(8).hex()}"))
+        os.replace(link, path)
 
     def _damaged(self) -> set[str]:
         damaged = {name for name in self.manifest if not self._is_right(name)}
@@ -115,7 +116,7 @@ class Unpacked:
         if name.endswith("/"):
             return True
         if self.manifest[name][0] == parcels.WITHHELD:
-            return unsent.is_placeholder(path)
+            return os.path.isfile(path)  # A task may have written one of its own, which is an addition.
         stamp = status.st_ino, status.st_size, status.st_ctime_ns
         if (before := self._verified.get(name)) == stamp:
             return True
@@ -128,6 +129,10 @@ class Unpacked:
 
     def _remove_additions(self) -> None:
         """An added file may hide a module, or be stale bytecode, or change what a task finds."""
+        for name, entry in self.manifest.items():
+            is_withheld = entry[0] == parcels.WITHHELD and self._is_right(name)
+            if is_withheld and not unsent.is_placeholder(self._path(name)):
+                self._make_placeholder(name)
         for folder in self.folders:
             for name in self._names_in(folder):
                 if name in self.manifest or name in self.folders:

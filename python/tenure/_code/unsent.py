@@ -84,7 +84,7 @@ def _hook() -> None:
 def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
     if event == "open":
         if _withheld and (path := _text(args[0])) and os.path.basename(path) in _withheld:
-            _check_opening(path)
+            _check_opening(path, args[2])
         elif _withheld and path and path.endswith("/clear_refs") and args[2] & os.O_ACCMODE == os.O_RDONLY:
             raise OSError(errno.ENXIO, "A file that was not sent links here", path)  # As after `resolve()`.
     elif event in _LISTINGS and _is_called_by_the_job(sys._getframe().f_back):
@@ -95,9 +95,14 @@ def _text(path: object) -> str | None:
     return os.fsdecode(path) if isinstance(path, str | bytes | os.PathLike) else None
 
 
-def _check_opening(path: str) -> None:
-    if is_placeholder(path):
-        raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
+def _check_opening(path: str, flags: int) -> None:
+    """A task may write such a file anew, or add to it, as with a log. That needs none of the driver's."""
+    if not is_placeholder(path):
+        return
+    if flags & os.O_TRUNC or (flags & os.O_APPEND and flags & os.O_ACCMODE == os.O_WRONLY):
+        os.close(os.open(empty := f"{path}.{os.getpid()}", os.O_CREAT | os.O_WRONLY, 0o644))
+        return os.replace(empty, path)
+    raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
 
 
 def _is_called_by_the_job(frame: FrameType | None) -> bool:
