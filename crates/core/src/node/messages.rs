@@ -118,6 +118,8 @@ impl Node {
             }
             Message::Begin(attempt) => self.runner.on_begin(slot(attempt), services),
             Message::EndIsolation(attempt) => self.runner.end_isolation(slot(attempt)),
+            Message::AskLease => services.cx.send(from, Message::Lease),
+            Message::Lease => self.runner.on_lease(from, services),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.policy.on_load(from, load),
             Message::LongRun { attempt, state } => self.on_long_run(from, attempt, state),

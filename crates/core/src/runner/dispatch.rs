@@ -290,6 +290,9 @@ fn next_in_line(
     if slots.get(id).is_none() || worker.last().is_none() || is_outranked || has_enough {
         return None;
     }
+    if !slots.leases.has(id.submitter, &services.cx) {
+        return None;
+    }
     let follower = slots.slot(id);
     (follower.stage == Stage::Following && follower.leader == Leader::Awaited && follower.gather(services))
         .then_some(id)

@@ -49,6 +49,7 @@ impl Runner {
             Stage::Following
             | Stage::Fetching { .. }
             | Stage::AwaitingLeave
+            | Stage::AwaitingLease
             | Stage::Queued
             | Stage::Shelved => self.slots.end(id, Outcome::HandedBack, services),
             // Whether it has started is known only once the turnstile has been closed.

@@ -20,7 +20,7 @@ impl Runner {
         let owner = OwnerId { node: services.cx.me.node, process };
         services.cx.reply(process, Reply::Welcome { owner, job: worker.job.clone() });
         self.pool.set_state(process, State::Busy, services.cx.now);
-        if self.slots.slot(first).halt.is_none() {
+        if self.slots.slot(first).halt.is_none() && self.slots.leases.has(first.submitter, &services.cx) {
             dispatch::assign(first, process, &mut self.slots, &mut self.pool, services);
         } else {
             self.slots.resume(first, services);

@@ -5,6 +5,7 @@
 //! | `slot`, `slots`, `outputs` | an attempt, from its inputs to its outcome |
 //! | `recent`, `unsettled` | what outlasts it: outputs for a late follower, and the handles inside them |
 //! | `halting` | attempts that are no longer wanted |
+//! | `leases` | attempts whose submitters may have given them up |
 //! | `time_limits` | attempts that run for longer than they may |
 //! | `frozen` | attempts whose workers a signal has stopped |
 //! | `hangs` | attempts that do nothing at all |
@@ -28,6 +29,7 @@ mod halting;
 mod hangs;
 mod imports;
 mod isolation;
+mod leases;
 mod lending;
 mod lives;
 mod long_runs;
@@ -123,6 +125,7 @@ impl Runner {
                 .cx
                 .send(submitter, Message::Ended { attempt: attempt.id, outcome: Outcome::HandedBack });
         }
+        self.slots.leases.renew(submitter, &mut services.cx);
         let template = self.templates.get(&submitter).and_then(|templates| templates.get(&attempt.template));
         self.slots.open(
             submitter,
@@ -208,6 +211,7 @@ impl Runner {
         ids.into_iter().for_each(|id| self.halt(id, Halt::SubmitterGone, services));
         self.slots.unsettled.settle_all(node, services);
         self.slots.demand.forget_told(node);
+        self.slots.leases.forget(node);
         self.templates.remove(&node);
         self.service.dismiss(node);
     }
@@ -230,6 +234,7 @@ impl Runner {
 
     /// Starts all that can start, and says when to be called again if that is soon.
     pub fn poll(&mut self, services: &mut Services) -> Option<Time> {
+        self.review_leases(&mut services.cx);
         self.resume_tasks(&mut services.cx);
         isolation::advance(&mut self.slots, &mut self.pool, services);
         let wake = self.dispatch.run(&mut self.slots, &mut self.pool, services);
@@ -335,6 +340,7 @@ impl Runner {
         self.dispatch.needs_ticks(&self.slots, &self.pool)
             || !self.slots.isolation.is_idle()
             || !self.slots.prepared.is_empty()
+            || self.slots.leases.needs_ticks()
             || self.slots.demand.has_invitations()
             || self.slots.demand.has_shortages()
             || !self.slots.shelved.is_empty()

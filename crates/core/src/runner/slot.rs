@@ -71,6 +71,8 @@ pub(super) enum Stage {
     },
     /// It is supervised, and waits for its isolation or for its submitter to let it begin.
     AwaitingLeave,
+    /// It would be queued, but its submitter may have given it up.
+    AwaitingLease,
     Queued,
     Assigned(ProcessId),
     /// It has run, and is void.

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use super::demand::{Activity, Demand};
 use super::halting::Halt;
 use super::isolation::Isolation;
+use super::leases::Leases;
 use super::queue::Queue;
 use super::recent::{Outputs, Recent};
 use super::slot::{Leader, Slot, SlotId, Stage};
 use super::unsettled::Unsettled;
 use crate::borrows::Gate;
-use crate::context::Services;
+use crate::context::{Context, Services};
 use crate::store::{Taker, Unavailable};
 use crate::timing::PING_AFTER;
 use crate::{
@@ -30,6 +31,7 @@ pub(super) struct Slots {
     pub queue: Queue,
     pub demand: Demand,
     pub isolation: Isolation,
+    pub leases: Leases,
     /// How many outcomes wait for this node to be listed.
     pub withheld: usize,
     /// The supervised attempts that have lately begun to wait for leave or for their isolation, each with when.
@@ -49,6 +51,7 @@ impl Slots {
             queue,
             demand: Demand::new(cpus),
             isolation,
+            leases: Leases::default(),
             prepared,
             withheld: 0,
             arrivals: 0,
@@ -149,6 +152,21 @@ impl Slots {
             self.isolation.on_begin(id, services.cx.now);
             self.await_inputs(id, 0, services.cx.now, services);
         }
+    }
+
+    /// Queues an attempt that has its inputs, or has it wait for a lease.
+    pub fn enqueue(&mut self, id: SlotId, cx: &mut Context) {
+        self.dequeue(id);
+        let slot = self.all.get_mut(&id).expect("it has not ended");
+        if self.leases.has(id.submitter, cx) {
+            slot.stage = Stage::Queued;
+            self.queue.push(slot.place(id), &slot.template, cx.now);
+        } else {
+            slot.stage = Stage::AwaitingLease;
+            self.leases.renew(id.submitter, cx);
+        }
+        let is_driver_dead = cx.roster.is_dead(slot.template.job.id.driver());
+        self.set_activity(id, if is_driver_dead { Activity::Blocked } else { Activity::Active });
     }
 
     pub fn assign(&mut self, id: SlotId, process: ProcessId) {
@@ -277,15 +295,12 @@ impl Slots {
             }
             return self.set_activity(id, Activity::Active);
         }
-        slot.stage = Stage::Queued;
         let size = |input: &Input| if let Input::Stored(location) = input { location.size } else { 0 };
         let allowed_us = slot.attempt.inputs.iter().map(size).sum::<u64>() / SLOW_LINK_BYTES_PER_US;
         let delay_us = ((services.cx.now - since).as_micros() as u64).saturating_sub(allowed_us);
         let is_fair = !services.store.has_had_slow_source(since);
         slot.delay_us = is_fair.then(|| delay_us.try_into().unwrap_or(u32::MAX));
-        self.queue.push(slot.place(id), &slot.template, services.cx.now);
-        let is_driver_dead = services.cx.roster.is_dead(slot.template.job.id.driver());
-        self.set_activity(id, if is_driver_dead { Activity::Blocked } else { Activity::Active });
+        self.enqueue(id, &mut services.cx);
     }
 
     fn dequeue(&mut self, id: SlotId) {

@@ -25,7 +25,7 @@ impl Runner {
         Some(match self.slots.get(id)?.stage {
             Stage::Following => AttemptStage::Following,
             Stage::Fetching { missing, .. } => AttemptStage::Fetching { inputs: missing as u32 },
-            Stage::AwaitingLeave | Stage::Queued => AttemptStage::Queued,
+            Stage::AwaitingLeave | Stage::AwaitingLease | Stage::Queued => AttemptStage::Queued,
             Stage::Assigned(process) => match self.pool.get(process) {
                 Some(worker) if worker.running() == Some(id) => AttemptStage::Running {
                     process,

@@ -81,6 +81,9 @@ pub enum Message {
     Begin(AttemptId),
     /// The owner's node has this isolated attempt's outcome.
     EndIsolation(AttemptId),
+    /// A runner has attempts to start, and must first know that they have not been given up. Answered by `Lease`.
+    AskLease,
+    Lease,
     /// Raises an attempt's rank.
     Promote {
         attempt: AttemptId,
