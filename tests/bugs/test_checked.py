@@ -1,5 +1,6 @@
 """More faults that check/check.py found, cut down. Each scene comes just before its test."""
 
+import os
 import pickle
 import time
 
@@ -199,7 +200,37 @@ def attempts_are_held_up_by_a_cut():
         node.kill()
 
 
-@pytest.mark.xfail(reason="K5", strict=False)
 def test_an_attempt_that_a_cut_held_up_does_not_empty_the_file_of_a_finished_task(sandboxed):
     """It begins seconds after `get` has returned. If its node then hears its own verdict, the file stays short."""
     sandboxed(attempts_are_held_up_by_a_cut)
+
+
+def write_unless_held(path, held_on, _=None):
+    flag("begun").touch()
+    while os.environ["ACCEPTANCE_NODE"] == held_on and not flag("go on").exists():
+        time.sleep(0.01)
+    write_rows(path, 0 if held_on else 50)
+
+
+def attempts_wait_on_a_node_that_is_cut_off(waiting):
+    """The node's one CPU comes free only after every task has succeeded elsewhere."""
+    stage = Stage(0, networked=True)
+    node = stage.add_node(cpus=1)
+    write, path = tenure.remote(write_unless_held), flag("rows")
+    tenure.get([write.remote(flag("warm"), "no node") for _ in range(20)])
+    flag("begun").unlink()
+    first = write.remote(flag("first"), node.name)
+    second = write.remote(path, None, first if waiting == "in a chain" else None)
+    wait_until(flag("begun").exists, 30, "the first task")
+    stage.unplug(node)
+    stage.add_node()
+    tenure.get([first, second], timeout=60)
+    flag("go on").touch()
+    for _ in range(100):
+        assert (rows := path.stat().st_size) == 50, f"a finished file has {rows} rows"
+        time.sleep(0.01)
+
+
+@pytest.mark.parametrize("waiting", ["in the queue", "in a chain"])
+def test_an_attempt_that_waited_behind_a_cut_does_not_empty_the_file_of_a_finished_task(sandboxed, waiting):
+    sandboxed(attempts_wait_on_a_node_that_is_cut_off, waiting)

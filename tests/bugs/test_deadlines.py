@@ -133,6 +133,26 @@ def test_a_nested_job_finishes_after_its_parent_task_is_lost_with_no_verdict(san
     sandboxed(orphans_fill_the_workers, outage, seconds=240)
 
 
+def an_orphan_is_queued_beside_its_parents_next_attempt():
+    stage = Stage(seed=0, networked=True)
+    remote = stage.add_node(cpus=1)
+    book = submit(value_book, 200)
+    await_note("book")
+    home = stage.add_node(cpus=1)
+    comes_true(lambda: count(f"desk on {home.name}") >= 40, 40)
+    stage.cluster.head.kill()
+    time.sleep(2)  # A driver that knows its head to be down acts on a refused link at once.
+    remote.kill()
+    note("model may finish")
+    total = outcome(lambda: tenure.get(book), 45)
+    require(total == 200 * MIB, f"the job, which needs no lost handle, gave {total} in 45 s")
+
+
+def test_a_nested_job_finishes_though_an_orphan_starts_after_its_parents_next_attempt(sandboxed):
+    """The orphan was then the newest blocked task, and the new children waited behind the old ones for ever."""
+    sandboxed(an_orphan_is_queued_beside_its_parents_next_attempt)
+
+
 def slow_input():
     time.sleep(3)
     return 1

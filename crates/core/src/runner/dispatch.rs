@@ -151,7 +151,7 @@ fn start_in_line(
     pool: &mut Pool,
     services: &mut Services,
 ) -> bool {
-    let (limit, mut place) = (WorkerLimit::of(slots, pool, services.cx.now), first);
+    let (limit, mut place) = (WorkerLimit::of(slots, pool, &services.cx), first);
     while !start(place, &limit, slots, pool, services) {
         let next = slots.queue.next_rank(place, template).filter(|_| !slots.isolation.is_on());
         let Some(next) = next.filter(|next| pool.fits(&template.needs, next.rank.0)) else { return false };
@@ -171,7 +171,7 @@ fn start(
     let (template, rank, now) = (slots.slot(place.slot).template.clone(), place.rank.0, services.cx.now);
     let (job, needs) = (template.job.id, &template.needs);
     let has_worker = pool.idle_for(&template).is_some();
-    let Some(admission) = limit.admit(job, needs, rank.depth, has_worker) else { return false };
+    let Some(admission) = limit.admit(slots.slot(place.slot), has_worker) else { return false };
     if let Some(process) = pool.take_idle(&template, now) {
         pool.grant(process, &template, &mut slots.queue, now);
         assign(place.slot, process, slots, pool, services);
@@ -194,7 +194,7 @@ fn hand_back_delayed(slots: &mut Slots, pool: &Pool, services: &mut Services) {
     }
     let now = services.cx.now;
     let mut startable = slots.queue.backwards().filter(|(needs, ..)| pool.has_cpu(needs.cpu)).peekable();
-    let Some(limit) = startable.peek().map(|_| WorkerLimit::of(slots, pool, now)) else { return };
+    let Some(limit) = startable.peek().map(|_| WorkerLimit::of(slots, pool, &services.cx)) else { return };
     let delayed = startable.filter_map(|(needs, id, since)| {
         let slot = slots.get(id).expect("it is queued");
         let job = slot.template.job.id;
@@ -202,8 +202,7 @@ fn hand_back_delayed(slots: &mut Slots, pool: &Pool, services: &mut Services) {
         let is_due = now - since >= PAUSE || pool.iter().any(has_blocked);
         let has_worker = || pool.idle_for(&slot.template).is_some();
         let depth = slot.attempt.rank.depth;
-        let is_delayed =
-            || !pool.has_cpu_at(needs.cpu, depth) || limit.admit(job, needs, depth, has_worker()).is_none();
+        let is_delayed = || !pool.has_cpu_at(needs.cpu, depth) || limit.admit(slot, has_worker()).is_none();
         (is_due && is_delayed()).then_some((id, since))
     });
     for (id, since) in delayed.collect::<Vec<_>>() {

@@ -12,14 +12,19 @@
 //! - after a pause, any task. Beyond twice the job's part, each such task that is still under way doubles the pause at
 //!   its own depth. A flood of tasks that all block thus gains only a few processes, and delays no other depth.
 //!
+//! A task that is void, or whose submitter is silent, may never end, and the next attempt of its parent submits new tasks at
+//! the same depth. So it delays only those of its own owner, which would probably fare no better.
+//!
 //! An attempt that is being delayed is handed back, so that it cannot keep a deeper one out of its submitter's window.
 
 use std::time::Duration;
 
 use super::pool::Pool;
+use super::slot::Slot;
 use super::slots::Slots;
 use super::worker::State;
-use crate::{JobId, Map, Resources, Time, UNIT};
+use crate::context::Context;
+use crate::{JobId, Map, OwnerId, Resources, Time, UNIT};
 
 /// The shortest pause.
 pub(super) const PAUSE: Duration = Duration::from_millis(250);
@@ -46,7 +51,10 @@ pub(super) enum Admission {
     Extra(u32),
 }
 
+#[derive(Clone, Copy)]
 struct Task {
+    /// If it may never end, the owner whose attempts alone it delays.
+    delays_only: Option<OwnerId>,
     since: Time,
     depth: u32,
     admission: Admission,
@@ -64,7 +72,7 @@ enum Status {
 }
 
 impl WorkerLimit {
-    pub fn of(slots: &Slots, pool: &Pool, now: Time) -> Self {
+    pub fn of(slots: &Slots, pool: &Pool, cx: &Context) -> Self {
         let mut jobs = Map::<JobId, Vec<Task>>::default();
         if pool.is_crowded() {
             let on_workers = pool.iter().filter_map(|worker| {
@@ -79,19 +87,27 @@ impl WorkerLimit {
             for (id, status) in on_workers.chain(shelved) {
                 let Some(slot) = slots.get(id) else { continue };
                 let (since, admission) = slot.admitted;
-                let task = Task { since, depth: slot.attempt.rank.depth, admission, status };
+                let may_never_end = status == Status::Shelved || cx.suspicion.is_suspect(id.submitter);
+                let delays_only = may_never_end.then_some(slot.attempt.task.owner);
+                let task = Task { delays_only, since, depth: slot.attempt.rank.depth, admission, status };
                 jobs.entry(slot.template.job.id).or_default().push(task);
             }
         }
-        Self { jobs, crowd: pool.crowd(), cpus: pool.offer.cpu.div_ceil(UNIT).max(1) as usize, now }
+        Self { jobs, crowd: pool.crowd(), cpus: pool.offer.cpu.div_ceil(UNIT).max(1) as usize, now: cx.now }
     }
 
     /// `None` if the attempt must wait. A task on an idle worker costs no process now, but if it blocks then the task
     /// that it waits for will. So it is limited too, though later.
-    pub fn admit(&self, job: JobId, needs: &Resources, depth: u32, has_worker: bool) -> Option<Admission> {
-        let Some(tasks) = self.jobs.get(&job) else { return Some(Admission::AtOnce) };
+    pub fn admit(&self, Slot { attempt, template, .. }: &Slot, has_worker: bool) -> Option<Admission> {
+        let Some(tasks) = self.jobs.get(&template.job.id) else { return Some(Admission::AtOnce) };
         let is_within = |parts| tasks.len() < parts * self.crowd / self.jobs.len();
-        if is_within(1 + usize::from(has_worker)) || self.extends_stack(tasks, needs, depth) {
+        if is_within(1 + usize::from(has_worker)) {
+            return Some(Admission::AtOnce);
+        }
+        let has_a_say = |task: &Task| task.delays_only.is_none_or(|owner| owner == attempt.task.owner);
+        let (tasks, depth) =
+            (&tasks.iter().copied().filter(has_a_say).collect::<Vec<_>>(), attempt.rank.depth);
+        if self.extends_stack(tasks, &template.needs, depth) {
             Some(Admission::AtOnce)
         } else if !self.has_paused(tasks, depth) {
             None
