@@ -222,8 +222,9 @@ def attempts_wait_on_a_node_that_is_cut_off(waiting):
     first = write.remote(flag("first"), node.name)
     second = write.remote(path, None, first if waiting == "in a chain" else None)
     wait_until(flag("begun").exists, 30, "the first task")
+    host = stage.network.add_host()  # A later one would be outside the cut, and would relay.
     stage.unplug(node)
-    stage.add_node()
+    stage.cluster.add_node(2, host=host.address, prefix=host.prefix)
     tenure.get([first, second], timeout=60)
     flag("go on").touch()
     for _ in range(100):
