@@ -35,17 +35,23 @@ fn a_holder_that_is_too_late_is_killed_before_it_sees_the_gap() {
     });
 }
 
+/// After this task, the node will for a moment start others though it cannot be heard.
+fn grant_lease(slot: usize) -> Step {
+    submit(task_on(slot, [], value(SMALL, &[])), &[], &[])
+}
+
 #[test]
 fn an_attempt_that_dies_unlisted_still_covers_those_to_whom_it_lent() {
     let last = task_on(2, [fork(&[0], [sleep(25.0), get(0)])], value(SMALL, &[]));
     let lend = submit(task_on(1, [submit(last, &[], &[0]), sleep(100.0)], value(SMALL, &[])), &[], &[0]);
-    let cancel = Step::Cancel { pick: Pick::At(1), force: false, recursive: false };
+    let cancel = Step::Cancel { pick: Pick::At(2), force: false, recursive: false };
     let cut = |slot| Fault::Cut {
         from: Some(Place::Node(slot)),
         to: Some(Place::Node(0)),
         span: Duration::from_secs(8),
     };
-    Script::new(2, [put(LARGE, &[]), sleep(1.0), lend, release(0), sleep(0.5), cancel, release(1)])
+    let steps = [put(LARGE, &[]), grant_lease(1), sleep(1.0), lend, release(0), sleep(0.5), cancel];
+    Script::new(2, [&steps[..], &[1, 2].map(release)].concat())
         .at(0.5, cut(1))
         .at(0.5, cut(2))
         .at(2.0, crash(1, Plain))
@@ -220,10 +226,12 @@ fn what_only_an_attempt_covered_at_a_drivers_verdict_is_there_for_a_borrower_tha
         Script::new(2, [sleep(1.0), submit(borrow, &[], &[]), release(0), sleep(120.0)])
             .driver([
                 put(LARGE, &[]),
+                grant_lease(1),
                 sleep(0.5),
                 submit(wrap, &[], &[0]),
                 release(0),
                 release(1),
+                release(2),
                 sleep(120.0),
             ])
             .at(0.4, cut(1, 10.0 + later))
