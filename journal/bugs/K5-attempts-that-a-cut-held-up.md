@@ -1,6 +1,6 @@
-# K5: an attempt that a cut held up empties the file of a task that has succeeded
+# K5: an attempt that a cut held up emptied the file of a task that had succeeded
 
-**Open.** It is a neighbour of [W9](W9-repeat-cut-short.md).
+It is a neighbour of [W9](W9-repeat-cut-short.md). [W70](W70-running-attempt-behind-a-cut.md) is what remains.
 
 ## How it showed
 
@@ -9,17 +9,32 @@ just healed. Cut down, with tasks that write 50 rows:
 
 - After a cut of about 3 s, the files were emptied and written again, over a second after `get` had returned.
 - After a cut of 6.5 s, they were left with 10 to 17 rows for good, and there was no error. That came in 2 of 9 tries with cuts of 6.2 to 6.6 s.
+- An attempt that was queued on the node, or was next in a chain, did the same during the cut, whenever its turn came.
 
 ## Cause
 
-An attempt that is sent into a cut stays in the sender's kernel. Its task is run elsewhere after 1.2 s, and returns. When the cut heals, the kernel
-delivers the attempt, and the node starts it at once. Inferred: word that it was abandoned comes in a later packet, and in the second case the node
-then hears of its own verdict and kills the worker half-way. A pause did not show it.
+A runner started whatever it had not been told to stop, and a cut holds up that word too. An attempt that is sent into a cut stays in the sender's
+kernel, while its task is run elsewhere and returns. At healing it arrives a packet ahead of its `Stop`, or of the node's own verdict.
 
-## What a user sees, and how to avoid it
+## Fix
 
-A file that a finished task wrote is short for a while, or for good. Have the task write under another name, and rename the file when it is whole.
+An attempt starts only under a lease from its submitter (`runner/leases.rs`). The runner asks for one, and it ends before the submitter could have
+suspected the runner. The answer comes after every earlier `Stop`, on the same ordered link, so it does not matter what held the attempt up. When a
+lease ends, its attempts leave the queue and are taken back from the workers' lines. A submitter that has left grants none.
+
+Two late answers in a row count, or a slow submitter could run nothing. A second cut that holds up just that answer would still let an attempt through.
 
 ## Tests
 
-`that_a_cut_held_up` in `tests/bugs/test_checked.py`, which is expected to fail.
+In `tests/bugs/test_checked.py`: `that_a_cut_held_up`, and the new `that_waited_behind_a_cut`. Each was seen to fail without the fix.
+
+Changed: the simulator's `an_attempt_that_dies_unlisted` and `what_only_an_attempt_covered`, in `cases/covers.rs`. They start an attempt on a node that
+its submitter cannot hear, which now needs a lease. Each first runs an empty task there. Their faults and checks are the same.
+
+## Cost
+
+All reasoned, not measured.
+
+- Protocol: the messages `AskLease` and `Lease`. A runner asks at most 2.5 times a second, and only while it has attempts to start.
+- A task waits one more round trip if its submitter has sent its node nothing for about a second, and two if the submitter is over a second behind.
+- While a submitter is paused or cut off, its attempts that have not begun wait for it, chains included. They used to run on.

@@ -171,11 +171,11 @@ def test_an_innocent_task_outlasts_four_nodes_that_are_killed_under_it(sandboxed
     sandboxed(nodes_are_taken_away, "restarted")
 
 
-def write_rows(path, rows):
+def write_rows(path, rows, pause=0.01):
     with open(path, "wb", buffering=0) as file:
         for _ in range(rows):
             file.write(b"\n")
-            time.sleep(0.01)
+            time.sleep(pause)
 
 
 def attempts_are_held_up_by_a_cut():
@@ -233,3 +233,33 @@ def attempts_wait_on_a_node_that_is_cut_off(waiting):
 @pytest.mark.parametrize("waiting", ["in the queue", "in a chain"])
 def test_an_attempt_that_waited_behind_a_cut_does_not_empty_the_file_of_a_finished_task(sandboxed, waiting):
     sandboxed(attempts_wait_on_a_node_that_is_cut_off, waiting)
+
+
+def compute_and_write(path, held_on):
+    flag("begun").touch()
+    is_held = os.environ["ACCEPTANCE_NODE"] == held_on
+    while is_held and not flag("go on").exists():
+        time.sleep(0.01)
+    write_rows(path, 50, 0.3 if is_held else 0)
+
+
+def an_attempt_opens_its_file_behind_a_cut():
+    stage = Stage(0, networked=True)
+    node, path = stage.add_node(), flag("rows")
+    result = submit(compute_and_write, path, node.name)
+    wait_until(flag("begun").exists, 30, "the first attempt")
+    host = stage.network.add_host()
+    heal = stage.unplug(node)
+    stage.cluster.add_node(2, host=host.address, prefix=host.prefix)
+    tenure.get(result, timeout=60)
+    time.sleep(7)  # for the verdict
+    flag("go on").touch()
+    wait_until(lambda: path.stat().st_size < 50, 10, "the file to be opened again")
+    heal()
+    wait_until(lambda: path.stat().st_size == 50, 18, "the file to be whole")
+
+
+@pytest.mark.xfail(reason="W70", strict=False)
+def test_an_attempt_that_was_running_when_its_node_was_cut_off_leaves_its_file_whole(sandboxed):
+    """It opens the file after its task has succeeded elsewhere. Its node then hears its own verdict, and kills it."""
+    sandboxed(an_attempt_opens_its_file_behind_a_cut)
