@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[H8](H8-orphans-fill-the-workers.md)'s test hung once, on a loaded machine with no head. That run left no logs, and 40 more under load passed. The same
+[H8](H8-orphans-fill-the-limit.md)'s test hung once, on a loaded machine with no head. That run left no logs, and 40 more under load passed. The same
 hang came in 2 of 3 tries when the head was killed 2 s before the parent's node, so that the driver acted on the refused link at once.
 
 ## Cause
