@@ -312,6 +312,11 @@ impl Node {
         self.owners.get(result.owner).is_some_and(|owner| owner.is_held(result.seq))
     }
 
+    /// The same, or it is retained for a silent driver, so that a hold would be granted.
+    pub fn can_be_held(&self, result: ResultId) -> bool {
+        self.owners.get(result.owner).is_some_and(|owner| owner.can_be_held(result.seq))
+    }
+
     /// Whether this node still serves the table of a worker that it has killed.
     pub fn has_inherited(&self, owner: OwnerId) -> bool {
         self.owners.get(owner).is_some_and(|owner| owner.is_inherited())
@@ -379,6 +384,11 @@ impl Node {
 
     pub fn copies_in_memory(&self) -> impl Iterator<Item = (CopyId, Extent)> {
         self.services.store.copies_in_memory()
+    }
+
+    /// Whether the copy there, if any is left, only shortens a rebuild. It is slow.
+    pub fn is_archived(&self, extent: Extent) -> bool {
+        self.services.store.is_archived(extent)
     }
 
     /// Cross-checks every index, and panics if two disagree. It is slow.

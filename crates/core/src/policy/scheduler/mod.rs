@@ -69,6 +69,7 @@ pub(crate) struct Scheduler {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Capacity {
     pub store_bytes: u64,
+    pub largest_store_bytes: u64,
     pub tasks: u64,
 }
 
@@ -346,6 +347,7 @@ impl Scheduler {
         let fitting = self.fleet.profiles().filter(|profile| profile.resources.can_run(needs));
         fitting.fold(Capacity::default(), |sum, profile| Capacity {
             store_bytes: sum.store_bytes.saturating_add(profile.store_bytes),
+            largest_store_bytes: sum.largest_store_bytes.max(profile.store_bytes),
             tasks: sum.tasks.saturating_add((profile.resources.cpu / needs.weight()).max(1)),
         })
     }
@@ -406,9 +408,10 @@ impl Scheduler {
         self.fleet.seat(node).is_some()
     }
 
-    /// How many of the live nodes could run such a task.
-    pub fn runners_that_fit(&self, needs: &Resources) -> usize {
-        self.fleet.profiles().filter(|it| it.resources.can_run(needs)).count()
+    /// How many of the live nodes could run such a task, and how many of those are no suspects.
+    pub fn runners_that_fit(&self, needs: &Resources) -> (usize, usize) {
+        let fitting = self.fleet.seats().filter(|seat| seat.profile.resources.can_run(needs));
+        fitting.fold((0, 0), |(all, answering), seat| (all + 1, answering + usize::from(!seat.is_suspect)))
     }
 
     pub fn runners(&self) -> usize {
