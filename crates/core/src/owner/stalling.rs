@@ -62,7 +62,10 @@ pub(super) fn stall(
             books.waiters.add_task(input, seq);
             None
         }
-        None => Some(now + pause(now - since, failure)),
+        None => {
+            let is_own = failure.result == books.results.owner.task(seq).first_output();
+            Some(now + pause(now - since, failure, is_own))
+        }
     };
     if let Some(due) = next_look {
         books.stalled.push(due, seq);
@@ -190,10 +193,10 @@ fn failed_own_input(books: &Books, seq: TaskSeq, failure: &Failure) -> Option<Se
     inputs.find(|&&input| books.results.own(input).is_some_and(|it| has_it(&it.value))).map(|it| it.seq)
 }
 
-fn pause(stalled_for: Duration, failure: &Failure) -> Duration {
+fn pause(stalled_for: Duration, failure: &Failure, is_own: bool) -> Duration {
     match failure.cause {
-        // Each look starts several processes, or runs the task again.
-        Cause::NoWorker(_) | Cause::Raised { .. } => {
+        // Each look starts several processes, or runs the task again. A look at another's failure only asks its owner.
+        Cause::NoWorker(_) | Cause::Raised { .. } if is_own => {
             (stalled_for / 4).clamp(REBUILD_FAILURE_LASTS, 3 * REBUILD_FAILURE_LASTS)
         }
         _ => (stalled_for / PAUSE_DIVISOR).clamp(LEAST_PAUSE, REBUILD_FAILURE_LASTS),
