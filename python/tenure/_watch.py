@@ -1,0 +1,171 @@
+"""Tells, at every call, whether the caller has changed what a function was pickled with.
+
+It sees every assignment to a watched variable, and changes inside small plain data, arrays and frames. It
+does not see inside a large value, or any other object of a library's, which would make every call slow.
+"""
+
+import contextlib
+import copyreg
+import functools
+import heapq
+import math
+import pickle
+from collections import OrderedDict, deque
+from collections.abc import Collection, Iterable, Iterator
+from itertools import chain, repeat
+from operator import is_not
+from types import FunctionType, MemberDescriptorType, MethodType
+from typing import Any
+
+from cloudpickle import cloudpickle
+
+from tenure import _classes
+
+_MOST_PARTS = 1000
+"""How much of the variables' values is watched. Each part adds to the time of every call."""
+_CELLS_PER_PART = 8
+_PLAIN_CLASSES = {"__main__", "argparse", "types"}
+_WITHOUT_PARTS = {FunctionType, bool, float, int, str}
+_TABLES = {"numpy", "pandas", "polars"}
+
+
+class Watch:
+    """Add what to watch, and then `start`."""
+
+    def __init__(self) -> None:
+        self._namespaces: list[dict[str, Any]] = []
+        self._names: list[str] = []
+        self._objects: list[object] = []
+        self._attributes: list[str] = []
+        self._views: list[Collection[object]] = []
+        self._sized: list[Collection[object]] = []
+        self._tables: list[Any] = []
+        self._values: list[object] = []
+        self._lengths: list[int] = []
+        self._bytes: list[bytes | None] = []
+
+    def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
+        for name in names:
+            self._namespaces.append(namespace)
+            self._names.append(name)
+
+    def add_length(self, collection: Collection[object]) -> None:
+        self._sized.append(collection)
+
+    def add_value(self, value: object) -> None:
+        self._values.append(value)
+
+    def add_function(self, function: FunctionType) -> None:
+        self.add_variables(function.__globals__, cloudpickle._extract_code_globals(function.__code__))
+        for cell in function.__closure__ or ():
+            with contextlib.suppress(ValueError):  # It is empty.
+                self._values.append(cell.cell_contents)
+                self._objects.append(cell)
+                self._attributes.append("cell_contents")
+        self._values += filter(None, (function.__defaults__, function.__kwdefaults__, vars(function)))
+
+    def add_class(self, cls: type) -> None:
+        with contextlib.suppress(Exception):  # The first pickle of an instance would add this attribute.
+            copyreg._slotnames(cls)  # type: ignore[attr-defined]
+        self._views.append(vars(cls).values())
+
+    def start(self) -> None:
+        self._look_inside([*self._values, *self._parts()])
+        self._sized += self._views
+        self._values, self._lengths = list(self._parts()), list(map(len, self._sized))
+        self._bytes = list(map(_bytes_of, self._tables))
+
+    def has_changed(self) -> bool:
+        if self._sized and list(map(len, self._sized)) != self._lengths:
+            return True
+        if self._tables and list(map(_bytes_of, self._tables)) != self._bytes:
+            return True
+        try:
+            return bool(self._values) and any(map(is_not, self._parts(), self._values))
+        except ValueError:  # A cell has been emptied.
+            return True
+
+    def _parts(self) -> Iterator[object]:
+        variables = map(dict.get, self._namespaces, self._names)
+        if not self._objects and not self._views:
+            return variables
+        return chain(variables, map(getattr, self._objects, self._attributes, repeat(None)), *self._views)
+
+    def _look_inside(self, found: list[object]) -> None:
+        """The smallest values come first, so that a table does not crowd out the settings."""
+        room, visited, waiting = _MOST_PARTS, dict[int, object](), list[tuple[int, int, object]]()
+        while True:
+            for value in found:
+                if id(value) not in visited and type(value) not in _WITHOUT_PARTS:
+                    visited[id(value)] = value
+                    heapq.heappush(waiting, (_size_of(value), len(visited), value))
+            if not waiting or waiting[0][0] > room:
+                return
+            size, _, value = heapq.heappop(waiting)
+            room, found = room - size, self._add_parts(value)
+
+    def _add_parts(self, value: object) -> list[object]:
+        if _cells_in(value) is not None:
+            self._tables.append(value)
+        slots, views = _slots_of(value), _views_of(value)
+        self._objects += [value] * len(slots)
+        self._attributes += slots
+        self._views += [view for view in views if type(view) is not tuple]
+        return [*(getattr(value, name) for name in slots), *chain(*views)]
+
+
+def _size_of(value: object) -> int:
+    if (cells := _cells_in(value)) is not None:
+        return 1 + cells // _CELLS_PER_PART
+    return len(_slots_of(value)) + sum(map(len, _views_of(value)))
+
+
+def _cells_in(value: Any) -> int | None:
+    """`None` unless it is an array or a frame."""
+    kind = type(value)
+    is_table = kind.__name__ in ("DataFrame", "Series", "ndarray")
+    return math.prod(value.shape) if is_table and kind.__module__.partition(".")[0] in _TABLES else None
+
+
+def _bytes_of(table: Any) -> bytes | None:
+    with contextlib.suppress(Exception):
+        return bytes(table.tobytes() if type(table).__name__ == "ndarray" else pickle.dumps(table, 5))
+    return None
+
+
+def _is_plain(kind: type) -> bool:
+    module = str(kind.__module__)
+    return not issubclass(kind, type) and (module in _PLAIN_CLASSES or _classes.is_of_the_job(module))
+
+
+def _slots_of(value: object) -> list[str]:
+    """Those that are set, since reading another may call `__getattr__`."""
+    found = []
+    for cls in type(value).__mro__ if _is_plain(type(value)) else ():
+        for name, slot in vars(cls).items() if "__slots__" in vars(cls) else ():
+            if type(slot) is MemberDescriptorType:
+                with contextlib.suppress(AttributeError):
+                    slot.__get__(value)
+                    found.append(name)
+    return found
+
+
+def _views_of(value: Any) -> list[Collection[object]]:
+    """Live views of its parts."""
+    kind = type(value)
+    if kind is OrderedDict:
+        return [value.keys(), value.values()]
+    if issubclass(kind, dict):
+        return [dict.keys(value), dict.values(value)]
+    if kind in (list, set, deque):
+        return [value]
+    if issubclass(kind, tuple):
+        return [tuple(tuple.__iter__(value))] if tuple.__len__(value) <= _MOST_PARTS else []
+    if kind is MethodType:
+        return [(value.__self__,)]
+    if kind is functools.partial:
+        return [(value.func, value.args, value.keywords)]
+    if _is_plain(kind):
+        with contextlib.suppress(AttributeError):
+            return [dict.values(object.__getattribute__(value, "__dict__"))]
+    return []
