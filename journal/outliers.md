@@ -182,3 +182,11 @@ In 200277292 a rebuild that had found a store full failed with a platform error 
 
 In seed 6814 a straggler's node began to drain, and then crashed in silence. A draining node has no seat, so it could not be seen to be a
 suspect, and the backup was stopped as an overrun although no other attempt was running. Such a backup now runs on.
+
+## Two seeds that the leases brought up
+
+Seed 1913 is [H46](bugs/H46-slow-look-at-a-borrowed-input.md).
+
+In seed 1858 a task that does bring its node down fails with `NodeCrashedError`, and the oracle refuses that since the task had downed only one node. Random
+faults took the other three: 1 ms after it was sent, and 20 ms and 10 ms after it began. The owner cannot tell those from the task's own doing, as in
+[L8](bugs/L8-innocent-tasks.md). It is not fixed.
