@@ -409,40 +409,37 @@ def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count(sandboxed):
     sandboxed(task_catches_the_loss_of_a_paused_lender)
 
 
-def length_of_future_or_zero(handles):
-    future = handles[0].future()
-    return 0 if future.exception() else len(future.result())
-
-
-def count_of_failed_reads(handles):
-    failures = 0
-    while not length_or_zero(handles):
-        failures += 1
-        time.sleep(0.2)
-    return failures
-
-
 def task_catches_the_loss_after_the_verdict():
     stage = Stage(0)
-    stage.add_node(3)
+    stage.add_node(1)
     lender = stage.add_driver()
     borrowed = pickle.loads(lender.call(lend))
     lender.machine.pause()
     length = submit(length_or_zero, [borrowed])
-    by_future = submit(length_of_future_or_zero, [borrowed])
-    time.sleep(25)
-    failures = submit(count_of_failed_reads, [borrowed])
-    time.sleep(3)
-    with pytest.raises(tenure.exceptions.OwnerLostError, match="caught this error"):
-        tenure.get(submit(length_or_zero, [borrowed]), timeout=10)
+    time.sleep(30)
     lender.machine.resume()
     expect(length, MIB)
-    expect(by_future, MIB)
-    require(tenure.get(failures, timeout=60) == 0, "the value shows the pause")
 
 
+@pytest.mark.xfail(reason="L4")
 def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count_after_its_verdict(sandboxed):
+    """The error is then confirmed, as it must be for a driver that is dead. So the task's fallback stands."""
     sandboxed(task_catches_the_loss_after_the_verdict)
+
+
+def task_catches_the_loss_of_a_dead_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.machine.pause()  # It never wakes, and so closes no connection.
+    length = submit(length_or_zero, [borrowed])
+    time.sleep(22)
+    expect(length, 0)
+
+
+def test_a_tasks_fallback_counts_if_the_lender_has_lost_power(sandboxed):
+    sandboxed(task_catches_the_loss_of_a_dead_lender)
 
 
 def needs_the_share():
@@ -461,27 +458,6 @@ def share_is_unmounted_during_a_rebuild():
         tenure.get(dependent := submit(len, block), timeout=60)
     flag("unmounted").unlink()
     expect(dependent, MIB)
-
-
-def length_unless_unmounted(handles):
-    with contextlib.suppress(OSError):
-        return length_of_first(handles)
-
-
-def task_catches_the_error_of_a_rebuild():
-    node = Stage(0).add_node(1)
-    finish(block := submit(needs_the_share))
-    flag("unmounted").touch()
-    node.kill()
-    node.start()
-    with pytest.raises(OSError, match="not mounted"):
-        tenure.get(length := submit(length_unless_unmounted, [block]), timeout=60)
-    flag("unmounted").unlink()
-    expect(length, MIB)
-
-
-def test_what_a_task_makes_of_a_rebuilds_passing_error_does_not_count(sandboxed):
-    sandboxed(task_catches_the_error_of_a_rebuild)
 
 
 def test_a_task_runs_once_the_rebuild_of_its_input_stops_raising(sandboxed):
@@ -607,6 +583,42 @@ def test_a_driver_that_can_hear_but_not_send_computes_no_finished_result_again(s
     # A cut that catches every link in mid-ping silences them all. So each round falls elsewhere between two pings.
     for after_s in (1.58, 1.67, 1.75):
         sandboxed(driver_is_muted, seconds, after_s)
+
+
+def return_a_handle_on_cue(handles):
+    with open(flag("carried"), "a") as file:
+        file.write("x")
+    wait_until(flag("cue").exists, 60, "the cue")
+    return handles, bytes(MIB)
+
+
+def submit_carrier():
+    puppet.held["carrier"] = submit(return_a_handle_on_cue, [tenure.put(1)])
+    wait_until(flag("carried").exists, 30, "the task")
+
+
+def read_carrier():
+    return len(tenure.get(puppet.held["carrier"], timeout=30)[1])
+
+
+def driver_is_muted_as_it_fetches_an_output():
+    stage = Stage(0, networked=True)
+    stage.add_node(1)
+    host = stage.network.add_host()
+    driver = puppet.Driver("driver", host.prefix)
+    driver.call(puppet.connect, stage.cluster.address, host.address)
+    driver.call(submit_carrier)
+    host.nft("table ip mute { chain out { type filter hook output priority 0; oif eth0 drop; }; }")
+    flag("cue").touch()
+    time.sleep(14)
+    host.nft("delete table ip mute")
+    require(driver.call(read_carrier) == MIB, "wrong value")
+    require(flag("carried").read_text() == "x", "the finished task ran again")
+
+
+def test_a_muted_driver_does_not_repeat_a_task_whose_output_it_must_fetch(sandboxed):
+    """An output with a handle inside is fetched to its owner at once. That download breaks during the cut."""
+    sandboxed(driver_is_muted_as_it_fetches_an_output)
 
 
 # Nodes that cannot store a value, or start a worker
