@@ -14,7 +14,7 @@ were not checked before its own node used them.
 Sums of named resources stop at `u64::MAX`. A runner adds its sum up afresh when a task ends, since subtracting from the
 ceiling would make the resource seem free. `num_cpus` above 65,536, which no node may offer, is a `ValueError`.
 
-A worker's requests are still not fuzzed. The node trusts them, and asserts what they must keep to.
+A worker's requests have since been checked and fuzzed: see [H35](H35-requests-that-stop-a-node.md).
 
 ## Tests
 

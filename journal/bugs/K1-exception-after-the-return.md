@@ -16,7 +16,7 @@ stalled at that moment. One that stalls later waits out the 10 s that are meant 
 ## Fix
 
 A runner remembers which driver an attempt was told had had its verdict. If that driver is back when the attempt ends, the attempt is void, and runs
-again at once with no retry used. That also goes for one that caught the error and returned a value, which narrows what is left of L4.
+again at once with no retry used. That also goes for one that caught the error and returned a value, which narrows [L25](L25-fallback-values.md).
 An exception that is on its way to the task's owner at the moment of the return can still stall the task for 10 s.
 
 ## Tests

@@ -1,4 +1,4 @@
-# K6: a task's reader is shown the provisional error of an earlier task's thread
+# K6: a task's reader is shown the provisional error of an earlier task's thread (open)
 
 **Open.**
 

@@ -1,4 +1,4 @@
-# K7: a task that returns handles runs again if its driver is muted
+# K7: a task that returns handles runs again if its driver is muted (open)
 
 **Open.** It is what is left of P2.
 

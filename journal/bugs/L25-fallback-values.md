@@ -1,4 +1,4 @@
-# L25: a task that caught a passing error has its fallback accepted
+# L25: a task that caught a passing error has its fallback accepted (open)
 
 **Open.** A fix was built, and undone.
 

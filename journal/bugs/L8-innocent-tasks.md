@@ -1,4 +1,6 @@
-# L8: an innocent task got `NodeCrashedError`
+# L8: an innocent task got `NodeCrashedError` (open)
+
+It is fixed, but for a task under which many nodes die by chance, which cannot be.
 
 ## How it showed
 

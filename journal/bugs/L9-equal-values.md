@@ -3,7 +3,7 @@
 ## How it showed
 
 A rebuild raised `NondeterministicTaskError` for a Polars sum, a returned exception, a module's named tuple, and a list
-made from a set with `None` in its tuples. The platform of a rebuild's child is a separate cause, and is not treated here.
+made from a set with `None` in its tuples. The platform of a rebuild's child is [a separate cause](L9-platform-of-a-child.md).
 
 ## Cause
 

@@ -1,4 +1,6 @@
-# P1: two running tasks hold one licence, and twenty compute on two CPUs
+# P1: two running tasks hold one licence, and twenty compute on two CPUs (open)
+
+It is fixed, but for two cases that [cannot be](#why-what-is-left-cannot-be-fixed).
 
 ## How it showed
 

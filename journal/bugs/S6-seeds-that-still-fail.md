@@ -1,4 +1,4 @@
-# S6: two simulator seeds that still fail
+# S6: two simulator seeds that still fail (open)
 
 **Open.** Both came at the end of a sweep of 60,000 seeds, and neither has been cut down to a script. So neither has a test: any change to the core may change what a seed does.
 

@@ -1,11 +1,11 @@
-# T13: another job is not told that a worker's task needs its dead driver's value
+# T13: another job is not told that a worker's task needs its dead driver's value (open)
 
 **Open.**
 
 ## How it showed
 
 A worker submitted a task that needed its own driver's value, and gave the task's handle to another job. The driver's machine had lost power. The other
-job's read waited for the driver's verdict, which takes 19 s, and with no head it waited until there was one. By the rule of [T1](T1-T4-T8-provisional-errors.md) it should fail after 8 s.
+job's read waited for the driver's verdict, which takes 19 s, and with no head it waited until there was one. By the rule of [T1](T1-provisional-errors.md) it should fail after 8 s.
 
 ## Cause
 

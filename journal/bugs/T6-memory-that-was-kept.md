@@ -1,4 +1,6 @@
-# T6: memory was kept after its last reference had gone (partly fixed)
+# T6: memory was kept after its last reference had gone (open)
+
+It is fixed, but for a cycle of values through two owners.
 
 ## How it showed
 

@@ -33,4 +33,4 @@ The answer to `module/NAME` has a new format.
 
 ## Review
 
-An independent search read the change, and tried paths into a node's checkout. It found W23, and W20, which is open.
+An independent search read the change, and tried paths into a node's checkout. It found W23 and W20, which are fixed as far as their files say.

@@ -36,4 +36,4 @@ changed in place now raises. A large global is stored once, but is still pickled
 
 ## Review
 
-An independent search. Caches, counters, generators, `np.vectorize`, `singledispatch`, changed modules, names that are looked up at run time, and Dask arrays, frames and bags. It found W5b to W5g. A script's `lru_cache` or `singledispatch` function cannot be sent, and raises.
+An independent search. Caches, counters, generators, `np.vectorize`, `singledispatch`, changed modules, names that are looked up at run time, and Dask arrays, frames and bags. It found W5b to W5g. A script's `lru_cache` or `singledispatch` function could not be sent, which is W55.

@@ -12,7 +12,7 @@ Workers import modules afresh.
 
 `_modules.py` notes a local module's globals and class attributes when its import ends, and looks for changes before each later local import and at an Executor's first call.
 Workers repeat the imports and the changes in that order. Sending every global was rejected, since paths and values read from the node's environment must stay the node's.
-joblib and Dask are unchanged, as loky sends no such change either. W5g has what is not seen.
+joblib is unchanged, as loky sends no such change either. Dask followed in W53. W5g has what is not seen.
 
 ## Tests
 

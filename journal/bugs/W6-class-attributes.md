@@ -38,4 +38,4 @@ What a task assigns to a class no longer reaches the driver with its result.
 ## Review
 
 An independent search tried slots, attrs, generics, flags, metaclasses, abstract classes and a script's scikit-learn
-estimator, with a node killed. It found W26 and W27, which are fixed, and W18 and W19, which are open.
+estimator, with a node killed. It found W18, W19, W26 and W27, which are fixed.

@@ -16,8 +16,8 @@ by its digest, handles and classes, with what importing the module gave on the w
 If not, the driver's value stands in while the function runs, for the helpers too, and what the task assigns in that
 module stays with the function. If the worker cannot import the module, the function runs on its copy, as before.
 
-A global that the driver changed, and that only a helper mentions, does not travel. It did not before, and does not with
-a pool that spawns its processes.
+A global that the driver changed, and that only a helper mentions, did not travel with this fix.
+It does since [W17](W17-changes-to-modules.md).
 
 ## Tests
 
@@ -33,4 +33,4 @@ each such global once for the module and once for each load of the function.
 ## Review
 
 An independent search tried loaders with flags, paths, objects shared by two modules, and closures. It found W22, W23
-and W24, which are fixed as far as their files say, and W17, which is open.
+and W24, and also W17. They are fixed as far as their files say.

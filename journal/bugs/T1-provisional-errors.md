@@ -1,4 +1,6 @@
-# T1, T4 and T8: reads of a dead owner's handle outlasted the 10 s
+# T1: with no verdict, reads of a dead owner's handle outlasted the 10 s
+
+[T4](T4-driver-that-hears-nobody.md) and [T8](T8-reads-of-the-own-driver.md) have the same cause and the same fix. This file has what they share.
 
 ## How it showed
 
@@ -50,7 +52,7 @@ keeps or returns a silent owner's handle, since its outcome is held back until i
 Somebody who did not write it read the change and the replaced tests, and played 13 new scenes on real processes, shared with L5 and L6. T4 and
 T8 were only read. One replaced case did not require the error, and now does. Two things are left:
 
-- A task that catches the error still has its value accepted if the driver's pause outlasts the verdict. A head has then decided. See L4.
+- A task that catches the error still has its value accepted if the driver's pause outlasts the verdict. A head has then decided. See [L25](L25-fallback-values.md).
 - The oracle accepts a provisional error that comes down from a task for as long as that task is pending, so it would miss one that is never withdrawn.
 
 T4 and T8 were later played on real processes, by somebody who wrote neither.
